@@ -1,0 +1,1 @@
+//! Sweeps seedbed runs over many machines, with one durable verdict each.

@@ -1,0 +1,1 @@
+//! The data that seedbed stores and exchanges.

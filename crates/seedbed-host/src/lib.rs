@@ -1,0 +1,1 @@
+//! Runs each attempt of a seedbed build in a sealed process.

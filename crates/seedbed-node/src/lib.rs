@@ -1,0 +1,1 @@
+//! The interface between a peer-to-peer node and whatever drives it.

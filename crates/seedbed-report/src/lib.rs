@@ -1,0 +1,1 @@
+//! Renders seedbed failures and sweeps.

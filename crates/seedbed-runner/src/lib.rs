@@ -1,0 +1,1 @@
+//! Drives a seedbed build to run, replay and shrink.

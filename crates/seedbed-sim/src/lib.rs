@@ -1,0 +1,1 @@
+//! A seeded, single-threaded simulator of datagram networks.

@@ -1,0 +1,1 @@
+//! Deterministic simulation tests for peer-to-peer nodes.

@@ -1,0 +1,1 @@
+//! A discv5 node with defects that can be switched on.

@@ -1,0 +1,114 @@
+//! Creating a cluster: its identity, certificates and configuration files.
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+
+use super::certificates::Authority;
+use super::{ClientConfig, ConfigError, CoordinatorConfig, Membership, WorkerConfig};
+use crate::wire::{CoordinatorId, Role};
+
+const KEEP_SWEEPS: usize = 200;
+
+/// Where a new cluster's coordinators are.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// The `host:port` of each: one, three or five. A coordinator with a loopback address listens there, and any
+    /// other on all interfaces. Workers listen on loopback only if all coordinators do.
+    pub coordinators: Vec<String>,
+}
+
+/// Where a cluster's files are, in the directory given to [`init`].
+#[derive(Clone, Debug)]
+pub struct ClusterFiles(pub PathBuf);
+
+impl ClusterFiles {
+    /// The configuration of coordinator `id`.
+    pub fn coordinator(&self, id: CoordinatorId) -> PathBuf {
+        self.0.join(format!("coordinator-{id}.toml"))
+    }
+
+    /// The configuration that all workers share.
+    pub fn worker(&self) -> PathBuf {
+        self.0.join("worker.toml")
+    }
+
+    /// The configuration for submitting and reading sweeps. It is written last.
+    pub fn client(&self) -> PathBuf {
+        self.0.join("client.toml")
+    }
+}
+
+/// Writes a new cluster's files into `directory`, readable by their owner alone. Overwrites nothing.
+pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigError> {
+    let problem = |error: &dyn ToString| ConfigError::new(directory, error.to_string());
+    let files = ClusterFiles(directory.to_owned());
+    if ![1, 3, 5].contains(&layout.coordinators.len()) {
+        return Err(problem(&format!(
+            "a cluster has 1, 3 or 5 coordinators, not {}",
+            layout.coordinators.len()
+        )));
+    }
+    if files.coordinator(1).exists() || files.client().exists() {
+        return Err(problem(&"already holds a cluster; choose another directory"));
+    }
+    let listens = layout.coordinators.iter().map(|address| listen_address(address));
+    let listens = listens.collect::<Result<Vec<_>, _>>().map_err(|error| problem(&error))?;
+    fs::create_dir_all(directory).map_err(|error| problem(&error))?;
+
+    let id = format!("{:032x}", fastrand::u128(..));
+    let authority = Authority::new(&id).map_err(|error| problem(&error))?;
+    let membership = |role| {
+        let tls = authority.issue(role).map_err(|error| problem(&error))?;
+        Ok(Membership { id: id.clone(), coordinators: layout.coordinators.clone(), tls })
+    };
+    for (id, &listen) in (1..).zip(&listens) {
+        let config = CoordinatorConfig {
+            id,
+            listen,
+            data: format!("coordinator-{id}").into(),
+            metrics: None,
+            keep_sweeps: KEEP_SWEEPS,
+            cluster: membership(Role::Coordinator(id))?,
+        };
+        write(&files.coordinator(id), &config)?;
+    }
+    let widest = listens.iter().find(|listen| !listen.ip().is_loopback()).unwrap_or(&listens[0]);
+    let worker = WorkerConfig {
+        listen: SocketAddr::new(widest.ip(), 0),
+        data: "worker".into(),
+        slots: None,
+        memory_mib: None,
+        cluster: membership(Role::Worker)?,
+    };
+    write(&files.worker(), &worker)?;
+    write(&files.client(), &ClientConfig { cluster: membership(Role::Submitter)? })?;
+    Ok(files)
+}
+
+/// Where to listen in order to be reached at `address`.
+fn listen_address(address: &str) -> Result<SocketAddr, String> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    let (host, port) = parts.ok_or_else(|| format!("`{address}` is not a HOST:PORT"))?;
+    let ip: IpAddr = match address.parse::<SocketAddr>() {
+        Ok(literal) if literal.ip().is_loopback() => literal.ip(),
+        Ok(SocketAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Ok(SocketAddr::new(ip, port))
+}
+
+fn write(path: &Path, config: &impl Serialize) -> Result<(), ConfigError> {
+    let text = toml::to_string_pretty(config).map_err(|error| ConfigError::new(path, error))?;
+    let mut options = OpenOptions::new();
+    let written = options.write(true).create_new(true).mode(0o600).open(path).and_then(|mut file| {
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    });
+    written.map_err(|error| ConfigError::new(path, error))
+}

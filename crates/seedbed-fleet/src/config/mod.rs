@@ -1,0 +1,146 @@
+//! The three kinds of configuration file, one per role.
+//!
+//! A file holds everything that its process needs, certificates included, and lives outside the data
+//! directory: a process whose data is gone still knows who it is and whom to ask. A relative `data` path
+//! is relative to the file.
+
+mod certificates;
+mod init;
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use init::{ClusterFiles, Layout, init};
+
+use crate::wire::{CoordinatorId, Endpoint, Role};
+
+/// How a process belongs to its cluster: the `[cluster]` table of every file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Membership {
+    /// The cluster's random identity, which every coordinator's data must match.
+    pub id: String,
+    /// The `host:port` by which this process reaches each coordinator, in order of their ids.
+    pub coordinators: Vec<String>,
+    /// This process's credentials.
+    pub tls: Credentials,
+}
+
+/// Certificates and a key, as PEM text.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Credentials {
+    /// The cluster's authority, the only one trusted.
+    pub authority: String,
+    /// This process's certificate, which names its role.
+    pub certificate: String,
+    /// The certificate's private key.
+    pub key: String,
+}
+
+/// A coordinator's file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CoordinatorConfig {
+    /// Which coordinator this is.
+    pub id: CoordinatorId,
+    /// Where it listens for peers, workers and clients.
+    pub listen: SocketAddr,
+    /// Where its copy of the ledger lives.
+    pub data: PathBuf,
+    /// Where it serves Prometheus metrics, over plain HTTP. Unset, it serves none.
+    pub metrics: Option<SocketAddr>,
+    /// How many finished sweeps to keep. Older ones are deleted.
+    pub keep_sweeps: usize,
+    /// Its cluster.
+    pub cluster: Membership,
+}
+
+/// A worker's file. All workers can share one.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WorkerConfig {
+    /// Where it serves builds to other workers. Port 0 lets the system choose.
+    pub listen: SocketAddr,
+    /// Where it caches builds.
+    pub data: PathBuf,
+    /// How many attempts it executes at once. Unset, one per core.
+    pub slots: Option<u32>,
+    /// How much memory its attempts may use together. Unset, most of the machine's.
+    pub memory_mib: Option<u64>,
+    /// Its cluster.
+    pub cluster: Membership,
+}
+
+/// A submitter's file.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClientConfig {
+    /// Its cluster.
+    pub cluster: Membership,
+}
+
+/// Why a configuration could not be read or written.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct ConfigError {
+    path: PathBuf,
+    problem: String,
+}
+
+impl ConfigError {
+    fn new(path: &Path, problem: impl ToString) -> ConfigError {
+        ConfigError { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+impl CoordinatorConfig {
+    /// Reads the file, and checks that its certificate is this coordinator's.
+    pub fn load(path: &Path) -> Result<(CoordinatorConfig, Endpoint), ConfigError> {
+        let mut config: CoordinatorConfig = read(path, "coordinator-N.toml")?;
+        config.data = path.with_file_name(&config.data);
+        let endpoint = endpoint(path, &config.cluster, Role::Coordinator(config.id))?;
+        Ok((config, endpoint))
+    }
+}
+
+impl WorkerConfig {
+    /// Reads the file, and checks that its certificate is a worker's.
+    pub fn load(path: &Path) -> Result<(WorkerConfig, Endpoint), ConfigError> {
+        let mut config: WorkerConfig = read(path, "worker.toml")?;
+        config.data = path.with_file_name(&config.data);
+        let endpoint = endpoint(path, &config.cluster, Role::Worker)?;
+        Ok((config, endpoint))
+    }
+}
+
+impl ClientConfig {
+    /// Reads the file, and checks that its certificate is a submitter's.
+    pub fn load(path: &Path) -> Result<Endpoint, ConfigError> {
+        endpoint(path, &read::<ClientConfig>(path, "client.toml")?.cluster, Role::Submitter)
+    }
+}
+
+fn read<T: DeserializeOwned>(path: &Path, usual_name: &str) -> Result<T, ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
+    toml::from_str(&text).map_err(|error| {
+        // The parser's own rendering quotes the line, which might be part of the key.
+        let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
+        let hint = format!("this should be the {usual_name} that `seedbed cluster init` writes");
+        ConfigError::new(path, format!("line {line}: {}; {hint}", error.message()))
+    })
+}
+
+fn endpoint(path: &Path, cluster: &Membership, expected: Role) -> Result<Endpoint, ConfigError> {
+    if cluster.coordinators.is_empty() {
+        return Err(ConfigError::new(path, "`cluster.coordinators` lists no address"));
+    }
+    let endpoint = Endpoint::new(cluster).map_err(|error| ConfigError::new(path, error))?;
+    match endpoint.role() {
+        role if role == expected => Ok(endpoint),
+        role => Err(ConfigError::new(path, format!("holds a {role}'s certificate, not a {expected}'s"))),
+    }
+}

@@ -1,0 +1,204 @@
+//! Making and accepting connections with one process's certificate.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::{Connection, CoordinatorId, Role, Service, WireError};
+use crate::config::Membership;
+
+/// Long enough for a one-core coordinator that a thousand workers call at once.
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+const BACKLOG: u32 = 4096;
+
+/// One process's identity, and its way to each coordinator. Clones are cheap.
+#[derive(Clone)]
+pub struct Endpoint {
+    role: Role,
+    coordinators: Arc<[String]>,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Endpoint {
+    /// Checks and loads the certificates in `membership`.
+    pub fn new(membership: &Membership) -> Result<Endpoint, WireError> {
+        let tls = &membership.tls;
+        let mut roots = RootCertStore::empty();
+        let authority =
+            CertificateDer::from_pem_slice(tls.authority.as_bytes()).map_err(unusable("authority"))?;
+        roots.add(authority).map_err(unusable("authority"))?;
+        let roots = Arc::new(roots);
+        let certificate =
+            CertificateDer::from_pem_slice(tls.certificate.as_bytes()).map_err(unusable("certificate"))?;
+        let key = PrivateKeyDer::from_pem_slice(tls.key.as_bytes()).map_err(unusable("key"))?;
+        let role = role_of(&certificate)?;
+
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .expect("ring supports TLS 1.3")
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], key.clone_key())
+            .map_err(unusable("key"))?;
+        client.resumption = rustls::client::Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone())
+            .build()
+            .map_err(unusable("authority"))?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("ring supports TLS 1.3")
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], key)
+            .map_err(unusable("key"))?;
+        server.alpn_protocols = Service::ALL.map(|service| service.protocol().to_vec()).to_vec();
+        server.send_tls13_tickets = 0;
+
+        Ok(Endpoint {
+            role,
+            coordinators: membership.coordinators.as_slice().into(),
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        })
+    }
+
+    /// The role in this process's own certificate.
+    pub fn role(&self) -> Role {
+        self.role
+    }
+
+    /// Every coordinator's id, in order.
+    pub fn coordinators(&self) -> impl Iterator<Item = CoordinatorId> + use<> {
+        1..=self.coordinators.len() as CoordinatorId
+    }
+
+    /// The address by which this process reaches coordinator `id`, if the cluster has one.
+    pub fn address_of(&self, id: CoordinatorId) -> Option<&str> {
+        self.coordinators.get((id as usize).checked_sub(1)?).map(String::as_str)
+    }
+
+    /// Connects to coordinator `id`. Whoever answers must hold that coordinator's certificate.
+    pub async fn connect(&self, id: CoordinatorId, service: Service) -> Result<Connection, WireError> {
+        let unknown = || WireError::Untrusted(format!("the cluster has no coordinator {id}"));
+        self.dial(self.address_of(id).ok_or_else(unknown)?, Role::Coordinator(id), service).await
+    }
+
+    /// Connects to the worker that serves builds at `address`.
+    pub async fn connect_worker(&self, address: SocketAddr) -> Result<Connection, WireError> {
+        self.dial(&address.to_string(), Role::Worker, Service::Builds).await
+    }
+
+    async fn dial(&self, address: &str, expected: Role, service: Service) -> Result<Connection, WireError> {
+        let name = ServerName::try_from(expected.certificate_name()).expect("a role's name is a DNS name");
+        within_handshake_limit(async {
+            let socket = TcpStream::connect(address).await?;
+            socket.set_nodelay(true)?;
+            let connector = self.connector.with_alpn(vec![service.protocol().to_vec()]);
+            Ok(Connection::new(connector.connect(name, socket).await?.into()))
+        })
+        .await
+    }
+
+    /// Listens at `address`. Must be called inside a tokio runtime.
+    pub fn listen(&self, address: SocketAddr) -> std::io::Result<Listener> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        Ok(Listener {
+            socket: socket.listen(BACKLOG)?,
+            acceptor: self.acceptor.clone(),
+            handshakes: JoinSet::new(),
+        })
+    }
+}
+
+/// Yields the connections whose role may use the service that they asked for, and drops all others.
+pub struct Listener {
+    socket: TcpListener,
+    acceptor: TlsAcceptor,
+    handshakes: JoinSet<Option<Accepted>>,
+}
+
+/// A connection from an authenticated and authorised caller.
+pub struct Accepted {
+    /// The connection itself.
+    pub connection: Connection,
+    /// What the caller's certificate says it is.
+    pub role: Role,
+    /// What it asked for.
+    pub service: Service,
+    /// Where it called from.
+    pub address: SocketAddr,
+}
+
+impl Listener {
+    /// The bound address, with the port that the system chose if it was asked to.
+    pub fn address(&self) -> SocketAddr {
+        self.socket.local_addr().expect("a listening socket is bound")
+    }
+
+    /// The next caller. Handshakes run side by side, and dropping the future loses none.
+    pub async fn accept(&mut self) -> Accepted {
+        loop {
+            tokio::select! {
+                Some(finished) = self.handshakes.join_next() => {
+                    if let Ok(Some(accepted)) = finished {
+                        return accepted;
+                    }
+                }
+                incoming = self.socket.accept() => match incoming {
+                    Ok((socket, address)) => {
+                        let handshake = within_handshake_limit(admit(self.acceptor.clone(), socket, address));
+                        self.handshakes.spawn(async move {
+                            handshake.await.inspect_err(|error| tracing::info!("refused {address}: {error}")).ok()
+                        });
+                    }
+                    Err(error) => {
+                        // Usually the limit on open files, which clears only when something else closes.
+                        tracing::warn!("cannot accept a connection: {error}");
+                        sleep(Duration::from_millis(100)).await;
+                    }
+                },
+            }
+        }
+    }
+}
+
+async fn admit(acceptor: TlsAcceptor, socket: TcpStream, address: SocketAddr) -> Result<Accepted, WireError> {
+    socket.set_nodelay(true)?;
+    let stream = acceptor.accept(socket).await?;
+    let (_, session) = stream.get_ref();
+    let certificates = session.peer_certificates().expect("the verifier demands a certificate");
+    let role = role_of(&certificates[0])?;
+    let asked = Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(service.protocol()));
+    match asked {
+        Some(service) if role.may_use(service) => {
+            Ok(Accepted { connection: Connection::new(stream.into()), role, service, address })
+        }
+        Some(service) => Err(WireError::Untrusted(format!("a {role} may not use the {service:?} service"))),
+        None => Err(WireError::Untrusted("the caller named no service".into())),
+    }
+}
+
+async fn within_handshake_limit<T>(work: impl Future<Output = Result<T, WireError>>) -> Result<T, WireError> {
+    timeout(HANDSHAKE_LIMIT, work).await.map_err(|_| WireError::Silent(HANDSHAKE_LIMIT))?
+}
+
+fn role_of(certificate: &CertificateDer<'_>) -> Result<Role, WireError> {
+    let parsed = webpki::EndEntityCert::try_from(certificate).map_err(unusable("certificate"))?;
+    let role = parsed.valid_dns_names().find_map(Role::from_certificate_name);
+    role.ok_or_else(|| WireError::Untrusted("the certificate names no role".into()))
+}
+
+fn unusable<E: std::fmt::Display>(field: &'static str) -> impl Fn(E) -> WireError {
+    move |error| WireError::Untrusted(format!("unusable TLS {field}: {error}"))
+}

@@ -1,0 +1,180 @@
+//! Messages over a byte stream: a four-byte length, then that many bytes of postcard.
+//!
+//! An empty frame is a heartbeat, which receivers skip. Silence is measured between bytes rather than
+//! between messages, so a large message on a slow link is not mistaken for a dead peer.
+
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::TlsStream;
+
+use super::WireError;
+
+/// The largest message that may be sent or received.
+pub const FRAME_BYTES_MAX: usize = 64 << 20;
+
+const LENGTH_BYTES: usize = size_of::<u32>();
+const READ_BYTES: usize = 4 << 10;
+/// Queued messages share a write up to about this size, and larger buffers are not kept.
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// An authenticated connection. Its halves can be moved to separate tasks.
+pub struct Connection {
+    /// The half that writes.
+    pub sender: Sender,
+    /// The half that reads.
+    pub receiver: Receiver,
+}
+
+impl Connection {
+    pub(super) fn new(stream: TlsStream<TcpStream>) -> Connection {
+        let (read, write) = tokio::io::split(stream);
+        Connection {
+            sender: Sender { stream: write, buffer: Vec::new() },
+            receiver: Receiver {
+                stream: read,
+                buffer: BytesMut::new(),
+                silence_max: None,
+                waiting_since: None,
+            },
+        }
+    }
+
+    /// See [`Sender::send`].
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), WireError> {
+        self.sender.send(message).await
+    }
+
+    /// See [`Receiver::recv`].
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+        self.receiver.recv().await
+    }
+}
+
+/// The writing half of a [`Connection`].
+pub struct Sender {
+    stream: WriteHalf<TlsStream<TcpStream>>,
+    buffer: Vec<u8>,
+}
+
+impl Sender {
+    /// Sends one message. If the future is dropped early, the connection must be dropped too.
+    pub async fn send<T: Serialize>(&mut self, message: &T) -> Result<(), WireError> {
+        self.append(message)?;
+        self.flush().await
+    }
+
+    /// Sends a heartbeat.
+    pub async fn beat(&mut self) -> Result<(), WireError> {
+        self.send(&()).await
+    }
+
+    /// Sends what arrives in `outbox` until it closes, and a heartbeat whenever it has been empty for
+    /// `beat_interval`. Messages that are waiting together share one write.
+    pub async fn forward<T: Serialize>(
+        &mut self,
+        outbox: &mut mpsc::UnboundedReceiver<T>,
+        beat_interval: Duration,
+    ) -> Result<(), WireError> {
+        loop {
+            match timeout(beat_interval, outbox.recv()).await {
+                Ok(Some(message)) => self.append(&message)?,
+                Ok(None) => return Ok(()),
+                Err(_) => self.append(&())?,
+            }
+            while self.buffer.len() < BUFFER_BYTES
+                && let Ok(message) = outbox.try_recv()
+            {
+                self.append(&message)?;
+            }
+            self.flush().await?;
+        }
+    }
+
+    fn append<T: Serialize>(&mut self, message: &T) -> Result<(), WireError> {
+        let start = self.buffer.len();
+        self.buffer.extend([0; LENGTH_BYTES]);
+        postcard::to_io(message, &mut self.buffer)?;
+        let length = self.buffer.len() - start - LENGTH_BYTES;
+        if length > FRAME_BYTES_MAX {
+            self.buffer.truncate(start);
+            return Err(WireError::TooLarge(length));
+        }
+        self.buffer[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<(), WireError> {
+        self.stream.write_all(&self.buffer).await?;
+        self.buffer.clear();
+        self.buffer.shrink_to(BUFFER_BYTES);
+        Ok(self.stream.flush().await?)
+    }
+}
+
+/// The reading half of a [`Connection`].
+pub struct Receiver {
+    stream: ReadHalf<TlsStream<TcpStream>>,
+    buffer: BytesMut,
+    silence_max: Option<Duration>,
+    /// Outlives a cancelled `recv`, so that calling it in a `select!` loop does not restart the clock.
+    waiting_since: Option<Instant>,
+}
+
+impl Receiver {
+    /// Makes [`recv`](Self::recv) fail once no byte has arrived for `limit`. By default it waits for ever.
+    pub fn limit_silence(&mut self, limit: Duration) {
+        self.silence_max = Some(limit);
+    }
+
+    /// The next message, which must not be a zero-sized type. Dropping the future loses nothing.
+    pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
+        loop {
+            match self.take_frame()? {
+                Some(frame) if frame.is_empty() => {}
+                Some(frame) => return Ok(postcard::from_bytes(&frame)?),
+                None => self.fill().await?,
+            }
+        }
+    }
+
+    fn take_frame(&mut self) -> Result<Option<BytesMut>, WireError> {
+        let Some(header) = self.buffer.first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
+        let length = u32::from_be_bytes(*header) as usize;
+        if length > FRAME_BYTES_MAX {
+            return Err(WireError::TooLarge(length));
+        }
+        if self.buffer.len() < LENGTH_BYTES + length {
+            return Ok(None);
+        }
+        self.buffer.advance(LENGTH_BYTES);
+        let frame = self.buffer.split_to(length);
+        if length > BUFFER_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        Ok(Some(frame))
+    }
+
+    async fn fill(&mut self) -> Result<(), WireError> {
+        self.buffer.reserve(READ_BYTES);
+        let since = *self.waiting_since.get_or_insert_with(Instant::now);
+        let read = self.stream.read_buf(&mut self.buffer);
+        let outcome = match self.silence_max {
+            Some(limit) => timeout_at(since + limit, read).await.map_err(|_| WireError::Silent(limit))?,
+            None => read.await,
+        };
+        self.waiting_since = None;
+        match outcome {
+            Ok(0) => Err(WireError::Closed),
+            Ok(_) => Ok(()),
+            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => Err(WireError::Closed),
+            Err(error) => Err(error.into()),
+        }
+    }
+}

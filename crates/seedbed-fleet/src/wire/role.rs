@@ -1,0 +1,84 @@
+//! Who may ask for what. A role is the one DNS name in a certificate; a service is a TLS application
+//! protocol, so both are settled by the handshake and cost no extra round trip.
+
+use std::fmt;
+
+/// A coordinator's position in the cluster's list, counted from 1.
+pub type CoordinatorId = u64;
+
+/// What a certificate's holder is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Votes, stores the ledger and hands out work.
+    Coordinator(CoordinatorId),
+    /// Executes runs and reports their verdicts.
+    Worker,
+    /// Submits and reads sweeps.
+    Submitter,
+}
+
+impl Role {
+    /// The name in this role's certificate. `.invalid` is reserved, so it is never a real host's.
+    pub(crate) fn certificate_name(self) -> String {
+        format!("{self}.seedbed.invalid")
+    }
+
+    pub(crate) fn from_certificate_name(name: &str) -> Option<Role> {
+        match name.strip_suffix(".seedbed.invalid")? {
+            "worker" => Some(Role::Worker),
+            "submitter" => Some(Role::Submitter),
+            other => other.strip_prefix("coordinator-")?.parse().ok().map(Role::Coordinator),
+        }
+    }
+
+    /// Whether a caller in this role may use `service`.
+    pub fn may_use(self, service: Service) -> bool {
+        matches!(
+            (self, service),
+            (Role::Coordinator(_), Service::Peer)
+                | (Role::Worker, Service::Work | Service::Builds)
+                | (Role::Submitter, Service::Sweeps | Service::Status)
+        )
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Role::Coordinator(id) => write!(f, "coordinator-{id}"),
+            Role::Worker => f.write_str("worker"),
+            Role::Submitter => f.write_str("submitter"),
+        }
+    }
+}
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Service {
+    /// Replication between coordinators.
+    Peer,
+    /// Leases and reports, between a worker and the leader.
+    Work,
+    /// A worker downloading a build, from any coordinator or from another worker.
+    Builds,
+    /// Submitting and reading sweeps, at the leader.
+    Sweeps,
+    /// One coordinator's view of the cluster, leader or not.
+    Status,
+}
+
+impl Service {
+    pub(crate) const ALL: [Service; 5] =
+        [Service::Peer, Service::Work, Service::Builds, Service::Sweeps, Service::Status];
+
+    /// The application protocol's name. Its number changes whenever the service's messages do.
+    pub(crate) fn protocol(self) -> &'static [u8] {
+        match self {
+            Service::Peer => b"seedbed-peer/1",
+            Service::Work => b"seedbed-work/1",
+            Service::Builds => b"seedbed-builds/1",
+            Service::Sweeps => b"seedbed-sweeps/1",
+            Service::Status => b"seedbed-status/1",
+        }
+    }
+}

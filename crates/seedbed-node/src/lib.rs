@@ -1,1 +1,40 @@
 //! The interface between a peer-to-peer node and whatever drives it.
+//!
+//! A [`Node`] is a state machine. It reacts to a boot, a datagram, a timer, a finished sync or a
+//! command, and it reaches the world only through its [`Context`]. The same node runs under the
+//! simulator and on real UDP, because each is just a [`Driver`].
+//!
+//! ```
+//! use seedbed_node::{Context, Label, Node};
+//! use std::net::SocketAddr;
+//!
+//! /// Returns every datagram to its sender, and reports how long it was.
+//! struct Mirror;
+//!
+//! impl Node for Mirror {
+//!     type Config = ();
+//!     type Command = ();
+//!     type Event = usize;
+//!
+//!     fn boot(_: &(), _: &mut Context<usize>) -> Self {
+//!         Mirror
+//!     }
+//!
+//!     fn on_datagram(&mut self, cx: &mut Context<usize>, from: SocketAddr, payload: &[u8]) {
+//!         cx.send(from, payload, Label::NONE);
+//!         cx.emit(&payload.len());
+//!     }
+//! }
+//! ```
+
+mod context;
+mod driver;
+mod label;
+mod node;
+mod time;
+
+pub use context::Context;
+pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transport};
+pub use label::{Kind, Label};
+pub use node::{Message, Node};
+pub use time::{VirtualTime, micros, millis, secs};

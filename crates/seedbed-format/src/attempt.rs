@@ -1,0 +1,169 @@
+//! What a build is asked to execute, and what it answers.
+
+use crate::log::Filter;
+use crate::schedule::{Decision, Step};
+use crate::{Digest, NodeId, Run, Schedule, VirtualTime};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// One execution of a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The run.
+    pub run: Run,
+    /// Where its decisions come from.
+    pub choices: Choices,
+    /// Which entries of the event log to send back while it runs.
+    pub log: Option<Filter>,
+    /// The nodes whose conversation the shrinker wants described in [`Ending::survey`].
+    pub survey: Option<Vec<NodeId>>,
+    /// Gives up, unfinished, once virtual time passes this.
+    pub give_up_at: VirtualTime,
+}
+
+impl Attempt {
+    /// An attempt that runs to its end and returns no log.
+    pub fn new(run: Run, choices: Choices) -> Self {
+        Self { run, choices, log: None, survey: None, give_up_at: VirtualTime::NEVER }
+    }
+}
+
+/// The source of an attempt's decisions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Choices {
+    /// The run's strategy and the scenario's declared workload.
+    Strategy,
+    /// A schedule, and nothing else.
+    Recorded(Schedule),
+    /// The shrinker's search for the same failure among fewer nodes.
+    Search {
+        /// The nodes left out and the base latency. Its decisions are ignored.
+        network: Schedule,
+        /// Varies the strategy's choices while the nodes stay the same.
+        salt: u64,
+    },
+}
+
+/// How an attempt ended. It is the same for every execution of the same attempt and build.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    /// What was found.
+    pub conclusion: Conclusion,
+    /// The hash of the whole event log.
+    pub log_hash: Digest,
+    /// Up to 16 evenly spaced hashes of the log's beginnings.
+    pub checkpoints: Vec<Checkpoint>,
+    /// The number of entries in the log.
+    pub events: u64,
+    /// The number of sends.
+    pub datagrams: u64,
+    /// The virtual time at the end.
+    pub time: VirtualTime,
+    /// The number of nodes that booted.
+    pub nodes: u32,
+    /// The nodes that were not left out. Empty unless the attempt failed or was asked for its log.
+    pub participants: Vec<Participant>,
+    /// The decisions that took effect. Present when the attempt failed.
+    pub schedule: Option<Schedule>,
+    /// How many recorded decisions found no event.
+    pub unmatched: u32,
+    /// What the run reached.
+    pub coverage: Coverage,
+    /// Present when the attempt asked for it.
+    pub survey: Option<Survey>,
+}
+
+/// What an attempt found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Conclusion {
+    /// The scenario returned and every window closed.
+    Passed,
+    /// A check failed.
+    Failed(Failure),
+    /// The simulator stopped early, for this reason. Never a pass.
+    Unfinished(String),
+    /// A parameter is unknown or has a bad value, as this explains. The user's input is at fault.
+    Rejected(String),
+}
+
+/// A failed check.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The check's name.
+    pub check: String,
+    /// The way in which it failed, free of names, times and counts. Failures are grouped by check
+    /// and cause, and shrinking preserves both.
+    pub cause: String,
+    /// What was expected and what was seen.
+    pub message: String,
+    /// The nodes concerned.
+    pub nodes: Vec<NodeId>,
+    /// The check's line, or the offending one.
+    pub location: Option<Location>,
+}
+
+/// A place in the user's source.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    /// The path, as the compiler gave it.
+    pub file: String,
+    /// From 1.
+    pub line: u32,
+    /// From 1.
+    pub column: u32,
+}
+
+impl From<&std::panic::Location<'_>> for Location {
+    fn from(location: &std::panic::Location<'_>) -> Self {
+        Self { file: location.file().into(), line: location.line(), column: location.column() }
+    }
+}
+
+impl fmt::Display for Location {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}:{}", self.file, self.line, self.column)
+    }
+}
+
+/// The hash of the log's first entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// How many entries it covers.
+    pub events: u64,
+    /// The first bytes of their hash.
+    pub hash: [u8; 8],
+}
+
+/// A node that took part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Participant {
+    /// Its number.
+    pub id: NodeId,
+    /// The scenario's name for it.
+    pub name: String,
+    /// Whether it is a background node, which a schedule may leave out.
+    pub removable: bool,
+}
+
+/// Evidence that a pass was not empty.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// How often each named situation, such as a race or a kind of fault, occurred.
+    pub reached: BTreeMap<String, u64>,
+    /// How often each check had something to judge. Zero means that it was not exercised.
+    pub exercised: BTreeMap<String, u64>,
+    /// Whether each `sometimes` held.
+    pub sometimes: BTreeMap<String, bool>,
+}
+
+/// A conversation among a few nodes, described so that it can be had without the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Survey {
+    /// Prompts that would cause what these nodes were led to do.
+    pub stand_ins: Vec<Step>,
+    /// For each datagram between them that kept its base latency, that latency as a decision.
+    pub latencies: Vec<Decision>,
+    /// The other nodes that sent them datagrams, the most recent first.
+    pub contacts: Vec<NodeId>,
+}

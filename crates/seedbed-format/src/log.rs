@@ -1,0 +1,180 @@
+//! The event log, as it is regenerated for people and tools.
+
+use crate::{Label, VirtualTime};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+/// A node of a run, numbered in the order of declaration. It survives restarts and shrinking.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+impl NodeId {
+    /// The number, for indexing.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Names an event by what caused it, so that it keeps its name when unrelated events change.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EventId(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl fmt::Debug for EventId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// One line of the event log.
+///
+/// A datagram's send, faults and delivery share one `id`; a duplicate has its own. An entry that
+/// activates a node (a delivery, timer, sync, command or boot) is the `cause` of what follows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Its position in the whole log, from 0.
+    pub index: u64,
+    /// When it happened.
+    pub time: VirtualTime,
+    /// The event.
+    pub id: EventId,
+    /// The event that the node was handling (for a timer, when it set it).
+    pub cause: Option<EventId>,
+    /// Where it happened: for a delivery or a drop, the receiver; for other datagram entries, the sender.
+    pub node: Option<NodeId>,
+    /// Which boot of that node, from 1.
+    pub boot: u32,
+    /// Whether it is a decision of the schedule, as opposed to the doing of a node or the scenario's code.
+    pub decided: bool,
+    /// What happened.
+    pub what: What,
+}
+
+/// The datagram that an entry concerns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Datagram {
+    /// Its sender.
+    pub from: NodeId,
+    /// The node whose address it was sent to, if there is one.
+    pub to: Option<NodeId>,
+    /// The sender's address.
+    pub source: SocketAddr,
+    /// The address that it was sent to.
+    pub destination: SocketAddr,
+    /// The sender's description.
+    pub label: Label,
+    /// The payload's length.
+    pub length: u32,
+}
+
+/// Why a datagram was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Loss {
+    /// The schedule or the scenario dropped it.
+    Dropped,
+    /// It arrived at a cut.
+    Partitioned,
+    /// Its receiver was down.
+    Down,
+    /// Nobody has that address.
+    Unreachable,
+}
+
+/// The kinds of entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum What {
+    /// A datagram left. The payload is empty unless the filter asked for it.
+    Send(Datagram, Vec<u8>),
+    /// A datagram reached its receiver.
+    Deliver(Datagram),
+    /// A datagram was lost.
+    Drop(Datagram, Loss),
+    /// A copy was made. The entry's `id` is the copy's and its `cause` the original's.
+    Duplicate(Datagram),
+    /// A datagram was given this latency in place of the base latency.
+    Delay(Datagram, Duration),
+    /// A datagram was held until a later event, or by the scenario.
+    Hold(Datagram),
+    /// A timer fired, with its token and the peer that it waited for.
+    Timer(u64, Option<NodeId>),
+    /// A sync finished.
+    Synced,
+    /// The node was given a command, shown as text.
+    Command(String),
+    /// The node emitted an event, shown as text.
+    Event(String),
+    /// The node published a value: its name and encoded bytes.
+    Publish(String, Vec<u8>),
+    /// The node started at this address.
+    Boot(SocketAddr),
+    /// The node crashed.
+    Crash,
+    /// The node's disk was emptied.
+    Wipe,
+    /// The node stopped handling inputs.
+    Pause,
+    /// The node carried on.
+    Resume,
+    /// A cut began.
+    Partition {
+        /// One side.
+        from: Vec<NodeId>,
+        /// The other.
+        to: Vec<NodeId>,
+        /// Whether datagrams from `to` still reach `from`.
+        one_way: bool,
+    },
+    /// The cut with this entry's `id` ended.
+    Heal,
+    /// The window of the named check began.
+    WindowOpen(String),
+    /// The named check or wait held; if it had a window, that has ended.
+    CheckHeld(String),
+    /// The named check failed, which ends the run.
+    CheckFailed(String),
+}
+
+impl What {
+    /// The datagram concerned, if any.
+    pub fn datagram(&self) -> Option<&Datagram> {
+        match self {
+            Self::Send(datagram, _)
+            | Self::Deliver(datagram)
+            | Self::Drop(datagram, _)
+            | Self::Duplicate(datagram)
+            | Self::Delay(datagram, _)
+            | Self::Hold(datagram) => Some(datagram),
+            _ => None,
+        }
+    }
+}
+
+/// Which entries to return. The hash always covers all of them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filter {
+    /// Entries at these nodes, datagrams from or to them, and entries of no node. Empty means all.
+    pub nodes: Vec<NodeId>,
+    /// Entries in this stretch of time.
+    pub time: Range<VirtualTime>,
+    /// Entries at these positions.
+    pub indices: Range<u64>,
+    /// Only this many, from the end.
+    pub last: Option<u32>,
+    /// Whether sends carry their payloads.
+    pub payloads: bool,
+}
+
+impl Default for Filter {
+    /// Every entry, without payloads.
+    fn default() -> Self {
+        Self {
+            nodes: Vec::new(),
+            time: VirtualTime::ZERO..VirtualTime::NEVER,
+            indices: 0..u64::MAX,
+            last: None,
+            payloads: false,
+        }
+    }
+}

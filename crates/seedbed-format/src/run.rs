@@ -1,0 +1,79 @@
+//! The inputs that, with a build, decide everything that happens in a run.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+/// A scenario, its parameters, a strategy and a seed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The scenario's name.
+    pub scenario: String,
+    /// The parameters that were set. The others keep the scenario's defaults.
+    pub parameters: BTreeMap<String, String>,
+    /// What chooses the faults.
+    pub strategy: Strategy,
+    /// The root of every random choice.
+    pub seed: u64,
+}
+
+/// A named input of a scenario.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parameter {
+    /// What `--set` calls it.
+    pub name: String,
+    /// Its value when it is not set.
+    pub default: String,
+}
+
+impl Parameter {
+    /// A parameter with this default.
+    pub fn new(name: &str, default: impl fmt::Display) -> Self {
+        Self { name: name.into(), default: default.to_string() }
+    }
+}
+
+/// What chooses faults.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Strategy {
+    /// About 1% loss and duplication, and restarts at random times.
+    Plain,
+    /// High, fixed random rates.
+    Dense,
+    /// Priorities for each pair of nodes.
+    Pct,
+    /// Faults aimed by what the nodes are doing.
+    #[default]
+    Guided,
+}
+
+impl Strategy {
+    /// Every strategy.
+    pub const ALL: [Self; 4] = [Self::Plain, Self::Dense, Self::Pct, Self::Guided];
+
+    /// The name used in commands and suites.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Plain => "plain",
+            Self::Dense => "dense",
+            Self::Pct => "pct",
+            Self::Guided => "guided",
+        }
+    }
+}
+
+impl FromStr for Strategy {
+    type Err = String;
+    fn from_str(name: &str) -> Result<Self, String> {
+        Self::ALL.into_iter().find(|strategy| strategy.name() == name).ok_or_else(|| {
+            format!("there is no strategy `{name}`; choose from {}", Self::ALL.map(Self::name).join(", "))
+        })
+    }
+}
+
+impl fmt::Display for Strategy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}

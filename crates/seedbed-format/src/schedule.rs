@@ -1,0 +1,150 @@
+//! The decisions that made a run what it was.
+//!
+//! Each decision is keyed by its cause, so deleting one leaves the others in place. Each fault
+//! carries its own end, so no deletion can leave a node down or a link cut by accident.
+
+use crate::{EventId, NodeId, VirtualTime};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Everything that a replay needs besides the run and its build.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// A constant base latency on links that keep order, in place of the scenario's seeded one.
+    pub latency: Option<Duration>,
+    /// Background nodes that never start, in ascending order.
+    pub absent: Vec<NodeId>,
+    /// Faults and prompted requests, in the order in which they took effect.
+    pub decisions: Vec<Decision>,
+}
+
+/// One fault or prompted request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// What becomes of one datagram.
+    Datagram {
+        /// The id of its send.
+        id: EventId,
+        /// Its sender.
+        from: NodeId,
+        /// Its receiver.
+        to: NodeId,
+        /// What happens to it.
+        fate: Fate,
+    },
+    /// Something done to nodes.
+    Step(Step),
+}
+
+/// A departure from delivering a datagram once, after the base latency.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It is lost.
+    Drop,
+    /// It arrives at another time.
+    Arrive(Arrival),
+    /// A copy arrives as well.
+    Duplicate(Arrival),
+}
+
+/// When a datagram arrives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Arrival {
+    /// This long after it was sent.
+    After(Duration),
+    /// Just after another event.
+    Behind {
+        /// The event that releases it. `None` if none did.
+        event: Option<EventId>,
+        /// How long after the send it arrives without that event.
+        limit: Duration,
+    },
+    /// Near the deadline of one of the receiver's timers.
+    AtTimer {
+        /// The timer.
+        timer: EventId,
+        /// Nanoseconds after the deadline; negative for before it.
+        offset: i32,
+    },
+}
+
+/// An action and its moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Step {
+    /// The root of the ids of the events that it causes.
+    pub id: EventId,
+    /// When it happens.
+    pub when: Trigger,
+    /// What happens.
+    pub action: Action,
+}
+
+/// The moment of a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trigger {
+    /// At a fixed time.
+    At(VirtualTime),
+    /// Some time after a node has handled an event.
+    After {
+        /// The event.
+        event: EventId,
+        /// The wait; zero comes before anything else that the node would have done.
+        delay: Duration,
+    },
+    /// In place of an event that no longer happens. The step's effects inherit that event's id.
+    InPlaceOf {
+        /// The event.
+        event: EventId,
+        /// When it happened.
+        at: VirtualTime,
+    },
+}
+
+/// Something done to nodes. One that finds its node down does nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Asks a node to do something.
+    Prompt(Prompt),
+    /// Crashes a node and boots it again.
+    Restart {
+        /// The node.
+        node: NodeId,
+        /// How long it stays down. `None` is for good.
+        downtime: Option<Duration>,
+        /// Whether it comes back with an empty disk.
+        wiped: bool,
+        /// Whether it comes back at another address.
+        moved: bool,
+    },
+    /// Stops a node from handling anything. Its inputs wait.
+    Pause {
+        /// The node.
+        node: NodeId,
+        /// For how long.
+        duration: Duration,
+    },
+    /// Loses the datagrams that would arrive across a cut.
+    Partition {
+        /// One side.
+        from: Vec<NodeId>,
+        /// The other.
+        to: Vec<NodeId>,
+        /// Whether datagrams from `to` still reach `from`.
+        one_way: bool,
+        /// For how long.
+        duration: Duration,
+    },
+}
+
+/// A request that the scenario turns into a command when its moment comes.
+///
+/// It names the peer instead of holding the peer's address or record, which other decisions change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prompt {
+    /// Who is asked.
+    pub node: NodeId,
+    /// Whom the request concerns.
+    pub peer: Option<NodeId>,
+    /// What is asked, in the scenario's own encoding.
+    pub request: Vec<u8>,
+}

@@ -1,0 +1,80 @@
+//! The one result of a run.
+
+use crate::{Coverage, Digest};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::time::Duration;
+
+/// The four verdicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    /// Every check held.
+    Pass,
+    /// A check failed, and both schedules of the artifact reproduce it.
+    Fail,
+    /// Two attempts of the run had different event logs.
+    Diverged,
+    /// The run hung or died on every try.
+    Inconclusive,
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Pass => "pass",
+            Self::Fail => "fail",
+            Self::Diverged => "diverged",
+            Self::Inconclusive => "inconclusive",
+        })
+    }
+}
+
+/// What reports need to know about a run, without opening its trace.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    /// The result.
+    pub outcome: Outcome,
+    /// The hash of the event log; `None` when inconclusive.
+    pub log_hash: Option<Digest>,
+    /// The digest of the run's trace or artifact file.
+    pub checksum: Digest,
+    /// The number of nodes that booted.
+    pub nodes: u32,
+    /// The number of sends.
+    pub datagrams: u64,
+    /// Processor time of the run's own attempt.
+    pub cpu: Duration,
+    /// Processor time spent afterwards, on replaying and shrinking.
+    pub shrink_cpu: Duration,
+    /// The most memory that an attempt held, in bytes.
+    pub memory: u64,
+    /// How many attempts it took, counting unfinished ones but not replays.
+    pub attempts: u32,
+    /// Present when the outcome is `Fail`.
+    pub failure: Option<FailureSummary>,
+    /// What the run reached.
+    pub coverage: Coverage,
+}
+
+/// Enough of a failure to group it and to choose its group's smallest example.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailureSummary {
+    /// The check's name.
+    pub check: String,
+    /// The way in which it failed; see [`Failure::cause`](crate::Failure::cause).
+    pub cause: String,
+    /// The shrunk failure's message.
+    pub message: String,
+    /// The size of the shrunk schedule.
+    pub shrunk: Shrunk,
+}
+
+/// The size of a shrunk schedule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Shrunk {
+    /// Nodes that boot.
+    pub nodes: u32,
+    /// Faults and prompted requests.
+    pub decisions: u32,
+}

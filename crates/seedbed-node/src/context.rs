@@ -1,0 +1,127 @@
+//! A node's typed view of its driver.
+
+use crate::{Driver, Label, TimerId, VirtualTime};
+use serde::Serialize;
+use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// How a node that emits events of type `E` reaches the world while it handles one input.
+pub struct Context<'a, E> {
+    driver: &'a mut dyn Driver,
+    scratch: &'a mut Vec<u8>,
+    event: PhantomData<fn(E)>,
+}
+
+impl<'a, E: Serialize> Context<'a, E> {
+    /// For drivers. `scratch` holds each event while it is encoded; reuse it between inputs.
+    pub fn new(driver: &'a mut dyn Driver, scratch: &'a mut Vec<u8>) -> Self {
+        Self { driver, scratch, event: PhantomData }
+    }
+
+    /// Where peers reach this boot of the node.
+    pub fn address(&self) -> SocketAddr {
+        self.driver.address()
+    }
+
+    /// Sends a datagram. The label, or just a [`Kind`](crate::Kind), is for tests and logs.
+    pub fn send(&mut self, to: SocketAddr, payload: &[u8], label: impl Into<Label>) {
+        self.driver.send(to, payload, label.into());
+    }
+
+    /// The present time.
+    pub fn now(&self) -> VirtualTime {
+        self.driver.now()
+    }
+
+    /// Calls `on_timer(token)` after `delay`.
+    pub fn set_timer(&mut self, delay: Duration, token: u64) -> TimerId {
+        self.driver.set_timer(self.now() + delay, token, None)
+    }
+
+    /// Sets a timer that waits for `peer`, so that a strategy can race the peer's answer against it.
+    pub fn set_peer_timer(&mut self, peer: SocketAddr, delay: Duration, token: u64) -> TimerId {
+        self.driver.set_timer(self.now() + delay, token, Some(peer))
+    }
+
+    /// Cancels a timer. One that has fired or was cancelled before is ignored.
+    pub fn cancel_timer(&mut self, timer: TimerId) {
+        self.driver.cancel_timer(timer);
+    }
+
+    /// Random bytes.
+    pub fn random<const N: usize>(&mut self) -> [u8; N] {
+        let mut bytes = [0; N];
+        self.driver.fill_random(&mut bytes);
+        bytes
+    }
+
+    /// The value last written to the disk under `name`.
+    pub fn read(&mut self, name: &str) -> Option<&[u8]> {
+        self.driver.read(name)
+    }
+
+    /// Replaces a value on the disk. A crash undoes it until a [`sync`](Self::sync) has finished.
+    pub fn write(&mut self, name: &str, value: &[u8]) {
+        self.driver.write(name, value);
+    }
+
+    /// Starts making the writes so far durable, and calls `on_synced(token)` once they are.
+    pub fn sync(&mut self, token: u64) {
+        self.driver.sync(token);
+    }
+
+    /// Reports an event.
+    pub fn emit(&mut self, event: &E) {
+        encode(self.scratch, event);
+        self.driver.emit(self.scratch);
+    }
+
+    /// Shows a piece of state to checks, until it is published again or the node goes down.
+    pub fn publish(&mut self, name: &str, value: &impl Serialize) {
+        encode(self.scratch, value);
+        self.driver.publish(name, self.scratch);
+    }
+
+    /// The result of a pure function, computed by whichever node of the run needs it first.
+    ///
+    /// `inputs` must hold every byte that the result depends on, so that a corrupt input is a
+    /// different key and meets the real computation.
+    pub fn shared<const N: usize>(
+        &mut self,
+        function: &str,
+        inputs: &[&[u8]],
+        mut compute: impl FnMut() -> [u8; N],
+    ) -> [u8; N] {
+        let mut result = [0; N];
+        self.driver.share(function, inputs, &mut result, &mut |result| result.copy_from_slice(&compute()));
+        result
+    }
+
+    /// [`shared`](Self::shared) for a function whose two inputs commute, such as a key agreement
+    /// named by both public keys.
+    pub fn shared_symmetric<const N: usize>(
+        &mut self,
+        function: &str,
+        [one, other]: [&[u8]; 2],
+        compute: impl FnMut() -> [u8; N],
+    ) -> [u8; N] {
+        self.shared(function, &[one.min(other), one.max(other)], compute)
+    }
+
+    /// Offers a result that this node knows without computing it: a signature just made is valid.
+    pub fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
+        self.driver.supply(function, inputs, result);
+    }
+
+    /// A result that some node has computed or supplied. The node must behave the same without it.
+    pub fn recall<const N: usize>(&mut self, function: &str, inputs: &[&[u8]]) -> Option<[u8; N]> {
+        let mut result = [0; N];
+        self.driver.recall(function, inputs, &mut result).then_some(result)
+    }
+}
+
+fn encode(scratch: &mut Vec<u8>, value: &impl Serialize) {
+    scratch.clear();
+    postcard::to_io(value, scratch).expect("events and published values must be encodable with postcard");
+}

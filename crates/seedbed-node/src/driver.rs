@@ -1,0 +1,82 @@
+//! The pluggable world around a node. Nodes use it through a [`Context`](crate::Context).
+
+use crate::{Label, VirtualTime};
+use std::net::SocketAddr;
+
+/// Sends datagrams, which may be lost, repeated, delayed or reordered.
+pub trait Transport {
+    /// Where peers reach this boot of the node.
+    fn address(&self) -> SocketAddr;
+    /// Sends one datagram.
+    fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label);
+}
+
+/// Names a timer that was set, in order to cancel it. Its value means something only to the driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TimerId(pub u64);
+
+/// Tells the time and sets timers.
+pub trait Clock {
+    /// The present time.
+    fn now(&self) -> VirtualTime;
+    /// Calls `on_timer(token)` at `deadline`. `peer` says whose answer the timer waits for.
+    fn set_timer(&mut self, deadline: VirtualTime, token: u64, peer: Option<SocketAddr>) -> TimerId;
+    /// Cancels a timer. One that has fired or was cancelled before is ignored.
+    fn cancel_timer(&mut self, timer: TimerId);
+}
+
+/// Gives random bytes.
+pub trait Entropy {
+    /// Fills `bytes`.
+    fn fill_random(&mut self, bytes: &mut [u8]);
+}
+
+/// Stores named values. A crash loses every write that no finished sync covers.
+pub trait Disk {
+    /// The value last written under `name`, synced or not.
+    fn read(&mut self, name: &str) -> Option<&[u8]>;
+    /// Replaces the value under `name`, as a whole.
+    fn write(&mut self, name: &str, value: &[u8]);
+    /// Starts making the writes so far durable, and calls `on_synced(token)` once they are.
+    fn sync(&mut self, token: u64);
+}
+
+/// Receives what a node reports, encoded with postcard.
+pub trait Observer {
+    /// Something happened.
+    fn emit(&mut self, event: &[u8]);
+    /// The value called `name` is now `value`, until it is published again or the node goes down.
+    fn publish(&mut self, name: &str, value: &[u8]);
+}
+
+/// Shares the results of pure functions among nodes. The provided methods share nothing.
+///
+/// A key is a function's name followed by the exact bytes of each input.
+pub trait Memo {
+    /// Copies a known result into `result`, and says whether there was one.
+    fn recall(&mut self, _function: &str, _inputs: &[&[u8]], _result: &mut [u8]) -> bool {
+        false
+    }
+
+    /// Makes a result known.
+    fn supply(&mut self, _function: &str, _inputs: &[&[u8]], _result: &[u8]) {}
+
+    /// Recalls a result, or else computes and supplies it.
+    fn share(
+        &mut self,
+        function: &str,
+        inputs: &[&[u8]],
+        result: &mut [u8],
+        compute: &mut dyn FnMut(&mut [u8]),
+    ) {
+        if !self.recall(function, inputs, result) {
+            compute(result);
+            self.supply(function, inputs, result);
+        }
+    }
+}
+
+/// Everything that a node needs.
+pub trait Driver: Transport + Clock + Entropy + Disk + Observer + Memo {}
+
+impl<T: Transport + Clock + Entropy + Disk + Observer + Memo + ?Sized> Driver for T {}

@@ -1,0 +1,42 @@
+//! The state machine that a user writes.
+
+use crate::Context;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fmt::Debug;
+use std::net::SocketAddr;
+
+/// A value that can cross a node's boundary as bytes: a command, an event or a published value.
+///
+/// The encoding is postcard, so untagged enums and flattened or skipped fields do not work.
+pub trait Message: Serialize + DeserializeOwned + Debug + 'static {}
+
+impl<T: Serialize + DeserializeOwned + Debug + 'static> Message for T {}
+
+/// A peer-to-peer node. Each method handles one input and returns without blocking.
+///
+/// A crash forgets the value without dropping it; the next boot starts from the configuration and
+/// whatever was synced to the disk.
+pub trait Node: Sized + 'static {
+    /// What every boot starts from.
+    type Config: 'static;
+    /// What a test or an application can ask of the node.
+    type Command: Message;
+    /// What the node reports. Checks see these, never the node's memory.
+    type Event: Message;
+
+    /// Starts the node, for the first time or after a crash.
+    fn boot(config: &Self::Config, cx: &mut Context<Self::Event>) -> Self;
+
+    /// A datagram arrived.
+    fn on_datagram(&mut self, cx: &mut Context<Self::Event>, from: SocketAddr, payload: &[u8]);
+
+    /// A timer set with this token expired.
+    fn on_timer(&mut self, _cx: &mut Context<Self::Event>, _token: u64) {}
+
+    /// The writes made before [`Context::sync`] was called with this token are now durable.
+    fn on_synced(&mut self, _cx: &mut Context<Self::Event>, _token: u64) {}
+
+    /// A command arrived.
+    fn on_command(&mut self, _cx: &mut Context<Self::Event>, _command: Self::Command) {}
+}

@@ -7,6 +7,7 @@
 mod attempt;
 mod digest;
 pub mod log;
+pub mod protocol;
 mod run;
 pub mod schedule;
 mod verdict;

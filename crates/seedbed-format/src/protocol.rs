@@ -1,0 +1,312 @@
+//! What a runner and a build say to each other.
+//!
+//! A build started with [`SERVE`] in its environment does not run its tests. It writes a [`Hello`] to
+//! stdout and then serves attempts, one at a time, until stdin closes:
+//!
+//! ```text
+//! runner → build   Terms, Attempt                                    (send_attempt)
+//! build → runner   Reply::Entries…, Reply::Ending?, Reply::Report    (receive_result)
+//! ```
+//!
+//! Each message is a frame: the bytes `seed`, [`VERSION`] and the body's length as little-endian
+//! `u32`s, and a postcard body. The fork server passes on the attempt and its process's whole frames
+//! undecoded, and adds the report. Node output never reaches the build's stdout.
+
+use std::fmt;
+use std::io::{self, Read, Write};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::log::Entry;
+use crate::{Attempt, Ending, Parameter};
+
+/// The environment variable that turns a build into a fork server. Its value is ignored.
+pub const SERVE: &str = "SEEDBED_SERVE";
+
+/// Changes whenever the encoding of any message does.
+pub const VERSION: u32 = 1;
+
+/// The longest body that a frame may have.
+pub const MAX_BODY: usize = 1 << 31;
+
+const MAGIC: [u8; 4] = *b"seed";
+
+/// A build's first message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    /// The registered scenarios, sorted by name.
+    pub scenarios: Vec<ScenarioListing>,
+    /// The guards that this kernel withholds. If there are any, say so and repeat every run.
+    pub withheld: Vec<Guard>,
+}
+
+/// One scenario of a build.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScenarioListing {
+    /// The name by which runs select it.
+    pub name: String,
+    /// Its parameters, in the order declared.
+    pub parameters: Vec<Parameter>,
+}
+
+/// A part of the seal that needs the kernel's consent. It displays as a sentence for the user.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Guard {
+    /// Switching address randomisation off. A build linked without PIE does not need it.
+    FixedAddresses,
+    /// Trapping system calls that bypass the C library's entry points.
+    SystemCalls,
+    /// Trapping reads of the processor's cycle counter.
+    CycleCounter,
+}
+
+impl fmt::Display for Guard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::FixedAddresses => {
+                "this kernel will not switch address randomisation off, so code addresses vary; \
+                 link with `-C relocation-model=static` to fix them"
+            }
+            Self::SystemCalls => {
+                "this kernel withholds syscall user dispatch, so only common C library calls are refused"
+            }
+            Self::CycleCounter => {
+                "this kernel will not trap `rdtsc`, so a node can read the real cycle counter"
+            }
+        })
+    }
+}
+
+/// The conditions under which one attempt executes. None of them can change its event log.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// When to give up.
+    pub limits: Limits,
+    /// Which `tracing` events to print, written like `RUST_LOG`. When set, the attempt's output is
+    /// also copied to the build's stderr as it appears.
+    pub log_filter: Option<String>,
+}
+
+/// What an attempt may use before it is ended as unfinished.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    /// Processor time. Time spent frozen, stopped or waiting for a core does not count.
+    pub cpu: Duration,
+    /// Time without any use of the processor, while the build itself is running.
+    pub stuck: Duration,
+    /// Bytes allocated at once by the simulator and its nodes.
+    pub memory: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { cpu: Duration::from_secs(90), stuck: Duration::from_secs(90), memory: 2 << 30 }
+    }
+}
+
+/// One message of a build's answer to an attempt.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The next entries of the event log, if the attempt asked for them.
+    Entries(Vec<Entry>),
+    /// The ending. It counts only if the report says that the process finished.
+    Ending(Box<Ending>),
+    /// The last message.
+    Report(Report),
+}
+
+/// How an attempt's process ended.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// What it used.
+    pub usage: Usage,
+    /// Why there is no ending, if there is none.
+    pub unfinished: Option<Unfinished>,
+    /// The end of what it printed, each line tagged with node and virtual time.
+    pub output: String,
+}
+
+/// What an attempt's process used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// User and system time.
+    pub cpu: Duration,
+    /// Peak resident bytes.
+    pub peak_memory: u64,
+}
+
+/// Why an attempt has no ending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Unfinished {
+    /// It reached [`Limits::cpu`].
+    #[error("still running after {0:?} of processor time")]
+    Cpu(Duration),
+    /// It reached [`Limits::stuck`].
+    #[error("made no progress for {0:?}")]
+    Stuck(Duration),
+    /// It reached [`Limits::memory`].
+    #[error("needed more than {} MiB of memory", .0 >> 20)]
+    Memory(u64),
+    /// Its process died, as the text describes.
+    #[error("{0}")]
+    Died(String),
+}
+
+/// All that a runner learns from one attempt.
+#[derive(Clone, Debug)]
+pub struct AttemptResult {
+    /// The ending, or why there is none.
+    pub ending: Result<Ending, Unfinished>,
+    /// What the process used.
+    pub usage: Usage,
+    /// As in [`Report::output`].
+    pub output: String,
+}
+
+/// Why a message could not be sent or received.
+#[derive(Debug, thiserror::Error)]
+pub enum ProtocolError {
+    /// The other side closed its end.
+    #[error("the other process closed the connection")]
+    Closed,
+    /// The bytes are not a frame.
+    #[error("the program did not answer as a seedbed build; does it contain a `#[seedbed::test]`?")]
+    NotABuild,
+    /// The two sides come from different releases.
+    #[error("the other process speaks protocol {0} and this one {VERSION}; use one seedbed release for both")]
+    Version(u32),
+    /// The body exceeds [`MAX_BODY`].
+    #[error("a message of {0} bytes exceeds the limit of {MAX_BODY}")]
+    TooLong(usize),
+    /// The body is not the expected message.
+    #[error("malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// The pipe failed.
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for ProtocolError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::BrokenPipe => Self::Closed,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+/// Asks a build to execute `attempt`.
+pub fn send_attempt(to: &mut impl Write, terms: &Terms, attempt: &Attempt) -> Result<(), ProtocolError> {
+    // One write wakes the build once.
+    let mut frames = Vec::new();
+    send(&mut frames, terms)?;
+    send(&mut frames, attempt)?;
+    to.write_all(&frames)?;
+    Ok(to.flush()?)
+}
+
+/// Waits for the answer to [`send_attempt`], passing log entries to `on_entry` as they arrive.
+pub fn receive_result(
+    from: &mut impl Read,
+    mut on_entry: impl FnMut(Entry),
+) -> Result<AttemptResult, ProtocolError> {
+    let mut ending = Err(Unfinished::Died("its process exited without an ending".into()));
+    loop {
+        match receive(from)? {
+            Reply::Entries(entries) => entries.into_iter().for_each(&mut on_entry),
+            Reply::Ending(sent) => ending = Ok(*sent),
+            Reply::Report(Report { usage, unfinished, output }) => {
+                return Ok(AttemptResult { ending: unfinished.map_or(ending, Err), usage, output });
+            }
+        }
+    }
+}
+
+/// Writes `message` as one frame, without flushing.
+pub fn send(to: &mut impl Write, message: &impl Serialize) -> Result<(), ProtocolError> {
+    let body = postcard::to_stdvec(message)?;
+    if body.len() > MAX_BODY {
+        return Err(ProtocolError::TooLong(body.len()));
+    }
+    to.write_all([MAGIC, VERSION.to_le_bytes(), (body.len() as u32).to_le_bytes()].as_flattened())?;
+    Ok(to.write_all(&body)?)
+}
+
+/// Reads one frame and decodes it.
+pub fn receive<T: DeserializeOwned>(from: &mut impl Read) -> Result<T, ProtocolError> {
+    Ok(postcard::from_bytes(&receive_body(from)?)?)
+}
+
+/// Reads one frame and leaves its body encoded.
+pub fn receive_body(from: &mut impl Read) -> Result<Vec<u8>, ProtocolError> {
+    let mut body = vec![0; receive_header(from)?];
+    from.read_exact(&mut body)?;
+    Ok(body)
+}
+
+/// The length of the frame at the start of `bytes`, if all of it is there.
+pub fn whole_frame(bytes: &[u8]) -> Option<usize> {
+    let mut rest = bytes;
+    let body = receive_header(&mut rest).ok()?;
+    (body <= rest.len()).then(|| bytes.len() - rest.len() + body)
+}
+
+/// Returns the length of the body that follows.
+fn receive_header(from: &mut impl Read) -> Result<usize, ProtocolError> {
+    let mut word = || {
+        let mut bytes = [0; 4];
+        from.read_exact(&mut bytes).map(|()| bytes)
+    };
+    if word()? != MAGIC {
+        return Err(ProtocolError::NotABuild);
+    }
+    let version = u32::from_le_bytes(word()?);
+    if version != VERSION {
+        return Err(ProtocolError::Version(version));
+    }
+    match u32::from_le_bytes(word()?) as usize {
+        length @ ..=MAX_BODY => Ok(length),
+        length => Err(ProtocolError::TooLong(length)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn frame(message: &impl Serialize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        send(&mut bytes, message).unwrap();
+        bytes
+    }
+
+    fn report(unfinished: Option<Unfinished>) -> Vec<u8> {
+        frame(&Reply::Report(Report { usage: Usage::default(), unfinished, output: String::new() }))
+    }
+
+    #[test]
+    fn a_clean_exit_without_an_ending_is_unfinished() {
+        let result = receive_result(&mut report(None).as_slice(), drop).unwrap();
+        assert!(matches!(result.ending, Err(Unfinished::Died(_))));
+    }
+
+    #[test]
+    fn a_frame_cut_short_anywhere_is_no_frame() {
+        let whole = report(Some(Unfinished::Memory(1)));
+        for length in 0..whole.len() {
+            assert_eq!(whole_frame(&whole[..length]), None);
+            assert!(matches!(receive_result(&mut &whole[..length], drop), Err(ProtocolError::Closed)));
+        }
+        assert_eq!(whole_frame(&whole.repeat(2)), Some(whole.len()));
+    }
+
+    #[test]
+    fn other_programs_and_other_releases_are_named() {
+        assert!(matches!(receive::<Hello>(&mut &b"\nrunning 3 tests\n"[..]), Err(ProtocolError::NotABuild)));
+        let mut newer = frame(&0u8);
+        newer[4..8].copy_from_slice(&99u32.to_le_bytes());
+        assert!(matches!(receive::<u8>(&mut newer.as_slice()), Err(ProtocolError::Version(99))));
+    }
+}

@@ -27,6 +27,8 @@
 //! }
 //! ```
 
+pub mod discovery;
+
 mod context;
 mod driver;
 mod label;

@@ -1,0 +1,73 @@
+//! What a discovery node says and is told, so that the discovery kit can drive it and judge it.
+//!
+//! A node takes [`Command`]s, emits [`Event`]s, labels its datagrams with a [`kind`], and implements
+//! [`Discovery`]. The kit never reads a packet or a node's memory. A node that cannot emit an event says so in
+//! its [`Profile`], and the checks that need the event are listed as not exercised.
+//!
+//! A storm emits millions of events, so they carry short tags in place of ids and records.
+
+mod command;
+mod event;
+mod profile;
+mod record;
+
+pub use command::{Command, Query, Ticket};
+pub use event::{Event, LookupId, Origin, Reply, RequestId};
+pub use profile::{Profile, Reports};
+pub use record::{Digest, PeerId, PeerTag, Record, RecordTag, RecordTags};
+
+use std::net::SocketAddr;
+
+use crate::Node;
+
+/// The kinds of datagram in a discovery protocol, for labels.
+pub mod kind {
+    crate::kinds! {
+        /// An undecryptable packet, sent to draw a challenge.
+        Opener,
+        /// WHOAREYOU. One that is sent again has the same bytes.
+        Challenge,
+        /// The answer to a challenge. It is first sent while that challenge is being handled.
+        Handshake,
+        /// A liveness request.
+        Ping,
+        /// The reply to a `Ping`.
+        Pong,
+        /// A request for records.
+        FindNodes,
+        /// One part of the reply to a `FindNodes`, labelled with its place and the total.
+        Nodes,
+        /// A request in an application protocol.
+        TalkRequest,
+        /// The reply to a `TalkRequest`.
+        TalkReply,
+        /// An encrypted message that the labeller cannot read.
+        Message,
+    }
+}
+
+/// The most bytes that a datagram may hold.
+pub const DATAGRAM_LIMIT: usize = 1280;
+
+/// The most bytes that the kit asks a node to carry in its record, which discv5 limits to 300 in all.
+pub const PAYLOAD_LIMIT: usize = 140;
+
+/// Who a node is. It stays the same across restarts, even those that lose the disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// Uniformly random bytes from which the node derives its key.
+    pub secret: [u8; 32],
+    /// Application data for the node's first record; often empty. Larger records split replies further.
+    pub payload: Vec<u8>,
+}
+
+/// A node that the discovery kit can run.
+pub trait Discovery: Node<Command = Command, Event = Event> {
+    /// The timeouts that a node with this configuration keeps to, and the events that it emits.
+    fn profile(config: &Self::Config) -> Profile;
+
+    /// The record that a node with this identity publishes when it first boots at `addr`.
+    ///
+    /// The kit uses it to name bootnodes, and to fill tables with nodes that take no part in a run.
+    fn first_record(identity: &Identity, addr: SocketAddr) -> Record;
+}

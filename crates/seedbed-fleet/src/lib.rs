@@ -1,4 +1,6 @@
 //! Sweeps seedbed runs over many machines, with one durable verdict each.
 
+pub mod builds;
 pub mod config;
+pub mod sandbox;
 pub mod wire;

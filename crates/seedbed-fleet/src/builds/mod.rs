@@ -1,0 +1,24 @@
+//! How a build travels from its submitter to every worker.
+//!
+//! The submitter turns the executable into a [`Pack`] of compressed chunks, which the ledger stores. The
+//! leader gives each worker the pack's [`Manifest`] and a [`Source`] from a binary tree ([`Sources`]). A
+//! worker checks each chunk against the manifest and passes it on at once, so a whole fleet takes little
+//! longer than two copies over one link, and a bad source can waste time but never spread a wrong byte.
+
+mod cache;
+mod pack;
+mod sources;
+mod transfer;
+
+pub use cache::{Cache, CachedBuild};
+pub use pack::{BUILD_SIZE_MAX, Manifest, Pack, PackError};
+pub use sources::{Source, Sources, TREE_LIFETIME};
+pub use transfer::{Relay, serve_pack};
+
+/// An executable's stand-in that spans several chunks and compresses about as well.
+#[cfg(test)]
+pub(crate) fn sample_build(seed: u8, size: usize) -> Vec<u8> {
+    let mut bytes = vec![0; size];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    bytes.iter().map(|byte| byte & 3).collect()
+}

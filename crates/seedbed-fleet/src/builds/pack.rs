@@ -1,0 +1,180 @@
+//! A build as it is stored and sent: a manifest, then chunks that are compressed and checked one by one.
+//!
+//! A [`Pack`] always holds exactly the chunks that its manifest names. Whether they add up to the
+//! manifest's digest is known only on unpacking, which checks it.
+
+use std::io::{self, Write};
+
+use bytes::Bytes;
+use seedbed_format::Digest;
+use serde::{Deserialize, Serialize};
+
+/// The largest executable that a fleet accepts.
+pub const BUILD_SIZE_MAX: u64 = 1 << 30;
+
+/// Each hop of the tree delays a build by one chunk, while smaller chunks compress worse.
+const CHUNK_SIZE: usize = 512 << 10;
+
+const COMPRESSION_LEVEL: i32 = 1;
+
+/// Starts every pack, and carries the format's version.
+const MAGIC: &[u8] = b"seedbed pack 1\n";
+
+/// Why a pack was refused.
+#[derive(Debug, thiserror::Error)]
+pub enum PackError {
+    /// The executable is larger than [`BUILD_SIZE_MAX`].
+    #[error("the build has {0} bytes, and the limit is {BUILD_SIZE_MAX}")]
+    TooLarge(u64),
+    /// The bytes are not a pack, or not the pack that they claim to be.
+    #[error("the packed build is damaged: {0}")]
+    Damaged(&'static str),
+    /// The executable could not be compressed or written.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// All that a worker needs in order to check a build's chunks, whoever sends them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The digest of the executable.
+    pub digest: Digest,
+    /// The executable's size in bytes.
+    pub size: u64,
+    pub(super) chunks: Vec<ChunkName>,
+}
+
+/// The length and digest of a compressed chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ChunkName {
+    pub length: u32,
+    digest: Digest,
+}
+
+impl ChunkName {
+    pub fn of(chunk: &[u8]) -> Self {
+        Self { length: chunk.len() as u32, digest: Digest::of(chunk) }
+    }
+}
+
+/// A compressed build.
+#[derive(Clone, Debug)]
+pub struct Pack {
+    pub(super) manifest: Manifest,
+    pub(super) chunks: Vec<Bytes>,
+}
+
+impl Pack {
+    /// Compresses an executable, on every core.
+    pub fn new(executable: &[u8]) -> Result<Self, PackError> {
+        use rayon::prelude::*;
+        let size = within_limit(executable.len() as u64)?;
+        let chunks: Vec<_> = executable
+            .par_chunks(CHUNK_SIZE)
+            .map(|piece| zstd::bulk::compress(piece, COMPRESSION_LEVEL).map(Bytes::from))
+            .collect::<io::Result<_>>()?;
+        let names = chunks.iter().map(|chunk| ChunkName::of(chunk)).collect();
+        Ok(Self { manifest: Manifest { digest: Digest::of(executable), size, chunks: names }, chunks })
+    }
+
+    /// Reads what [`Pack::bytes`] wrote, checking every chunk.
+    pub fn parse(bytes: Bytes) -> Result<Self, PackError> {
+        let body = bytes.strip_prefix(MAGIC).ok_or(PackError::Damaged("it is not a pack of this version"))?;
+        let (manifest, mut rest) = postcard::take_from_bytes::<Manifest>(body)
+            .map_err(|_| PackError::Damaged("its manifest is unreadable"))?;
+        if within_limit(manifest.size)?.div_ceil(CHUNK_SIZE as u64) != manifest.chunks.len() as u64 {
+            return Err(PackError::Damaged("its chunks do not fit its size"));
+        }
+        let mut chunks = Vec::new();
+        for name in &manifest.chunks {
+            let chunk =
+                rest.split_off(..name.length as usize).ok_or(PackError::Damaged("it is cut short"))?;
+            if ChunkName::of(chunk) != *name {
+                return Err(PackError::Damaged("a chunk differs from its digest"));
+            }
+            chunks.push(bytes.slice_ref(chunk));
+        }
+        Ok(Self { manifest, chunks })
+    }
+
+    /// The pack as one string of bytes, for the ledger.
+    pub fn bytes(&self) -> Vec<u8> {
+        let mut bytes =
+            postcard::to_extend(&self.manifest, MAGIC.to_vec()).expect("a manifest always encodes");
+        self.chunks.iter().for_each(|chunk| bytes.extend_from_slice(chunk));
+        bytes
+    }
+
+    /// Names the build and its chunks.
+    pub fn manifest(&self) -> &Manifest {
+        &self.manifest
+    }
+
+    /// The executable, checked against its digest.
+    pub fn unpack(&self) -> Result<Vec<u8>, PackError> {
+        let mut executable = Vec::new();
+        self.unpack_into(&mut executable)?;
+        Ok(executable)
+    }
+
+    /// Writes the executable. After an error, what was written must not be used.
+    pub(super) fn unpack_into(&self, output: &mut impl Write) -> Result<(), PackError> {
+        let mut decompressor = zstd::bulk::Decompressor::new()?;
+        let mut piece = Vec::with_capacity(CHUNK_SIZE);
+        let mut hasher = blake3::Hasher::new();
+        for chunk in &self.chunks {
+            decompressor
+                .decompress_to_buffer(chunk, &mut piece)
+                .map_err(|_| PackError::Damaged("a chunk does not decompress"))?;
+            hasher.update(&piece);
+            output.write_all(&piece)?;
+        }
+        if Digest::from(hasher.finalize()) != self.manifest.digest {
+            return Err(PackError::Damaged("its contents differ from the build's digest"));
+        }
+        Ok(())
+    }
+}
+
+fn within_limit(size: u64) -> Result<u64, PackError> {
+    if size > BUILD_SIZE_MAX { Err(PackError::TooLarge(size)) } else { Ok(size) }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::builds::sample_build;
+
+    #[test]
+    fn builds_of_awkward_sizes_come_back_whole() {
+        for size in [0, 1, CHUNK_SIZE - 1, CHUNK_SIZE, 2 * CHUNK_SIZE + 1] {
+            let build = sample_build(1, size);
+            let stored = Pack::new(&build).unwrap().bytes();
+            assert!(Pack::parse(stored.into()).unwrap().unpack().unwrap() == build, "{size} bytes");
+        }
+    }
+
+    #[test]
+    fn a_pack_that_claims_another_digest_does_not_unpack() {
+        let mut pack = Pack::new(b"one build").unwrap();
+        pack.manifest.digest = Digest::of(b"another build");
+        assert!(pack.unpack().unwrap_err().to_string().contains("differ from the build's digest"));
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn damage_never_yields_other_contents(at: prop::sample::Index, flip in 1..=255u8, cut: bool) {
+            let build = sample_build(2, 600);
+            let mut stored = Pack::new(&build).unwrap().bytes();
+            let at = at.index(stored.len());
+            if cut { stored.truncate(at) } else { stored[at] ^= flip }
+            if let Ok(contents) = Pack::parse(stored.into()).and_then(|pack| pack.unpack()) {
+                prop_assert!(!cut && contents == build);
+            }
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Confines a build, since a sweep runs a submitter's code on every worker.
+//!
+//! A worker starts each build through the hidden `seedbed sandbox` command, which calls [`enter`] and then
+//! becomes the build. From then on the process and its children:
+//!
+//! - run as `nobody` if the worker is root, and can never gain privileges;
+//! - read only the build, system libraries and `/proc`, and write nowhere (Landlock);
+//! - make only the system calls in `ALLOWED`, none of which opens a socket or changes a file (seccomp);
+//! - see none of the worker's environment.
+//!
+//! Known gap: before Linux 6.12, a run on a worker that is not root can signal that user's processes.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use anyhow::{Context, Result, ensure};
+use landlock::{
+    ABI, Access, AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope,
+    path_beneath_rules,
+};
+use rustix::process::{Gid, Uid};
+use seccompiler::{
+    BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
+};
+
+/// The user and group id of `nobody`.
+const NOBODY: u32 = 65_534;
+
+/// Runs yield the core to the worker, which must relay builds and answer the leader while they compute.
+const NICENESS: i32 = 5;
+
+/// What the dynamic loader needs, and a run's view of itself.
+const READABLE: &[&str] = &[
+    "/lib",
+    "/lib64",
+    "/usr/lib",
+    "/usr/lib64",
+    "/usr/local/lib",
+    "/nix/store",
+    "/etc/ld.so.cache",
+    "/proc",
+    "/dev/urandom",
+];
+
+/// System calls that a build may make with any arguments. [`system_call_filter`] adds a few with conditions.
+#[rustfmt::skip]
+const ALLOWED: &[i64] = {
+    use libc::*;
+    &[
+        // Memory.
+        SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_mincore, SYS_msync,
+        SYS_memfd_create, SYS_membarrier,
+        // Descriptors. Landlock decides what may be opened.
+        SYS_open, SYS_openat, SYS_close, SYS_close_range, SYS_read, SYS_readv, SYS_pread64, SYS_write,
+        SYS_writev, SYS_pwrite64, SYS_lseek, SYS_ftruncate, SYS_fcntl, SYS_dup, SYS_dup2, SYS_dup3, SYS_pipe,
+        SYS_pipe2, SYS_sendto, SYS_sendmsg, SYS_recvfrom, SYS_recvmsg, SYS_shutdown, SYS_stat, SYS_lstat,
+        SYS_fstat, SYS_newfstatat, SYS_statx, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_readlink,
+        SYS_readlinkat, SYS_getcwd, SYS_getdents64,
+        // Waiting and time.
+        SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_wait,
+        SYS_epoll_pwait, SYS_eventfd2, SYS_futex, SYS_pause, SYS_sched_yield, SYS_nanosleep,
+        SYS_clock_nanosleep, SYS_clock_gettime, SYS_clock_getres, SYS_gettimeofday, SYS_time, SYS_alarm,
+        SYS_setitimer, SYS_timer_create, SYS_timer_settime, SYS_timer_delete, SYS_timerfd_create,
+        SYS_timerfd_settime, SYS_restart_syscall,
+        // Processes and signals.
+        SYS_fork, SYS_vfork, SYS_execve, SYS_execveat, SYS_exit, SYS_exit_group, SYS_wait4, SYS_waitid,
+        SYS_kill, SYS_tgkill, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_setpgid, SYS_rt_sigaction,
+        SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigtimedwait, SYS_rt_sigsuspend, SYS_sigaltstack,
+        SYS_signalfd4,
+        // A process's own settings. Builds seal their runs further with `seccomp`.
+        SYS_arch_prctl, SYS_prctl, SYS_personality, SYS_seccomp, SYS_rseq, SYS_set_tid_address,
+        SYS_set_robust_list, SYS_getrlimit, SYS_setrlimit, SYS_getrusage, SYS_times, SYS_getrandom,
+        SYS_getpid, SYS_getppid, SYS_getpgrp, SYS_gettid, SYS_getuid, SYS_geteuid, SYS_getgid, SYS_getegid,
+        SYS_sched_getaffinity, SYS_getcpu, SYS_uname, SYS_sysinfo,
+    ]
+};
+
+/// How a worker starts its builds.
+#[derive(Clone, Debug)]
+pub struct Sandbox {
+    seedbed: PathBuf,
+    secret: PathBuf,
+}
+
+impl Sandbox {
+    /// Tries the sandbox once through the `seedbed` executable, so that a machine which cannot hide the
+    /// file `secret` from runs says so before it takes any work.
+    pub fn new(seedbed: &Path, secret: &Path) -> Result<Self> {
+        let sandbox = Self { seedbed: seedbed.into(), secret: secret.into() };
+        let trial = Command::new(seedbed)
+            .args(&sandbox.prefix()[1..])
+            .stdin(Stdio::null())
+            .output()
+            .with_context(|| format!("cannot start {}", seedbed.display()))?;
+        let complaint = String::from_utf8_lossy(&trial.stderr);
+        ensure!(trial.status.success(), "this machine cannot confine runs: {}", complaint.trim());
+        Ok(sandbox)
+    }
+
+    /// The words to put before a build's path and arguments.
+    pub fn prefix(&self) -> Vec<OsString> {
+        vec![(&self.seedbed).into(), "sandbox".into(), "--hide".into(), (&self.secret).into(), "--".into()]
+    }
+}
+
+/// Confines this process, checks that `secret` can no longer be read, and becomes `command`.
+///
+/// Returns `Ok` only if `command` is empty. The confinement binds the calling thread and what it executes.
+pub fn enter(secret: &Path, command: &[OsString]) -> Result<()> {
+    let Some((build, arguments)) = command.split_first() else { return confine(None, secret) };
+    // Opened first, because `nobody` may be unable to walk the path to the worker's cache.
+    let file = File::open(build).with_context(|| format!("cannot open {}", build.display()))?;
+    confine(Some(&file), secret)?;
+    match execute(&file, arguments).with_context(|| format!("cannot execute {}", build.display()))? {}
+}
+
+fn execute(build: &File, arguments: &[OsString]) -> std::io::Result<Infallible> {
+    Err(Command::new(format!("/proc/self/fd/{}", build.as_raw_fd()))
+        .arg0("build")
+        .args(arguments)
+        .env_clear()
+        .envs(std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SEEDBED_")))
+        .exec())
+}
+
+fn confine(build: Option<&File>, secret: &Path) -> Result<()> {
+    rustix::process::nice(NICENESS)?;
+    let is_root = rustix::process::geteuid().is_root();
+    if is_root {
+        become_nobody().context("cannot switch to the user `nobody`")?;
+    }
+    rustix::thread::set_no_new_privs(true)?;
+    rustix::thread::clear_ambient_capability_set()?;
+    let files = restrict_files(build).context("cannot apply Landlock")?;
+    ensure!(
+        is_root || files != RulesetStatus::NotEnforced,
+        "the kernel lacks Landlock; use Linux 5.13 or later with Landlock enabled, or start the worker as root"
+    );
+    seccompiler::apply_filter(&system_call_filter()?).context("cannot apply seccomp")?;
+    ensure!(File::open(secret).is_err(), "runs could read {}; move it or make it private", secret.display());
+    Ok(())
+}
+
+fn become_nobody() -> rustix::io::Result<()> {
+    let (user, group) = (Uid::from_raw(NOBODY), Gid::from_raw(NOBODY));
+    rustix::thread::set_thread_groups(&[])?;
+    rustix::thread::set_thread_res_gid(group, group, group)?;
+    rustix::thread::set_thread_res_uid(user, user, user)
+}
+
+/// Landlock also keeps the process from tracing, or reading the memory of, any process outside.
+fn restrict_files(build: Option<&File>) -> Result<RulesetStatus, landlock::RulesetError> {
+    let abi = ABI::V6;
+    let runnable = AccessFs::ReadFile | AccessFs::Execute;
+    let status = Ruleset::default()
+        .handle_access(AccessFs::from_all(abi))?
+        .scope(Scope::from_all(abi))?
+        .create()?
+        .add_rules(path_beneath_rules(READABLE, AccessFs::from_read(abi)))?
+        .add_rules(path_beneath_rules(["/dev/null"], AccessFs::ReadFile | AccessFs::WriteFile))?
+        .add_rules(build.map(|file| Ok::<_, landlock::RulesetError>(PathBeneath::new(file, runnable))))?
+        .restrict_self()?;
+    Ok(status.ruleset)
+}
+
+/// Anything unlisted fails with `ENOSYS`, which libc answers by trying an older call.
+fn system_call_filter() -> Result<BpfProgram> {
+    use SeccompCmpOp::{Eq, MaskedEq};
+    let when = |argument, test, value: u64| {
+        SeccompRule::new(vec![SeccompCondition::new(argument, SeccompCmpArgLen::Dword, test, value)?])
+    };
+    let socket_type = |kind: i32| when(1, MaskedEq(0xf), kind as u64);
+    let request = |request: libc::Ioctl| when(1, Eq, request);
+
+    let mut rules: BTreeMap<_, _> = ALLOWED.iter().map(|&call| (call, Vec::new())).collect();
+    rules.extend([
+        // Not datagram pairs: either end of one can send to any named socket.
+        (libc::SYS_socketpair, vec![socket_type(libc::SOCK_STREAM)?, socket_type(libc::SOCK_SEQPACKET)?]),
+        // A new user namespace would hand back capabilities.
+        (libc::SYS_clone, vec![when(0, MaskedEq(libc::CLONE_NEWUSER as u64), 0)?]),
+        // Its own limits, and not the worker's.
+        (libc::SYS_prlimit64, vec![when(0, Eq, 0)?]),
+        (libc::SYS_ioctl, vec![request(libc::FIONBIO)?, request(libc::FIONREAD)?, request(libc::FIOCLEX)?]),
+    ]);
+    let refuse = SeccompAction::Errno(libc::ENOSYS as u32);
+    let filter = SeccompFilter::new(rules, refuse, SeccompAction::Allow, std::env::consts::ARCH.try_into()?)?;
+    Ok(filter.try_into()?)
+}

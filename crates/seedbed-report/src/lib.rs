@@ -1,1 +1,26 @@
-//! Renders seedbed failures and sweeps.
+//! Renders failures and sweeps for people and tools.
+//!
+//! A [`Tally`] is fed verdict by verdict and decides the exit [`Status`]. With the `cli` feature, a
+//! `Reporter` wraps one and does all the printing and writing that a command needs.
+//!
+//! Names, messages and events are the user's text. Every renderer here keeps them as text: they
+//! cannot become markup, terminal codes or shell syntax.
+
+mod closing;
+#[cfg(feature = "cli")]
+pub mod json;
+#[cfg(feature = "cli")]
+mod progress;
+#[cfg(feature = "cli")]
+mod reporter;
+mod status;
+mod tally;
+mod text;
+
+#[cfg(feature = "cli")]
+pub use progress::say;
+#[cfg(feature = "cli")]
+pub use reporter::{Output, Reporter};
+pub use status::Status;
+pub use tally::{Audits, Saved, Tally, Totals};
+pub use text::shell_word;

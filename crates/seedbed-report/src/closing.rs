@@ -1,0 +1,123 @@
+//! The closing report, as plain text. What needs attention comes last, next to the prompt.
+
+use crate::tally::{Example, Group};
+use crate::text::{counted, grouped, printable, rounded};
+use crate::{Status, Tally};
+use seedbed_format::Outcome;
+use std::fmt;
+
+/// How many entries of one list a terminal gets.
+const SHOWN_MAX: usize = 20;
+
+impl Tally {
+    /// The totals in one line. They add up to the number planned.
+    pub fn headline(&self) -> String {
+        let totals = self.totals;
+        format!(
+            "{}: {} passed, {} failed, {} diverged, {} inconclusive, {} pending",
+            counted(self.planned, "run"),
+            grouped(totals.pass),
+            grouped(totals.fail),
+            grouped(totals.diverged),
+            grouped(totals.inconclusive),
+            grouped(self.pending()),
+        )
+    }
+
+    /// The work done, in one line.
+    pub(crate) fn effort(&self) -> String {
+        format!(
+            "{}; processor time {} running, {} replaying and shrinking",
+            counted(self.datagrams, "datagram"),
+            rounded(self.cpu),
+            rounded(self.shrink_cpu),
+        )
+    }
+
+    /// The audits in one line, if there are any.
+    pub(crate) fn audit_line(&self) -> Option<String> {
+        let (done, pending, mismatched) = (self.audits.done, self.audits.pending, self.mismatch_count);
+        (done + pending + mismatched > 0).then(|| {
+            format!(
+                "{} done, {} mismatched, {} pending",
+                grouped(done),
+                grouped(mismatched),
+                grouped(pending)
+            )
+        })
+    }
+
+    /// The listed runs that diverged or were inconclusive.
+    pub(crate) fn undecided(&self) -> Vec<&Example> {
+        let listed = self.scenarios.values().flat_map(|scenario| &scenario.listed);
+        listed.filter(|example| example.outcome != Outcome::Fail).collect()
+    }
+
+    fn write_coverage(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let reached = self.reached();
+        if !reached.is_empty() {
+            writeln!(f, "Reached")?;
+        }
+        for (name, reached) in reached {
+            let (times, runs) = (grouped(reached.times), counted(reached.runs, "run"));
+            writeln!(f, "  {:<36} {times:>13} in {runs}", printable(name))?;
+        }
+        for (scenario, check) in self.unexercised() {
+            writeln!(f, "Never exercised: {} in {}", printable(check), printable(scenario))?;
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Tally {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_coverage(f)?;
+        if !self.unfinished.is_empty() {
+            writeln!(f, "Inconclusive attempts")?;
+        }
+        write_some(f, self.unfinished.iter(), |f, (reason, of)| {
+            writeln!(f, "  {} × {} (first in run {})", grouped(of.attempts), printable(reason), of.first_run)
+        })?;
+        if let Some(audits) = self.audit_line() {
+            writeln!(f, "Audits: {audits}")?;
+        }
+        writeln!(f, "Work: {}\n", self.effort())?;
+
+        write_some(f, self.groups.sorted().into_iter(), write_group)?;
+        if self.groups.ungrouped > 0 {
+            writeln!(f, "FAIL {} with yet other causes\n", counted(self.groups.ungrouped, "run"))?;
+        }
+        for (scenario, name) in self.unmet() {
+            let (name, scenario) = (printable(name), printable(scenario));
+            writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n")?;
+        }
+        write_some(f, self.undecided().into_iter(), |f, example| {
+            writeln!(f, "{} {}", Status::from(example.outcome).word(), printable(&example.title()))?;
+            writeln!(f, "  {}\n", printable(&example.command()))
+        })?;
+        write_some(f, self.mismatches.iter(), |f, (number, difference)| {
+            writeln!(f, "DIVERGED the audit of run {number} gave another hash")?;
+            difference.lines().try_for_each(|line| writeln!(f, "  {}", printable(line)))?;
+            writeln!(f)
+        })?;
+        writeln!(f, "{} {}", self.status().word(), self.headline())
+    }
+}
+
+fn write_group(f: &mut fmt::Formatter<'_>, group: &Group) -> fmt::Result {
+    writeln!(f, "FAIL {} ({})", printable(&group.title()), counted(group.runs, "run"))?;
+    writeln!(f, "  {}", printable(group.smallest.message()))?;
+    writeln!(f, "  smallest: {}", printable(&group.smallest.title()))?;
+    writeln!(f, "  {}\n", printable(&group.smallest.command()))
+}
+
+/// Writes the first few items, and says so if there are more.
+fn write_some<T>(
+    f: &mut fmt::Formatter<'_>,
+    items: impl ExactSizeIterator<Item = T>,
+    write: impl Fn(&mut fmt::Formatter<'_>, T) -> fmt::Result,
+) -> fmt::Result {
+    let left_out = items.len().saturating_sub(SHOWN_MAX);
+    items.take(SHOWN_MAX).try_for_each(|item| write(f, item))?;
+    if left_out > 0 { writeln!(f, "  … and {left_out} more\n") } else { Ok(()) }
+}

@@ -1,0 +1,136 @@
+//! The lines that `--json` prints. Scripts rely on them, so fields are only ever added.
+//!
+//! Seeds are strings, because JavaScript rounds large integers.
+
+use crate::{Saved, Tally};
+use seedbed_format::{Digest, Outcome, Shrunk};
+use serde::Serialize;
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+
+/// Writes `line` to standard output as one line of JSON.
+pub fn print(line: &impl Serialize) -> io::Result<()> {
+    let mut bytes = serde_json::to_vec(line)?;
+    bytes.push(b'\n');
+    io::stdout().write_all(&bytes)
+}
+
+/// The line for one run.
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename = "verdict")]
+pub struct VerdictLine<'a> {
+    run: u64,
+    scenario: &'a str,
+    seed: String,
+    outcome: Outcome,
+    #[serde(flatten)]
+    failure: Option<FailureFields<'a>>,
+    log_hash: Option<String>,
+    checksum: String,
+    nodes: u32,
+    datagrams: u64,
+    cpu_s: f64,
+    shrink_cpu_s: f64,
+    memory_bytes: u64,
+    attempts: u32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    artifact: Option<Cow<'a, str>>,
+}
+
+#[derive(Debug, Serialize)]
+struct FailureFields<'a> {
+    check: &'a str,
+    cause: &'a str,
+    message: &'a str,
+    shrunk: Shrunk,
+}
+
+impl<'a> From<Saved<'a>> for VerdictLine<'a> {
+    fn from(Saved { number, run, verdict, artifact }: Saved<'a>) -> Self {
+        Self {
+            run: number,
+            scenario: &run.scenario,
+            seed: run.seed.to_string(),
+            outcome: verdict.outcome,
+            failure: verdict.failure.as_ref().map(|failure| FailureFields {
+                check: &failure.check,
+                cause: &failure.cause,
+                message: &failure.message,
+                shrunk: failure.shrunk,
+            }),
+            log_hash: verdict.log_hash.map(|hash| hash.to_string()),
+            checksum: verdict.checksum.to_string(),
+            nodes: verdict.nodes,
+            datagrams: verdict.datagrams,
+            cpu_s: verdict.cpu.as_secs_f64(),
+            shrink_cpu_s: verdict.shrink_cpu.as_secs_f64(),
+            memory_bytes: verdict.memory,
+            attempts: verdict.attempts,
+            artifact: artifact.map(|path| path.to_string_lossy()),
+        }
+    }
+}
+
+/// The last line about a sweep.
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename = "summary")]
+pub struct SummaryLine<'a> {
+    sweep: Option<&'a str>,
+    planned: u64,
+    pass: u64,
+    fail: u64,
+    diverged: u64,
+    inconclusive: u64,
+    pending: u64,
+    audits: u64,
+    audits_pending: u64,
+    audit_mismatches: u64,
+    unmet: Vec<&'a str>,
+    unexercised: Vec<&'a str>,
+    inconclusive_attempts: u64,
+    reached: BTreeMap<&'a str, u64>,
+}
+
+impl<'a> SummaryLine<'a> {
+    /// The summary of a tally. Runs made without a cluster belong to no `sweep`.
+    pub fn new(sweep: Option<&'a str>, tally: &'a Tally) -> Self {
+        let names = |pairs: Vec<(&str, &'a str)>| pairs.into_iter().map(|(_, name)| name).collect();
+        Self {
+            sweep,
+            planned: tally.planned,
+            pass: tally.totals.pass,
+            fail: tally.totals.fail,
+            diverged: tally.totals.diverged,
+            inconclusive: tally.totals.inconclusive,
+            pending: tally.pending(),
+            audits: tally.audits.done,
+            audits_pending: tally.audits.pending,
+            audit_mismatches: tally.mismatch_count,
+            unmet: names(tally.unmet()),
+            unexercised: names(tally.unexercised()),
+            inconclusive_attempts: tally.unfinished_attempts(),
+            reached: tally.reached().into_iter().map(|(name, reached)| (name, reached.times)).collect(),
+        }
+    }
+}
+
+/// The line for a replay.
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename = "replay")]
+pub struct ReplayLine<'a> {
+    /// A verdict's name, or `stale`.
+    pub outcome: &'a str,
+    /// The check that failed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub check: Option<&'a str>,
+    /// The hash of the replay's event log, if it finished.
+    #[serde(serialize_with = "hex")]
+    pub log_hash: Option<Digest>,
+    /// Whether the replay gave the recorded result and hash.
+    pub reproduced: bool,
+}
+
+fn hex<S: serde::Serializer>(digest: &Option<Digest>, serializer: S) -> Result<S::Ok, S::Error> {
+    digest.map(|digest| digest.to_string()).serialize(serializer)
+}

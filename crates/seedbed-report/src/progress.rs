@@ -1,0 +1,89 @@
+//! Progress on standard error: a bar on a terminal, and a line every so often elsewhere.
+
+use crate::text::{grouped, rounded};
+use crate::{Status, Tally};
+use anstyle::AnsiColor;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use std::io::Write;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+const LINE_INTERVAL: Duration = Duration::from_secs(10);
+const BAR: &str = "{elapsed_precise} [{bar:24}] {human_pos}/{human_len} runs, {wide_msg} {eta} left";
+
+/// Shows progress until it is dropped.
+pub(crate) struct Progress {
+    bar: ProgressBar,
+    /// The counts in the bar's message, which is rebuilt only when they change.
+    shown: Option<[u64; 5]>,
+    /// Dropping this ends the thread that prints lines.
+    _alive: mpsc::Sender<()>,
+}
+
+impl Progress {
+    pub fn start(tally: &Tally) -> Self {
+        let style = ProgressStyle::with_template(BAR).expect("the template is valid").progress_chars("=> ");
+        let bar = ProgressBar::new(tally.planned).with_style(style).with_finish(ProgressFinish::AndClear);
+        let (alive, ended) = mpsc::channel();
+        if bar.is_hidden() {
+            // A thread, because a stalled sweep, which sends no verdicts, must show up in a log too.
+            let bar = bar.clone();
+            thread::spawn(move || {
+                while ended.recv_timeout(LINE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
+                    say(&line(&bar, bar.length().unwrap_or(0)));
+                }
+            });
+        } else {
+            bar.enable_steady_tick(Duration::from_millis(200));
+        }
+        let mut progress = Self { bar, shown: None, _alive: alive };
+        progress.update(tally);
+        progress
+    }
+
+    pub fn update(&mut self, tally: &Tally) {
+        let totals = tally.totals;
+        self.bar.set_position(totals.done());
+        // Audits are worth a mention only once they are all that is left to wait for.
+        let audits = if tally.pending() == 0 { tally.audits.pending } else { 0 };
+        let counts = [totals.fail, totals.diverged, totals.inconclusive, tally.unfinished_attempts(), audits];
+        if self.shown.replace(counts) != Some(counts) {
+            let names = ["failed", "diverged", "inconclusive", "requeued", "audits pending"];
+            let parts = counts.into_iter().zip(names).filter(|&(count, name)| count > 0 || name == "failed");
+            let parts: Vec<_> = parts.map(|(count, name)| format!("{} {name}", grouped(count))).collect();
+            self.bar.set_message(parts.join(", "));
+        }
+    }
+
+    /// Prints `text` above the bar.
+    pub fn say(&self, text: &str) {
+        self.bar.suspend(|| say(text));
+    }
+}
+
+fn line(bar: &ProgressBar, planned: u64) -> String {
+    let (elapsed, done) = (rounded(bar.elapsed()), bar.position());
+    let left =
+        if 0 < done && done < planned { format!(", about {} left", rounded(bar.eta())) } else { "".into() };
+    format!("[{elapsed}] {}/{} runs, {}{left}", grouped(done), grouped(planned), bar.message())
+}
+
+/// Prints `text` on standard error, colouring the status word that opens a line where colour is wanted.
+pub fn say(text: &str) {
+    let colours = [
+        (Status::Passed, AnsiColor::Green),
+        (Status::Failed, AnsiColor::Red),
+        (Status::Inconclusive, AnsiColor::Yellow),
+        (Status::Diverged, AnsiColor::Magenta),
+    ];
+    let paint = |line: &str| {
+        let painted = colours.iter().find_map(|(status, colour)| {
+            let (rest, style) = (line.strip_prefix(status.word())?, colour.on_default().bold());
+            Some(format!("{style}{}{style:#}{rest}\n", status.word()))
+        });
+        painted.unwrap_or_else(|| format!("{line}\n"))
+    };
+    // A closed standard error is no reason to lose a sweep's verdicts or its exit status.
+    let _ = anstream::stderr().write_all(text.lines().map(paint).collect::<String>().as_bytes());
+}

@@ -1,0 +1,99 @@
+//! Everything that a command prints and writes about a sweep, from the first verdict to the last.
+
+use crate::json::{self, SummaryLine, VerdictLine};
+use crate::progress::{Progress, say};
+use crate::tally::Example;
+use crate::text::printable;
+use crate::{Audits, Saved, Status, Tally};
+use seedbed_format::Outcome;
+use std::io;
+use std::path::PathBuf;
+
+/// How many runs that did not pass get a line as they arrive. A failure gets one only if its cause is new.
+const ANNOUNCED_MAX: usize = 20;
+
+/// Where a sweep's results go.
+#[derive(Clone, Debug, Default)]
+pub struct Output {
+    /// The sweep's id, if it ran on a cluster.
+    pub sweep: Option<String>,
+    /// Whether to print JSON lines on standard output.
+    pub json: bool,
+    /// The folder for the HTML, JUnit and Markdown reports, if they are wanted.
+    pub folder: Option<PathBuf>,
+}
+
+/// Feeds a [`Tally`], showing progress as it goes and reporting at the end.
+pub struct Reporter {
+    tally: Tally,
+    output: Output,
+    progress: Progress,
+    announced: usize,
+}
+
+impl Reporter {
+    /// Starts showing progress.
+    pub fn start(tally: Tally, output: Output) -> Self {
+        Self { progress: Progress::start(&tally), tally, output, announced: 0 }
+    }
+
+    /// What is known so far.
+    pub fn tally(&self) -> &Tally {
+        &self.tally
+    }
+
+    /// Counts and prints a verdict, unless its run has been reported already.
+    pub fn verdict(&mut self, saved: Saved<'_>) -> io::Result<()> {
+        let groups = self.tally.groups.len();
+        if !self.tally.record(saved) {
+            return Ok(());
+        }
+        self.progress.update(&self.tally);
+        let news = match saved.verdict.outcome {
+            Outcome::Pass => false,
+            Outcome::Fail => self.tally.groups.len() > groups,
+            Outcome::Diverged | Outcome::Inconclusive => true,
+        };
+        if news && self.announced < ANNOUNCED_MAX {
+            self.announced += 1;
+            let word = Status::from(saved.verdict.outcome).word();
+            let check = saved.verdict.failure.as_ref().map(|failure| format!("{} in ", failure.check));
+            let title = Example::from(saved).title();
+            self.say(&printable(&format!("{word} {}{title}", check.unwrap_or_default())));
+        }
+        if self.output.json { json::print(&VerdictLine::from(saved)) } else { Ok(()) }
+    }
+
+    /// See [`Tally::unfinished`].
+    pub fn unfinished(&mut self, number: u64, reason: &str) {
+        self.tally.unfinished(number, reason);
+        self.progress.update(&self.tally);
+    }
+
+    /// See [`Tally::audits`].
+    pub fn audits(&mut self, audits: Audits) {
+        self.tally.audits(audits);
+        self.progress.update(&self.tally);
+    }
+
+    /// See [`Tally::mismatch`].
+    pub fn mismatch(&mut self, number: u64, difference: &str) {
+        self.tally.mismatch(number, difference);
+    }
+
+    /// Prints a remark without disturbing the progress bar.
+    pub fn say(&self, text: &str) {
+        self.progress.say(text);
+    }
+
+    /// Prints the closing report and the summary line, and writes the reports.
+    pub fn finish(self) -> io::Result<Status> {
+        let Self { tally, output, progress, .. } = self;
+        drop(progress);
+        say(&format!("\n{tally}"));
+        if output.json {
+            json::print(&SummaryLine::new(output.sweep.as_deref(), &tally))?;
+        }
+        Ok(tally.status())
+    }
+}

@@ -1,0 +1,56 @@
+//! The exit statuses that verdicts lead to.
+
+use seedbed_format::Outcome;
+use std::process::ExitCode;
+
+/// How a command that judged runs ends. Of several, the greatest wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Status {
+    /// Everything finished and passed.
+    Passed,
+    /// Something is inconclusive or still pending.
+    Inconclusive,
+    /// A check failed, or a `sometimes` never held.
+    Failed,
+    /// Two attempts of one run differed.
+    Diverged,
+}
+
+impl Status {
+    /// The process's exit status. The first three follow nextest.
+    pub fn code(self) -> u8 {
+        match self {
+            Self::Passed => 0,
+            Self::Failed => 100,
+            Self::Inconclusive => 106,
+            Self::Diverged => 107,
+        }
+    }
+
+    /// The word that opens a line about it.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Passed => "PASS",
+            Self::Failed => "FAIL",
+            Self::Inconclusive => "INCONCLUSIVE",
+            Self::Diverged => "DIVERGED",
+        }
+    }
+}
+
+impl From<Outcome> for Status {
+    fn from(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Pass => Self::Passed,
+            Outcome::Fail => Self::Failed,
+            Outcome::Diverged => Self::Diverged,
+            Outcome::Inconclusive => Self::Inconclusive,
+        }
+    }
+}
+
+impl From<Status> for ExitCode {
+    fn from(status: Status) -> Self {
+        status.code().into()
+    }
+}

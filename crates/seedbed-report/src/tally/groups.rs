@@ -1,0 +1,126 @@
+//! Failures grouped by check and cause, each group with its smallest example.
+//!
+//! The example does not depend on the order in which verdicts arrive.
+
+use super::{MESSAGE_MAX, Saved};
+use crate::text::{clipped, command, counted, shell_word};
+use seedbed_format::{FailureSummary, Outcome, Run};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+
+/// A cause that includes a name or a time would otherwise make a group of every failure.
+const GROUPS_MAX: usize = 1000;
+
+/// A run that did not pass.
+#[derive(Clone, Debug)]
+pub(crate) struct Example {
+    pub number: u64,
+    pub run: Run,
+    pub outcome: Outcome,
+    pub failure: Option<FailureSummary>,
+    pub artifact: Option<PathBuf>,
+}
+
+impl From<Saved<'_>> for Example {
+    fn from(saved: Saved<'_>) -> Self {
+        let clip = |failure: &FailureSummary| FailureSummary {
+            message: clipped(&failure.message, MESSAGE_MAX),
+            ..failure.clone()
+        };
+        Self {
+            number: saved.number,
+            run: saved.run.clone(),
+            outcome: saved.verdict.outcome,
+            failure: saved.verdict.failure.as_ref().map(clip),
+            artifact: saved.artifact.map(PathBuf::from),
+        }
+    }
+}
+
+impl Example {
+    /// Which run it is and, for a failure, how small it became.
+    pub fn title(&self) -> String {
+        let title = format!("run {}: {}, seed {}", self.number, self.run.scenario, self.run.seed);
+        match self.failure.as_ref().map(|failure| failure.shrunk) {
+            Some(size) => {
+                let (nodes, decisions) = (counted(size.nodes, "node"), counted(size.decisions, "decision"));
+                format!("{title}, shrunk to {nodes} and {decisions}")
+            }
+            None => title,
+        }
+    }
+
+    pub fn message(&self) -> &str {
+        self.failure.as_ref().map_or("", |failure| &failure.message)
+    }
+
+    /// The command that shows it again: a replay if the artifact is here, otherwise the run itself.
+    pub fn command(&self) -> String {
+        match &self.artifact {
+            Some(path) if self.outcome == Outcome::Fail => format!("{} --shrunk", command("replay", path)),
+            Some(path) => command("replay", path),
+            None => {
+                let Run { scenario, parameters, strategy, seed } = &self.run;
+                let set = |(key, value)| format!(" --set {}", shell_word(&format!("{key}={value}")));
+                let sets: String = parameters.iter().map(set).collect();
+                format!("seedbed run {} --seed {seed} --strategy {strategy}{sets}", shell_word(scenario))
+            }
+        }
+    }
+}
+
+/// The failures that share a check and a cause.
+#[derive(Debug)]
+pub(crate) struct Group {
+    pub check: String,
+    pub cause: String,
+    pub runs: u64,
+    pub smallest: Example,
+}
+
+impl Group {
+    pub fn title(&self) -> String {
+        if self.cause.is_empty() { self.check.clone() } else { format!("{}: {}", self.check, self.cause) }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Groups {
+    by_cause: BTreeMap<(String, String), Group>,
+    /// Failures whose group would have been one too many.
+    pub ungrouped: u64,
+}
+
+impl Groups {
+    pub fn add(&mut self, saved: Saved<'_>) {
+        let Some(failure) = &saved.verdict.failure else { return };
+        let key = (failure.check.clone(), failure.cause.clone());
+        let full = self.by_cause.len() == GROUPS_MAX;
+        match self.by_cause.get_mut(&key) {
+            Some(group) => {
+                group.runs += 1;
+                let known = group.smallest.failure.as_ref().map(|failure| failure.shrunk);
+                if (Some(failure.shrunk), saved.number) < (known, group.smallest.number) {
+                    group.smallest = saved.into();
+                }
+            }
+            None if full => self.ungrouped += 1,
+            None => {
+                let (check, cause) = key.clone();
+                self.by_cause.insert(key, Group { check, cause, runs: 1, smallest: saved.into() });
+            }
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_cause.len()
+    }
+
+    /// The groups, the commonest first.
+    pub fn sorted(&self) -> Vec<&Group> {
+        let mut groups: Vec<_> = self.by_cause.values().collect();
+        groups.sort_by_key(|group| Reverse(group.runs));
+        groups
+    }
+}

@@ -1,0 +1,243 @@
+//! What is known about a sweep, built up one verdict at a time.
+//!
+//! A tally keeps one bit for each run. Beyond that its size follows the number of scenarios and
+//! checks, not the number of runs: lists of examples stop at a limit and count what they left out.
+//! No limit affects the totals or the [`Status`]. It does no I/O and reads no clock.
+
+mod coverage;
+mod groups;
+
+pub(crate) use coverage::Reached;
+pub(crate) use groups::{Example, Group};
+
+use crate::Status;
+use crate::text::clipped;
+use groups::Groups;
+use seedbed_format::{Outcome, Run, Verdict};
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+
+/// How many runs that did not pass are listed one by one, for each scenario.
+const LISTED_MAX: usize = 1000;
+/// How many distinct reasons for unfinished attempts, and how many audit mismatches, are kept.
+const KEPT_MAX: usize = 100;
+/// The most characters kept of one message.
+const MESSAGE_MAX: usize = 2000;
+
+/// A verdict and the run that it belongs to.
+#[derive(Clone, Copy, Debug)]
+pub struct Saved<'a> {
+    /// The run's place in the suite, from 0.
+    pub number: u64,
+    /// The run.
+    pub run: &'a Run,
+    /// Its verdict.
+    pub verdict: &'a Verdict,
+    /// Where its artifact is on this machine, if it has one here.
+    pub artifact: Option<&'a Path>,
+}
+
+/// How many runs have each verdict.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    /// Runs that passed.
+    pub pass: u64,
+    /// Runs that failed.
+    pub fail: u64,
+    /// Runs that diverged.
+    pub diverged: u64,
+    /// Runs that closed as inconclusive.
+    pub inconclusive: u64,
+}
+
+impl Totals {
+    /// Runs that have a verdict.
+    pub fn done(&self) -> u64 {
+        self.pass + self.fail + self.diverged + self.inconclusive
+    }
+
+    fn add(&mut self, outcome: Outcome) {
+        *match outcome {
+            Outcome::Pass => &mut self.pass,
+            Outcome::Fail => &mut self.fail,
+            Outcome::Diverged => &mut self.diverged,
+            Outcome::Inconclusive => &mut self.inconclusive,
+        } += 1;
+    }
+}
+
+/// How far the repetition of runs on other machines has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Audits {
+    /// Audits that have finished, mismatches included.
+    pub done: u64,
+    /// Audits that are still owed.
+    pub pending: u64,
+}
+
+/// One scenario's share of the sweep.
+#[derive(Debug, Default)]
+pub(crate) struct Scenario {
+    pub totals: Totals,
+    pub cpu: Duration,
+    /// The first runs that did not pass.
+    pub listed: Vec<Example>,
+    pub coverage: coverage::Sum,
+}
+
+/// The attempts that were left unfinished for one reason.
+#[derive(Debug)]
+pub(crate) struct Unfinished {
+    pub attempts: u64,
+    pub first_run: u64,
+}
+
+/// The running account of a sweep. Displaying it gives the closing report.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub(crate) planned: u64,
+    pub(crate) totals: Totals,
+    pub(crate) scenarios: BTreeMap<String, Scenario>,
+    pub(crate) groups: Groups,
+    pub(crate) unfinished: BTreeMap<String, Unfinished>,
+    pub(crate) audits: Audits,
+    pub(crate) mismatch_count: u64,
+    /// The first mismatches: each run's number and the difference.
+    pub(crate) mismatches: Vec<(u64, String)>,
+    pub(crate) datagrams: u64,
+    pub(crate) cpu: Duration,
+    pub(crate) shrink_cpu: Duration,
+    /// Which runs have been counted, 64 to a word.
+    counted: BTreeMap<u64, u64>,
+    sometimes_excused: bool,
+}
+
+impl Tally {
+    /// A tally of `planned` runs, all pending.
+    pub fn new(planned: u64) -> Self {
+        Self { planned, ..Self::default() }
+    }
+
+    /// Stops an unmet `sometimes` from counting, for when one seed of a larger sweep is run again.
+    #[must_use]
+    pub fn excusing_sometimes(self) -> Self {
+        Self { sometimes_excused: true, ..self }
+    }
+
+    /// Counts a verdict. Returns false, and changes nothing, if its run has been counted already.
+    ///
+    /// # Panics
+    /// If the run's number is not below the number planned.
+    pub fn record(&mut self, saved: Saved<'_>) -> bool {
+        let Saved { number, run, verdict, .. } = saved;
+        assert!(number < self.planned, "run {number} is not one of the {} planned", self.planned);
+        let (word, bit) = (self.counted.entry(number / 64).or_default(), 1 << (number % 64));
+        if *word & bit != 0 {
+            return false;
+        }
+        *word |= bit;
+
+        self.totals.add(verdict.outcome);
+        self.datagrams += verdict.datagrams;
+        self.cpu += verdict.cpu;
+        self.shrink_cpu += verdict.shrink_cpu;
+        self.groups.add(saved);
+        let scenario = slot(&mut self.scenarios, &run.scenario);
+        scenario.totals.add(verdict.outcome);
+        scenario.cpu += verdict.cpu;
+        scenario.coverage.add(&verdict.coverage);
+        if verdict.outcome != Outcome::Pass && scenario.listed.len() < LISTED_MAX {
+            scenario.listed.push(saved.into());
+        }
+        true
+    }
+
+    /// Notes that an attempt of run `number` did not finish, and why.
+    pub fn unfinished(&mut self, number: u64, reason: &str) {
+        let mut reason = clipped(reason, MESSAGE_MAX);
+        if self.unfinished.len() >= KEPT_MAX && !self.unfinished.contains_key(&reason) {
+            reason = "other reasons".into();
+        }
+        self.unfinished.entry(reason).or_insert(Unfinished { attempts: 0, first_run: number }).attempts += 1;
+    }
+
+    /// Replaces the counts of audits.
+    pub fn audits(&mut self, audits: Audits) {
+        self.audits = audits;
+    }
+
+    /// Notes that the audit of run `number` gave another hash. Call it once for each mismatch.
+    /// `difference` may have several lines.
+    pub fn mismatch(&mut self, number: u64, difference: &str) {
+        self.mismatch_count += 1;
+        if self.mismatches.len() < KEPT_MAX {
+            self.mismatches.push((number, clipped(difference, MESSAGE_MAX)));
+        }
+    }
+
+    /// The verdicts so far.
+    pub fn totals(&self) -> Totals {
+        self.totals
+    }
+
+    /// Runs that have no verdict yet.
+    pub fn pending(&self) -> u64 {
+        self.planned - self.totals.done()
+    }
+
+    /// The scenario and name of each `sometimes` that held in none of that scenario's runs.
+    /// It is empty while a run is pending, since that run may yet meet them.
+    pub fn unmet(&self) -> Vec<(&str, &str)> {
+        if self.sometimes_excused || self.pending() > 0 {
+            return Vec::new();
+        }
+        self.for_each_scenario(coverage::Sum::unmet)
+    }
+
+    /// The scenario and name of each check that never had anything to judge.
+    pub fn unexercised(&self) -> Vec<(&str, &str)> {
+        self.for_each_scenario(coverage::Sum::unexercised)
+    }
+
+    /// How the command should exit if it stopped now.
+    pub fn status(&self) -> Status {
+        if self.totals.diverged + self.mismatch_count > 0 {
+            Status::Diverged
+        } else if self.totals.fail > 0 || !self.unmet().is_empty() {
+            Status::Failed
+        } else if self.totals.inconclusive > 0 || self.pending() > 0 || self.audits.pending > 0 {
+            Status::Inconclusive
+        } else {
+            Status::Passed
+        }
+    }
+
+    /// How often each named situation occurred, over all scenarios.
+    pub(crate) fn reached(&self) -> BTreeMap<&str, Reached> {
+        let mut all = BTreeMap::<&str, Reached>::new();
+        for (name, reached) in self.scenarios.values().flat_map(|scenario| &scenario.coverage.reached) {
+            all.entry(name).or_default().add(*reached);
+        }
+        all
+    }
+
+    pub(crate) fn unfinished_attempts(&self) -> u64 {
+        self.unfinished.values().map(|unfinished| unfinished.attempts).sum()
+    }
+
+    fn for_each_scenario(&self, names: fn(&coverage::Sum) -> Vec<&str>) -> Vec<(&str, &str)> {
+        self.scenarios
+            .iter()
+            .flat_map(|(scenario, of)| names(&of.coverage).into_iter().map(|name| (scenario.as_str(), name)))
+            .collect()
+    }
+}
+
+/// The value for `name`. Unlike `entry`, it copies the name only when that is new.
+fn slot<'a, T: Default>(map: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
+    if !map.contains_key(name) {
+        map.insert(name.into(), T::default());
+    }
+    map.get_mut(name).expect("it was just inserted")
+}

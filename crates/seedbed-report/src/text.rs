@@ -1,0 +1,63 @@
+//! Small conversions to text that several reports share.
+
+use std::path::Path;
+use std::time::Duration;
+
+/// `text` on one line, with anything that a terminal would act on spelled out.
+pub(crate) fn printable(text: &str) -> String {
+    let mut line = String::with_capacity(text.len());
+    for character in text.chars() {
+        // The two ranges reverse the direction of what follows, which can disguise it.
+        if character.is_control() || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}') {
+            line.extend(character.escape_default());
+        } else {
+            line.push(character);
+        }
+    }
+    line
+}
+
+/// At most `length` characters of `text`; an ellipsis marks a cut.
+pub(crate) fn clipped(text: &str, length: usize) -> String {
+    match text.char_indices().nth(length) {
+        Some((end, _)) => format!("{}…", &text[..end]),
+        None => text.into(),
+    }
+}
+
+/// `text` as one word of a shell command.
+pub fn shell_word(text: &str) -> String {
+    shlex::Quoter::new().allow_nul(true).quote(text).expect("only a NUL can be refused").into_owned()
+}
+
+/// The command that does `verb` to an artifact.
+pub(crate) fn command(verb: &str, artifact: &Path) -> String {
+    let path = artifact.to_string_lossy();
+    let guard = if path.starts_with('-') { "./" } else { "" };
+    format!("seedbed {verb} {}", shell_word(&format!("{guard}{path}")))
+}
+
+/// A number with its thousands marked.
+pub(crate) fn grouped(number: u64) -> String {
+    match number {
+        0..1000 => number.to_string(),
+        _ => format!("{},{:03}", grouped(number / 1000), number % 1000),
+    }
+}
+
+/// A number and its noun, such as "1 run" or "2,000 runs".
+pub(crate) fn counted(number: impl Into<u64>, noun: &str) -> String {
+    let number = number.into();
+    format!("{} {noun}{}", grouped(number), if number == 1 { "" } else { "s" })
+}
+
+/// A length of time, to about three figures.
+pub(crate) fn rounded(duration: Duration) -> String {
+    match duration.as_secs() {
+        _ if duration < Duration::from_millis(10) => format!("{:.1}ms", duration.as_secs_f64() * 1e3),
+        0 => format!("{}ms", duration.as_millis()),
+        1..60 => format!("{:.1}s", duration.as_secs_f64()),
+        seconds @ 60..3600 => format!("{}m {:02}s", seconds / 60, seconds % 60),
+        seconds => format!("{}h {:02}m", seconds / 3600, seconds % 3600 / 60),
+    }
+}

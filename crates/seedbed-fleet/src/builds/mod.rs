@@ -6,14 +6,18 @@
 //! longer than two copies over one link, and a bad source can waste time but never spread a wrong byte.
 
 mod cache;
+mod depot;
 mod pack;
 mod sources;
+#[cfg(test)]
+mod tests;
 mod transfer;
 
 pub use cache::{Cache, CachedBuild};
+pub use depot::Depot;
 pub use pack::{BUILD_SIZE_MAX, Manifest, Pack, PackError};
 pub use sources::{Source, Sources, TREE_LIFETIME};
-pub use transfer::{Relay, serve_pack};
+pub use transfer::serve_pack;
 
 /// An executable's stand-in that spans several chunks and compresses about as well.
 #[cfg(test)]

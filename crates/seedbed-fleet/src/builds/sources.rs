@@ -6,11 +6,14 @@
 //! workers can wait for each other, and the leader need not learn who has finished.
 
 use std::collections::HashMap;
+use std::fmt;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use seedbed_format::Digest;
 use serde::{Deserialize, Serialize};
+
+use crate::wire::CoordinatorId;
 
 /// How long a tree takes new workers. A worker keeps a pack in memory for this long after it arrives.
 pub const TREE_LIFETIME: Duration = Duration::from_secs(60);
@@ -21,10 +24,19 @@ const FANOUT: usize = 2;
 /// A machine that has a build, or is receiving it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Source {
-    /// The coordinator at this index in the cluster's list.
-    Coordinator(usize),
+    /// A coordinator, which reads it from the ledger.
+    Coordinator(CoordinatorId),
     /// The worker that serves builds at this address.
     Worker(SocketAddr),
+}
+
+impl fmt::Display for Source {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Coordinator(id) => write!(f, "coordinator {id}"),
+            Self::Worker(address) => write!(f, "the worker at {address}"),
+        }
+    }
 }
 
 /// One tree for each build that is on its way.
@@ -55,16 +67,16 @@ impl Sources {
         Self { coordinators, trees: HashMap::new() }
     }
 
-    /// Where the worker that serves at `worker` should fetch `build`. `failed` says that the last answer
+    /// Where the worker that serves at `worker` should fetch the pack stored as `file`. `failed` says that the last answer
     /// did not work.
-    pub fn choose(&mut self, now: Instant, build: Digest, worker: SocketAddr, failed: bool) -> Source {
+    pub fn choose(&mut self, now: Instant, file: Digest, worker: SocketAddr, failed: bool) -> Source {
         let roots = self.coordinators;
         let above = |place: usize| if place < roots { (place + 1) % roots } else { (place - roots) / FANOUT };
 
         self.trees.retain(|_, tree| now.duration_since(tree.started) < TREE_LIFETIME);
-        let Tree { places, members, .. } = self.trees.entry(build).or_insert_with(|| Tree {
+        let Tree { places, members, .. } = self.trees.entry(file).or_insert_with(|| Tree {
             started: now,
-            places: (0..roots).map(|index| Some(Source::Coordinator(index))).collect(),
+            places: (1..).take(roots).map(|id| Some(Source::Coordinator(id))).collect(),
             members: HashMap::new(),
         });
         let member = members.entry(worker).or_insert_with(|| {
@@ -142,7 +154,7 @@ mod tests {
         let mut fleet = Fleet::new();
         fleet.ask_all(100);
         let tried: Vec<_> = (0..8).map(|_| fleet.ask(99, true)).collect();
-        assert!((0..3).all(|index| tried.contains(&Source::Coordinator(index))), "{tried:?}");
+        assert!((1..=3).all(|id| tried.contains(&Source::Coordinator(id))), "{tried:?}");
     }
 
     #[test]
@@ -150,7 +162,7 @@ mod tests {
         let mut fleet = Fleet::new();
         assert_eq!(fleet.ask_all(7)[6], Source::Worker(address(0)));
         fleet.sources.remove(address(0));
-        assert_eq!(fleet.ask(7, false), Source::Coordinator(0));
+        assert_eq!(fleet.ask(7, false), Source::Coordinator(1));
     }
 
     #[test]
@@ -158,7 +170,7 @@ mod tests {
         let mut fleet = Fleet::new();
         fleet.ask_all(50);
         fleet.now += TREE_LIFETIME;
-        assert_eq!(fleet.ask(50, false), Source::Coordinator(0));
+        assert_eq!(fleet.ask(50, false), Source::Coordinator(1));
     }
 
     proptest! {

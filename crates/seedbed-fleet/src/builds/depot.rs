@@ -1,0 +1,129 @@
+//! A worker's end of build distribution: it fetches builds into the cache, and serves them on the way.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use seedbed_format::Digest;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::transfer::{self, Relay, SILENCE_MAX};
+use super::{Cache, CachedBuild, Manifest, Pack, PackError, Source, TREE_LIFETIME};
+use crate::wire::{Endpoint, Listener};
+
+/// Grows with each source that fails, so that a worker which reaches none does not hammer the leader.
+const RETRY_STEP_MS: u64 = 20;
+const RETRY_MS_MAX: u64 = 2000;
+
+/// Fetches and serves builds. Clones share the transfers in progress.
+#[derive(Clone)]
+pub struct Depot {
+    endpoint: Endpoint,
+    cache: Cache,
+    /// By the pack's file in the ledger.
+    relays: Arc<Mutex<HashMap<Digest, std::sync::Weak<Relay>>>>,
+}
+
+impl Depot {
+    /// A depot that fills `cache`.
+    pub fn new(endpoint: Endpoint, cache: Cache) -> Self {
+        Self { endpoint, cache, relays: Arc::default() }
+    }
+
+    /// Serves other workers, for ever.
+    pub async fn serve(self, mut listener: Listener) {
+        loop {
+            let caller = listener.accept().await;
+            let relays = self.relays.clone();
+            let find = async move |file| Some(Relay::clone(&*relays.lock().unwrap().get(&file)?.upgrade()?));
+            tokio::spawn(async move {
+                if let Err(error) = transfer::serve(caller.connection, find).await {
+                    tracing::debug!("stopped serving a build to {}: {error}", caller.address);
+                }
+            });
+        }
+    }
+
+    /// The executable with the digest `build`, from the cache or else from the pack stored as `file`.
+    ///
+    /// `ask` gets a source from the leader, telling it whether the last one failed. Sources are tried until
+    /// one works or the future is dropped. An error means that the pack or this machine's disk is bad.
+    pub async fn obtain<F>(
+        &self,
+        build: Digest,
+        file: Digest,
+        ask: impl FnMut(bool) -> F,
+    ) -> Result<CachedBuild, PackError>
+    where
+        F: Future<Output = (Manifest, Source)>,
+    {
+        let cache = self.cache.clone();
+        if let Some(cached) = spawn_blocking(move || cache.get(build)).await.map_err(std::io::Error::from)? {
+            return Ok(cached);
+        }
+        let pack = self.download(file, ask).await;
+        if pack.manifest().digest != build {
+            return Err(PackError::Damaged("it holds another build"));
+        }
+        let cache = self.cache.clone();
+        spawn_blocking(move || cache.insert(&pack)).await.map_err(std::io::Error::from)?
+    }
+
+    async fn download<F>(&self, file: Digest, mut ask: impl FnMut(bool) -> F) -> Pack
+    where
+        F: Future<Output = (Manifest, Source)>,
+    {
+        // The leader may offer this worker to others from the moment that it asks.
+        let relay = self.offer(file);
+        let mut failures = 0;
+        loop {
+            let (manifest, source) = ask(failures > 0).await;
+            match self.receive(&relay, source, file, &manifest, failures).await {
+                Ok(pack) => {
+                    tokio::spawn(async move {
+                        let _offered = relay;
+                        sleep(TREE_LIFETIME).await;
+                    });
+                    return pack;
+                }
+                Err(error) => {
+                    tracing::info!("cannot get build {:.8} from {source}: {error:#}", manifest.digest)
+                }
+            }
+            let retry_ms = RETRY_MS_MAX.min(RETRY_STEP_MS * u64::from(failures));
+            sleep(Duration::from_millis(fastrand::u64(retry_ms / 2..=retry_ms))).await;
+            failures += 1;
+        }
+    }
+
+    /// Serves `file` to other workers while the returned relay lives.
+    fn offer(&self, file: Digest) -> Arc<Relay> {
+        let relay = Arc::default();
+        let mut relays = self.relays.lock().unwrap();
+        relays.retain(|_, relay| relay.strong_count() > 0);
+        relays.insert(file, Arc::downgrade(&relay));
+        relay
+    }
+
+    async fn receive(
+        &self,
+        relay: &Relay,
+        source: Source,
+        file: Digest,
+        manifest: &Manifest,
+        failures: u32,
+    ) -> Result<Pack> {
+        let connect = async {
+            match source {
+                Source::Coordinator(id) => self.endpoint.connect(id, crate::wire::Service::Builds).await,
+                Source::Worker(address) => self.endpoint.connect_worker(address).await,
+            }
+        };
+        // A paused machine accepts the connection and then says nothing. After several such sources, the
+        // likelier cause is a slow network.
+        let connection = timeout(SILENCE_MAX * (1 + failures), connect).await??;
+        relay.receive(connection, file, manifest).await
+    }
+}

@@ -1,0 +1,160 @@
+//! Builds travelling between depots over loopback TLS, past sources that misbehave.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use seedbed_format::Digest;
+use tokio::task::JoinSet;
+
+use super::*;
+use crate::config::{self, CoordinatorConfig, Layout, WorkerConfig};
+use crate::wire::{Endpoint, Listener};
+
+/// What a source does after sending two good chunks.
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Dies,
+    Pauses,
+    Corrupts,
+}
+
+/// One coordinator that holds a pack of five chunks, and the leader's tree.
+struct Fleet {
+    directory: tempfile::TempDir,
+    build: Vec<u8>,
+    pack: Arc<Pack>,
+    worker: Endpoint,
+    sources: Mutex<Sources>,
+    /// Who was told to use which source, in order.
+    choices: Mutex<Vec<(SocketAddr, Source)>>,
+}
+
+const FILE: Digest = Digest([7; 32]);
+
+fn listen(endpoint: &Endpoint) -> Listener {
+    endpoint.listen(([127, 0, 0, 1], 0).into()).unwrap()
+}
+
+impl Fleet {
+    fn new() -> Arc<Self> {
+        let directory = tempfile::tempdir().unwrap();
+        let files =
+            config::init(directory.path(), &Layout { coordinators: vec!["127.0.0.1:0".into()] }).unwrap();
+        let mut listener = listen(&CoordinatorConfig::load(&files.coordinator(1)).unwrap().1);
+        let mut membership = WorkerConfig::load(&files.worker()).unwrap().0.cluster;
+        membership.coordinators = vec![listener.address().to_string()];
+
+        let build = sample_build(1, 2_500_000);
+        let pack = Arc::new(Pack::new(&build).unwrap());
+        let served = pack.clone();
+        tokio::spawn(async move {
+            loop {
+                let pack = served.clone();
+                tokio::spawn(serve_pack(listener.accept().await.connection, async |_| Some(pack)));
+            }
+        });
+        let worker = Endpoint::new(&membership).unwrap();
+        let (sources, choices) = (Mutex::new(Sources::new(1)), Mutex::default());
+        Arc::new(Self { directory, build, pack, worker, sources, choices })
+    }
+
+    fn choose(&self, worker: SocketAddr, failed: bool) -> Source {
+        let source = self.sources.lock().unwrap().choose(Instant::now(), FILE, worker, failed);
+        self.choices.lock().unwrap().push((worker, source));
+        source
+    }
+
+    /// Gives the next place in the tree to a worker with this fault.
+    fn add_faulty_worker(&self, fault: Fault) {
+        let mut listener = listen(&self.worker);
+        self.choose(listener.address(), false);
+        let chunks = self.pack.chunks.clone();
+        tokio::spawn(async move {
+            let mut held = Vec::new();
+            loop {
+                let mut connection = listener.accept().await.connection;
+                connection.recv::<Digest>().await.unwrap();
+                connection.send(&chunks[0]).await.unwrap();
+                connection.send(&chunks[1]).await.unwrap();
+                match fault {
+                    Fault::Dies => continue,
+                    Fault::Pauses => {}
+                    Fault::Corrupts => connection.send(&chunks[1]).await.unwrap(),
+                }
+                held.push(connection);
+            }
+        });
+    }
+
+    /// Lets workers obtain the build side by side, each with the cache of its number, and checks each copy.
+    async fn deliver_to(self: &Arc<Self>, workers: usize) {
+        let mut deliveries = JoinSet::new();
+        for number in 0..workers {
+            let cache = Cache::new(self.directory.path().join(format!("cache-{number}")), u64::MAX);
+            let (depot, listener) = (Depot::new(self.worker.clone(), cache), listen(&self.worker));
+            let (fleet, address) = (self.clone(), listener.address());
+            tokio::spawn(depot.clone().serve(listener));
+            deliveries.spawn(async move {
+                let manifest = fleet.pack.manifest();
+                let ask = |failed| std::future::ready((manifest.clone(), fleet.choose(address, failed)));
+                let cached = depot.obtain(manifest.digest, FILE, ask).await.unwrap();
+                assert!(std::fs::read(cached.path()).unwrap() == fleet.build);
+            });
+        }
+        deliveries.join_all().await;
+    }
+
+    /// The sources that workers left for another.
+    fn abandoned(&self) -> Vec<Source> {
+        let choices = self.choices.lock().unwrap();
+        let moved_on =
+            |index: usize| choices[index + 1..].iter().any(|(worker, _)| *worker == choices[index].0);
+        (0..choices.len()).filter(|&index| moved_on(index)).map(|index| choices[index].1).collect()
+    }
+}
+
+#[tokio::test]
+async fn the_coordinator_sends_two_copies_and_the_workers_do_the_rest() {
+    let fleet = Fleet::new();
+    fleet.deliver_to(14).await;
+    let choices = fleet.choices.lock().unwrap();
+    assert_eq!(choices.iter().filter(|(_, source)| *source == Source::Coordinator(1)).count(), 2);
+}
+
+#[tokio::test]
+async fn a_cached_build_is_not_fetched_again() {
+    let fleet = Fleet::new();
+    fleet.deliver_to(1).await;
+    fleet.deliver_to(1).await;
+    assert_eq!(fleet.choices.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn only_those_directly_beneath_a_faulty_source_have_to_move() {
+    for fault in [Fault::Dies, Fault::Pauses, Fault::Corrupts] {
+        let fleet = Fleet::new();
+        fleet.add_faulty_worker(fault);
+        fleet.deliver_to(13).await;
+        let faulty = Source::Worker(fleet.choices.lock().unwrap()[0].0);
+        assert_eq!(fleet.abandoned(), [faulty, faulty], "{fault:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_source_that_never_finishes_the_handshake_is_left() {
+    let fleet = Fleet::new();
+    let frozen = listen(&fleet.worker);
+    fleet.choose(frozen.address(), false);
+    fleet.deliver_to(2).await;
+    assert_eq!(fleet.abandoned(), [Source::Worker(frozen.address())]);
+}
+
+#[tokio::test]
+async fn a_pack_of_another_build_is_refused() {
+    let fleet = Fleet::new();
+    let depot = Depot::new(fleet.worker.clone(), Cache::new(fleet.directory.path().join("cache"), u64::MAX));
+    let ask = |_| std::future::ready((fleet.pack.manifest().clone(), Source::Coordinator(1)));
+    let error = depot.obtain(Digest::of(b"what the sweep names"), FILE, ask).await.unwrap_err();
+    assert_eq!(error.to_string(), "the packed build is damaged: it holds another build");
+}

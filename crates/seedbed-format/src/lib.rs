@@ -4,20 +4,34 @@
 //! a trace and a [`Verdict`]. Every type here is encoded with postcard, so adding, removing or
 //! reordering a field or variant changes a stored format.
 
+mod artifact;
 mod attempt;
 mod digest;
+mod file;
 pub mod log;
+mod plan;
 pub mod protocol;
 mod run;
 pub mod schedule;
+mod setting;
+mod suggest;
+mod suite;
+mod trace;
 mod verdict;
 
+pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
 pub use attempt::{
     Attempt, Checkpoint, Choices, Conclusion, Coverage, Ending, Failure, Location, Participant, Survey,
 };
 pub use digest::Digest;
+pub use file::{DecodeError, ReadError, write_whole};
 pub use log::{EventId, NodeId};
+pub use plan::{Plan, Series, TooManyRuns};
 pub use run::{Parameter, Run, Strategy};
 pub use schedule::Schedule;
 pub use seedbed_node::{Kind, Label, VirtualTime};
+pub use setting::{Seeds, Setting, SettingError};
+pub use suggest::suggest;
+pub use suite::{Suite, SuiteError};
+pub use trace::{End, LogSummary, Trace};
 pub use verdict::{FailureSummary, Outcome, Shrunk, Verdict};

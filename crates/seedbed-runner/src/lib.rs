@@ -1,1 +1,38 @@
-//! Drives a seedbed build to run, replay and shrink.
+//! Drives a build, as a subprocess, to run, replay and shrink.
+//!
+//! A [`Build`] is an executable and its digest. A [`Runner`] starts it and turns attempts into a
+//! verdict and a trace. `cargo test`, `seedbed run` and the fleet's workers all go through
+//! [`Runner::try_run`], so a run has the same trace wherever it executes.
+//!
+//! ```no_run
+//! use seedbed_format::{Seeds, Series};
+//! use seedbed_runner::{Options, Runner, Target};
+//!
+//! let build = Target::package("larkspur").compile()?;
+//! let mut runner = Runner::start(&build, Options::default())?;
+//! let judged = runner.run(&Series::new("network", Seeds::only(17)).run(17))?;
+//! println!("{}", judged.verdict.outcome);
+//! # Ok::<(), seedbed_runner::Error>(())
+//! ```
+
+mod build;
+mod cargo;
+mod divergence;
+mod error;
+mod jobs;
+mod judge;
+mod regressions;
+mod replay;
+mod runner;
+mod server;
+mod shrink;
+
+pub use build::Build;
+pub use cargo::{Package, Target};
+pub use error::Error;
+pub use jobs::Jobs;
+pub use judge::{Judged, TRIES};
+pub use regressions::Regressions;
+pub use replay::{Adapted, Replay};
+pub use runner::{Options, Runner};
+pub use server::Cancel;

@@ -1,0 +1,91 @@
+//! What the file of a failed or diverged run holds beyond a trace.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::Entry;
+use crate::{Failure, FailureSummary, LogSummary, Participant, Schedule, Shrunk};
+
+/// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Artifact {
+    /// The decisions that the strategy made.
+    pub original: Reproduction,
+    /// The smallest schedule found that fails the same check in the same way.
+    pub shrunk: Reproduction,
+    /// The end of the shrunk schedule's event log, so that a failure can be read without its build.
+    pub last_events: Vec<Entry>,
+}
+
+/// A schedule, and the failure that it produces.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reproduction {
+    /// The decisions.
+    pub schedule: Schedule,
+    /// The event log that they produce.
+    pub log: LogSummary,
+    /// The check that fails.
+    pub failure: Failure,
+    /// The nodes that take part.
+    pub participants: Vec<Participant>,
+}
+
+/// One of an artifact's two schedules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Which {
+    /// As it was found.
+    Original,
+    /// After shrinking.
+    Shrunk,
+}
+
+impl Artifact {
+    /// The original or the shrunk reproduction.
+    pub fn get(&self, which: Which) -> &Reproduction {
+        match which {
+            Which::Original => &self.original,
+            Which::Shrunk => &self.shrunk,
+        }
+    }
+}
+
+impl From<&Artifact> for FailureSummary {
+    fn from(artifact: &Artifact) -> Self {
+        let Reproduction { schedule, log, failure, .. } = &artifact.shrunk;
+        Self {
+            check: failure.check.clone(),
+            cause: failure.cause.clone(),
+            message: failure.message.clone(),
+            shrunk: Shrunk { nodes: log.nodes, decisions: schedule.decisions.len() as u32 },
+        }
+    }
+}
+
+/// Two attempts that should have had the same event log. Neither can be regenerated, so the entries
+/// around their first difference are kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Divergence {
+    /// The earlier attempt.
+    pub first: Side,
+    /// The attempt that should have repeated it.
+    pub second: Side,
+    /// The positions among which, by the checkpoints, the logs first differ.
+    pub window: Range<u64>,
+    /// The position of the first entry that differs, if the difference recurred while logs were kept.
+    pub at: Option<u64>,
+    /// The nodes that take part.
+    pub participants: Vec<Participant>,
+}
+
+/// One of the two attempts of a divergence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Side {
+    /// Which attempt this was, such as "the run" or "its replay".
+    pub description: String,
+    /// Its event log.
+    pub log: LogSummary,
+    /// Entries around [`Divergence::at`], with payloads. Without `at`, those that could be had from
+    /// the start of the window.
+    pub entries: Vec<Entry>,
+}

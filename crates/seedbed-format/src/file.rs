@@ -1,0 +1,144 @@
+//! A trace as bytes.
+//!
+//! | Bytes | Content |
+//! | --- | --- |
+//! | 8 | `seedbed` and a zero byte |
+//! | 4 | The format's version, little-endian |
+//! | 4 | The body's length, little-endian |
+//! | length | The [`Trace`], in postcard |
+//! | 32 | The BLAKE3 of all the bytes before |
+//!
+//! Later versions keep this frame, so a file from a newer seedbed is told apart from a damaged one.
+//! No body is decoded until its checksum has matched.
+
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::path::{Path, PathBuf};
+
+use crate::{Digest, Trace};
+
+const MAGIC: &[u8; 8] = b"seedbed\0";
+const VERSION: u32 = 1;
+const HEADER_LEN: usize = 16;
+const CHECKSUM_LEN: usize = 32;
+const GET_ANOTHER: &str = "fetch or copy it again, or rerun its seed";
+
+/// Why some bytes are not a trace.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// They are something else.
+    #[error(
+        "it is not a seedbed trace or artifact; those end in `.seedbed`, and come from `run`, `sweep` or `fetch`"
+    )]
+    NotATrace,
+    /// Their end is missing.
+    #[error("it is truncated after {found} bytes; {GET_ANOTHER}")]
+    Truncated {
+        /// How many bytes there are.
+        found: usize,
+    },
+    /// They have changed since they were written.
+    #[error("it is damaged: its checksum does not match; {GET_ANOTHER}")]
+    Damaged,
+    /// There are too many.
+    #[error("it is larger than {} MiB, which no trace or artifact is; check the path", Trace::BYTES_MAX >> 20)]
+    Oversized,
+    /// Another version of seedbed wrote them.
+    #[error(
+        "it has format version {0}, and this seedbed reads version {VERSION}; use the seedbed that wrote it"
+    )]
+    Version(u32),
+    /// They are intact, but the body is not a trace.
+    #[error(
+        "its checksum matches but its body is malformed; use the seedbed that wrote it, or rerun its seed"
+    )]
+    Malformed,
+}
+
+/// Why a file could not be read as a trace.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The operating system refused.
+    #[error("cannot read {}: {}", .0.display(), .1)]
+    Io(PathBuf, io::Error),
+    /// Its content is wrong.
+    #[error("cannot read {}: {}", .0.display(), .1)]
+    Decode(PathBuf, DecodeError),
+}
+
+impl Trace {
+    /// The extension of trace and artifact files.
+    pub const EXTENSION: &str = "seedbed";
+    /// The size of the largest file that is read.
+    pub const BYTES_MAX: usize = 64 << 20;
+
+    /// The file's bytes. Equal traces give equal bytes.
+    pub fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("a trace has no field that postcard cannot encode");
+        let length = u32::try_from(body.len()).expect("a schedule of 4 GiB exceeds every limit on a run");
+        let mut file = [MAGIC, &VERSION.to_le_bytes()[..], &length.to_le_bytes(), &body].concat();
+        file.extend(Digest::of(&file).0);
+        file
+    }
+
+    /// Checks and decodes a file's bytes.
+    pub fn decode(file: &[u8]) -> Result<Self, DecodeError> {
+        if !file.starts_with(MAGIC) && !MAGIC.starts_with(file) {
+            return Err(DecodeError::NotATrace);
+        }
+        if file.len() > Self::BYTES_MAX {
+            return Err(DecodeError::Oversized);
+        }
+        let truncated = DecodeError::Truncated { found: file.len() };
+        let Some((framed, checksum)) =
+            file.split_last_chunk::<CHECKSUM_LEN>().filter(|(framed, _)| framed.len() >= HEADER_LEN)
+        else {
+            return Err(truncated);
+        };
+        let field = |at: usize| u32::from_le_bytes([file[at], file[at + 1], file[at + 2], file[at + 3]]);
+        let (version, length, body) = (field(8), field(12) as usize, &framed[HEADER_LEN..]);
+        if Digest::of(framed).0 != *checksum {
+            return Err(if body.len() < length { truncated } else { DecodeError::Damaged });
+        }
+        if version != VERSION {
+            return Err(DecodeError::Version(version));
+        }
+        match postcard::take_from_bytes(body) {
+            Ok((trace, [])) if body.len() == length => Ok(trace),
+            _ => Err(DecodeError::Malformed),
+        }
+    }
+
+    /// Reads a trace or artifact file.
+    pub fn read(path: &Path) -> Result<Self, ReadError> {
+        let mut file = Vec::new();
+        File::open(path)
+            .and_then(|opened| opened.take(Self::BYTES_MAX as u64 + 1).read_to_end(&mut file))
+            .map_err(|error| ReadError::Io(path.into(), error))?;
+        Self::decode(&file).map_err(|error| ReadError::Decode(path.into(), error))
+    }
+
+    /// Writes the file into `directory`, creating that if need be, and returns its path. The file
+    /// appears whole or not at all.
+    pub fn save_in(&self, directory: &Path) -> io::Result<PathBuf> {
+        let file = self.encode();
+        let path = directory.join(self.file_name(Digest::of(&file)));
+        write_whole(&path, 0o666, |out| out.write_all(&file))?;
+        Ok(path)
+    }
+}
+
+/// Creates or replaces the file at `path`, and any missing directory above it, so that no reader and
+/// no crash sees a part of it. On Unix the file gets `mode`, less the umask.
+pub fn write_whole(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+    let directory = path.parent().unwrap_or(Path::new("."));
+    std::fs::create_dir_all(directory)?;
+    let mut builder = tempfile::Builder::new();
+    #[cfg(unix)]
+    builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(mode));
+    let mut partial = builder.prefix(".partial-").tempfile_in(directory)?;
+    fill(partial.as_file_mut())?;
+    partial.as_file().sync_all()?;
+    // Closed before it gets its name, since a build that is open for writing cannot be executed.
+    Ok(partial.into_temp_path().persist(path)?)
+}

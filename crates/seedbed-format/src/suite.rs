@@ -1,0 +1,204 @@
+//! The file that lists a sweep's runs.
+//!
+//! ```
+//! let suite = seedbed_format::Suite::parse("smoke.toml", r#"
+//!     package = "larkspur"
+//!
+//!     [[runs]]
+//!     scenario = "network"
+//!     seeds = "0..2000"
+//!     set = { nodes = "50..91", duration = "60s" }
+//! "#)?;
+//! assert_eq!(suite.plan().len(), 2000);
+//! # Ok::<(), seedbed_format::SuiteError>(())
+//! ```
+//!
+//! The document is walked rather than deserialised, so that every mistake, including a name that
+//! only the build can know to be wrong, is shown on its line.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::ops::Range;
+use std::path::Path;
+
+use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
+
+use crate::protocol::ScenarioListing;
+use crate::{Plan, Seeds, Series, Setting, Strategy, suggest};
+
+/// A suite that cannot be used. Its text shows the line at fault.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct SuiteError(String);
+
+/// A suite whose form has been checked. Only a build can check its names: see [`Suite::check`].
+#[derive(Clone, Debug)]
+pub struct Suite {
+    /// The cargo package that holds the scenarios, if the file says.
+    pub package: Option<String>,
+    /// Which of its test targets, if the file says.
+    pub test: Option<String>,
+    plan: Plan,
+    source: Source,
+    /// Where each series' names are written.
+    names: Vec<Names>,
+}
+
+#[derive(Clone, Debug)]
+struct Names {
+    scenario: Range<usize>,
+    parameters: BTreeMap<String, Range<usize>>,
+}
+
+impl Suite {
+    /// The size of the largest suite.
+    pub const BYTES_MAX: usize = 1 << 20;
+
+    /// Reads a suite file.
+    pub fn read(path: &Path) -> Result<Self, SuiteError> {
+        let name = path.display().to_string();
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(Self::BYTES_MAX as u64 + 1).read_to_end(&mut bytes))
+            .map_err(|error| SuiteError(format!("cannot read the suite {name}: {error}")))?;
+        if bytes.len() > Self::BYTES_MAX {
+            let advice = "one [[runs]] table can list any number of seeds, as in `seeds = \"0..40000\"`";
+            return Err(SuiteError(format!("the suite {name} is larger than 1 MiB; {advice}")));
+        }
+        let text = String::from_utf8(bytes).map_err(|_| {
+            SuiteError(format!("the suite {name} is not UTF-8, as TOML must be; save it as UTF-8"))
+        })?;
+        Self::parse(&name, &text)
+    }
+
+    /// Parses a suite's text. Errors call it `name`.
+    pub fn parse(name: &str, text: &str) -> Result<Self, SuiteError> {
+        let source = Source { name: name.into(), text: text.trim_start_matches('\u{feff}').into() };
+        let root = DeTable::parse(&source.text).map_err(|error| {
+            source.error(error.span().unwrap_or_default(), "the suite is not valid TOML", error.message())
+        })?;
+        let root = root.get_ref();
+        source.only_keys(root, &["package", "test", "runs"])?;
+        let text_at = |key| root.get(key).map(|value| source.text_of(value)).transpose();
+        let (package, test) = (text_at("package")?, text_at("test")?);
+
+        let Some(runs) = root.get("runs") else {
+            return Err(SuiteError(format!("the suite {name} lists no runs; add a [[runs]] table")));
+        };
+        let tables = runs.get_ref().as_array().filter(|tables| !tables.is_empty()).ok_or_else(|| {
+            source.error(runs.span(), "`runs` must be a list of tables", "write [[runs]], with two brackets")
+        })?;
+        let (series, names) = tables.iter().map(|table| source.series(table)).collect::<Result<_, _>>()?;
+        let plan = Plan::new(series).map_err(|error| SuiteError(format!("{name}: {error}")))?;
+        Ok(Self { package, test, plan, names, source })
+    }
+
+    /// The runs that it lists.
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// Checks its names against a build's `scenarios`.
+    pub fn check(&self, scenarios: &[ScenarioListing]) -> Result<(), SuiteError> {
+        let scenarios: BTreeMap<_, _> =
+            scenarios.iter().map(|one| (one.name.as_str(), &one.parameters)).collect();
+        for ((_, Series { scenario, .. }), names) in self.plan.series().zip(&self.names) {
+            let Some(parameters) = scenarios.get(scenario.as_str()) else {
+                let title = format!("the build has no scenario `{scenario}`");
+                let hint = suggest(scenario, scenarios.keys().copied());
+                return Err(self.source.error(names.scenario.clone(), &title, &hint));
+            };
+            let known = || parameters.iter().map(|parameter| parameter.name.as_str());
+            if let Some((name, span)) = names.parameters.iter().find(|(name, _)| known().all(|k| k != *name))
+            {
+                let title = format!("`{scenario}` has no parameter `{name}`");
+                return Err(self.source.error(span.clone(), &title, &suggest(name, known())));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A suite's text, for reading values and for pointing at them.
+#[derive(Clone, Debug)]
+struct Source {
+    name: String,
+    text: String,
+}
+
+type Value<'a> = Spanned<DeValue<'a>>;
+
+impl Source {
+    fn error(&self, span: Range<usize>, title: &str, label: &str) -> SuiteError {
+        let annotation = AnnotationKind::Primary.span(span).label(label);
+        let snippet = Snippet::source(&self.text).path(&self.name).annotation(annotation);
+        let text = Renderer::plain().render(&[Level::ERROR.primary_title(title).element(snippet)]);
+        SuiteError(text.trim_start_matches("error: ").into())
+    }
+
+    fn only_keys(&self, table: &DeTable<'_>, known: &[&str]) -> Result<(), SuiteError> {
+        let Some(key) = table.keys().find(|key| !known.contains(&key.get_ref().as_ref())) else {
+            return Ok(());
+        };
+        let name = key.get_ref();
+        Err(self.error(key.span(), &format!("unknown key `{name}`"), &suggest(name, known.iter().copied())))
+    }
+
+    fn table<'v, 'a>(&self, value: &'v Value<'a>, example: &str) -> Result<&'v DeTable<'a>, SuiteError> {
+        let wrong = || self.error(value.span(), "expected a table", &format!("write it like `{example}`"));
+        value.get_ref().as_table().ok_or_else(wrong)
+    }
+
+    /// A value as the text that it would be on a command line; a list is joined by commas.
+    fn text_of(&self, value: &Value<'_>) -> Result<String, SuiteError> {
+        let wrong = || self.error(value.span(), "expected text or a number", "write it in quotes");
+        match value.get_ref() {
+            DeValue::String(text) => Ok(text.trim().into()),
+            DeValue::Integer(number) => i128::from_str_radix(number.as_str(), number.radix())
+                .map(|n| n.to_string())
+                .map_err(|_| wrong()),
+            DeValue::Float(number) => Ok(number.as_str().into()),
+            DeValue::Boolean(flag) => Ok(flag.to_string()),
+            DeValue::Array(items) => {
+                Ok(items.iter().map(|item| self.text_of(item)).collect::<Result<Vec<_>, _>>()?.join(","))
+            }
+            DeValue::Datetime(_) | DeValue::Table(_) => Err(wrong()),
+        }
+    }
+
+    fn series(&self, value: &Value<'_>) -> Result<(Series, Names), SuiteError> {
+        let table = self.table(value, "[[runs]]")?;
+        self.only_keys(table, &["scenario", "seeds", "strategy", "set"])?;
+        let required = |key: &str, example: &str| {
+            let hint = format!("add a line like `{key} = \"{example}\"`");
+            table.get(key).ok_or_else(|| self.error(value.span(), &format!("`{key}` is missing"), &hint))
+        };
+        let (scenario, seeds) = (required("scenario", "network")?, required("seeds", "0..2000")?);
+        let seeds = (self.text_of(seeds)?.parse::<Seeds>())
+            .map_err(|error| self.error(seeds.span(), "bad seeds", &error.to_string()))?;
+        let mut series = Series::new(&self.text_of(scenario)?, seeds);
+        let mut names = Names { scenario: scenario.span(), parameters: BTreeMap::new() };
+
+        if let Some(strategy) = table.get("strategy") {
+            let name = self.text_of(strategy)?;
+            series.strategy = name.parse().map_err(|_| {
+                let hint = suggest(&name, Strategy::ALL.map(Strategy::name));
+                self.error(strategy.span(), &format!("there is no strategy `{name}`"), &hint)
+            })?;
+        }
+        if let Some(set) = table.get("set") {
+            for (key, value) in self.table(set, "set = { nodes = 50 }")? {
+                let name = key.get_ref().to_string();
+                let setting = (self.text_of(value)?.parse::<Setting>()).map_err(|error| {
+                    self.error(value.span(), &format!("bad `{name}`"), &error.to_string())
+                })?;
+                names.parameters.insert(name.clone(), key.span());
+                series.settings.insert(name, setting);
+            }
+        }
+        Ok((series, names))
+    }
+}

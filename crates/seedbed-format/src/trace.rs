@@ -1,0 +1,133 @@
+//! The stored record of a run.
+//!
+//! A trace holds no event log. It holds what regenerates the log (the build's digest and the run)
+//! and what checks the result (the hash and its checkpoints). It holds nothing that varies between
+//! executions, such as a date or a processor time, so two workers that finish the same run write
+//! the same bytes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, FailureSummary, Outcome, Run, Verdict,
+    VirtualTime,
+};
+
+/// The file of one run. That of a failed or diverged run is its artifact.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The digest of the build's executable.
+    pub build: Digest,
+    /// The run.
+    pub run: Run,
+    /// How it ended.
+    pub end: End,
+}
+
+/// How a run ended, with the evidence for each outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum End {
+    /// Every check held.
+    Passed(LogSummary),
+    /// A check failed.
+    Failed(Box<Artifact>),
+    /// Two attempts that should have had one event log did not.
+    Diverged(Box<Divergence>),
+    /// No attempt finished, for these reasons.
+    Inconclusive(Vec<String>),
+}
+
+/// What stands in for an event log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogSummary {
+    /// The hash of the whole log.
+    pub hash: Digest,
+    /// Hashes of its beginnings, shortest first.
+    pub checkpoints: Vec<Checkpoint>,
+    /// The number of entries.
+    pub events: u64,
+    /// The number of sends.
+    pub datagrams: u64,
+    /// The number of nodes that booted.
+    pub nodes: u32,
+    /// The virtual time at its end.
+    pub time: VirtualTime,
+}
+
+impl From<&Ending> for LogSummary {
+    fn from(ending: &Ending) -> Self {
+        let Ending { log_hash: hash, events, datagrams, nodes, time, .. } = *ending;
+        Self { hash, checkpoints: ending.checkpoints.clone(), events, datagrams, nodes, time }
+    }
+}
+
+impl Trace {
+    /// The run's outcome.
+    pub fn outcome(&self) -> Outcome {
+        match self.end {
+            End::Passed(_) => Outcome::Pass,
+            End::Failed(_) => Outcome::Fail,
+            End::Diverged(_) => Outcome::Diverged,
+            End::Inconclusive(_) => Outcome::Inconclusive,
+        }
+    }
+
+    /// The log of the run's own attempt, if it finished.
+    pub fn log(&self) -> Option<&LogSummary> {
+        match &self.end {
+            End::Passed(log) => Some(log),
+            End::Failed(artifact) => Some(&artifact.original.log),
+            End::Diverged(divergence) => Some(&divergence.first.log),
+            End::Inconclusive(_) => None,
+        }
+    }
+
+    /// The schedules and last events, if the run failed.
+    pub fn artifact(&self) -> Option<&Artifact> {
+        match &self.end {
+            End::Failed(artifact) => Some(artifact),
+            _ => None,
+        }
+    }
+
+    /// A name for this trace's file that no other trace has: scenario, seed, and the start of `checksum`.
+    pub fn file_name(&self, checksum: Digest) -> String {
+        const SCENARIO_CHARS_MAX: usize = 100;
+        let scenario = self.run.scenario.replace("::", ".");
+        let safe = |c: char| if c.is_ascii_alphanumeric() || c == '.' { c } else { '_' };
+        let scenario: String = scenario.chars().map(safe).take(SCENARIO_CHARS_MAX).collect();
+        format!("{scenario}-{}-{checksum:.8}.{}", self.run.seed, Self::EXTENSION)
+    }
+
+    /// The verdict that this trace supports, and its file. What a trace leaves out (costs and
+    /// coverage) is zero, for the caller to fill in.
+    pub fn verdict(&self) -> (Verdict, Vec<u8>) {
+        let file = self.encode();
+        let log = self.log();
+        let verdict = Verdict {
+            outcome: self.outcome(),
+            log_hash: log.map(|log| log.hash),
+            checksum: Digest::of(&file),
+            nodes: log.map_or(0, |log| log.nodes),
+            datagrams: log.map_or(0, |log| log.datagrams),
+            cpu: Duration::ZERO,
+            shrink_cpu: Duration::ZERO,
+            memory: 0,
+            attempts: match &self.end {
+                End::Inconclusive(reasons) => reasons.len() as u32,
+                _ => 1,
+            },
+            failure: self.artifact().map(FailureSummary::from),
+            coverage: Coverage::default(),
+        };
+        (verdict, file)
+    }
+
+    /// Whether `verdict` says what this trace says. The caller compares checksums.
+    pub fn supports(&self, verdict: &Verdict) -> bool {
+        verdict.outcome == self.outcome()
+            && verdict.log_hash == self.log().map(|log| log.hash)
+            && verdict.failure == self.artifact().map(FailureSummary::from)
+    }
+}

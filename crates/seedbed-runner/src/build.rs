@@ -1,0 +1,94 @@
+//! A build: an executable named by its digest.
+//!
+//! The next `cargo build` overwrites the executable, and a trace means nothing without it. So a copy
+//! is kept in `builds/`, beside the files that need it.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use seedbed_format::{Digest, Trace, write_whole};
+
+use crate::Error;
+
+/// An executable that holds scenarios.
+#[derive(Clone, Debug)]
+pub struct Build {
+    path: PathBuf,
+    digest: Digest,
+    modified: SystemTime,
+}
+
+impl Build {
+    /// Reads the executable at `path` to take its digest.
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let open = || {
+            let file = File::open(path)?;
+            let metadata = file.metadata()?;
+            if !metadata.is_file() {
+                return Err(io::Error::other("it is not a file"));
+            }
+            let digest = blake3::Hasher::new().update_reader(file)?.finalize().into();
+            Ok(Self { path: std::path::absolute(path)?, digest, modified: metadata.modified()? })
+        };
+        open().map_err(|error| Error::Unusable(path.into(), error))
+    }
+
+    /// The build that was kept for the trace stored at `file`, if it is there.
+    pub fn beside(file: &Path, trace: &Trace) -> Result<Option<Self>, Error> {
+        let path = Self::kept_path(file.parent().unwrap_or(Path::new("")), trace.build);
+        if !path.exists() {
+            return Ok(None);
+        }
+        let build = Self::open(&path)?;
+        if build.digest != trace.build {
+            let damaged = io::Error::other("it is damaged, since its digest is not its name; delete it");
+            return Err(Error::Unusable(path, damaged));
+        }
+        Ok(Some(build))
+    }
+
+    /// Where the build with this digest is kept for the files in `directory`.
+    pub fn kept_path(directory: &Path, digest: Digest) -> PathBuf {
+        directory.join("builds").join(digest.to_string())
+    }
+
+    /// The executable's absolute path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The BLAKE3 of the executable.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// Keeps a copy for the files in `directory`, unless there is one.
+    pub fn keep_in(&self, directory: &Path) -> Result<(), Error> {
+        let kept = Self::kept_path(directory, self.digest);
+        if kept.exists() {
+            return Ok(());
+        }
+        let mut source = File::open(&self.path).map_err(|error| Error::Unusable(self.path.clone(), error))?;
+        self.check_unchanged()?;
+        write_whole(&kept, 0o777, |copy| io::copy(&mut source, copy).map(drop))
+            .map_err(|error| Error::Io(kept, error))
+    }
+
+    /// Saves `trace` in `directory`, with this build beside it, and returns the file's path.
+    pub fn save_with(&self, trace: &Trace, directory: &Path) -> Result<PathBuf, Error> {
+        // The trace goes first: it is the smaller, and the one that cannot be compiled again.
+        let path = trace.save_in(directory).map_err(|error| Error::Io(directory.into(), error))?;
+        self.keep_in(directory)?;
+        Ok(path)
+    }
+
+    /// Guards against a rebuild in mid-run, which would otherwise look like a divergence.
+    pub(crate) fn check_unchanged(&self) -> Result<(), Error> {
+        match fs::metadata(&self.path).and_then(|metadata| metadata.modified()) {
+            Ok(modified) if modified == self.modified => Ok(()),
+            _ => Err(Error::Replaced(self.path.clone())),
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Asks cargo for the test target that holds a package's scenarios.
+
+use std::env;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use seedbed_format::suggest;
+use serde::Deserialize;
+
+use crate::{Build, Error, Options, Runner};
+
+/// A test target of this name is taken to hold the scenarios, which saves compiling the others.
+const USUAL_TARGET: &str = "scenarios";
+
+/// Which test target to compile. What is left out is worked out from the current directory.
+#[derive(Clone, Debug, Default)]
+pub struct Target {
+    /// The package.
+    pub package: Option<String>,
+    /// Its test target.
+    pub test: Option<String>,
+}
+
+/// A member of the cargo workspace around the current directory.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Package {
+    /// Its name.
+    pub name: String,
+    /// Its `Cargo.toml`.
+    pub manifest_path: PathBuf,
+    /// Where cargo puts what it compiles.
+    #[serde(skip)]
+    pub target_directory: PathBuf,
+    targets: Vec<CargoTarget>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct CargoTarget {
+    name: String,
+    kind: Vec<String>,
+    test: bool,
+}
+
+#[derive(Deserialize)]
+struct Metadata {
+    packages: Vec<Package>,
+    target_directory: PathBuf,
+}
+
+/// The part of cargo's `compiler-artifact` message that announces an executable.
+#[derive(Deserialize)]
+struct Compiled {
+    target: CargoTarget,
+    profile: Profile,
+    executable: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct Profile {
+    test: bool,
+}
+
+impl Package {
+    /// The package called `name`; without one, the only package, or else the one around the current directory.
+    pub fn find(name: Option<&str>) -> Result<Self, Error> {
+        let output = cargo(&["metadata", "--no-deps", "--format-version=1"])?;
+        let Some(Metadata { packages, target_directory }) =
+            output.and_then(|output| serde_json::from_slice(&output).ok())
+        else {
+            return Err(Error::Input(
+                "cargo cannot read a project here; run this in yours, or name an executable with --build"
+                    .into(),
+            ));
+        };
+        let names = || packages.iter().map(|package| package.name.as_str());
+        let found = match (name, &packages[..]) {
+            (Some(name), _) => packages
+                .iter()
+                .find(|package| package.name == name)
+                .ok_or_else(|| format!("the workspace has no package `{name}`; {}", suggest(name, names()))),
+            (None, [only]) => Ok(only),
+            (None, _) => {
+                let here = env::current_dir().unwrap_or_default();
+                let around = packages.iter().filter(|package| here.starts_with(package.directory()));
+                around.max_by_key(|package| package.directory()).ok_or_else(|| {
+                    format!("choose a package with --package: {}", Vec::from_iter(names()).join(", "))
+                })
+            }
+        };
+        Ok(Self { target_directory, ..found.map_err(Error::Input)?.clone() })
+    }
+
+    /// The directory of its manifest.
+    pub fn directory(&self) -> &Path {
+        self.manifest_path.parent().expect("cargo gives a manifest's absolute path")
+    }
+
+    /// Cargo's flags for the test target called `name`.
+    fn select<'a>(&self, name: &'a str) -> Result<Vec<&'a str>, Error> {
+        let tested = || self.targets.iter().filter(|target| target.test);
+        let is = |kind: &str| tested().any(|target| target.name == name && target.kind == [kind]);
+        if is("test") {
+            Ok(vec!["--test", name])
+        } else if tested().any(|target| target.name == name && target.kind != ["bin"]) {
+            Ok(vec!["--lib"])
+        } else if is("bin") {
+            Ok(vec!["--bin", name])
+        } else {
+            let hint = suggest(name, tested().map(|target| target.name.as_str()));
+            Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)))
+        }
+    }
+}
+
+impl Target {
+    /// The test target of `package` that holds its scenarios.
+    pub fn package(package: &str) -> Self {
+        Self { package: Some(package.into()), test: None }
+    }
+
+    /// Compiles it, optimised. Cargo's progress and diagnostics go to stderr.
+    pub fn compile(&self) -> Result<Build, Error> {
+        let package = Package::find(self.package.as_deref())?;
+        let selection = match &self.test {
+            Some(test) => package.select(test)?,
+            None => package.select(USUAL_TARGET).unwrap_or_else(|_| vec!["--tests"]),
+        };
+        let command = ["test", "--no-run", "--release", "--message-format=json-render-diagnostics"];
+        let output = cargo(&[&command[..], &["--package", &package.name], &selection].concat())?
+            .ok_or_else(|| Error::Compile(package.name.clone()))?;
+
+        let mut builds = Vec::new();
+        let messages = output.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
+        for compiled in messages.flatten().filter(|compiled| compiled.profile.test) {
+            let build = Build::open(&compiled.executable)?;
+            if holds_scenarios(&build)? {
+                builds.push((compiled.target.name, build));
+            }
+        }
+        builds.sort_by(|(one, _), (other, _)| one.cmp(other));
+        match &builds[..] {
+            [(_, build)] => Ok(build.clone()),
+            [] => Err(Error::Input(format!(
+                "found no `#[seedbed::test]` in `{}`; `seedbed init` adds one, and --test chooses a target",
+                package.name
+            ))),
+            several => Err(Error::Input(format!(
+                "several test targets of `{}` hold scenarios; choose one with --test: {}",
+                package.name,
+                Vec::from_iter(several.iter().map(|(name, _)| name.as_str())).join(", ")
+            ))),
+        }
+    }
+}
+
+fn holds_scenarios(build: &Build) -> Result<bool, Error> {
+    match Runner::start(build, Options::default()) {
+        Ok(runner) => Ok(!runner.scenarios().is_empty()),
+        Err(Error::Protocol(_, seedbed_format::protocol::ProtocolError::NotABuild)) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+/// Cargo's stdout, or `None` if it failed.
+fn cargo(arguments: &[&str]) -> Result<Option<Vec<u8>>, Error> {
+    let program = env::var_os("CARGO").unwrap_or_else(|| "cargo".into());
+    let output = Command::new(&program).args(arguments).stderr(Stdio::inherit()).output();
+    let output = output.map_err(|error| Error::Io(program.into(), error))?;
+    Ok(output.status.success().then_some(output.stdout))
+}

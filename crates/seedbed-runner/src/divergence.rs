@@ -1,0 +1,182 @@
+//! Finds where two attempts that should have had one event log first differ.
+//!
+//! Attempts keep no log, only checkpoints, and an attempt that has diverged cannot be had again. So
+//! the checkpoints choose a window, both attempts are executed afresh with that window logged, and
+//! the fresh pair is compared. It may part somewhere else, in which case its own checkpoints choose
+//! the next window. The verdict rests on the first mismatch, whether or not any pair repeats it.
+
+use std::ops::Range;
+
+use seedbed_format::log::{Entry, Filter};
+use seedbed_format::{Attempt, Divergence, Ending, LogSummary, Side};
+
+use crate::runner::On;
+use crate::{Error, Runner};
+
+/// How many fresh pairs may be spent on catching the difference with logs on.
+const PAIRS: usize = 6;
+/// Entries kept on either side of the first difference.
+const CONTEXT: usize = 20;
+/// Entries kept from the window when the difference does not recur here. A machine that gives the
+/// other hash can compare its own log with them.
+const UNLOCATED_ENTRIES_MAX: usize = 20_000;
+
+/// An attempt, and the event log that it had.
+#[derive(Debug)]
+pub(crate) struct Seen {
+    description: &'static str,
+    pub(crate) attempt: Attempt,
+    pub(crate) log: LogSummary,
+}
+
+impl Seen {
+    pub(crate) fn new(description: &'static str, attempt: &Attempt, log: impl Into<LogSummary>) -> Self {
+        Self { description, attempt: attempt.clone(), log: log.into() }
+    }
+
+    fn side(&self) -> Side {
+        Side { description: self.description.into(), log: self.log.clone(), entries: Vec::new() }
+    }
+}
+
+impl Runner {
+    /// Executes `attempt` on the second server, where it should have the event log of `first`.
+    pub(crate) fn repeat(
+        &mut self,
+        first: &Seen,
+        description: &'static str,
+        attempt: &Attempt,
+    ) -> Result<Option<Box<Divergence>>, Error> {
+        let ending = self.attempt_on(On::Second, attempt, &mut drop)?;
+        self.compare(first, &Seen::new(description, attempt, &ending))
+    }
+
+    /// Describes how the logs of two attempts differ, if they do.
+    pub(crate) fn compare(&mut self, first: &Seen, second: &Seen) -> Result<Option<Box<Divergence>>, Error> {
+        if first.log.hash == second.log.hash {
+            return Ok(None);
+        }
+        let mut divergence = Divergence {
+            first: first.side(),
+            second: second.side(),
+            window: window(&first.log, &second.log),
+            at: None,
+            participants: Vec::new(),
+        };
+        match self.locate(&mut divergence, &first.attempt, &second.attempt) {
+            Ok(()) | Err(Error::Unfinished(_)) => Ok(Some(Box::new(divergence))),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn locate(
+        &mut self,
+        divergence: &mut Divergence,
+        first: &Attempt,
+        second: &Attempt,
+    ) -> Result<(), Error> {
+        let mut logged = divergence.window.clone();
+        for _ in 0..PAIRS {
+            let (one, ones) = self.log_window(On::First, first, &logged)?;
+            let (other, others) = self.log_window(On::Second, second, &logged)?;
+            divergence.participants.clone_from(&one.participants);
+            if one.log_hash == other.log_hash {
+                if logged == divergence.window {
+                    let sides = [&mut divergence.first, &mut divergence.second];
+                    if let Some(side) = sides.into_iter().find(|side| side.log.hash == one.log_hash) {
+                        side.entries = ones.into_iter().take(UNLOCATED_ENTRIES_MAX).collect();
+                    }
+                }
+                continue;
+            }
+            let parted = window(&(&one).into(), &(&other).into());
+            // A difference seen among the logged entries is the first only if all before them agree.
+            if logged.start <= parted.start && divergence.pinpoint(&ones, &others) {
+                divergence.window = parted;
+                return Ok(());
+            }
+            logged = parted;
+        }
+        Ok(())
+    }
+
+    /// Executes `attempt`, and returns the entries in and around `window`.
+    pub(crate) fn log_window(
+        &mut self,
+        on: On,
+        attempt: &Attempt,
+        window: &Range<u64>,
+    ) -> Result<(Ending, Vec<Entry>), Error> {
+        let indices = window.start.saturating_sub(CONTEXT as u64)..window.end.saturating_add(CONTEXT as u64);
+        let log = Some(Filter { indices, payloads: true, ..Filter::default() });
+        let mut entries = Vec::new();
+        let ending =
+            self.attempt_on(on, &Attempt { log, ..attempt.clone() }, &mut |entry| entries.push(entry))?;
+        Ok((ending, entries))
+    }
+}
+
+/// Narrows a divergence down to one entry.
+pub(crate) trait Pinpoint {
+    /// Keeps the entries around the first difference between two stretches of log that start at the
+    /// same position. Returns whether there is one.
+    fn pinpoint(&mut self, first: &[Entry], second: &[Entry]) -> bool;
+}
+
+impl Pinpoint for Divergence {
+    fn pinpoint(&mut self, first: &[Entry], second: &[Entry]) -> bool {
+        // Whether an entry came from the schedule is a note for readers, and is not hashed.
+        let same =
+            |(one, other): &(&Entry, &Entry)| **one == Entry { decided: one.decided, ..(*other).clone() };
+        let agreed = first.iter().zip(second).take_while(same).count();
+        let Some(differing) = first.get(agreed).or(second.get(agreed)) else {
+            return false;
+        };
+        let around = |entries: &[Entry]| {
+            entries[agreed.saturating_sub(CONTEXT)..entries.len().min(agreed + CONTEXT + 1)].to_vec()
+        };
+        self.at = Some(differing.index);
+        (self.first.entries, self.second.entries) = (around(first), around(second));
+        true
+    }
+}
+
+/// The positions among which two different logs first differ.
+///
+/// Logs of different lengths space their checkpoints differently, so only those that both took count.
+fn window(one: &LogSummary, other: &LogSummary) -> Range<u64> {
+    let mut window = 0..one.events.min(other.events) + 1;
+    for ours in &one.checkpoints {
+        match other.checkpoints.iter().find(|theirs| theirs.events == ours.events) {
+            Some(theirs) if theirs == ours => window.start = ours.events,
+            Some(_) => return window.start..ours.events,
+            None => {}
+        }
+    }
+    window
+}
+
+#[cfg(test)]
+mod tests {
+    use seedbed_format::{Checkpoint, Digest, VirtualTime};
+
+    use super::*;
+
+    fn log(events: u64, checkpoints: &[(u64, u8)]) -> LogSummary {
+        let checkpoints = checkpoints.iter().map(|&(events, hash)| Checkpoint { events, hash: [hash; 8] });
+        let (hash, time) = (Digest::default(), VirtualTime::ZERO);
+        LogSummary { hash, checkpoints: checkpoints.collect(), events, datagrams: 0, nodes: 0, time }
+    }
+
+    #[test]
+    fn the_window_lies_between_the_last_agreement_and_the_first_difference() {
+        let short = log(45, &[(10, 1), (20, 2), (30, 3), (40, 4)]);
+        let long = log(90, &[(20, 2), (40, 9), (60, 9), (80, 9)]);
+        assert_eq!(window(&short, &long), 20..40);
+    }
+
+    #[test]
+    fn when_every_checkpoint_agrees_the_window_reaches_past_the_shorter_log() {
+        assert_eq!(window(&log(25, &[(10, 1), (20, 2)]), &log(28, &[(10, 1), (20, 2)])), 20..26);
+    }
+}

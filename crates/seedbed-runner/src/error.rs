@@ -1,0 +1,65 @@
+//! Why a runner has no verdict to give. A failed check is a verdict, and never one of these.
+
+use std::io;
+use std::path::PathBuf;
+
+use seedbed_format::protocol::ProtocolError;
+use seedbed_format::{Digest, ReadError};
+
+/// Why a run, a replay or a compilation did not produce its result.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// An attempt hung or died, for this reason. The runner is still usable, and the run may be tried again.
+    #[error("the attempt did not finish: {0}")]
+    Unfinished(String),
+    /// [`Cancel::cancel`](crate::Cancel::cancel) was called.
+    #[error("cancelled")]
+    Cancelled,
+    /// The build has no scenario of that name, as the text explains.
+    #[error("{0}")]
+    NoScenario(String),
+    /// A package, target or parameter is wrong, as the text explains. Trying again will not help.
+    #[error("{0}")]
+    Input(String),
+    /// Cargo failed, and has printed why.
+    #[error("cargo could not build `{0}`")]
+    Compile(String),
+    /// The executable could not be read or started.
+    #[error("cannot use the build {}: {}", .0.display(), .1)]
+    Unusable(PathBuf, io::Error),
+    /// The executable does not speak this release's protocol.
+    #[error("cannot use the build {}: {}", .0.display(), .1)]
+    Protocol(PathBuf, ProtocolError),
+    /// The executable was replaced after its digest was taken.
+    #[error("the build {} was replaced while it was in use; run the command again", .0.display())]
+    Replaced(PathBuf),
+    /// A trace was given to a build other than its own.
+    #[error(
+        "wrong build: the file was made by build {expected:.12}, and this is build {found:.12}\n\
+         leave the build out to use the one kept beside the file, or apply a failure's schedule to changed \
+         code with `seedbed replay --adapt`"
+    )]
+    WrongBuild {
+        /// The trace's build.
+        expected: Digest,
+        /// The runner's build.
+        found: Digest,
+    },
+    /// A regenerated event log is not the one that the trace describes.
+    #[error(
+        "the regenerated event log has hash {found:.12}, and the trace says {expected:.12}; \
+         `seedbed replay` shows where they differ"
+    )]
+    LogMismatch {
+        /// The trace's hash.
+        expected: Digest,
+        /// The regenerated log's hash.
+        found: Digest,
+    },
+    /// A kept regression cannot be read.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// A file or directory could not be written or listed.
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    Io(PathBuf, io::Error),
+}

@@ -1,0 +1,86 @@
+//! The runs of a plan, several at a time, on this machine.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::thread;
+
+use seedbed_format::{Outcome, Plan};
+
+use crate::{Build, Cancel, Error, Judged, Options, Runner};
+
+/// How to work through a plan.
+#[derive(Clone, Copy, Debug)]
+pub struct Jobs {
+    /// How many runs execute at once.
+    pub count: NonZeroUsize,
+    /// Whether to stop at the first run that does not pass. Verdicts then come in the plan's order,
+    /// so that the run found is the same on every machine.
+    pub fail_fast: bool,
+}
+
+impl Jobs {
+    /// Executes `plan`, and passes each run's index and verdict to `on_verdict`, on this thread.
+    /// The first error, from either side, ends every run in progress. `options.cancel` is not used.
+    pub fn execute<E: From<Error>>(
+        self,
+        build: &Build,
+        options: &Options,
+        plan: &Plan,
+        mut on_verdict: impl FnMut(u64, Judged) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let options = &Options { cancel: Cancel::default(), ..options.clone() };
+        let next = &AtomicU64::new(0);
+        let (sender, results) = mpsc::sync_channel(self.count.get());
+
+        let job = |sender: &mpsc::SyncSender<_>| {
+            let mut runner = Runner::start(build, options.clone())?;
+            loop {
+                let index = next.fetch_add(1, Ordering::Relaxed);
+                let Some(run) = plan.run(index) else { return Ok(()) };
+                let judged = runner.run(&run)?;
+                if self.stops_at(&judged) {
+                    next.store(plan.len(), Ordering::Relaxed);
+                }
+                sender.send(Ok((index, judged))).map_err(|_| Error::Cancelled)?;
+            }
+        };
+        let collect = move || {
+            let mut early = BTreeMap::new();
+            let mut delivered = 0;
+            for result in results {
+                let (index, judged) = result?;
+                early.insert(index, judged);
+                while let Some(first) =
+                    early.first_entry().filter(|e| !self.fail_fast || *e.key() == delivered)
+                {
+                    let (index, judged) = first.remove_entry();
+                    let stop = self.stops_at(&judged);
+                    on_verdict(index, judged)?;
+                    if stop {
+                        return Ok(());
+                    }
+                    delivered += 1;
+                }
+            }
+            Ok(())
+        };
+
+        thread::scope(|scope| {
+            for sender in std::iter::repeat_n(sender, self.count.get().min(plan.len() as usize)) {
+                // Nobody listens for an error once the collector has returned.
+                scope.spawn(move || {
+                    job(&sender).or_else(|error: Error| sender.send(Err(error)).map_err(drop))
+                });
+            }
+            let collected = collect();
+            options.cancel.cancel();
+            collected
+        })
+    }
+
+    fn stops_at(self, judged: &Judged) -> bool {
+        self.fail_fast && judged.verdict.outcome != Outcome::Pass
+    }
+}

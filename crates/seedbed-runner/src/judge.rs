@@ -1,0 +1,158 @@
+//! From attempts to a verdict.
+//!
+//! A failure counts only after it has been replayed from its recorded decisions, shrunk, and the
+//! shrunk schedule replayed too, all in fresh processes. A replay with another event log makes the
+//! verdict `diverged`. An attempt that does not finish decides nothing.
+
+use seedbed_format::log::Filter;
+use seedbed_format::protocol::Usage;
+use seedbed_format::{
+    Artifact, Attempt, Choices, Conclusion, End, Ending, Failure, Reproduction, Run, Schedule, Trace, Verdict,
+};
+
+use crate::divergence::Seen;
+use crate::runner::On;
+use crate::shrink::shrink;
+use crate::{Error, Runner};
+
+/// How often a run may hang or die before its verdict is `inconclusive`.
+pub const TRIES: u32 = 3;
+
+/// How much of the shrunk schedule's event log an artifact keeps.
+const LAST_EVENTS: u32 = 400;
+
+/// A run's verdict and its evidence.
+#[derive(Clone, Debug)]
+pub struct Judged {
+    /// The verdict.
+    pub verdict: Verdict,
+    /// The trace or artifact.
+    pub trace: Trace,
+    /// The bytes of `trace`, whose digest is the verdict's checksum.
+    pub file: Vec<u8>,
+    /// Why each earlier try did not finish.
+    pub unfinished: Vec<String>,
+}
+
+impl From<Trace> for Judged {
+    fn from(trace: Trace) -> Self {
+        let (verdict, file) = trace.verdict();
+        Self { verdict, trace, file, unfinished: Vec::new() }
+    }
+}
+
+impl Runner {
+    /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`] tries finishes.
+    pub fn run(&mut self, run: &Run) -> Result<Judged, Error> {
+        let mut unfinished = Vec::new();
+        let mut cpu = std::time::Duration::ZERO;
+        for tries in 1..=TRIES {
+            match self.try_run(run) {
+                Ok(Judged { verdict, trace, file, .. }) => {
+                    return Ok(Judged {
+                        verdict: Verdict { attempts: tries, ..verdict },
+                        trace,
+                        file,
+                        unfinished,
+                    });
+                }
+                Err(Error::Unfinished(reason)) => unfinished.push(reason),
+                Err(error) => return Err(error),
+            }
+            cpu += self.usage.cpu;
+        }
+        let judged = Judged::from(self.trace(run, End::Inconclusive(unfinished.clone())));
+        Ok(Judged { verdict: Verdict { cpu, ..judged.verdict }, unfinished, ..judged })
+    }
+
+    /// Tries once to execute `run` to a verdict. A try that hangs or dies is [`Error::Unfinished`].
+    pub fn try_run(&mut self, run: &Run) -> Result<Judged, Error> {
+        self.check_names(&run.scenario, run.parameters.keys())?;
+        self.usage = Usage::default();
+        let attempt = Attempt::new(run.clone(), Choices::Strategy);
+        let ending = self.attempt(&attempt, drop)?;
+        let cpu = self.usage.cpu;
+
+        let seen = Seen::new("the run", &attempt, &ending);
+        let end = match (&ending.conclusion, &ending.schedule) {
+            (Conclusion::Passed, _) if self.withheld().is_empty() => End::Passed(seen.log),
+            (Conclusion::Passed, _) => match self.repeat(&seen, "its repeat", &attempt)? {
+                Some(divergence) => End::Diverged(divergence),
+                None => End::Passed(seen.log),
+            },
+            (Conclusion::Failed(failure), Some(schedule)) => {
+                self.confirm(&seen, &ending, failure, schedule)?
+            }
+            _ => return Err(Error::Unfinished("the run failed without recording its schedule".into())),
+        };
+
+        let mut judged = Judged::from(self.trace(run, end));
+        judged.verdict = Verdict {
+            cpu,
+            shrink_cpu: self.usage.cpu - cpu,
+            memory: self.usage.peak_memory,
+            coverage: ending.coverage,
+            ..judged.verdict
+        };
+        Ok(judged)
+    }
+
+    pub(crate) fn trace(&self, run: &Run, end: End) -> Trace {
+        Trace { build: self.build.digest(), run: run.clone(), end }
+    }
+
+    /// Replays a failure, shrinks it, and replays the result.
+    fn confirm(
+        &mut self,
+        seen: &Seen,
+        failed: &Ending,
+        failure: &Failure,
+        recorded: &Schedule,
+    ) -> Result<End, Error> {
+        let run = &seen.attempt.run;
+        let replay = Attempt::new(run.clone(), Choices::Recorded(recorded.clone()));
+        if let Some(divergence) = self.repeat(seen, "its replay", &replay)? {
+            return Ok(End::Diverged(divergence));
+        }
+
+        let schedule = shrink(run, failed, self.options.shrink_budget, &mut |candidate| match self.execute(
+            On::First,
+            candidate,
+            &mut drop,
+        ) {
+            Err(Error::Unfinished(_)) => Ok(None),
+            other => other.map(Some),
+        })?;
+
+        let replay = Attempt::new(run.clone(), Choices::Recorded(schedule.clone()));
+        let log = Some(Filter { last: Some(LAST_EVENTS), ..Filter::default() });
+        let mut last_events = Vec::new();
+        let ending = self.attempt(&Attempt { log, ..replay.clone() }, |entry| last_events.push(entry))?;
+        let shrunk = Seen::new("the shrunk schedule", &replay, &ending);
+        if let Some(divergence) = self.repeat(&shrunk, "its replay", &replay)? {
+            return Ok(End::Diverged(divergence));
+        }
+        match &ending.conclusion {
+            Conclusion::Failed(again) if again.check == failure.check => {
+                Ok(End::Failed(Box::new(Artifact {
+                    original: reproduction(recorded.clone(), failed, failure),
+                    shrunk: reproduction(schedule, &ending, again),
+                    last_events,
+                })))
+            }
+            _ => Err(Error::Unfinished(format!(
+                "the run failed `{}`, but its shrunk schedule did not",
+                failure.check
+            ))),
+        }
+    }
+}
+
+fn reproduction(schedule: Schedule, ending: &Ending, failure: &Failure) -> Reproduction {
+    Reproduction {
+        schedule,
+        log: ending.into(),
+        failure: failure.clone(),
+        participants: ending.participants.clone(),
+    }
+}

@@ -1,0 +1,49 @@
+//! Failures that are checked in, to be tried before any seed.
+//!
+//! A seed finds a different schedule as soon as the code changes. A kept schedule names its events by
+//! their causes, so it goes on forcing its race until those events themselves change.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use seedbed_format::{Artifact, End, Trace};
+
+use crate::Error;
+use crate::replay::only_failures;
+
+/// A package's `seedbed-regressions` directory.
+#[derive(Clone, Debug)]
+pub struct Regressions {
+    directory: PathBuf,
+}
+
+impl Regressions {
+    /// Those of the package whose manifest is in `package_directory`.
+    pub fn of(package_directory: &Path) -> Self {
+        Self { directory: package_directory.join("seedbed-regressions") }
+    }
+
+    /// Keeps a failure's shrunk schedule, and returns the new file's path. The original schedule,
+    /// which can be a thousand times larger, is left out.
+    pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
+        let end = End::Failed(Box::new(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() }));
+        let kept = Trace { build: trace.build, run: trace.run.clone(), end };
+        kept.save_in(&self.directory).map_err(|error| Error::Io(self.directory.clone(), error))
+    }
+
+    /// Every kept failure, in the order of their paths. A file that cannot be read is an error,
+    /// since skipping it would drop a test unnoticed.
+    pub fn load(&self) -> Result<Vec<(PathBuf, Trace)>, Error> {
+        let listed =
+            fs::read_dir(&self.directory).and_then(|files| files.map(|file| Ok(file?.path())).collect());
+        let mut paths: Vec<PathBuf> = match listed {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            other => other.map_err(|error| Error::Io(self.directory.clone(), error))?,
+        };
+        paths.retain(|path| path.extension().is_some_and(|extension| extension == Trace::EXTENSION));
+        paths.sort();
+        paths.into_iter().map(|path| Ok((path.clone(), Trace::read(&path)?))).collect()
+    }
+}

@@ -1,0 +1,145 @@
+//! Executing a stored trace again: to audit it, to show it, to regenerate its log, or to try a fix.
+//!
+//! All but [`Runner::adapt`] refuse any build but the trace's own.
+
+use std::collections::BTreeMap;
+
+use seedbed_format::log::{Entry, Filter};
+use seedbed_format::{Attempt, Choices, Conclusion, Divergence, End, Ending, LogSummary, Trace, Which};
+
+use crate::divergence::{Pinpoint, Seen};
+use crate::runner::On;
+use crate::{Error, Runner};
+
+/// What a replay showed.
+#[derive(Clone, Debug)]
+pub struct Replay {
+    /// How it ended.
+    pub ending: Ending,
+    /// How its event log differs from the trace's. `None` means that it reproduced the trace exactly.
+    pub divergence: Option<Box<Divergence>>,
+    /// The end of what its nodes printed.
+    pub output: String,
+}
+
+/// What became of a failure's schedule under changed code or parameters.
+#[derive(Clone, Debug)]
+pub enum Adapted {
+    /// A check fails.
+    Fail(Ending),
+    /// Every decision took effect, and every check held.
+    Pass(Ending),
+    /// Every check held, but [`Ending::unmatched`] decisions found no event, so the race may not have formed.
+    Stale(Ending),
+}
+
+impl Runner {
+    /// Repeats a trace's run from its seed. If the event log differs, returns a diverged trace that says how.
+    pub fn audit(&mut self, trace: &Trace) -> Result<Option<Trace>, Error> {
+        self.check_build(trace)?;
+        let log =
+            trace.log().ok_or_else(|| Error::Input("an inconclusive run has no log to audit".into()))?;
+        let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
+        let ending = self.attempt(&attempt, drop)?;
+        let (saved, audit) =
+            (Seen::new("the run", &attempt, log.clone()), Seen::new("its audit", &attempt, &ending));
+        Ok(self.compare(&saved, &audit)?.map(|divergence| self.trace(&trace.run, End::Diverged(divergence))))
+    }
+
+    /// Replays a pass from its seed, or a failure from its recorded decisions.
+    pub fn replay(&mut self, trace: &Trace, which: Which) -> Result<Replay, Error> {
+        let (attempt, log) = self.recorded(trace, which)?;
+        let ending = self.attempt(&attempt, drop)?;
+        let output = std::mem::take(&mut self.output);
+        let saved = Seen::new("the trace", &attempt, log.clone());
+        let divergence = self.compare(&saved, &Seen::new("this replay", &attempt, &ending))?;
+        Ok(Replay { ending, divergence, output })
+    }
+
+    /// Regenerates a trace's event log, and passes the entries that `filter` admits to `on_entry`.
+    ///
+    /// The hash can be checked only at the end: after [`Error::LogMismatch`], the entries that were
+    /// passed on are not the trace's.
+    pub fn log(
+        &mut self,
+        trace: &Trace,
+        which: Which,
+        filter: Filter,
+        on_entry: impl FnMut(Entry),
+    ) -> Result<Ending, Error> {
+        let (attempt, log) = self.recorded(trace, which)?;
+        let ending = self.attempt(&Attempt { log: Some(filter), ..attempt }, on_entry)?;
+        if ending.log_hash != log.hash {
+            return Err(Error::LogMismatch { expected: log.hash, found: ending.log_hash });
+        }
+        Ok(ending)
+    }
+
+    /// Applies a failure's schedule to this build, whichever it is, with some parameters changed.
+    pub fn adapt(
+        &mut self,
+        trace: &Trace,
+        which: Which,
+        changes: &BTreeMap<String, String>,
+    ) -> Result<Adapted, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
+        let mut run = trace.run.clone();
+        run.parameters.extend(changes.clone());
+        self.check_names(&run.scenario, run.parameters.keys())?;
+        let schedule = artifact.get(which).schedule.clone();
+        let ending = self.attempt(&Attempt::new(run, Choices::Recorded(schedule)), drop)?;
+        Ok(match ending.conclusion {
+            Conclusion::Passed if ending.unmatched == 0 => Adapted::Pass(ending),
+            Conclusion::Passed => Adapted::Stale(ending),
+            _ => Adapted::Fail(ending),
+        })
+    }
+
+    /// Finds the first difference of a divergence that holds the entries of its second side only,
+    /// as an audit's does when two machines disagree and each is consistent. That takes a machine
+    /// that gives the first side's hash; on any other, the divergence is left as it is.
+    pub fn complete(&mut self, trace: &Trace, divergence: &mut Divergence) -> Result<(), Error> {
+        self.check_build(trace)?;
+        if divergence.at.is_none() && !divergence.second.entries.is_empty() {
+            let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
+            let (ending, mut ours) = self.log_window(On::First, &attempt, &divergence.window)?;
+            if ending.log_hash == divergence.first.log.hash {
+                let theirs = divergence.second.entries.clone();
+                // Their entries may have been cut short, which is no difference.
+                ours.truncate(theirs.len());
+                divergence.pinpoint(&ours, &theirs);
+            }
+        }
+        Ok(())
+    }
+
+    fn check_build(&self, trace: &Trace) -> Result<(), Error> {
+        let (expected, found) = (trace.build, self.build.digest());
+        if expected == found { Ok(()) } else { Err(Error::WrongBuild { expected, found }) }
+    }
+
+    /// The attempt that regenerates one of a trace's logs, and that log.
+    fn recorded<'t>(&self, trace: &'t Trace, which: Which) -> Result<(Attempt, &'t LogSummary), Error> {
+        self.check_build(trace)?;
+        let (choices, log) = match (&trace.end, which) {
+            (End::Failed(artifact), _) => {
+                let reproduction = artifact.get(which);
+                (Choices::Recorded(reproduction.schedule.clone()), &reproduction.log)
+            }
+            (End::Passed(log), Which::Original) => (Choices::Strategy, log),
+            (End::Passed(_), Which::Shrunk) => return Err(only_failures(trace, "a shrunk schedule")),
+            (End::Diverged(_) | End::Inconclusive(_), _) => {
+                return Err(Error::Input(format!(
+                    "the run's verdict is `{}`, so its event log cannot be regenerated; \
+                     `seedbed replay` shows what the file holds",
+                    trace.outcome()
+                )));
+            }
+        };
+        Ok((Attempt::new(trace.run.clone(), choices), log))
+    }
+}
+
+pub(crate) fn only_failures(trace: &Trace, what: &str) -> Error {
+    Error::Input(format!("only a failure has {what}, and this run's verdict is `{}`", trace.outcome()))
+}

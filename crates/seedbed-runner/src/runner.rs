@@ -1,0 +1,153 @@
+//! A started build, and single attempts on it.
+//!
+//! A runner has two servers. Forks of one server share whatever it picked up when it started, such
+//! as its addresses where the kernel randomises them, so a repeat there would prove little. Every
+//! attempt that checks another therefore goes to the second server, which starts when first needed.
+
+use std::ffi::OsString;
+
+use seedbed_format::log::Entry;
+use seedbed_format::protocol::{Guard, Hello, ScenarioListing, Terms, Usage};
+use seedbed_format::{Attempt, Conclusion, Ending, suggest};
+
+use crate::server::Server;
+use crate::{Build, Cancel, Error};
+
+/// How a runner executes attempts.
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Limits on each attempt, and which of its `tracing` events to print.
+    pub terms: Terms,
+    /// How many simulated events may be spent on shrinking one failure. It is counted in events, not
+    /// seconds, so that every machine arrives at the same artifact.
+    pub shrink_budget: u64,
+    /// A command and its first arguments, to which the build's command line is appended: a sandbox, say.
+    pub wrapper: Vec<OsString>,
+    /// Stops the runner from another thread.
+    pub cancel: Cancel,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            terms: Terms::default(),
+            shrink_budget: 5_000_000,
+            wrapper: Vec::new(),
+            cancel: Cancel::default(),
+        }
+    }
+}
+
+/// Which of a runner's two servers executes an attempt.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum On {
+    First,
+    Second,
+}
+
+/// Executes the runs of one build, one at a time.
+#[derive(Debug)]
+pub struct Runner {
+    pub(crate) build: Build,
+    pub(crate) options: Options,
+    hello: Hello,
+    servers: [Option<Server>; 2],
+    /// What the attempts have used since this was last reset.
+    pub(crate) usage: Usage,
+    /// The end of what the latest attempt printed.
+    pub(crate) output: String,
+}
+
+impl Runner {
+    /// Starts `build`, and learns its scenarios.
+    pub fn start(build: &Build, options: Options) -> Result<Self, Error> {
+        let (server, hello) = Server::start(build, &options)?;
+        let servers = [Some(server), None];
+        Ok(Self {
+            build: build.clone(),
+            options,
+            hello,
+            servers,
+            usage: Usage::default(),
+            output: String::new(),
+        })
+    }
+
+    /// The build's scenarios, sorted by name.
+    pub fn scenarios(&self) -> &[ScenarioListing] {
+        &self.hello.scenarios
+    }
+
+    /// The guards that this kernel withholds. If there are any, every run is repeated.
+    pub fn withheld(&self) -> &[Guard] {
+        &self.hello.withheld
+    }
+
+    /// Checks that the build has this scenario, and the scenario these parameters.
+    pub fn check_names<'a>(
+        &self,
+        scenario: &str,
+        parameters: impl IntoIterator<Item = &'a String>,
+    ) -> Result<(), Error> {
+        let Some(listing) = self.scenarios().iter().find(|listing| listing.name == scenario) else {
+            let hint = suggest(scenario, self.scenarios().iter().map(|listing| listing.name.as_str()));
+            return Err(Error::NoScenario(format!("the build has no scenario `{scenario}`; {hint}")));
+        };
+        let known = || listing.parameters.iter().map(|parameter| parameter.name.as_str());
+        match parameters.into_iter().find(|name| known().all(|known| known != *name)) {
+            Some(name) => Err(Error::Input(format!(
+                "`{scenario}` has no parameter `{name}`; {}",
+                suggest(name, known())
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Executes one attempt, and passes the log entries that it asks for to `on_entry`. The ending
+    /// is a pass or a failure: any other conclusion is an error.
+    pub fn attempt(&mut self, attempt: &Attempt, mut on_entry: impl FnMut(Entry)) -> Result<Ending, Error> {
+        self.attempt_on(On::First, attempt, &mut on_entry)
+    }
+
+    pub(crate) fn attempt_on(
+        &mut self,
+        on: On,
+        attempt: &Attempt,
+        on_entry: &mut dyn FnMut(Entry),
+    ) -> Result<Ending, Error> {
+        let ending = self.execute(on, attempt, on_entry)?;
+        match ending.conclusion {
+            Conclusion::Passed | Conclusion::Failed(_) => Ok(ending),
+            Conclusion::Unfinished(reason) => Err(Error::Unfinished(reason)),
+            Conclusion::Rejected(reason) => Err(Error::Input(reason)),
+        }
+    }
+
+    /// Executes one attempt, and returns its ending whatever the conclusion.
+    pub(crate) fn execute(
+        &mut self,
+        on: On,
+        attempt: &Attempt,
+        on_entry: &mut dyn FnMut(Entry),
+    ) -> Result<Ending, Error> {
+        let mut server = match self.servers[on as usize].take() {
+            Some(server) => server,
+            None => Server::start(&self.build, &self.options)?.0,
+        };
+        let result = server.execute(&self.options.terms, attempt, on_entry);
+        self.options.cancel.check()?;
+        let result =
+            result.map_err(|error| Error::Unfinished(format!("lost the build's process: {error}")))?;
+        self.servers[on as usize] = Some(server);
+        self.usage.cpu += result.usage.cpu;
+        self.usage.peak_memory = self.usage.peak_memory.max(result.usage.peak_memory);
+        self.output = result.output;
+        result.ending.map_err(|why| Error::Unfinished(format!("{why}{}", last_words(&self.output))))
+    }
+}
+
+/// A dying process often says why in its last line.
+fn last_words(output: &str) -> String {
+    let line = output.lines().rfind(|line| !line.trim().is_empty());
+    line.map(|line| format!("; its last output was `{line:.200}`")).unwrap_or_default()
+}

@@ -1,0 +1,52 @@
+//! The challenges that this node has issued and that may still be answered: at most one for each peer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use seedbed_node::{VirtualTime, secs};
+
+use crate::session::Peer;
+use crate::wire::packet::ChallengeData;
+use crate::wire::record::Record;
+
+/// How long after it was first sent a challenge can be answered. It outlasts a request's retries.
+pub const CHALLENGE_LIFETIME: Duration = secs(2);
+/// Anyone can draw a challenge, so their number is bounded.
+const CHALLENGES_MAX: usize = 4096;
+
+pub struct Challenge {
+    pub peer: Peer,
+    pub issued_at: VirtualTime,
+    pub id_nonce: [u8; 16],
+    pub data: ChallengeData,
+    /// The record that the challenge claims to know. The table may lose it before the answer comes.
+    pub known: Option<Record>,
+}
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Challenges(VecDeque<Challenge>);
+
+impl Challenges {
+    /// The unexpired challenge to `peer`.
+    pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&Challenge> {
+        while self.0.pop_front_if(|oldest| now - oldest.issued_at > CHALLENGE_LIFETIME).is_some() {}
+        self.0.iter().find(|challenge| challenge.peer == *peer)
+    }
+
+    /// Whether another challenge can be issued. Refusing a new one never spoils an answer on its way.
+    pub fn has_room(&self) -> bool {
+        self.0.len() < CHALLENGES_MAX
+    }
+
+    /// Adds a challenge, in place of any other to its peer.
+    pub fn insert(&mut self, challenge: Challenge) {
+        self.remove(&challenge.peer);
+        self.0.push_back(challenge);
+    }
+
+    /// Withdraws the challenge to `peer`.
+    pub fn remove(&mut self, peer: &Peer) {
+        self.0.retain(|challenge| challenge.peer != *peer);
+    }
+}

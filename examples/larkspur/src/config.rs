@@ -1,0 +1,51 @@
+//! What a node starts from.
+
+use std::time::Duration;
+
+use seedbed_node::discovery::{Identity, Record};
+use seedbed_node::secs;
+
+use crate::Defects;
+
+/// The configuration of a [`Larkspur`](crate::Larkspur) node.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The node's key and first payload.
+    pub identity: Identity,
+    /// Whom to ask when no live peer is known.
+    pub bootnodes: Vec<Record>,
+    /// Records that each boot puts in its table, as if their owners had just answered.
+    pub stored: Vec<Record>,
+    /// The bugs that are switched on.
+    pub defects: Defects,
+    /// How often the peer that has been silent longest is pinged, and a node with no live peer rejoins.
+    pub ping_interval: Option<Duration>,
+    /// How often the node fills its table with a lookup of its own.
+    pub refresh_interval: Option<Duration>,
+}
+
+impl Config {
+    /// A correct node that pings every 3 s and refreshes its table every 30 s.
+    pub fn new(identity: Identity, bootnodes: Vec<Record>) -> Self {
+        Config {
+            identity,
+            bootnodes,
+            stored: Vec::new(),
+            defects: Defects::NONE,
+            ping_interval: Some(secs(3)),
+            refresh_interval: Some(secs(30)),
+        }
+    }
+
+    /// The same node without pings and refreshes, for tests that script every request.
+    #[must_use]
+    pub fn quiet(self) -> Self {
+        Config { ping_interval: None, refresh_interval: None, ..self }
+    }
+
+    /// The same node with these bugs.
+    #[must_use]
+    pub fn with_defects(self, defects: impl Into<Defects>) -> Self {
+        Config { defects: defects.into(), ..self }
+    }
+}

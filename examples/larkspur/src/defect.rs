@@ -1,0 +1,135 @@
+//! Bugs that can be switched on. Each is a mistake that a real implementation made, or could make.
+//!
+//! A defect changes what the node does and nothing else: its events stay truthful, and none names a defect.
+
+use std::fmt;
+use std::str::FromStr;
+
+macro_rules! defects {
+    ($($(#[$doc:meta])* $variant:ident = $name:literal,)*) => {
+        /// A bug that can be switched on.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Defect {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl Defect {
+            /// Every defect.
+            pub const ALL: &[Defect] = &[$(Defect::$variant),*];
+
+            /// Its name in `--set defect=NAME`.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Defect::$variant => $name,)*
+                }
+            }
+        }
+    };
+}
+
+defects! {
+    /// A handshake's keys replace the last ones, so after crossed handshakes each side holds the other's.
+    CrossedHandshakeKeys = "crossed-handshake-keys",
+    /// A second opener replaces the challenge that the peer is answering.
+    ChallengeOverwritten = "challenge-overwritten",
+    /// Openers are ignored while a challenge is outstanding, so a lost challenge stays lost.
+    ChallengeNotResent = "challenge-not-resent",
+    /// A handshake consumes the challenge before its signature is checked.
+    BadHandshakeBurnsChallenge = "bad-handshake-burns-challenge",
+    /// A request that times out still counts as opening its session, and later ones wait for it.
+    HandshakeStateStuck = "handshake-state-stuck",
+    /// Every request sends its own opener, and only the latest opener to a peer is remembered.
+    ParallelOpeners = "parallel-openers",
+    /// The first part of a reply ends the request.
+    FirstPartOnly = "first-part-only",
+    /// The key and payload survive a restart, but the sequence number returns to 1.
+    SeqResetOnRestart = "seq-reset-on-restart",
+    /// A relayed record replaces the stored one whenever their sequence numbers differ.
+    HearsayOverwritesRecord = "hearsay-overwrites-record",
+    /// A part that arrives twice counts twice towards the total.
+    DuplicatePartCounted = "duplicate-part-counted",
+    /// A request that timed out is removed a millisecond later, and a reply in between ends it again.
+    ReplyAtDeadline = "reply-at-deadline",
+    /// Parts that arrived under old keys are kept, though the responder has restarted since.
+    PartsMixedAcrossRestart = "parts-mixed-across-restart",
+    /// Request ids count up from the start of each boot.
+    RequestIdReused = "request-id-reused",
+    /// Challenges are derived from a count of handshakes that a restart resets, so an old one can be replayed.
+    ChallengeRepeatedAfterRestart = "challenge-repeated-after-restart",
+    /// Crossed handshakes restart a request that has a partial reply, but not its timer.
+    RequestStranded = "request-stranded",
+    /// Parts are filled as if headers took no room.
+    OversizeReply = "oversize-reply",
+    /// An empty answer says that it has no parts, and the requester waits for its count to equal that.
+    ZeroTotalHang = "zero-total-hang",
+    /// The requester assumes that parts are densely packed, and stops after three.
+    PartCapTooLow = "part-cap-too-low",
+    /// A handshake is refused when the stored record gives another address than its source.
+    MovedPeerIgnored = "moved-peer-ignored",
+    /// PING and PONG carry the peer's sequence number in place of the sender's.
+    PongWrongSeq = "pong-wrong-seq",
+    /// A peer's own record counts as one that was not asked for, so fetching it bans the peer.
+    RecordRefreshBansPeer = "record-refresh-bans-peer",
+}
+
+/// A set of defects, written `none` or as names joined by commas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Defects(u64);
+
+impl Defects {
+    /// The correct node.
+    pub const NONE: Defects = Defects(0);
+
+    /// Whether `defect` is switched on.
+    pub fn has(self, defect: Defect) -> bool {
+        self.0 & Defects::from(defect).0 != 0
+    }
+}
+
+impl From<Defect> for Defects {
+    fn from(defect: Defect) -> Self {
+        Defects(1 << defect as u32)
+    }
+}
+
+/// A name that is no defect's.
+#[derive(Debug, thiserror::Error)]
+#[error("there is no defect called `{0}`; choose `none`, or from: {all}", all = Defects(u64::MAX))]
+pub struct UnknownDefect(String);
+
+impl FromStr for Defects {
+    type Err = UnknownDefect;
+
+    fn from_str(names: &str) -> Result<Self, UnknownDefect> {
+        names.split(',').map(str::trim).filter(|&name| name != "none").try_fold(Self::NONE, |set, name| {
+            let defect = Defect::ALL.iter().find(|defect| defect.name() == name);
+            Ok(Defects(set.0 | Defects::from(*defect.ok_or_else(|| UnknownDefect(name.into()))?).0))
+        })
+    }
+}
+
+impl fmt::Display for Defects {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let on = Defect::ALL.iter().filter(|&&defect| self.has(defect));
+        let names: Vec<_> = on.map(|defect| defect.name()).collect();
+        formatter.pad(&if names.is_empty() { "none".into() } else { names.join(",") })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_read_in_any_order_and_spacing() {
+        let defects: Defects = " first-part-only , parallel-openers".parse().unwrap();
+        assert_eq!(defects.to_string(), "parallel-openers,first-part-only");
+        assert_eq!("none".parse::<Defects>().unwrap(), Defects::NONE);
+    }
+
+    #[test]
+    fn a_misspelt_name_is_refused_with_the_choices() {
+        let error = "first-part".parse::<Defects>().unwrap_err().to_string();
+        assert!(error.contains("`first-part`") && error.contains("first-part-only"), "{error}");
+    }
+}

@@ -1,0 +1,85 @@
+//! Answering peers' requests. Every copy of a request is answered, at the address that it came from.
+
+use seedbed_node::Label;
+use seedbed_node::discovery::{Digest, Event, RecordTags};
+
+use super::{Context, Larkspur};
+use crate::id::Id;
+use crate::session::{Keys, Peer, Session};
+use crate::wire::message::{Body, Distances, Message, PART_RECORD_BYTES_MAX, Records};
+use crate::wire::packet::Auth;
+use crate::wire::record::Record;
+use crate::{Defect, outgoing, parts};
+
+/// The most records in one answer.
+const ANSWER_RECORDS_MAX: usize = 16;
+
+impl Larkspur {
+    pub(super) fn answer_ping(&mut self, cx: &mut Context, peer: Peer, request_id: &[u8]) {
+        let body = Body::Pong { seq: self.seq_to_state(&peer.id), observed: peer.addr };
+        self.answer_whole(cx, peer, &Message { request_id, body });
+    }
+
+    /// The node runs no application protocol, so every response is empty.
+    pub(super) fn answer_talk(&mut self, cx: &mut Context, peer: Peer, request_id: &[u8]) {
+        self.answer_whole(cx, peer, &Message { request_id, body: Body::TalkResponse(&[]) });
+    }
+
+    pub(super) fn answer_find_node(
+        &mut self,
+        cx: &mut Context,
+        peer: Peer,
+        request_id: &[u8],
+        asked: Distances,
+    ) {
+        let mut records: Vec<&Record> = Vec::with_capacity(ANSWER_RECORDS_MAX);
+        let mut served = [false; 257];
+        for distance in asked.iter().filter(|&distance| distance <= 256) {
+            let room = ANSWER_RECORDS_MAX - records.len();
+            if room == 0 || std::mem::replace(&mut served[distance as usize], true) {
+                continue;
+            }
+            match distance {
+                0 => records.push(self.record.get()),
+                _ => records.extend(self.table.live_at(distance as u16).take(room)),
+            }
+        }
+        let parts = parts::split(&records, self.defects);
+        let total =
+            if records.is_empty() && self.defects.has(Defect::ZeroTotalHang) { 0 } else { parts.len() };
+
+        let Some(keys) = self.sessions.get(&peer, cx.now()).and_then(Session::answering_keys) else { return };
+        report(cx, peer, request_id, parts.iter().copied().flatten().map(|record| record.tag()).collect());
+        let mut bytes = Vec::with_capacity(PART_RECORD_BYTES_MAX);
+        for (number, part) in (1..).zip(&parts) {
+            bytes.clear();
+            part.iter().for_each(|record| bytes.extend_from_slice(&record.bytes));
+            let body = Body::Nodes { total: total as u64, records: Records(&bytes) };
+            let label = outgoing::label(&body).part(number, parts.len() as u8);
+            send(cx, self.id, peer, keys, &Message { request_id, body }, label);
+        }
+    }
+
+    /// The sequence number to put in a PING or PONG for `peer`.
+    pub(super) fn seq_to_state(&self, peer: &Id) -> u64 {
+        if self.defects.has(Defect::PongWrongSeq) {
+            return self.table.get(peer).map_or(0, |record| record.seq);
+        }
+        self.record.get().seq
+    }
+
+    fn answer_whole(&mut self, cx: &mut Context, peer: Peer, message: &Message) {
+        let Some(keys) = self.sessions.get(&peer, cx.now()).and_then(Session::answering_keys) else { return };
+        report(cx, peer, message.request_id, RecordTags::default());
+        send(cx, self.id, peer, keys, message, outgoing::label(&message.body));
+    }
+}
+
+fn report(cx: &mut Context, peer: Peer, request_id: &[u8], records: RecordTags) {
+    cx.emit(&Event::Answered { peer: peer.id.tag(), wire_id: Digest::of(request_id), records });
+}
+
+fn send(cx: &mut Context, source: Id, peer: Peer, keys: &mut Keys, message: &Message, label: Label) {
+    let (datagram, _) = outgoing::seal(cx, &peer.id, keys, Auth::Message { source }, message);
+    cx.send(peer.addr, &datagram, label);
+}

@@ -1,0 +1,162 @@
+//! Both ends of the handshake: issuing a challenge, answering one, and accepting the answer.
+//!
+//! Only a valid answer or the clock ends a challenge, so no stale or forged packet can spoil a handshake.
+
+use std::net::SocketAddr;
+
+use seedbed_node::Label;
+use seedbed_node::discovery::{Event, kind};
+use sha2::{Digest, Sha256};
+
+use super::{Context, Larkspur};
+use crate::challenge::Challenge;
+use crate::cipher::{self, Nonce};
+use crate::curve::{self, KeyPair};
+use crate::session::{Keys, Peer, Role};
+use crate::wire::packet::{Auth, ChallengeData, Handshake, Header, Packet};
+use crate::wire::record::Record;
+use crate::{Defect, outgoing, shared};
+
+/// A challenge that a request answered, and the datagram that did so.
+pub struct Answered {
+    challenge: Vec<u8>,
+    handshake: Vec<u8>,
+}
+
+/// What a valid handshake establishes.
+struct Accepted {
+    keys: Keys,
+    record: Record,
+    message: Vec<u8>,
+}
+
+impl Larkspur {
+    /// Challenges the sender of a packet that could not be read.
+    pub(super) fn challenge(&mut self, cx: &mut Context, peer: Peer, nonce: Nonce) {
+        if let Some(outstanding) = self.challenges.get(&peer, cx.now()) {
+            if self.defects.has(Defect::ChallengeNotResent) {
+                return;
+            }
+            // The peer may be answering it already, so it stands. It may also have been lost, so it goes again.
+            if !self.defects.has(Defect::ChallengeOverwritten) {
+                return outgoing::send_challenge(cx, &peer, outstanding.data);
+            }
+        }
+        if !self.challenges.has_room() {
+            return;
+        }
+        let known = self.table.get(&peer.id).cloned();
+        let [iv, id_nonce] = self.challenge_randomness(cx, &peer);
+        let auth = Auth::Challenge { id_nonce, known_seq: known.as_ref().map_or(0, |record| record.seq) };
+        let mut header = Vec::with_capacity(size_of::<ChallengeData>());
+        Header { iv, nonce, auth }.write(&mut header);
+        let data = header.try_into().expect("a challenge has a fixed length");
+        outgoing::send_challenge(cx, &peer, data);
+        self.challenges.insert(Challenge { peer, issued_at: cx.now(), id_nonce, data, known });
+    }
+
+    fn challenge_randomness(&mut self, cx: &mut Context, peer: &Peer) -> [[u8; 16]; 2] {
+        if self.defects.has(Defect::ChallengeRepeatedAfterRestart) {
+            let count = self.sessions.get(peer, cx.now()).map_or(0, |session| session.handshakes);
+            let seed = [&self.config.identity.secret[..], &peer.id.0, &count.to_be_bytes()].concat();
+            let digest = Sha256::digest(seed);
+            return [digest.as_chunks().0[0], digest.as_chunks().0[1]];
+        }
+        [cx.random(), cx.random()]
+    }
+
+    /// Answers a challenge with a handshake that carries the challenged request.
+    pub(super) fn on_challenge(
+        &mut self,
+        cx: &mut Context,
+        from: SocketAddr,
+        packet: &Packet,
+        id_nonce: &[u8; 16],
+        known_seq: u64,
+    ) {
+        let mut pending = self.requests.iter_mut();
+        let Some(request) = pending.find(|request| request.drew(from, &packet.header.nonce)) else { return };
+        let (peer, data) = (request.peer, packet.header_bytes);
+        let label = Label::new(kind::Handshake).request(request.id.0);
+        // A repeated challenge may mean that our answer was lost. If it was only slow, a different answer
+        // would leave us with keys that the peer never accepts.
+        if let Some(answered) = request.answered.as_ref().filter(|answered| answered.challenge == data) {
+            return cx.send(from, &answered.handshake, label);
+        }
+
+        let ephemeral = KeyPair::new(cx.random());
+        let Some(shared) = shared::agree(cx, &ephemeral, &request.record.key) else { return };
+        let mut keys =
+            Keys::new(Role::Initiator, cipher::derive_keys(&shared, data, &self.id, &peer.id), id_nonce);
+        let ephemeral = &ephemeral.public();
+        let signature = &shared::sign(cx, &self.key, &curve::identity_proof(data, ephemeral, &peer.id));
+        let own = self.record.get();
+        let record = if known_seq < own.seq { &own.bytes[..] } else { &[] };
+        let auth = Auth::Handshake(Handshake { source: self.id, signature, ephemeral, record });
+        let (handshake, _) = outgoing::seal(cx, &peer.id, &mut keys, auth, &request.message(&mut Vec::new()));
+        cx.send(from, &handshake, label);
+        request.answered = Some(Answered { challenge: data.to_vec(), handshake });
+
+        let carried = request.id;
+        self.sessions.get_or_begin(peer, cx.now()).install(keys, self.defects);
+        // Whatever else was sent to this peer was as unreadable as the packet that it challenged.
+        self.transmit_each(cx, peer, |request| request.id != carried);
+    }
+
+    /// Accepts a valid answer to our challenge, and handles the message inside.
+    pub(super) fn on_handshake(
+        &mut self,
+        cx: &mut Context,
+        peer: Peer,
+        packet: &Packet,
+        handshake: &Handshake,
+    ) {
+        let accepted = self.check_handshake(cx, peer, packet, handshake);
+        if accepted.is_some() || self.defects.has(Defect::BadHandshakeBurnsChallenge) {
+            self.challenges.remove(&peer);
+        }
+        let Some(Accepted { keys, record, message }) = accepted else { return };
+        cx.emit(&Event::HandshakeAccepted { peer: peer.id.tag() });
+        let session = self.sessions.get_or_begin(peer, cx.now());
+        let (crossed, key) = (session.is_unconfirmed(), keys.read);
+        session.install(keys, self.defects);
+        // The challenge went to this address and was answered, which proves as much as a ping would.
+        if record.addr == Some(peer.addr) {
+            self.table.add_live(cx, &record);
+        } else {
+            self.table.hear_of(cx, &record.view());
+        }
+        if crossed && self.defects.has(Defect::RequestStranded) {
+            self.restart_partial(cx, peer);
+        }
+        self.transmit_each(cx, peer, |request| request.is_waiting());
+        self.on_message(cx, peer, &message, key, packet.header.nonce);
+    }
+
+    fn check_handshake(
+        &mut self,
+        cx: &mut Context,
+        peer: Peer,
+        packet: &Packet,
+        handshake: &Handshake,
+    ) -> Option<Accepted> {
+        let Challenge { data, id_nonce, known, .. } = self.challenges.get(&peer, cx.now())?;
+        let has_moved = known.as_ref().is_some_and(|known| known.addr != Some(peer.addr));
+        if has_moved && self.defects.has(Defect::MovedPeerIgnored) {
+            return None;
+        }
+        let record = match handshake.record {
+            [] => known.clone()?,
+            attached => shared::verify_record(cx, attached).filter(|record| record.id == peer.id)?.keep(),
+        };
+        let proof = curve::identity_proof(data, handshake.ephemeral, &self.id);
+        if !shared::verify(cx, &record.key, &proof, handshake.signature) {
+            return None;
+        }
+        let shared = shared::agree(cx, &self.key, handshake.ephemeral)?;
+        let keys =
+            Keys::new(Role::Recipient, cipher::derive_keys(&shared, data, &peer.id, &self.id), id_nonce);
+        let mut message = Vec::new();
+        packet.open(&keys.read, &mut message).then_some(Accepted { keys, record, message })
+    }
+}

@@ -1,0 +1,74 @@
+//! Drives each [`Lookup`]: seeds it from the table, makes its requests and reports its end.
+
+use std::time::Duration;
+
+use seedbed_node::discovery::{Event, LookupId, Origin, Query, Ticket};
+use seedbed_node::secs;
+
+use super::requests::REQUEST_DEADLINE;
+use super::{Context, Larkspur};
+use crate::id::Id;
+use crate::lookup::{LOOKUP_SIZE, Lookup};
+use crate::wire::record::Record;
+
+pub const LOOKUP_DEADLINE: Duration = secs(20);
+/// The first lookup of a boot, with which the node joins the network.
+const BOOTSTRAP: LookupId = LookupId(1);
+
+impl Larkspur {
+    pub(super) fn start_lookup(&mut self, cx: &mut Context, target: Id, ticket: Option<Ticket>) {
+        self.lookups_started = self.lookups_started.wrapping_add(1);
+        let id = LookupId(self.lookups_started);
+        cx.emit(&Event::LookupStarted { lookup: id, ticket, target: target.tag() });
+        let mut lookup = Lookup::new(id, target, cx.now() + (LOOKUP_DEADLINE - REQUEST_DEADLINE));
+        // Silent entries are asked too: after a partition they are the only way back.
+        let mut stored: Vec<_> =
+            self.table.all().map(|record| (target.distance(&record.id), record)).collect();
+        stored.sort_unstable_by_key(|&(distance, _)| distance);
+        stored.iter().take(LOOKUP_SIZE).for_each(|(_, record)| lookup.offer(&record.view()));
+        if self.table.live().nth(LOOKUP_SIZE - 1).is_none() {
+            self.entry_points(cx).iter().for_each(|record| lookup.offer(&record.view()));
+        }
+        self.lookups.push(lookup);
+        self.advance(cx, self.lookups.len() - 1);
+    }
+
+    /// Takes in the records that `asked` answered with, or its failure to answer.
+    pub(super) fn on_lookup_reply(
+        &mut self,
+        cx: &mut Context,
+        id: LookupId,
+        asked: &Record,
+        reply: Option<&[Record<&[u8]>]>,
+    ) {
+        let Some(index) = self.lookups.iter().position(|lookup| lookup.id == id) else { return };
+        let lookup = &mut self.lookups[index];
+        lookup.settle(asked, reply.is_some());
+        reply
+            .into_iter()
+            .flatten()
+            .filter(|record| record.id != self.id)
+            .for_each(|record| lookup.offer(record));
+        self.advance(cx, index);
+    }
+
+    fn advance(&mut self, cx: &mut Context, index: usize) {
+        while let Some(record) = self.lookups[index].next_to_ask(cx.now()) {
+            let lookup = &self.lookups[index];
+            let query = Query::FindNodes(lookup.distances(&record.id));
+            let addr = record.addr.expect("a lookup takes only records that give an address");
+            self.start_request(cx, record, addr, query, Origin::Lookup(lookup.id));
+        }
+        if self.lookups[index].is_idle() {
+            let lookup = self.lookups.remove(index);
+            cx.emit(&Event::LookupEnded {
+                lookup: lookup.id,
+                found: lookup.found().map(Record::tag).collect(),
+            });
+            if lookup.id == BOOTSTRAP {
+                cx.emit(&Event::Bootstrapped);
+                self.save_peers(cx);
+            }
+        }
+    }
+}

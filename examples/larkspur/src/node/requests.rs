@@ -1,0 +1,259 @@
+//! The requests that this node makes: sending, retrying, and ending each exactly once.
+//!
+//! A request has three attempts, all with one id on the wire, and a timer from its start to its end.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use seedbed_node::discovery::{Digest, Event, Origin, Query, RecordTags, Reply, RequestId};
+use seedbed_node::{TimerId, millis, secs};
+
+use super::handshakes::Answered;
+use super::{Context, Larkspur};
+use crate::cipher::Nonce;
+use crate::parts::{Assembly, Part};
+use crate::session::Peer;
+use crate::wire::message::{Body, Distances, Message};
+use crate::wire::packet::Auth;
+use crate::wire::record::Record;
+use crate::{Defect, outgoing, shared};
+
+const ATTEMPTS: u32 = 3;
+const ATTEMPT_TIMEOUT: Duration = millis(500);
+pub const REQUEST_DEADLINE: Duration = ATTEMPT_TIMEOUT.saturating_mul(ATTEMPTS);
+const BAN: Duration = secs(60);
+
+pub struct Request {
+    pub id: RequestId,
+    pub peer: Peer,
+    /// The record that the request was addressed from.
+    pub record: Record,
+    pub origin: Origin,
+    pub answered: Option<Answered>,
+    query: Query,
+    wire_id: [u8; 8],
+    /// The sequence number that a PING states.
+    seq: u64,
+    attempt: u32,
+    timer: TimerId,
+    /// The nonce of every packet sent for it. A challenge that is sent again still echoes the first.
+    nonces: Vec<Nonce>,
+    parts: Assembly,
+}
+
+impl Request {
+    /// Whether a challenge from `from` that echoes `nonce` is meant for this request.
+    pub fn drew(&self, from: SocketAddr, nonce: &Nonce) -> bool {
+        self.peer.addr == from && self.nonces.contains(nonce)
+    }
+
+    /// Whether nothing has been sent, because another request is opening the session.
+    pub fn is_waiting(&self) -> bool {
+        self.nonces.is_empty()
+    }
+
+    pub fn message<'a>(&'a self, scratch: &'a mut Vec<u8>) -> Message<'a> {
+        let body = match &self.query {
+            Query::Ping => Body::Ping { seq: self.seq },
+            Query::FindNodes(distances) => Body::FindNode(Distances::encode(distances, scratch)),
+            Query::Talk => Body::TalkRequest { protocol: b"larkspur", request: &[] },
+        };
+        Message { request_id: &self.wire_id, body }
+    }
+
+    fn set_timer(&mut self, cx: &mut Context, delay: Duration) {
+        self.timer = cx.set_peer_timer(self.peer.addr, delay, self.id.0.into());
+    }
+}
+
+impl Larkspur {
+    pub(super) fn start_request(
+        &mut self,
+        cx: &mut Context,
+        record: Record,
+        addr: SocketAddr,
+        query: Query,
+        origin: Origin,
+    ) {
+        self.requests_started = self.requests_started.wrapping_add(1);
+        let id = RequestId(self.requests_started);
+        // Random, so that a late reply to an earlier boot's request matches nothing.
+        let wire_id = if self.defects.has(Defect::RequestIdReused) {
+            u64::from(id.0).to_be_bytes()
+        } else {
+            cx.random()
+        };
+        let started = Event::RequestStarted {
+            request: id,
+            origin,
+            peer: record.id.tag(),
+            to: addr,
+            query,
+            wire_id: Some(Digest::of(&wire_id)),
+        };
+        cx.emit(&started);
+        let Event::RequestStarted { query, .. } = started else { unreachable!("it was just built") };
+        self.requests.push(Request {
+            id,
+            peer: Peer { id: record.id, addr },
+            seq: self.seq_to_state(&record.id),
+            record,
+            origin,
+            answered: None,
+            query,
+            wire_id,
+            attempt: 1,
+            timer: cx.set_peer_timer(addr, ATTEMPT_TIMEOUT, id.0.into()),
+            nonces: Vec::new(),
+            parts: Assembly::default(),
+        });
+        self.transmit(cx, self.requests.len() - 1);
+    }
+
+    /// Sends each of the requests to `peer` that `chosen` picks.
+    pub(super) fn transmit_each(&mut self, cx: &mut Context, peer: Peer, chosen: impl Fn(&Request) -> bool) {
+        for index in 0..self.requests.len() {
+            if self.requests[index].peer == peer && chosen(&self.requests[index]) {
+                self.transmit(cx, index);
+            }
+        }
+    }
+
+    /// Sends a request under the session's keys, or an opener for it, or leaves it waiting.
+    fn transmit(&mut self, cx: &mut Context, index: usize) {
+        let request = &self.requests[index];
+        let (id, peer) = (request.id, request.peer);
+        let session = self.sessions.get_or_begin(peer, cx.now());
+        // The peer can read us but we cannot read it: only a new handshake ends that.
+        let start_over = session.out_of_step && request.attempt > 1;
+        let nonce = if let Some(keys) = session.current.as_mut().filter(|_| !start_over) {
+            let mut scratch = Vec::new();
+            let message = request.message(&mut scratch);
+            let (datagram, nonce) =
+                outgoing::seal(cx, &peer.id, keys, Auth::Message { source: self.id }, &message);
+            cx.send(peer.addr, &datagram, outgoing::label(&message.body).request(id.0));
+            nonce
+        } else if self.defects.has(Defect::ParallelOpeners) {
+            self.requests
+                .iter_mut()
+                .filter(|other| other.peer == peer)
+                .for_each(|other| other.nonces.clear());
+            outgoing::send_opener(cx, self.id, &peer, id.0)
+        } else if *session.opening.get_or_insert(id) == id {
+            outgoing::send_opener(cx, self.id, &peer, id.0)
+        } else {
+            return;
+        };
+        self.requests[index].nonces.push(nonce);
+    }
+
+    /// Abandons the present attempt of each request that `peer` has partly answered, and asks again.
+    pub(super) fn restart_partial(&mut self, cx: &mut Context, peer: Peer) {
+        for request in
+            self.requests.iter().filter(|request| request.peer == peer && request.parts.has_begun())
+        {
+            cx.cancel_timer(request.timer);
+        }
+        self.transmit_each(cx, peer, |request| request.parts.has_begun());
+    }
+
+    pub(super) fn on_request_timer(&mut self, cx: &mut Context, id: RequestId) {
+        let Some(index) = self.requests.iter().position(|request| request.id == id) else { return };
+        let request = &mut self.requests[index];
+        request.attempt += 1;
+        if request.attempt <= ATTEMPTS {
+            request.set_timer(cx, ATTEMPT_TIMEOUT);
+            return self.transmit(cx, index);
+        }
+        let mut request = self.requests.remove(index);
+        if request.attempt == ATTEMPTS + 1 {
+            self.end(cx, &request, false);
+            if self.defects.has(Defect::ReplyAtDeadline) {
+                request.set_timer(cx, millis(1));
+                self.requests.push(request);
+            }
+        }
+    }
+
+    /// Handles a reply that comes in one piece, to a request that asked `query`.
+    pub(super) fn on_whole_reply(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], query: &Query) {
+        if let Some(index) =
+            self.position(peer, wire_id).filter(|&index| self.requests[index].query == *query)
+        {
+            self.complete(cx, index);
+        }
+    }
+
+    pub(super) fn on_part(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], part: &Part) {
+        let Some(index) = self.position(peer, wire_id) else { return };
+        let request = &mut self.requests[index];
+        if matches!(request.query, Query::FindNodes(_)) && request.parts.add(part, self.defects) {
+            self.complete(cx, index);
+        }
+    }
+
+    fn position(&self, peer: Peer, wire_id: &[u8]) -> Option<usize> {
+        self.requests.iter().position(|request| request.wire_id == wire_id && request.peer == peer)
+    }
+
+    fn complete(&mut self, cx: &mut Context, index: usize) {
+        let request = self.requests.remove(index);
+        cx.cancel_timer(request.timer);
+        self.end(cx, &request, true);
+    }
+
+    /// Gives a request's outcome to the table and to whatever made it.
+    fn end(&mut self, cx: &mut Context, request: &Request, is_complete: bool) {
+        let records = self.valid_records(cx, request);
+        let tags: RecordTags = records.iter().map(Record::tag).collect();
+        let was_answered = is_complete || request.parts.has_begun();
+        let reply = match (is_complete, was_answered) {
+            (true, _) => Reply::Complete(tags),
+            (false, true) => Reply::Partial(tags),
+            (false, false) => Reply::Missing,
+        };
+        cx.emit(&Event::RequestEnded { request: request.id, reply });
+
+        match request.record.addr == Some(request.peer.addr) {
+            true if was_answered => self.table.add_live(cx, &request.record),
+            true => self.table.note_failure(cx, &request.record),
+            false => {}
+        }
+        records.iter().for_each(|record| self.table.hear_of(cx, record));
+        if is_complete || !self.defects.has(Defect::HandshakeStateStuck) {
+            self.stop_opening(cx, request);
+        }
+        if let Origin::Lookup(lookup) = request.origin {
+            self.on_lookup_reply(cx, lookup, &request.record, was_answered.then_some(&records));
+        }
+    }
+
+    /// If `ended` was opening its session, passes that on to a request that was waiting for it.
+    fn stop_opening(&mut self, cx: &mut Context, ended: &Request) {
+        let session = self.sessions.get(&ended.peer, cx.now());
+        if session.and_then(|session| session.opening.take_if(|id| *id == ended.id)).is_some() {
+            self.transmit_each(cx, ended.peer, Request::is_waiting);
+        }
+    }
+
+    /// The records of a reply that verify and were asked for. Sending others earns a ban.
+    fn valid_records<'a>(&mut self, cx: &mut Context, request: &'a Request) -> Vec<Record<&'a [u8]>> {
+        let Query::FindNodes(asked) = &request.query else { return Vec::new() };
+        let mut records = Vec::with_capacity(16);
+        let mut is_honest = true;
+        for record in request.parts.records().iter().filter_map(|bytes| shared::verify_record(cx, bytes)) {
+            let distance = request.peer.id.log_distance(&record.id);
+            is_honest &= distance != 0 || !self.defects.has(Defect::RecordRefreshBansPeer);
+            if asked.contains(&distance) {
+                records.push(record);
+            } else {
+                is_honest = false;
+            }
+        }
+        if !is_honest {
+            self.bans.retain(|&(_, until)| until > cx.now());
+            self.bans.push((request.peer.id, cx.now() + BAN));
+        }
+        records
+    }
+}

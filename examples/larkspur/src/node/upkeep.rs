@@ -1,0 +1,83 @@
+//! What the node does unasked: joining, pinging, refreshing its table and fetching newer records.
+
+use std::time::Duration;
+
+use seedbed_node::discovery::{Origin, Query};
+
+use super::{Context, Larkspur};
+use crate::id::Id;
+use crate::session::Peer;
+use crate::shared;
+use crate::wire::message::Records;
+use crate::wire::record::Record;
+
+// Requests use their 32-bit ids as timer tokens.
+pub const PING_TIMER: u64 = 1 << 32;
+pub const REFRESH_TIMER: u64 = PING_TIMER + 1;
+
+const PEERS_FILE: &str = "peers";
+/// Nothing waits for this sync. The own record's use its sequence number, which is never 0.
+const PEERS_SYNC: u64 = 0;
+const PEERS_SAVED_MAX: usize = 8;
+
+impl Larkspur {
+    pub(super) fn start_upkeep(&mut self, cx: &mut Context) {
+        set_spread_timer(cx, self.config.ping_interval, PING_TIMER);
+        set_spread_timer(cx, self.config.refresh_interval, REFRESH_TIMER);
+        self.start_lookup(cx, self.id, None);
+    }
+
+    pub(super) fn on_ping_timer(&mut self, cx: &mut Context) {
+        set_spread_timer(cx, self.config.ping_interval, PING_TIMER);
+        if let Some(record) = self.table.next_to_ping(cx.now()) {
+            let addr = record.addr.expect("the table takes only records that give an address");
+            self.start_request(cx, record, addr, Query::Ping, Origin::Liveness);
+        }
+        let is_alone = self.table.live().next().is_none();
+        if is_alone && self.lookups.is_empty() && !self.entry_points(cx).is_empty() {
+            self.start_lookup(cx, self.id, None);
+        }
+    }
+
+    pub(super) fn on_refresh_timer(&mut self, cx: &mut Context) {
+        set_spread_timer(cx, self.config.refresh_interval, REFRESH_TIMER);
+        self.save_peers(cx);
+        // A random target fills the far buckets, and the node's own id the near ones.
+        let target = Id(cx.random());
+        self.start_lookup(cx, if target.0[31] & 1 == 0 { target } else { self.id }, None);
+    }
+
+    /// Asks a stored peer for its record, if `seq` shows that ours is out of date.
+    pub(super) fn fetch_if_newer(&mut self, cx: &mut Context, peer: Peer, seq: u64) {
+        let Some(stored) = self.table.get(&peer.id).filter(|stored| stored.seq < seq) else { return };
+        if !self.requests.iter().any(|request| request.peer == peer && request.origin == Origin::Upkeep) {
+            self.start_request(cx, stored.clone(), peer.addr, Query::FindNodes(vec![0]), Origin::Upkeep);
+        }
+    }
+
+    /// Keeps some live peers on the disk, so that the next boot can join without a bootnode.
+    pub(super) fn save_peers(&mut self, cx: &mut Context) {
+        let peers: Vec<&[u8]> =
+            self.table.live().take(PEERS_SAVED_MAX).map(|record| &*record.bytes).collect();
+        if !peers.is_empty() {
+            cx.write(PEERS_FILE, &peers.concat());
+            cx.sync(PEERS_SYNC);
+        }
+    }
+
+    /// The bootnodes and the saved peers.
+    pub(super) fn entry_points(&self, cx: &mut Context) -> Vec<Record> {
+        let saved = cx.read(PEERS_FILE).unwrap_or_default().to_vec();
+        let bootnodes = self.config.bootnodes.iter().map(|record| &record.bytes[..]);
+        let records =
+            bootnodes.chain(Records(&saved).iter()).filter_map(|bytes| shared::verify_record(cx, bytes));
+        records.filter(|record| record.id != self.id).map(|record| record.keep()).collect()
+    }
+}
+
+/// Sets a timer for between a half and one and a half intervals, so that nodes that boot together drift apart.
+fn set_spread_timer(cx: &mut Context, interval: Option<Duration>, token: u64) {
+    let Some(interval) = interval else { return };
+    let share = u32::from(u16::from_be_bytes(cx.random()));
+    cx.set_timer((interval / 2).saturating_add(interval / (1 << 16) * share), token);
+}

@@ -1,0 +1,81 @@
+//! The node's own record, whose sequence number never falls or repeats.
+//!
+//! A new record is used only once it is on the disk, so no crash can forget a number that a peer has seen.
+
+use seedbed_node::discovery::{Event, Identity};
+
+use crate::curve::KeyPair;
+use crate::node::Context;
+use crate::wire::record::Record;
+use crate::{Defect, Defects, shared};
+
+const FILE: &str = "record";
+
+pub struct OwnRecord {
+    /// The record that peers are given. There is none until the first of this boot is durable.
+    published: Option<Record>,
+    /// The last record written to the disk.
+    newest: Record,
+}
+
+impl OwnRecord {
+    /// Continues from the stored record, or starts afresh without one.
+    ///
+    /// # Panics
+    /// If the identity's payload does not fit in a record.
+    pub fn load(cx: &mut Context, key: &KeyPair, identity: &Identity, defects: Defects) -> Self {
+        let bytes = cx.read(FILE).unwrap_or_default().to_vec();
+        let stored = shared::verify_record(cx, &bytes).filter(|record| record.id == key.id());
+        let (seq, payload) = match stored.map(|record| record.keep()) {
+            Some(stored) if defects.has(Defect::SeqResetOnRestart) => (1, stored.payload().to_vec()),
+            Some(stored) if stored.addr == Some(cx.address()) => {
+                let mut own = OwnRecord { published: None, newest: stored };
+                own.publish(cx);
+                return own;
+            }
+            Some(stored) => (stored.seq + 1, stored.payload().to_vec()),
+            // The disk may have been lost. Records change less than once a millisecond, so the clock is
+            // ahead of every number that an earlier boot used.
+            None => (1 + cx.now().elapsed().as_millis() as u64, identity.payload.clone()),
+        };
+        let newest =
+            Record::sign(key, seq, cx.address(), &payload).expect("the payload must fit in a record");
+        save(cx, &newest);
+        OwnRecord { published: None, newest }
+    }
+
+    /// Whether there is a record to give to peers.
+    pub fn is_published(&self) -> bool {
+        self.published.is_some()
+    }
+
+    /// The record to give to peers.
+    pub fn get(&self) -> &Record {
+        self.published.as_ref().expect("the node is silent until its record is published")
+    }
+
+    /// Starts publishing a record with this payload. One that does not fit changes nothing.
+    pub fn update(&mut self, cx: &mut Context, key: &KeyPair, payload: &[u8]) {
+        if let Ok(record) = Record::sign(key, self.newest.seq + 1, cx.address(), payload) {
+            save(cx, &record);
+            self.newest = record;
+        }
+    }
+
+    /// Publishes the newest record if this sync covered it.
+    pub fn on_synced(&mut self, cx: &mut Context, token: u64) {
+        if token == self.newest.seq {
+            self.publish(cx);
+        }
+    }
+
+    fn publish(&mut self, cx: &mut Context) {
+        cx.emit(&Event::Published(self.newest.published()));
+        self.published = Some(self.newest.clone());
+    }
+}
+
+fn save(cx: &mut Context, record: &Record) {
+    cx.write(FILE, &record.bytes);
+    cx.sync(record.seq);
+}

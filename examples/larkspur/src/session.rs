@@ -1,0 +1,130 @@
+//! What the node shares with one peer at one address: the keys of their last two handshakes.
+//!
+//! Two are kept because handshakes can cross, and each side then finishes with the other's. Requests go under
+//! the newer keys; a peer that lacks them sends a challenge, which repairs the session.
+
+use std::net::SocketAddr;
+
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::RequestId;
+
+use crate::cipher::{Key, Nonce};
+use crate::id::Id;
+use crate::wire::packet::Packet;
+use crate::{Defect, Defects};
+
+/// Beyond this many sessions, the one that has been idle longest is forgotten.
+const SESSIONS_MAX: usize = 4096;
+
+/// A node at an address. The same node at another address must shake hands again.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Peer {
+    pub id: Id,
+    pub addr: SocketAddr,
+}
+
+/// Which end of a handshake this node was.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Initiator,
+    Recipient,
+}
+
+/// The outcome of one handshake.
+pub struct Keys {
+    pub write: Key,
+    pub read: Key,
+    /// The last nonce used: a count, then bytes of the challenge that tell it from other sessions' nonces.
+    nonce: Nonce,
+    /// Whether the peer is known to hold these keys.
+    confirmed: bool,
+}
+
+impl Keys {
+    pub fn new(role: Role, [initiator, recipient]: [Key; 2], id_nonce: &[u8; 16]) -> Self {
+        let (write, read) =
+            if role == Role::Initiator { (initiator, recipient) } else { (recipient, initiator) };
+        let mut nonce = Nonce::default();
+        nonce[6..].copy_from_slice(&id_nonce[..6]);
+        Keys { write, read, nonce, confirmed: role == Role::Recipient }
+    }
+
+    /// A nonce that these keys have never used.
+    pub fn next_nonce(&mut self) -> Nonce {
+        for byte in self.nonce[..6].iter_mut().rev() {
+            *byte = byte.wrapping_add(1);
+            if *byte != 0 {
+                break;
+            }
+        }
+        self.nonce
+    }
+}
+
+#[derive(Default)]
+pub struct Session {
+    pub current: Option<Keys>,
+    previous: Option<Keys>,
+    /// The request that has sent an opener. Others wait for its handshake.
+    pub opening: Option<RequestId>,
+    /// Whether the peer's last packet could not be read, so that it may be writing under keys that we lack.
+    pub out_of_step: bool,
+    /// How many handshakes there have been.
+    pub handshakes: u32,
+    used_at: VirtualTime,
+}
+
+impl Session {
+    /// Takes on the keys of a handshake.
+    pub fn install(&mut self, keys: Keys, defects: Defects) {
+        let replaced = self.current.replace(keys);
+        if !defects.has(Defect::CrossedHandshakeKeys) {
+            self.previous = replaced;
+        }
+        (self.opening, self.out_of_step) = (None, false);
+        self.handshakes = self.handshakes.wrapping_add(1);
+    }
+
+    /// Decrypts a packet into `message`, and returns the key that did it.
+    pub fn open(&mut self, packet: &Packet, message: &mut Vec<u8>) -> Option<Key> {
+        let mut held = self.current.iter_mut().chain(&mut self.previous);
+        let keys = held.find(|keys| packet.open(&keys.read, message));
+        self.out_of_step = keys.is_none();
+        let keys = keys?;
+        keys.confirmed = true;
+        Some(keys.read)
+    }
+
+    /// Whether we answered a challenge and have not yet heard that the answer was accepted.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.current.as_ref().is_some_and(|keys| !keys.confirmed)
+    }
+
+    /// The keys to answer under. An answer cannot be challenged and sent again, so the peer must hold them.
+    pub fn answering_keys(&mut self) -> Option<&mut Keys> {
+        self.current.iter_mut().chain(&mut self.previous).find(|keys| keys.confirmed)
+    }
+}
+
+#[derive(Default)]
+pub struct Sessions(foldhash::HashMap<Peer, Session>);
+
+impl Sessions {
+    /// The session with `peer`, if there is one.
+    pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&mut Session> {
+        let session = self.0.get_mut(peer)?;
+        session.used_at = now;
+        Some(session)
+    }
+
+    /// The session with `peer`, begun without keys if there is none.
+    pub fn get_or_begin(&mut self, peer: Peer, now: VirtualTime) -> &mut Session {
+        if self.0.len() >= SESSIONS_MAX && !self.0.contains_key(&peer) {
+            let idlest = self.0.iter().map(|(peer, session)| (session.used_at, *peer)).min();
+            self.0.remove(&idlest.expect("the map is full").1);
+        }
+        let session = self.0.entry(peer).or_default();
+        session.used_at = now;
+        session
+    }
+}

@@ -1,0 +1,53 @@
+//! Reading and writing RLP lists item by item, without allocating.
+
+use alloy_rlp::{Decodable, Header};
+
+use super::{Malformed, require};
+
+/// The items of a list that have not been read yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Items<'a>(pub &'a [u8]);
+
+impl<'a> Items<'a> {
+    /// The items of the one list that fills `bytes`.
+    pub fn of(bytes: &'a [u8]) -> Result<Self, Malformed> {
+        let mut outer = Items(bytes);
+        let items = outer.list()?;
+        require(outer.is_empty(), "bytes after the end of a list")?;
+        Ok(items)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn value<T: Decodable>(&mut self) -> Result<T, Malformed> {
+        Ok(T::decode(&mut self.0)?)
+    }
+
+    pub fn string(&mut self) -> Result<&'a [u8], Malformed> {
+        Ok(Header::decode_bytes(&mut self.0, false)?)
+    }
+
+    pub fn list(&mut self) -> Result<Items<'a>, Malformed> {
+        Ok(Items(Header::decode_bytes(&mut self.0, true)?))
+    }
+
+    /// The next item of any type, still encoded.
+    pub fn raw(&mut self) -> Result<&'a [u8], Malformed> {
+        let whole = self.0;
+        let header = Header::decode(&mut self.0)?;
+        let (item, rest) = whole.split_at(whole.len() - self.0.len() + header.payload_length);
+        self.0 = rest;
+        Ok(item)
+    }
+}
+
+/// Appends a list whose items `write_items` appends.
+pub(super) fn write_list(out: &mut Vec<u8>, write_items: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    write_items(out);
+    let header = Header { list: true, payload_length: out.len() - start };
+    header.encode(out);
+    out[start..].rotate_right(header.length());
+}

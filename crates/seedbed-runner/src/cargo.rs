@@ -2,8 +2,9 @@
 
 use std::env;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 
+use seedbed_format::protocol::ProtocolError;
 use seedbed_format::suggest;
 use serde::Deserialize;
 
@@ -28,9 +29,6 @@ pub struct Package {
     pub name: String,
     /// Its `Cargo.toml`.
     pub manifest_path: PathBuf,
-    /// Where cargo puts what it compiles.
-    #[serde(skip)]
-    pub target_directory: PathBuf,
     targets: Vec<CargoTarget>,
 }
 
@@ -44,7 +42,6 @@ struct CargoTarget {
 #[derive(Deserialize)]
 struct Metadata {
     packages: Vec<Package>,
-    target_directory: PathBuf,
 }
 
 /// The part of cargo's `compiler-artifact` message that announces an executable.
@@ -63,14 +60,10 @@ struct Profile {
 impl Package {
     /// The package called `name`; without one, the only package, or else the one around the current directory.
     pub fn find(name: Option<&str>) -> Result<Self, Error> {
-        let output = cargo(&["metadata", "--no-deps", "--format-version=1"])?;
-        let Some(Metadata { packages, target_directory }) =
-            output.and_then(|output| serde_json::from_slice(&output).ok())
-        else {
-            return Err(Error::Input(
-                "cargo cannot read a project here; run this in yours, or name an executable with --build"
-                    .into(),
-            ));
+        let output = cargo(&["metadata", "--no-deps", "--format-version=1"], Stdio::piped())?;
+        let Ok(Metadata { packages }) = serde_json::from_slice(&output.stdout) else {
+            let why = String::from_utf8_lossy(&output.stderr);
+            return Err(Error::Input(format!("cargo cannot read a project here: {}", why.trim().trim_start_matches("error: "))));
         };
         let names = || packages.iter().map(|package| package.name.as_str());
         let found = match (name, &packages[..]) {
@@ -87,7 +80,7 @@ impl Package {
                 })
             }
         };
-        Ok(Self { target_directory, ..found.map_err(Error::Input)?.clone() })
+        found.cloned().map_err(Error::Input)
     }
 
     /// The directory of its manifest.
@@ -126,11 +119,13 @@ impl Target {
             None => package.select(USUAL_TARGET).unwrap_or_else(|_| vec!["--tests"]),
         };
         let command = ["test", "--no-run", "--release", "--message-format=json-render-diagnostics"];
-        let output = cargo(&[&command[..], &["--package", &package.name], &selection].concat())?
-            .ok_or_else(|| Error::Compile(package.name.clone()))?;
+        let output = cargo(&[&command[..], &["--package", &package.name], &selection].concat(), Stdio::inherit())?;
+        if !output.status.success() {
+            return Err(Error::Compile(package.name));
+        }
 
         let mut builds = Vec::new();
-        let messages = output.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
+        let messages = output.stdout.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
         for compiled in messages.flatten().filter(|compiled| compiled.profile.test) {
             let build = Build::open(&compiled.executable)?;
             if holds_scenarios(&build)? {
@@ -156,15 +151,12 @@ impl Target {
 fn holds_scenarios(build: &Build) -> Result<bool, Error> {
     match Runner::start(build, Options::default()) {
         Ok(runner) => Ok(!runner.scenarios().is_empty()),
-        Err(Error::Protocol(_, seedbed_format::protocol::ProtocolError::NotABuild)) => Ok(false),
+        Err(Error::Protocol(_, ProtocolError::NotABuild)) => Ok(false),
         Err(error) => Err(error),
     }
 }
 
-/// Cargo's stdout, or `None` if it failed.
-fn cargo(arguments: &[&str]) -> Result<Option<Vec<u8>>, Error> {
+fn cargo(arguments: &[&str], stderr: Stdio) -> Result<Output, Error> {
     let program = env::var_os("CARGO").unwrap_or_else(|| "cargo".into());
-    let output = Command::new(&program).args(arguments).stderr(Stdio::inherit()).output();
-    let output = output.map_err(|error| Error::Io(program.into(), error))?;
-    Ok(output.status.success().then_some(output.stdout))
+    Command::new(&program).args(arguments).stderr(stderr).output().map_err(|error| Error::Io(program.into(), error))
 }

@@ -124,27 +124,33 @@ impl Runner {
             other => other.map(Some),
         })?;
 
-        let replay = Attempt::new(run.clone(), Choices::Recorded(schedule.clone()));
+        let (_, end) = self.twice(run, schedule, "the shrunk schedule")?;
+        match end {
+            End::Failed(shrunk) if shrunk.shrunk.failure.check == failure.check => {
+                let original = reproduction(recorded.clone(), failed, failure);
+                Ok(End::Failed(Box::new(Artifact { original, ..*shrunk })))
+            }
+            End::Diverged(_) => Ok(end),
+            _ => Err(Error::Unfinished(format!("the run failed `{}`, but its shrunk schedule did not", failure.check))),
+        }
+    }
+
+    /// Executes `schedule` on both servers. If it fails, it is both schedules of the resulting artifact.
+    pub(crate) fn twice(&mut self, run: &Run, schedule: Schedule, description: &'static str) -> Result<(Ending, End), Error> {
+        let attempt = Attempt::new(run.clone(), Choices::Recorded(schedule.clone()));
         let log = Some(Filter { last: Some(LAST_EVENTS), ..Filter::default() });
         let mut last_events = Vec::new();
-        let ending = self.attempt(&Attempt { log, ..replay.clone() }, |entry| last_events.push(entry))?;
-        let shrunk = Seen::new("the shrunk schedule", &replay, &ending);
-        if let Some(divergence) = self.repeat(&shrunk, "its replay", &replay)? {
-            return Ok(End::Diverged(divergence));
-        }
-        match &ending.conclusion {
-            Conclusion::Failed(again) if again.check == failure.check => {
-                Ok(End::Failed(Box::new(Artifact {
-                    original: reproduction(recorded.clone(), failed, failure),
-                    shrunk: reproduction(schedule, &ending, again),
-                    last_events,
-                })))
+        let ending = self.attempt(&Attempt { log, ..attempt.clone() }, |entry| last_events.push(entry))?;
+        let seen = Seen::new(description, &attempt, &ending);
+        let end = match (self.repeat(&seen, "its replay", &attempt)?, &ending.conclusion) {
+            (Some(divergence), _) => End::Diverged(divergence),
+            (None, Conclusion::Failed(failure)) => {
+                let shrunk = reproduction(schedule, &ending, failure);
+                End::Failed(Box::new(Artifact { original: shrunk.clone(), shrunk, last_events }))
             }
-            _ => Err(Error::Unfinished(format!(
-                "the run failed `{}`, but its shrunk schedule did not",
-                failure.check
-            ))),
-        }
+            (None, _) => End::Passed(seen.log),
+        };
+        Ok((ending, end))
     }
 }
 

@@ -5,11 +5,11 @@
 use std::collections::BTreeMap;
 
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Choices, Conclusion, Divergence, End, Ending, LogSummary, Trace, Which};
+use seedbed_format::{Attempt, Choices, Divergence, End, Ending, LogSummary, Trace, Which};
 
 use crate::divergence::{Pinpoint, Seen};
 use crate::runner::On;
-use crate::{Error, Runner};
+use crate::{Error, Judged, Runner};
 
 /// What a replay showed.
 #[derive(Clone, Debug)]
@@ -25,8 +25,8 @@ pub struct Replay {
 /// What became of a failure's schedule under changed code or parameters.
 #[derive(Clone, Debug)]
 pub enum Adapted {
-    /// A check fails.
-    Fail(Ending),
+    /// A check fails, or the two executions differ, as the trace of the changed build shows.
+    Fail(Ending, Box<Trace>),
     /// Every decision took effect, and every check held.
     Pass(Ending),
     /// Every check held, but [`Ending::unmatched`] decisions found no event, so the race may not have formed.
@@ -87,30 +87,38 @@ impl Runner {
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
         let schedule = artifact.get(which).schedule.clone();
-        let ending = self.attempt(&Attempt::new(run, Choices::Recorded(schedule)), drop)?;
-        Ok(match ending.conclusion {
-            Conclusion::Passed if ending.unmatched == 0 => Adapted::Pass(ending),
-            Conclusion::Passed => Adapted::Stale(ending),
-            _ => Adapted::Fail(ending),
+        let (ending, end) = self.twice(&run, schedule, "the adapted schedule")?;
+        Ok(match end {
+            End::Passed(_) if ending.unmatched == 0 => Adapted::Pass(ending),
+            End::Passed(_) => Adapted::Stale(ending),
+            end => Adapted::Fail(ending, Box::new(self.trace(&run, end))),
         })
     }
 
-    /// Finds the first difference of a divergence that holds the entries of its second side only,
-    /// as an audit's does when two machines disagree and each is consistent. That takes a machine
-    /// that gives the first side's hash; on any other, the divergence is left as it is.
-    pub fn complete(&mut self, trace: &Trace, divergence: &mut Divergence) -> Result<(), Error> {
+    /// Executes the run of a diverged or inconclusive trace anew, and repeats it if it passes.
+    ///
+    /// When two machines disagree and each is consistent, an audit can store only its own side's
+    /// entries. If this machine gives the other side's hash, their first difference is filled in.
+    pub fn rerun(&mut self, trace: &mut Trace) -> Result<Judged, Error> {
         self.check_build(trace)?;
-        if divergence.at.is_none() && !divergence.second.entries.is_empty() {
-            let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
+        let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
+        if let End::Diverged(divergence) = &mut trace.end
+            && divergence.at.is_none()
+        {
             let (ending, mut ours) = self.log_window(On::First, &attempt, &divergence.window)?;
+            let theirs = divergence.second.entries.clone();
+            // Their entries may have been cut short, which is no difference.
+            ours.truncate(theirs.len());
             if ending.log_hash == divergence.first.log.hash {
-                let theirs = divergence.second.entries.clone();
-                // Their entries may have been cut short, which is no difference.
-                ours.truncate(theirs.len());
                 divergence.pinpoint(&ours, &theirs);
             }
         }
-        Ok(())
+        let judged = self.run(&trace.run)?;
+        let End::Passed(log) = &judged.trace.end else { return Ok(judged) };
+        Ok(match self.repeat(&Seen::new("the run", &attempt, log.clone()), "its repeat", &attempt)? {
+            Some(divergence) => self.trace(&trace.run, End::Diverged(divergence)).into(),
+            None => judged,
+        })
     }
 
     fn check_build(&self, trace: &Trace) -> Result<(), Error> {

@@ -38,6 +38,14 @@ impl Default for Options {
     }
 }
 
+impl Options {
+    /// The defaults, and the `tracing` events that `RUST_LOG` asks for.
+    pub fn from_environment() -> Self {
+        let terms = Terms { log_filter: std::env::var("RUST_LOG").ok(), ..Terms::default() };
+        Self { terms, ..Self::default() }
+    }
+}
+
 /// Which of a runner's two servers executes an attempt.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum On {
@@ -81,6 +89,11 @@ impl Runner {
     /// The guards that this kernel withholds. If there are any, every run is repeated.
     pub fn withheld(&self) -> &[Guard] {
         &self.hello.withheld
+    }
+
+    /// A line for the user about each guard that is withheld.
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        self.withheld().iter().map(|guard| format!("warning: {guard}. Every run is repeated to compare hashes."))
     }
 
     /// Checks that the build has this scenario, and the scenario these parameters.

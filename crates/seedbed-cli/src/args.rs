@@ -1,0 +1,156 @@
+//! The arguments that several commands share.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use seedbed_format::{Setting, Trace, Which};
+use seedbed_report::say;
+use seedbed_runner::{Build, Error, Options, Runner, Target};
+
+use crate::exit::BadInput;
+
+/// Where artifacts go unless `--out` says otherwise.
+pub const OUT_DEFAULT: &str = "target/seedbed";
+
+/// BUILD: which executable holds the scenarios.
+#[derive(clap::Args, Clone, Debug)]
+#[command(next_help_heading = "Build (optional in a project with one package)")]
+pub struct BuildArgs {
+    /// Compile this package's scenarios with cargo, optimised
+    #[arg(long, short, value_name = "NAME")]
+    pub package: Option<String>,
+    /// The test target that holds them, if several do
+    #[arg(long, value_name = "NAME")]
+    pub test: Option<String>,
+    /// Use this executable, as printed by `seedbed build`
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["package", "test"])]
+    pub build: Option<PathBuf>,
+}
+
+impl BuildArgs {
+    /// Whether the user named a build in any way.
+    pub fn is_given(&self) -> bool {
+        self.package.is_some() || self.test.is_some() || self.build.is_some()
+    }
+
+    /// Opens or compiles the build.
+    pub fn resolve(&self) -> Result<Build, Error> {
+        self.resolve_or(Target::default())
+    }
+
+    /// Opens or compiles the build, taking what the user left out from `default`, such as a suite's package.
+    pub fn resolve_or(&self, default: Target) -> Result<Build, Error> {
+        if let Some(path) = &self.build {
+            return Build::open(path);
+        }
+        // A test target's name belongs to its package.
+        let same_package = self.package.is_none() || self.package == default.package;
+        let test = self.test.clone().or(default.test.filter(|_| same_package));
+        Target { package: self.package.clone().or(default.package), test }.compile()
+    }
+
+    /// The build that was named, or else the one kept beside `file`, or else this project's.
+    pub fn resolve_for(&self, file: &Path, trace: &Trace) -> anyhow::Result<Build> {
+        if self.is_given() {
+            return Ok(self.resolve()?);
+        }
+        match Build::beside(file, trace)?.map_or_else(|| self.resolve(), Ok) {
+            Err(Error::Input(_)) => Err(BadInput(format!(
+                "build {:.12}, which made {}, is not in `builds/` beside it; name it with --package or \
+                 --build, or get it with `seedbed fetch --with-build`",
+                trace.build,
+                file.display()
+            ))
+            .into()),
+            other => Ok(other?),
+        }
+    }
+}
+
+/// FILE [--shrunk] [BUILD]: a stored run, and what executes it again.
+#[derive(clap::Args, Clone, Debug)]
+pub struct TraceArgs {
+    /// A trace or artifact
+    pub file: PathBuf,
+    /// Use a failure's shrunk schedule instead of the original
+    #[arg(long)]
+    pub shrunk: bool,
+    #[command(flatten)]
+    pub limits: LimitArgs,
+    #[command(flatten)]
+    pub build: BuildArgs,
+}
+
+impl TraceArgs {
+    /// The schedule that was asked for.
+    pub fn which(&self) -> Which {
+        if self.shrunk { Which::Shrunk } else { Which::Original }
+    }
+
+    /// Reads the file, and starts its build.
+    pub fn open(&self) -> anyhow::Result<(Trace, Runner)> {
+        let trace = Trace::read(&self.file)?;
+        let runner = self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?;
+        Ok((trace, runner))
+    }
+}
+
+/// When to give an attempt up as unfinished.
+#[derive(clap::Args, Clone, Debug)]
+pub struct LimitArgs {
+    /// Give up on an attempt that computes, or is stuck, for this long. Time spent waiting for a
+    /// core or frozen does not count [default: 90s]
+    #[arg(long, value_name = "TIME", value_parser = positive_duration)]
+    pub wall_limit: Option<Duration>,
+    /// Give up on an attempt that needs more memory than this [default: 2048]
+    #[arg(long, value_name = "MiB", value_parser = clap::value_parser!(u32).range(1..))]
+    pub memory_limit: Option<u32>,
+}
+
+impl LimitArgs {
+    /// A runner's options with these limits.
+    pub fn options(&self) -> Options {
+        let mut options = Options::from_environment();
+        let limits = &mut options.terms.limits;
+        if let Some(limit) = self.wall_limit {
+            (limits.cpu, limits.stuck) = (limit, limit);
+        }
+        if let Some(mebibytes) = self.memory_limit {
+            limits.memory = u64::from(mebibytes) << 20;
+        }
+        options
+    }
+
+    /// Starts `build` with these limits, and names any guard that the kernel withholds from it.
+    pub fn start(&self, build: &Build) -> Result<Runner, Error> {
+        let runner = Runner::start(build, self.options())?;
+        runner.warnings().for_each(|warning| say(&warning));
+        Ok(runner)
+    }
+}
+
+/// `--set KEY=VALUE`, any number of times.
+#[derive(clap::Args, Clone, Debug)]
+pub struct SetArgs {
+    /// Set a parameter. A range, such as nodes=50..91, is drawn from for each seed
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = assignment)]
+    assignments: Vec<(String, Setting)>,
+}
+
+impl SetArgs {
+    /// The settings by name. The last of a name wins.
+    pub fn settings(&self) -> BTreeMap<String, Setting> {
+        self.assignments.iter().cloned().collect()
+    }
+}
+
+fn assignment(text: &str) -> Result<(String, Setting), String> {
+    let (name, value) = text.split_once('=').ok_or("write it as KEY=VALUE, such as nodes=50")?;
+    Ok((name.trim().into(), value.parse().map_err(|error| format!("{error}"))?))
+}
+
+fn positive_duration(text: &str) -> Result<Duration, String> {
+    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    if duration.is_zero() { Err("no attempt could finish in no time".into()) } else { Ok(duration) }
+}

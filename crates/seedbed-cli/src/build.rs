@@ -1,0 +1,29 @@
+//! `seedbed build`.
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use seedbed_report::json;
+
+use crate::args::BuildArgs;
+
+/// Compile a package's scenarios, and print the executable's path
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  seedbed run network --build \"$(seedbed build --package larkspur)\"")]
+pub struct Args {
+    #[command(flatten)]
+    build: BuildArgs,
+}
+
+impl Args {
+    pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let build = self.build.resolve()?;
+        let (path, digest) = (build.path().to_string_lossy(), build.digest().to_string());
+        if json {
+            json::print(&serde_json::json!({"type": "build", "path": path, "digest": digest}))?;
+        } else {
+            writeln!(io::stdout(), "{path}")?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,49 @@
+//! The exit status of a command that ended in an error. Verdicts have theirs in `seedbed_report::Status`.
+
+use std::io;
+use std::process::ExitCode;
+
+use seedbed_format::{DecodeError, ReadError, SettingError, SuiteError, TooManyRuns};
+use seedbed_report::{Status, say};
+use seedbed_runner::Error;
+
+const OTHER: u8 = 1;
+const BAD_INPUT: u8 = 2;
+const NOTHING_SELECTED: u8 = 4;
+const BUILD_FAILED: u8 = 101;
+
+/// A mistake in what the user typed or supplied. The command exits with status 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadInput(pub String);
+
+/// Prints `error`, and chooses the status by the outermost of its causes that has one.
+pub fn report(error: &anyhow::Error) -> ExitCode {
+    // `seedbed log | head` is no mistake, though the command did not finish.
+    if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        say(&format!("error: {error:#}"));
+    }
+    error.chain().find_map(status).unwrap_or(OTHER).into()
+}
+
+fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
+    if let Some(error) = cause.downcast_ref() {
+        return Some(match error {
+            Error::NoScenario(_) => NOTHING_SELECTED,
+            Error::Compile(_) => BUILD_FAILED,
+            Error::Unfinished(_) => Status::Inconclusive.code(),
+            Error::LogMismatch { .. } => Status::Diverged.code(),
+            Error::Input(_) | Error::Unusable(..) | Error::Protocol(..) | Error::WrongBuild { .. } | Error::Read(_) => {
+                BAD_INPUT
+            }
+            Error::Cancelled | Error::Replaced(_) | Error::Io(..) => OTHER,
+        });
+    }
+    let bad_input = cause.is::<BadInput>()
+        || cause.is::<SuiteError>()
+        || cause.is::<SettingError>()
+        || cause.is::<TooManyRuns>()
+        || cause.is::<ReadError>()
+        || cause.is::<DecodeError>();
+    bad_input.then_some(BAD_INPUT)
+}

@@ -1,0 +1,82 @@
+//! The `seedbed` command. This crate parses arguments and wires the libraries together.
+//!
+//! Each command is a module with an `Args` and its `execute`. Text for people goes to stderr, so
+//! that stdout holds only what a script asked for.
+
+mod args;
+mod build;
+mod exit;
+mod keep;
+mod list;
+mod replay;
+mod run;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+const AFTER_HELP: &str = "\
+Examples:
+  seedbed init                        Add a node, a test and a suite to this project
+  seedbed run network --seeds 0..500  Look for failures on this machine
+  seedbed replay FILE --shrunk        Watch one happen again
+  seedbed sweep suites/smoke.toml     Run a suite on a local cluster
+
+Exit status:
+  0    finished, and all passed       4    nothing selected
+  100  a failure                      101  the build failed
+  106  inconclusive, pending, stale   2    bad usage or input
+  107  a divergence                   1    anything else";
+
+/// Finds the races in peer-to-peer nodes, and replays them exactly.
+#[derive(Parser)]
+#[command(name = "seedbed", version, after_help = AFTER_HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print one JSON object a line on stdout
+    #[arg(long, global = true, display_order = 100)]
+    json: bool,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Build(build::Args),
+    List(list::Args),
+    Run(run::Args),
+    Replay(replay::Args),
+    Keep(keep::Args),
+    /// Print a script that completes seedbed's commands in a shell
+    #[command(after_help = "Example:\n  source <(seedbed completions bash)")]
+    Completions {
+        /// The shell
+        shell: clap_complete::Shell,
+    },
+}
+
+fn main() -> ExitCode {
+    let Cli { command, json } = Cli::parse();
+    let result = match command {
+        Command::Build(args) => args.execute(json),
+        Command::List(args) => args.execute(json),
+        Command::Run(args) => args.execute(json),
+        Command::Replay(args) => args.execute(json),
+        Command::Keep(args) => args.execute(json),
+        Command::Completions { shell } => completions(shell),
+    };
+    result.unwrap_or_else(|error| exit::report(&error))
+}
+
+fn completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {
+    // The generator panics on a closed pipe, so it writes to memory.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "seedbed", &mut script);
+    io::stdout().write_all(&script)?;
+    Ok(ExitCode::SUCCESS)
+}
+
+#[test]
+fn the_arguments_are_consistent() {
+    Cli::command().debug_assert();
+}

@@ -1,0 +1,153 @@
+//! `seedbed replay`.
+
+use std::process::ExitCode;
+
+use seedbed_format::{Conclusion, End, Ending, Outcome, Trace};
+use seedbed_report::json::{self, ReplayLine};
+use seedbed_report::{Status, difference, say, story};
+use seedbed_runner::{Adapted, Build, Package, Runner};
+
+use crate::args::{SetArgs, TraceArgs};
+use crate::exit::BadInput;
+
+const EXAMPLES: &str = "\
+Examples:
+  seedbed replay target/seedbed/network-17-5be0c41a.seedbed --shrunk
+  RUST_LOG=debug seedbed replay FILE --shrunk      With the nodes' own logging
+  seedbed replay FILE --shrunk --adapt             Did my change fix it?
+  seedbed replay FILE --adapt --set defect=none    Does it depend on this parameter?";
+
+/// Replay a trace or artifact, with the build that made it
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// Apply a failure's schedule to changed code or parameters, to confirm a fix
+    #[arg(long)]
+    adapt: bool,
+    #[command(flatten)]
+    set: SetArgs,
+    #[command(flatten)]
+    stored: TraceArgs,
+}
+
+impl Args {
+    pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        if self.adapt {
+            return self.adapt(json);
+        }
+        if !self.set.settings().is_empty() {
+            return Err(BadInput("--set changes the run, so it cannot be replayed exactly; add --adapt".into()).into());
+        }
+        let (trace, mut runner) = self.stored.open()?;
+        match trace.outcome() {
+            Outcome::Pass | Outcome::Fail => self.replay(&trace, &mut runner, json),
+            Outcome::Diverged | Outcome::Inconclusive => self.rerun(trace, &mut runner, json),
+        }
+    }
+
+    fn replay(&self, trace: &Trace, runner: &mut Runner, json: bool) -> anyhow::Result<ExitCode> {
+        let replay = runner.replay(trace, self.stored.which())?;
+        let hash = replay.ending.log_hash;
+        show_output(&replay.output);
+        let outcome = match &replay.divergence {
+            Some(divergence) => {
+                say(&format!("DIVERGED the replay has another event log than the file\n\n{}", difference(divergence)));
+                Outcome::Diverged
+            }
+            None => {
+                say(&story(trace, Some(&self.stored.file)));
+                let what = match (trace.outcome(), self.stored.shrunk) {
+                    (Outcome::Pass, _) => "the run passes",
+                    (_, true) => "the shrunk schedule fails",
+                    (_, false) => "the original schedule fails",
+                };
+                say(&format!("Reproduced: {what} again, with the same event log ({hash:.8})."));
+                trace.outcome()
+            }
+        };
+        if json {
+            print_line(&outcome.to_string(), &replay.ending, replay.divergence.is_none())?;
+        }
+        Ok(Status::from(outcome).into())
+    }
+
+    /// A diverged or inconclusive run has no one log to replay. Shows what was stored, and runs it anew.
+    fn rerun(&self, mut trace: Trace, runner: &mut Runner, json: bool) -> anyhow::Result<ExitCode> {
+        let again = runner.rerun(&mut trace)?;
+        say(&story(&trace, Some(&self.stored.file)));
+        let reproduced = again.verdict.outcome == trace.outcome();
+        if reproduced {
+            say(&format!("Reproduced: the run is {} again.", trace.outcome()));
+        } else {
+            say(&format!("Not reproduced. This time:\n\n{}", story(&again.trace, None)));
+        }
+        // One quiet execution does not undo a divergence.
+        let outcome = if matches!(trace.end, End::Diverged(_)) { Outcome::Diverged } else { again.verdict.outcome };
+        if json {
+            let check = again.verdict.failure.as_ref().map(|failure| failure.check.as_str());
+            let log_hash = again.verdict.log_hash;
+            json::print(&ReplayLine { outcome: &outcome.to_string(), check, log_hash, reproduced })?;
+        }
+        Ok(Status::from(outcome).into())
+    }
+
+    fn adapt(&self, json: bool) -> anyhow::Result<ExitCode> {
+        let TraceArgs { file, limits, .. } = &self.stored;
+        let trace = Trace::read(file)?;
+        let settings = self.set.settings();
+        let changes = settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect();
+        let adapted = limits.start(&self.changed_build(&trace)?)?.adapt(&trace, self.stored.which(), &changes)?;
+
+        let (outcome, status, ending) = match &adapted {
+            Adapted::Fail(ending, failing) => {
+                say(&story(failing, None));
+                (failing.outcome().to_string(), failing.outcome().into(), ending)
+            }
+            Adapted::Pass(ending) => {
+                say("PASS every decision of the schedule took effect, and every check held.");
+                ("pass".into(), Status::Passed, ending)
+            }
+            Adapted::Stale(ending) => {
+                say(&format!(
+                    "STALE nothing failed, but {} of the schedule's decisions found no event, so its race may not \
+                     have formed. Run the scenario over many seeds to confirm the fix.",
+                    ending.unmatched
+                ));
+                ("stale".into(), Status::Inconclusive, ending)
+            }
+        };
+        if json {
+            let recorded = trace.artifact().map(|artifact| artifact.get(self.stored.which()).failure.check.as_str());
+            print_line(&outcome, ending, failed_check(ending) == recorded)?;
+        }
+        Ok(status.into())
+    }
+
+    /// The code as it is now, if it is clear which that is. With only parameters to change, the kept build will do.
+    fn changed_build(&self, trace: &Trace) -> anyhow::Result<Build> {
+        let TraceArgs { file, build, .. } = &self.stored;
+        if build.is_given() || self.set.settings().is_empty() || Package::find(None).is_ok() {
+            return Ok(build.resolve()?);
+        }
+        say("note: using the build that made the file; name a package with --package to try changed code");
+        build.resolve_for(file, trace)
+    }
+}
+
+fn failed_check(ending: &Ending) -> Option<&str> {
+    match &ending.conclusion {
+        Conclusion::Failed(failure) => Some(&failure.check),
+        _ => None,
+    }
+}
+
+fn print_line(outcome: &str, ending: &Ending, reproduced: bool) -> std::io::Result<()> {
+    json::print(&ReplayLine { outcome, check: failed_check(ending), log_hash: Some(ending.log_hash), reproduced })
+}
+
+/// With `RUST_LOG` set, the build has printed this already, as it appeared.
+fn show_output(output: &str) {
+    if !output.is_empty() && std::env::var_os("RUST_LOG").is_none() {
+        say(&format!("The nodes printed:\n{output}"));
+    }
+}

@@ -33,9 +33,11 @@ fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
             Error::Compile(_) => BUILD_FAILED,
             Error::Unfinished(_) => Status::Inconclusive.code(),
             Error::LogMismatch { .. } => Status::Diverged.code(),
-            Error::Input(_) | Error::Unusable(..) | Error::Protocol(..) | Error::WrongBuild { .. } | Error::Read(_) => {
-                BAD_INPUT
-            }
+            Error::Input(_)
+            | Error::Unusable(..)
+            | Error::Protocol(..)
+            | Error::WrongBuild { .. }
+            | Error::Read(_) => BAD_INPUT,
             Error::Cancelled | Error::Replaced(_) | Error::Io(..) => OTHER,
         });
     }

@@ -22,7 +22,10 @@ impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let trace = Trace::read(&self.file)?;
         let kept = Regressions::of(Package::find(self.package.as_deref())?.directory()).keep(&trace)?;
-        say(&format!("Kept {}\nCommit it. `cargo test` now applies its schedule before any seed.", kept.display()));
+        say(&format!(
+            "Kept {}\nCommit it. `cargo test` now applies its schedule before any seed.",
+            kept.display()
+        ));
         if json {
             json::print(&serde_json::json!({"type": "kept", "path": kept.to_string_lossy()}))?;
         }

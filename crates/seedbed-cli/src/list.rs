@@ -22,15 +22,20 @@ impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let runner = Runner::start(&self.build.resolve()?, Options::default())?;
         if runner.scenarios().is_empty() {
-            return Err(Error::NoScenario("the build has no scenarios; add a `#[seedbed::test]`".into()).into());
+            return Err(
+                Error::NoScenario("the build has no scenarios; add a `#[seedbed::test]`".into()).into()
+            );
         }
         for ScenarioListing { name, parameters } in runner.scenarios() {
             let defaults = parameters.iter().map(|parameter| (&parameter.name, &parameter.default));
             if json {
                 let parameters: BTreeMap<_, _> = defaults.collect();
-                json::print(&serde_json::json!({"type": "scenario", "name": name, "parameters": parameters}))?;
+                json::print(
+                    &serde_json::json!({"type": "scenario", "name": name, "parameters": parameters}),
+                )?;
             } else {
-                let lines: String = defaults.map(|(name, default)| format!("\n    {name} = {default}")).collect();
+                let lines: String =
+                    defaults.map(|(name, default)| format!("\n    {name} = {default}")).collect();
                 writeln!(io::stdout(), "{name}{lines}")?;
             }
         }

@@ -36,7 +36,10 @@ impl Args {
             return self.adapt(json);
         }
         if !self.set.settings().is_empty() {
-            return Err(BadInput("--set changes the run, so it cannot be replayed exactly; add --adapt".into()).into());
+            return Err(BadInput(
+                "--set changes the run, so it cannot be replayed exactly; add --adapt".into(),
+            )
+            .into());
         }
         let (trace, mut runner) = self.stored.open()?;
         match trace.outcome() {
@@ -51,7 +54,10 @@ impl Args {
         show_output(&replay.output);
         let outcome = match &replay.divergence {
             Some(divergence) => {
-                say(&format!("DIVERGED the replay has another event log than the file\n\n{}", difference(divergence)));
+                say(&format!(
+                    "DIVERGED the replay has another event log than the file\n\n{}",
+                    difference(divergence)
+                ));
                 Outcome::Diverged
             }
             None => {
@@ -82,7 +88,8 @@ impl Args {
             say(&format!("Not reproduced. This time:\n\n{}", story(&again.trace, None)));
         }
         // One quiet execution does not undo a divergence.
-        let outcome = if matches!(trace.end, End::Diverged(_)) { Outcome::Diverged } else { again.verdict.outcome };
+        let outcome =
+            if matches!(trace.end, End::Diverged(_)) { Outcome::Diverged } else { again.verdict.outcome };
         if json {
             let check = again.verdict.failure.as_ref().map(|failure| failure.check.as_str());
             let log_hash = again.verdict.log_hash;
@@ -95,8 +102,10 @@ impl Args {
         let TraceArgs { file, limits, .. } = &self.stored;
         let trace = Trace::read(file)?;
         let settings = self.set.settings();
-        let changes = settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect();
-        let adapted = limits.start(&self.changed_build(&trace)?)?.adapt(&trace, self.stored.which(), &changes)?;
+        let changes =
+            settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect();
+        let adapted =
+            limits.start(&self.changed_build(&trace)?)?.adapt(&trace, self.stored.which(), &changes)?;
 
         let (outcome, status, ending) = match &adapted {
             Adapted::Fail(ending, failing) => {
@@ -117,7 +126,8 @@ impl Args {
             }
         };
         if json {
-            let recorded = trace.artifact().map(|artifact| artifact.get(self.stored.which()).failure.check.as_str());
+            let recorded =
+                trace.artifact().map(|artifact| artifact.get(self.stored.which()).failure.check.as_str());
             print_line(&outcome, ending, failed_check(ending) == recorded)?;
         }
         Ok(status.into())
@@ -142,7 +152,12 @@ fn failed_check(ending: &Ending) -> Option<&str> {
 }
 
 fn print_line(outcome: &str, ending: &Ending, reproduced: bool) -> std::io::Result<()> {
-    json::print(&ReplayLine { outcome, check: failed_check(ending), log_hash: Some(ending.log_hash), reproduced })
+    json::print(&ReplayLine {
+        outcome,
+        check: failed_check(ending),
+        log_hash: Some(ending.log_hash),
+        reproduced,
+    })
 }
 
 /// With `RUST_LOG` set, the build has printed this already, as it appeared.

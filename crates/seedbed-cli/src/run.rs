@@ -72,17 +72,22 @@ impl Args {
         let tally = if self.seed.is_some() { tally.excusing_sometimes() } else { tally };
         let mut reporter = Reporter::start(tally, Output { sweep: None, json, folder: self.out.clone() });
         let count = self.jobs.map_or_else(thread::available_parallelism, Ok)?;
-        Jobs { count, fail_fast: self.fail_fast }.execute(&build, &self.limits.options(), &plan, |number, judged| {
-            let Judged { verdict, trace, unfinished, .. } = &judged;
-            unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
-            let wanted = self.traces || verdict.outcome != Outcome::Pass;
-            let file = wanted.then(|| build.save_with(trace, directory)).transpose()?;
-            reporter.verdict(Saved { number, run: &trace.run, verdict, artifact: file.as_deref() })?;
-            if let (Some(file), Outcome::Pass) = (file, verdict.outcome) {
-                reporter.say(&format!("PASS seed {}: {}", trace.run.seed, file.display()));
-            }
-            anyhow::Ok(())
-        })?;
+        Jobs { count, fail_fast: self.fail_fast }.execute(
+            &build,
+            &self.limits.options(),
+            &plan,
+            |number, judged| {
+                let Judged { verdict, trace, unfinished, .. } = &judged;
+                unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
+                let wanted = self.traces || verdict.outcome != Outcome::Pass;
+                let file = wanted.then(|| build.save_with(trace, directory)).transpose()?;
+                reporter.verdict(Saved { number, run: &trace.run, verdict, artifact: file.as_deref() })?;
+                if let (Some(file), Outcome::Pass) = (file, verdict.outcome) {
+                    reporter.say(&format!("PASS seed {}: {}", trace.run.seed, file.display()));
+                }
+                anyhow::Ok(())
+            },
+        )?;
         Ok(reporter.finish()?.into())
     }
 }

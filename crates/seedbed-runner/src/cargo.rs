@@ -63,7 +63,10 @@ impl Package {
         let output = cargo(&["metadata", "--no-deps", "--format-version=1"], Stdio::piped())?;
         let Ok(Metadata { packages }) = serde_json::from_slice(&output.stdout) else {
             let why = String::from_utf8_lossy(&output.stderr);
-            return Err(Error::Input(format!("cargo cannot read a project here: {}", why.trim().trim_start_matches("error: "))));
+            return Err(Error::Input(format!(
+                "cargo cannot read a project here: {}",
+                why.trim().trim_start_matches("error: ")
+            )));
         };
         let names = || packages.iter().map(|package| package.name.as_str());
         let found = match (name, &packages[..]) {
@@ -119,7 +122,8 @@ impl Target {
             None => package.select(USUAL_TARGET).unwrap_or_else(|_| vec!["--tests"]),
         };
         let command = ["test", "--no-run", "--release", "--message-format=json-render-diagnostics"];
-        let output = cargo(&[&command[..], &["--package", &package.name], &selection].concat(), Stdio::inherit())?;
+        let output =
+            cargo(&[&command[..], &["--package", &package.name], &selection].concat(), Stdio::inherit())?;
         if !output.status.success() {
             return Err(Error::Compile(package.name));
         }
@@ -158,5 +162,9 @@ fn holds_scenarios(build: &Build) -> Result<bool, Error> {
 
 fn cargo(arguments: &[&str], stderr: Stdio) -> Result<Output, Error> {
     let program = env::var_os("CARGO").unwrap_or_else(|| "cargo".into());
-    Command::new(&program).args(arguments).stderr(stderr).output().map_err(|error| Error::Io(program.into(), error))
+    Command::new(&program)
+        .args(arguments)
+        .stderr(stderr)
+        .output()
+        .map_err(|error| Error::Io(program.into(), error))
 }

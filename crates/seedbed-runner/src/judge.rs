@@ -131,12 +131,20 @@ impl Runner {
                 Ok(End::Failed(Box::new(Artifact { original, ..*shrunk })))
             }
             End::Diverged(_) => Ok(end),
-            _ => Err(Error::Unfinished(format!("the run failed `{}`, but its shrunk schedule did not", failure.check))),
+            _ => Err(Error::Unfinished(format!(
+                "the run failed `{}`, but its shrunk schedule did not",
+                failure.check
+            ))),
         }
     }
 
     /// Executes `schedule` on both servers. If it fails, it is both schedules of the resulting artifact.
-    pub(crate) fn twice(&mut self, run: &Run, schedule: Schedule, description: &'static str) -> Result<(Ending, End), Error> {
+    pub(crate) fn twice(
+        &mut self,
+        run: &Run,
+        schedule: Schedule,
+        description: &'static str,
+    ) -> Result<(Ending, End), Error> {
         let attempt = Attempt::new(run.clone(), Choices::Recorded(schedule.clone()));
         let log = Some(Filter { last: Some(LAST_EVENTS), ..Filter::default() });
         let mut last_events = Vec::new();

@@ -93,7 +93,9 @@ impl Runner {
 
     /// A line for the user about each guard that is withheld.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
-        self.withheld().iter().map(|guard| format!("warning: {guard}. Every run is repeated to compare hashes."))
+        self.withheld()
+            .iter()
+            .map(|guard| format!("warning: {guard}. Every run is repeated to compare hashes."))
     }
 
     /// Checks that the build has this scenario, and the scenario these parameters.

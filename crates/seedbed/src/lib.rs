@@ -1,1 +1,3 @@
 //! Deterministic simulation tests for peer-to-peer nodes.
+
+pub mod discovery;

@@ -1,0 +1,158 @@
+//! The stock checks, one to a file.
+//!
+//! A check is shown every observation and the [`World`] as it was just before. It never learns how a node was
+//! configured, beyond the node's own `Profile`. Each holds for a correct node in any subset of a run's nodes,
+//! requests and faults, so shrinking cannot create a failure.
+
+mod datagram_fits;
+mod lookup_finds_closest;
+mod nonce_unique;
+mod record_monotonic;
+mod recovers;
+mod reply_matches_request;
+mod reply_whole;
+mod request_ends_once;
+mod undisturbed_request_succeeds;
+mod valid_handshake_accepted;
+
+use super::findings::Findings;
+use super::seen::Seen;
+use super::world::World;
+use std::fmt;
+use std::str::FromStr;
+
+/// The state and logic of one check.
+trait Rule: Default {
+    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings);
+}
+
+macro_rules! checks {
+    ($($(#[$doc:meta])* $name:literal => $module:ident::$check:ident,)*) => {
+        /// A stock check.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Check {
+            $($(#[$doc])* $check,)*
+        }
+
+        impl Check {
+            /// Every stock check. Of several that fail at once, the first is reported.
+            pub const ALL: [Check; [$($name),*].len()] = [$(Check::$check),*];
+
+            /// The name in reports and in the `checks` parameter.
+            pub fn name(self) -> &'static str {
+                [$($name),*][self as usize]
+            }
+        }
+
+        /// The state of every check.
+        #[derive(Default)]
+        pub(super) struct Checks {
+            $($module: $module::$check,)*
+        }
+
+        impl Checks {
+            #[inline(always)]
+            pub fn see(&mut self, enabled: CheckSet, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+                $(if enabled.contains(Check::$check) {
+                    self.$module.see(seen, world, findings);
+                })*
+            }
+        }
+    };
+}
+
+checks! {
+    /// Unless its node goes down, each request and lookup ends exactly once, by its deadline in unpaused time.
+    "request-ends-once" => request_ends_once::RequestEndsOnce,
+    /// In the calm tail, live nodes reach each other again.
+    "recovers" => recovers::Recovers,
+    /// A request succeeds if neither node nor their link was disturbed during it or shortly before.
+    "undisturbed-request-succeeds" => undisturbed_request_succeeds::UndisturbedRequestSucceeds,
+    /// A reply goes only to the request that caused it.
+    "reply-matches-request" => reply_matches_request::ReplyMatchesRequest,
+    /// A reply reported complete holds every record of one answer.
+    "reply-whole" => reply_whole::ReplyWhole,
+    /// A correct answer to an unexpired, unanswered challenge from the same boot is accepted.
+    "valid-handshake-accepted" => valid_handshake_accepted::ValidHandshakeAccepted,
+    /// No key and nonce encrypt different bytes.
+    "nonce-unique" => nonce_unique::NonceUnique,
+    /// No sequence number falls, or is reused for other content.
+    "record-monotonic" => record_monotonic::RecordMonotonic,
+    /// No datagram exceeds 1,280 bytes.
+    "datagram-fits" => datagram_fits::DatagramFits,
+    /// In the calm tail, a lookup returns the closest live nodes among those that its replies named.
+    "lookup-finds-closest" => lookup_finds_closest::LookupFindsClosest,
+}
+
+/// The simulator's own checks, which may be named in a list and cannot be switched off.
+const ALWAYS_ON: [&str; 2] = ["no-panic", "no-escape"];
+
+/// Some of the stock checks. It is written `all`, or as names joined by commas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckSet(u16);
+
+impl CheckSet {
+    /// Every stock check.
+    pub const ALL: CheckSet = CheckSet((1 << Check::ALL.len()) - 1);
+
+    /// Just this check.
+    pub fn only(check: Check) -> CheckSet {
+        CheckSet(1 << check as u16)
+    }
+
+    /// Whether `check` is in the set.
+    #[inline]
+    pub fn contains(self, check: Check) -> bool {
+        self.0 & CheckSet::only(check).0 != 0
+    }
+
+    /// The checks in the set.
+    pub fn iter(self) -> impl Iterator<Item = Check> {
+        Check::ALL.into_iter().filter(move |&check| self.contains(check))
+    }
+}
+
+impl FromStr for CheckSet {
+    type Err = String;
+
+    fn from_str(list: &str) -> Result<CheckSet, String> {
+        let members = |name: &str| match Check::ALL.into_iter().find(|check| check.name() == name) {
+            Some(check) => Ok(CheckSet::only(check).0),
+            None if name == "all" => Ok(CheckSet::ALL.0),
+            None if ALWAYS_ON.contains(&name) => Ok(0),
+            None => {
+                let known = Check::ALL.map(Check::name).join(", ");
+                Err(format!("there is no check `{name}`; choose `all`, or from {known}"))
+            }
+        };
+        list.split(',').try_fold(0, |set, name| Ok(set | members(name.trim())?)).map(CheckSet)
+    }
+}
+
+impl fmt::Display for CheckSet {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            CheckSet::ALL => f.pad("all"),
+            _ => f.pad(&self.iter().map(Check::name).chain(ALWAYS_ON).collect::<Vec<_>>().join(",")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_of_checks_keeps_only_those_named() {
+        let set: CheckSet = "reply-whole, no-panic,recovers".parse().unwrap();
+        assert_eq!(set.iter().collect::<Vec<_>>(), [Check::Recovers, Check::ReplyWhole]);
+        assert_eq!(set.to_string().parse(), Ok(set));
+        assert_eq!("all".parse(), Ok(CheckSet::ALL));
+    }
+
+    #[test]
+    fn a_misspelt_or_empty_list_is_refused() {
+        assert!("reply-hole".parse::<CheckSet>().unwrap_err().contains("no check `reply-hole`"));
+        assert!("".parse::<CheckSet>().is_err());
+    }
+}

@@ -1,0 +1,98 @@
+//! `nonce-unique`: no key and nonce encrypt different bytes, in any boot of any node.
+//!
+//! A set of every nonce would cost a cache miss for each datagram of a storm. But while each key's nonces only rise,
+//! none can repeat, so uses are just appended to a list. The first nonce that does not rise turns the list into a set.
+
+use super::{Check, Findings, Rule, Seen, World};
+use rustc_hash::FxHashMap;
+use seedbed_format::NodeId;
+use seedbed_node::discovery::{Digest, Event};
+
+const CHECK: Check = Check::NonceUnique;
+
+/// A digest of a key and a nonce, and the tag of what they encrypted.
+type Use = (Digest, [u8; 4]);
+
+pub(super) enum NonceUnique {
+    Rising { highest: FxHashMap<u64, [u8; 12]>, uses: Vec<Use> },
+    Unordered { uses: FxHashMap<Digest, [u8; 4]> },
+}
+
+impl Default for NonceUnique {
+    fn default() -> Self {
+        NonceUnique::Rising { highest: FxHashMap::default(), uses: Vec::new() }
+    }
+}
+
+impl Rule for NonceUnique {
+    #[inline(always)]
+    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+        if let Seen::Emitted { node, event: &Event::Encrypted { key, nonce, tag } } = seen {
+            findings.exercise(CHECK);
+            if self.record(key, nonce, tag).is_some_and(|earlier| earlier != tag) {
+                report(node, key, nonce, world, findings);
+            }
+        }
+    }
+}
+
+impl NonceUnique {
+    /// Records a use, and returns the tag of an earlier one with the same key and nonce.
+    fn record(&mut self, key: Digest, nonce: [u8; 12], tag: [u8; 4]) -> Option<[u8; 4]> {
+        let mut both = [0; 20];
+        both[..8].copy_from_slice(&key.0);
+        both[8..].copy_from_slice(&nonce);
+        let slot = Digest::of(&both);
+        match self {
+            NonceUnique::Unordered { uses } => uses.insert(slot, tag),
+            NonceUnique::Rising { highest, uses } => {
+                if highest.insert(key.bits(), nonce).is_none_or(|last| last < nonce) {
+                    uses.push((slot, tag));
+                    return None;
+                }
+                *self = NonceUnique::Unordered { uses: uses.drain(..).collect() };
+                self.record(key, nonce, tag)
+            }
+        }
+    }
+}
+
+fn report(node: NodeId, key: Digest, nonce: [u8; 12], world: &World, findings: &mut Findings) {
+    let nonce = nonce.map(|byte| format!("{byte:02x}")).concat();
+    let message = format!("{} used key {key:?} and nonce {nonce} again, for other bytes", world[node].name);
+    let peer = world.handled_by(node).map(|handling| handling.from);
+    findings.fail(CHECK, "a key and nonce were used twice", [node].into_iter().chain(peer), message);
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    fn encrypted((key, nonce, bytes): (u8, u8, u8)) -> Event {
+        Event::Encrypted { key: Digest::of(&[key]), nonce: [nonce; 12], tag: [bytes; 4] }
+    }
+
+    #[test]
+    fn a_nonce_from_an_earlier_boot_fails_only_with_the_same_key_and_other_bytes() {
+        let mut story = Story::of(super::CHECK);
+        story.emit(ADA, encrypted((1, 1, 1))).emit(ADA, encrypted((1, 2, 2))).restart(ADA);
+        story.emit(ADA, encrypted((2, 1, 3))).emit(ADA, encrypted((1, 2, 2))).holds();
+        story.emit(ADA, encrypted((1, 1, 4))).fails("a key and nonce were used twice");
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn the_shortcut_agrees_with_comparing_every_pair(uses in prop::collection::vec((0..3u8, 0..9u8, 0..2u8), 1..12)) {
+            let mut story = Story::of(super::CHECK);
+            for &each in &uses {
+                story.emit(ADA, encrypted(each));
+            }
+            let reused = uses.iter().any(|a| uses.iter().any(|b| (a.0, a.1) == (b.0, b.1) && a.2 != b.2));
+            if reused { story.fails("a key and nonce were used twice") } else { story.holds() }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! `record-monotonic`: no sequence number falls, or is reused for other content.
+//!
+//! This binds a node's own record across boots that kept the disk, and a peer's record while it stays in the table.
+
+use super::{Check, Findings, Rule, Seen, World};
+use seedbed_format::NodeId;
+use seedbed_node::discovery::{Digest, Event, PeerTag, Record};
+
+const CHECK: Check = Check::RecordMonotonic;
+
+#[derive(Default)]
+pub(super) struct RecordMonotonic;
+
+impl Rule for RecordMonotonic {
+    #[inline(always)]
+    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+        match seen {
+            Seen::Emitted { node, event: Event::Published(record) } => {
+                published(node, record, world, findings)
+            }
+            Seen::Emitted { node, event: &Event::Stored { peer, seq, content } } => {
+                stored(node, peer, (seq, content), world, findings);
+            }
+            _ => {}
+        }
+    }
+}
+
+/// What is wrong with following one sequence number and content with another.
+fn regression(old: (u64, Digest), new: (u64, Digest)) -> Option<String> {
+    if new.0 < old.0 {
+        Some(format!("sequence number {} after {}", new.0, old.0))
+    } else {
+        (new.0 == old.0 && new.1 != old.1)
+            .then(|| format!("sequence number {} again, with other content", new.0))
+    }
+}
+
+fn published(node: NodeId, new: &Record, world: &World, findings: &mut Findings) {
+    let member = &world[node];
+    let Some(old) = member.record.as_ref().filter(|_| !member.wiped) else { return };
+    findings.exercise(CHECK);
+    if let Some(regression) = regression((old.seq, old.content), (new.seq, new.content)) {
+        let message = format!("{} published {regression}", member.name);
+        findings.fail(CHECK, "a node's own sequence number did not rise", [node], message);
+    }
+}
+
+fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), world: &World, findings: &mut Findings) {
+    let Some(old) = world[node].table.get(&peer) else { return };
+    findings.exercise(CHECK);
+    if let Some(regression) = regression((old.seq, old.content), new) {
+        let source = world.handled_by(node).map(|handling| handling.from);
+        let subject = world.node_of(peer).filter(|&subject| Some(subject) != source);
+        let message =
+            format!("{} stored {}'s record with {regression}", world[node].name, world.name_of(peer));
+        let nodes = [node].into_iter().chain(source).chain(subject);
+        findings.fail(CHECK, "a stored sequence number did not rise", nodes, message);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    const OWN: &str = "a node's own sequence number did not rise";
+
+    #[test]
+    fn a_restart_may_reset_the_number_only_if_it_lost_the_disk() {
+        let mut story = Story::of(super::CHECK);
+        story.publish(ADA, 2, "new").crash(ADA, true).boot(ADA).publish(ADA, 1, "first").holds();
+        story.publish(ADA, 2, "newer").crash(ADA, false).boot(ADA).publish(ADA, 2, "newer").holds();
+        story.crash(ADA, false).boot(ADA).publish(ADA, 1, "first").fails(OWN);
+    }
+
+    #[test]
+    fn one_number_for_two_contents_fails() {
+        Story::of(super::CHECK).publish(ADA, 2, "one").publish(ADA, 2, "other").fails(OWN);
+    }
+
+    #[test]
+    fn an_older_record_may_be_stored_only_after_an_eviction() {
+        let mut story = Story::of(super::CHECK);
+        story.store(ADA, BOB, 1).store(ADA, BOB, 3).evict(ADA, BOB).store(ADA, BOB, 2).holds();
+        story.store(ADA, BOB, 1).fails("a stored sequence number did not rise");
+    }
+}

@@ -1,0 +1,197 @@
+//! `recovers`: in the calm tail, live nodes reach each other again.
+//!
+//! - A request to a live node's address succeeds.
+//! - A lookup finds someone, or has at least asked in vain, if the table held a live peer.
+//! - A node that promises to rejoin does not stay with an empty table while one of its bootnodes is live.
+//! - A node that promises to refresh records stores a peer's current one soon after checking that the peer is alive.
+//!
+//! Each clause asks only what the node has the means to do, so none depends on the network being connected.
+
+use super::undisturbed_request_succeeds::must_succeed;
+use super::{Check, Findings, Rule, Seen, World};
+use crate::discovery::world::{Lookup, Member, PerNode, Request};
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Event, Origin, PeerTag, Record};
+
+const CHECK: Check = Check::Recovers;
+
+/// A record that a node has reason to fetch.
+struct Refresh {
+    peer: NodeId,
+    seq: u64,
+    pinged_at: VirtualTime,
+    due: VirtualTime,
+}
+
+#[derive(Default)]
+struct Duties {
+    /// When the table, which is empty, must have an entry again.
+    rejoin_by: Option<VirtualTime>,
+    refreshes: Vec<Refresh>,
+}
+
+#[derive(Default)]
+pub(super) struct Recovers {
+    duties: PerNode<Duties>,
+}
+
+impl Rule for Recovers {
+    #[inline(always)]
+    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+        match seen {
+            Seen::RequestOver { node, request, reply } if request.started >= world.calm() => {
+                must_succeed(CHECK, node, request, reply, world, findings);
+                if request.origin == Origin::Liveness && reply.is_complete() {
+                    self.pinged(node, request, world, findings);
+                }
+            }
+            Seen::LookupOver { node, lookup, found } if lookup.calm && found.is_empty() => {
+                found_nobody(node, lookup, world, findings);
+            }
+            Seen::Booted { node, .. } => self.emptied(node, world, findings),
+            Seen::Emitted { node, event: Event::Evicted { .. } } if world[node].table.len() == 1 => {
+                self.emptied(node, world, findings);
+            }
+            Seen::Emitted { node, event: Event::Stored { .. } } => self.duties.get_mut(node).rejoin_by = None,
+            Seen::Crashed { node, .. } => *self.duties.get_mut(node) = Duties::default(),
+            Seen::Woken { node } => {
+                let duties = self.duties.get_mut(node);
+                if duties.rejoin_by.take_if(|due| *due <= world.now).is_some() {
+                    still_alone(node, world, findings);
+                }
+                for refresh in duties.refreshes.extract_if(.., |refresh| refresh.due <= world.now) {
+                    refresh_is_due(node, &refresh, world, findings);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Recovers {
+    fn emptied(&mut self, node: NodeId, world: &World, findings: &mut Findings) {
+        let profile = &world[node].profile;
+        if let Some(wait) =
+            profile.rejoins_within.filter(|_| profile.reports.table && world.calm() < VirtualTime::NEVER)
+        {
+            // An attempt under way may have to fail first, and the bootnode may be pinged before it is stored.
+            let due = world.now.max(world.calm()) + wait + 3 * profile.request_deadline;
+            self.duties.get_mut(node).rejoin_by = Some(due);
+            findings.wake(CHECK, node, due);
+        }
+    }
+
+    fn pinged(&mut self, node: NodeId, request: &Request, world: &World, findings: &mut Findings) {
+        let Member { profile, table, .. } = &world[node];
+        let Some(peer) = world.undisturbed_peer(node, request).filter(|_| profile.refreshes_records) else {
+            return;
+        };
+        let Some(&Record { seq, .. }) = world[peer].record.as_ref() else { return };
+        if world[peer].published_at < request.started
+            && table.get(&request.peer).is_some_and(|held| held.seq < seq)
+        {
+            let due = world.now + 2 * profile.request_deadline;
+            self.duties.get_mut(node).refreshes.push(Refresh { peer, seq, pinged_at: request.started, due });
+            findings.wake(CHECK, node, due);
+        }
+    }
+}
+
+fn found_nobody(node: NodeId, lookup: &Lookup, world: &World, findings: &mut Findings) {
+    let member = &world[node];
+    if !member.profile.reports.lookup_requests || !lookup.unanswered.is_empty() {
+        return;
+    }
+    let held_before = member.table.iter().filter(|(_, entry)| entry.since < lookup.started);
+    if let Some(peer) = held_before.filter_map(|(&peer, _)| world.live(peer, lookup.started)).min() {
+        let (name, peer_name) = (&member.name, &world[peer].name);
+        let message = format!(
+            "{name}'s lookup {} found nobody, though {peer_name} is live and in its table",
+            lookup.id.0
+        );
+        findings.fail(CHECK, "a lookup found nobody", [node, peer], message);
+    }
+}
+
+fn still_alone(node: NodeId, world: &World, findings: &mut Findings) {
+    let calm = world.calm();
+    let reachable = |record: &Record| {
+        let bootnode = world.node_of(record.id.tag())?;
+        (world[bootnode].addr == Some(record.addr) && world.undisturbed(node, bootnode, calm))
+            .then_some(bootnode)
+    };
+    if let Some(bootnode) = world[node].bootnodes.iter().find_map(reachable) {
+        let (name, bootnode_name) = (&world[node].name, &world[bootnode].name);
+        let message = format!("{name}'s table is still empty, though its bootnode {bootnode_name} is live");
+        findings.fail(CHECK, "a node did not rejoin", [node, bootnode], message);
+    }
+}
+
+fn refresh_is_due(node: NodeId, refresh: &Refresh, world: &World, findings: &mut Findings) {
+    let &Refresh { peer, seq, pinged_at, .. } = refresh;
+    let held = world[peer].tag().and_then(|tag: PeerTag| world[node].table.get(&tag));
+    if let Some(held) = held.filter(|held| held.seq < seq && held.since <= pinged_at)
+        && world.undisturbed(node, peer, pinged_at)
+    {
+        let message = format!(
+            "{} pinged {} at {pinged_at} and still holds its record {}, though {seq} is out",
+            world[node].name, world[peer].name, held.seq,
+        );
+        findings.fail(CHECK, "a newer record was not fetched", [node, peer], message);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    #[test]
+    fn a_request_must_succeed_once_the_calm_has_come() {
+        let mut story = Story::of(super::CHECK);
+        let early = story.ask(ADA, BOB);
+        let late = story.end(early, Reply::Missing).calm().ask(ADA, BOB);
+        story.undecided();
+        story.end(late, Reply::Missing).fails("a request to a live peer failed");
+    }
+
+    #[test]
+    fn a_lookup_may_find_nobody_only_if_the_table_held_nobody_live() {
+        let mut story = Story::of(super::CHECK);
+        story.store(ADA, BOB, 1).store(CAL, DEE, 1).crash(BOB, false).calm();
+        let lookup = story.look_up(ADA, ADA);
+        story.emit(ADA, Event::LookupEnded { lookup, found: records([]) }).undecided();
+        let lookup = story.look_up(CAL, CAL);
+        story.emit(CAL, Event::LookupEnded { lookup, found: records([]) }).fails("a lookup found nobody");
+    }
+
+    #[test]
+    fn an_empty_table_fails_only_while_the_bootnode_is_live() {
+        let lonely = |bootnode_dies: bool| {
+            let mut story = Story::of(super::CHECK);
+            story.calm().store(ADA, CAL, 1).evict(ADA, CAL).wait(REJOINS_WITHIN).undecided();
+            if bootnode_dies {
+                story.crash(ADAS_BOOTNODE, false);
+            }
+            story.wait(secs(60));
+            story
+        };
+        lonely(true).undecided();
+        lonely(false).fails("a node did not rejoin");
+    }
+
+    #[test]
+    fn a_ping_obliges_a_node_to_fetch_a_newer_record() {
+        let mut story = Story::of(super::CHECK);
+        story
+            .store(ADA, BOB, 1)
+            .publish(BOB, 2, "new")
+            .calm()
+            .ping(ADA, BOB)
+            .store(ADA, BOB, 2)
+            .wait(secs(60))
+            .holds();
+        story.publish(BOB, 3, "newer").wait(secs(60)).holds();
+        story.ping(ADA, BOB).wait(secs(60)).fails("a newer record was not fetched");
+    }
+}

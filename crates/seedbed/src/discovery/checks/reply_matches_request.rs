@@ -1,0 +1,94 @@
+//! `reply-matches-request`: a reply goes only to the request that caused it.
+//!
+//! The peer must have answered this very request before the datagram that ended it left, and every record in the reply
+//! must come from such an answer. A stray reply that says just what the true one has already said cannot be told from it.
+
+use super::{Check, Findings, Rule, Seen, World};
+use crate::discovery::world::Request;
+use seedbed_format::NodeId;
+use seedbed_node::discovery::{RecordTags, Reply};
+
+const CHECK: Check = Check::ReplyMatchesRequest;
+
+#[derive(Default)]
+pub(super) struct ReplyMatchesRequest;
+
+impl Rule for ReplyMatchesRequest {
+    #[inline(always)]
+    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+        if let Seen::RequestOver {
+            node,
+            request,
+            reply: Reply::Complete(records) | Reply::Partial(records),
+        } = seen
+        {
+            judge(node, request, records, world, findings);
+        }
+    }
+}
+
+fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, findings: &mut Findings) {
+    let Some(peer) = world.node_of(request.peer) else { return };
+    if request.wire_id.is_none() || !world[peer].profile.reports.answers {
+        return;
+    }
+    findings.exercise(CHECK);
+    let (name, id, peer_name) = (&world[node].name, request.id.0, &world[peer].name);
+    let sent_at =
+        world.handled_by(node).filter(|handling| handling.from == peer).map_or(world.now, |h| h.sent_at);
+    if request.answers.first().is_none_or(|first| first.at > sent_at) {
+        let message =
+            format!("{name}'s request {id} ended with a reply that {peer_name} gave to another request");
+        findings.fail(CHECK, "a request took another's reply", [node, peer], message);
+    } else if request.answers.iter().all(|answer| answer.records != *records) {
+        let answered = |record| request.answers.iter().any(|answer| answer.records.contains(record));
+        let strays: RecordTags = records.iter().filter(|&record| !answered(record)).collect();
+        if !strays.is_empty() {
+            let strays = world.describe(&strays);
+            let message =
+                format!("the reply to {name}'s request {id} holds {strays}, which {peer_name} never gave it");
+            findings.fail(CHECK, "a request took another's reply", [node, peer], message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    const STRAY: &str = "a request took another's reply";
+
+    #[test]
+    fn a_reply_drawn_from_the_answers_holds() {
+        let mut story = Story::of(super::CHECK);
+        let request = story.ask(ADA, BOB);
+        story
+            .answer(request, [1, 2])
+            .answer(request, [3])
+            .end(request, Reply::Partial(records([3, 1])))
+            .holds();
+    }
+
+    #[test]
+    fn a_record_that_no_answer_held_fails() {
+        let mut story = Story::of(super::CHECK);
+        let request = story.ask(ADA, BOB);
+        story.answer(request, [1, 2]).end(request, complete([1, 2, 3])).fails(STRAY);
+    }
+
+    #[test]
+    fn the_answer_to_an_earlier_boots_request_with_the_same_id_fails() {
+        let mut story = Story::of(super::CHECK);
+        let old = story.ask(ADA, BOB);
+        let new = story.wait(millis(1)).restart(ADA).ask_again(old);
+        story.answer(old, []).end(new, complete([])).fails(STRAY);
+    }
+
+    #[test]
+    fn a_reply_that_left_before_the_true_answer_fails() {
+        let mut story = Story::of(super::CHECK);
+        let stray = story.send(BOB, ADA, kind::Pong, vec![]);
+        let request = story.wait(millis(1)).ask(ADA, BOB);
+        story.answer(request, []).deliver(&stray).end(request, complete([])).fails(STRAY);
+    }
+}

@@ -1,0 +1,94 @@
+//! `reply-whole`: a reply reported complete holds every record of one answer.
+//!
+//! Parts have no index, so a node cannot tell apart two different answers that one boot gave to one request, and that
+//! case is excused. Answers from different boots come under different keys, and must not be mixed.
+
+use super::{Check, Findings, Rule, Seen, World};
+use crate::discovery::world::{Answer, Request};
+use seedbed_format::NodeId;
+use seedbed_node::discovery::{RecordTags, Reply};
+
+const CHECK: Check = Check::ReplyWhole;
+
+#[derive(Default)]
+pub(super) struct ReplyWhole;
+
+impl Rule for ReplyWhole {
+    #[inline(always)]
+    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+        if let Seen::RequestOver { node, request, reply: Reply::Complete(records) } = seen {
+            judge(node, request, records, world, findings);
+        }
+    }
+}
+
+fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, findings: &mut Findings) {
+    let answers = &request.answers[..];
+    let changed_its_mind = |[one, next]: &[Answer; 2]| one.boot == next.boot && one.records != next.records;
+    if answers.iter().all(|answer| answer.records.is_empty()) || answers.array_windows().any(changed_its_mind)
+    {
+        return;
+    }
+    findings.exercise(CHECK);
+    if answers.iter().any(|answer| answer.records == *records) {
+        return;
+    }
+    // A node may leave out its own record.
+    let lacks = |answer: &Answer| -> RecordTags {
+        answer
+            .records
+            .iter()
+            .filter(|&tag| !records.contains(tag) && Some(tag.peer()) != world[node].tag())
+            .collect()
+    };
+    let nearest =
+        answers.iter().map(|answer| (answer, lacks(answer))).min_by_key(|(_, missing)| missing.len());
+    let Some((answer, missing)) = nearest.filter(|(_, missing)| !missing.is_empty()) else { return };
+    let cause = if answers.iter().all(|other| other.boot == answer.boot) {
+        "a complete reply lacks records"
+    } else {
+        "a complete reply lacks records after its sender restarted"
+    };
+    let message = format!(
+        "{}'s request {} to {} is complete with {} records, but the answer had {}; missing {}",
+        world[node].name,
+        request.id.0,
+        world.name_of(request.peer),
+        records.len(),
+        answer.records.len(),
+        world.describe(&missing),
+    );
+    findings.fail(CHECK, cause, [node].into_iter().chain(world.node_of(request.peer)), message);
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    #[test]
+    fn order_does_not_matter_but_a_missing_record_fails() {
+        let mut story = Story::of(super::CHECK);
+        let [whole, partial, short] = [(); 3].map(|()| story.ask(ADA, BOB));
+        story.answer(whole, [1, 2, 3]).end(whole, complete([3, 1, 2])).holds();
+        story.answer(partial, [1, 2, 3]).end(partial, Reply::Partial(records([1]))).holds();
+        story
+            .answer(short, [1, 2, 3])
+            .end(short, complete([1, 1, 2]))
+            .fails("a complete reply lacks records");
+    }
+
+    #[test]
+    fn two_answers_from_one_boot_may_be_mixed() {
+        let mut story = Story::of(super::CHECK);
+        let request = story.ask(ADA, BOB);
+        story.answer(request, [1, 2]).answer(request, [2, 1]).end(request, complete([1, 1])).undecided();
+    }
+
+    #[test]
+    fn answers_from_two_boots_may_not() {
+        let mut story = Story::of(super::CHECK);
+        let request = story.ask(ADA, BOB);
+        story.answer(request, [1, 2]).restart(BOB).answer(request, [3, 4]).end(request, complete([1, 4]));
+        story.fails("a complete reply lacks records after its sender restarted");
+    }
+}

@@ -1,0 +1,100 @@
+//! `valid-handshake-accepted`: a correct answer to an unexpired, unanswered challenge from the same boot is accepted.
+//!
+//! No fault excuses a refusal. Accepting any handshake from a peer answers every challenge sent to it until then.
+
+use super::{Check, Findings, Rule, Seen, World};
+use crate::discovery::world::Member;
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, Event, kind};
+
+const CHECK: Check = Check::ValidHandshakeAccepted;
+
+/// A valid handshake that its receiver is handling.
+struct Owed {
+    challenger: NodeId,
+    peer: NodeId,
+    issued_at: VirtualTime,
+}
+
+#[derive(Default)]
+pub(super) struct ValidHandshakeAccepted {
+    owed: Option<Owed>,
+}
+
+impl Rule for ValidHandshakeAccepted {
+    #[inline(always)]
+    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+        match seen {
+            Seen::Delivered { datagram, .. } => {
+                self.settle(world, findings);
+                if datagram.label.kind == kind::Handshake {
+                    self.arrived(datagram.to, Digest::of(datagram.payload), world, findings);
+                }
+            }
+            Seen::Emitted { node, event: Event::HandshakeAccepted { .. } } => {
+                self.owed.take_if(|owed| owed.challenger == node);
+            }
+            Seen::Woken { .. } => self.settle(world, findings),
+            _ => {}
+        }
+    }
+}
+
+impl ValidHandshakeAccepted {
+    fn arrived(&mut self, challenger: NodeId, handshake: Digest, world: &World, findings: &mut Findings) {
+        if world[challenger].profile.reports.handshakes
+            && let Some(challenge) = world.challenges.answered_by(challenger, handshake, world.now)
+            && !challenge.closed
+        {
+            findings.exercise(CHECK);
+            findings.wake(CHECK, challenger, world.now);
+            self.owed = Some(Owed { challenger, peer: challenge.peer, issued_at: challenge.issued_at });
+        }
+    }
+
+    /// The node has finished with the last datagram, so what it still owes it has refused.
+    #[inline]
+    fn settle(&mut self, world: &World, findings: &mut Findings) {
+        if let Some(Owed { challenger, peer, issued_at }) = self.owed.take() {
+            let Member { name, profile, .. } = &world[challenger];
+            let message = format!(
+                "{name} refused {}'s answer to the challenge that it sent at {issued_at}, which lasts {:?}",
+                world[peer].name, profile.challenge_lifetime,
+            );
+            findings.fail(CHECK, "a valid handshake was refused", [challenger, peer], message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    const REFUSED: &str = "a valid handshake was refused";
+
+    #[test]
+    fn a_handshake_is_accepted_once_and_its_duplicate_need_not_be() {
+        let mut story = Story::of(super::CHECK);
+        let handshake = story.handshake(ADA, BOB);
+        story.deliver(&handshake).emit(BOB, Event::HandshakeAccepted { peer: tag(ADA) });
+        story.duplicate(&handshake).wait(secs(1)).holds();
+    }
+
+    #[test]
+    fn a_newer_challenge_does_not_cancel_the_one_being_answered() {
+        let mut story = Story::of(super::CHECK);
+        let handshake = story.handshake(ADA, BOB);
+        story.send(BOB, ADA, kind::Challenge, b"newer".to_vec());
+        story.wait(CHALLENGE_LIFETIME - micros(1)).deliver(&handshake).wait(micros(1)).fails(REFUSED);
+    }
+
+    #[test]
+    fn expiry_or_a_restart_of_the_challenger_does() {
+        let mut story = Story::of(super::CHECK);
+        let late = story.handshake(ADA, BOB);
+        story.wait(CHALLENGE_LIFETIME).deliver(&late);
+        let orphaned = story.handshake(ADA, BOB);
+        story.restart(BOB).deliver(&orphaned).wait(secs(1)).undecided();
+    }
+}

@@ -1,0 +1,56 @@
+//! Shows each observation to the stock checks and the race counts, then adds it to what is known.
+
+use super::checks::{Check, CheckSet, Checks};
+use super::findings::Findings;
+use super::races::Races;
+use super::seen::Seen;
+use super::world::World;
+use seedbed_format::NodeId;
+use seedbed_node::discovery::Event;
+
+/// The stock checks of one run. It knows nothing of the simulator, so tests can tell it any story.
+pub(super) struct Judge {
+    pub world: World,
+    pub findings: Findings,
+    pub races: Races,
+    pub enabled: CheckSet,
+    checks: Checks,
+}
+
+impl Judge {
+    pub fn new(enabled: CheckSet) -> Judge {
+        let (findings, races, checks) = Default::default();
+        Judge { world: World::new(), findings, races, enabled, checks }
+    }
+
+    /// Inlined so that each caller, which knows the variant, keeps only the code that cares about it.
+    #[inline(always)]
+    pub fn see(&mut self, seen: Seen<'_>) {
+        self.checks.see(self.enabled, seen, &self.world, &mut self.findings);
+        self.races.see(seen, &self.world);
+        self.world.take_in(seen);
+    }
+
+    /// Shows a node's event, and then the end of a request or lookup that it announces.
+    pub fn hear(&mut self, node: NodeId, event: &Event) {
+        self.see(Seen::Emitted { node, event });
+        match event {
+            Event::RequestEnded { request, reply } => {
+                if let Some(request) = &self.world[node].close_request(*request) {
+                    self.see(Seen::RequestOver { node, request, reply });
+                }
+            }
+            Event::LookupEnded { lookup, found } => {
+                if let Some(lookup) = &self.world[node].close_lookup(*lookup) {
+                    self.see(Seen::LookupOver { node, lookup, found });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Lets one check look at a node again, as it asked to.
+    pub fn wake(&mut self, check: Check, node: NodeId) {
+        self.checks.see(CheckSet::only(check), Seen::Woken { node }, &self.world, &mut self.findings);
+    }
+}

@@ -1,0 +1,184 @@
+//! Counts the races that a run really reached, so that a sweep of passes can show that it tried.
+//!
+//! The counts rest on labels. A restart is matched against the restarted node's own exchanges and the last peer that
+//! it answered, so the counts of restarts inside something are lower bounds.
+
+use super::seen::{Datagram, Seen};
+use super::world::{PerNode, World};
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, kind};
+
+/// A situation worth counting.
+#[derive(Clone, Copy, Debug)]
+enum Race {
+    Handshake,
+    SplitReply,
+    Restart,
+    CrossedHandshakes,
+    RestartInHandshake,
+    RestartInSplitReply,
+    DuplicatePart,
+    ReorderedPart,
+}
+
+/// The names in reports, in the order of [`Race`].
+const NAMES: [&str; 8] = [
+    "handshakes",
+    "split replies",
+    "restarts",
+    "crossed handshakes",
+    "restarts inside a handshake",
+    "restarts inside a split reply",
+    "duplicate parts",
+    "reordered parts",
+];
+
+/// A split reply of which some part has yet to arrive.
+struct Split {
+    from: NodeId,
+    request: u32,
+    /// Bit `n` is set while part `n + 1` is awaited.
+    awaited: u64,
+    /// When its receiver must have given up.
+    stale_at: VirtualTime,
+}
+
+#[derive(Default)]
+struct Exchanges {
+    incoming: Vec<Split>,
+    last_asker: Option<NodeId>,
+    last_challenger: Option<NodeId>,
+}
+
+/// The counts, and the unfinished exchanges behind them.
+#[derive(Default)]
+pub(super) struct Races {
+    counts: [u64; NAMES.len()],
+    exchanges: PerNode<Exchanges>,
+}
+
+impl Races {
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        NAMES.into_iter().zip(self.counts)
+    }
+
+    fn count(&mut self, race: Race, reached: bool) {
+        self.counts[race as usize] += u64::from(reached);
+    }
+
+    #[inline(always)]
+    pub fn see(&mut self, seen: Seen<'_>, world: &World) {
+        match seen {
+            Seen::Sent(datagram) => self.sent(datagram, world),
+            Seen::Delivered { datagram, again } => self.delivered(datagram, again, world),
+            Seen::Booted { node, .. } => self.count(Race::Restart, world[node].boots > 0),
+            Seen::Crashed { node, .. } => self.crashed(node, world),
+            _ => {}
+        }
+    }
+
+    fn sent(&mut self, Datagram { from, to, label, .. }: Datagram<'_>, world: &World) {
+        if label.parts > 1 && label.part == 1 {
+            self.count(Race::SplitReply, true);
+            self.exchanges.get_mut(from).last_asker = Some(to);
+            let awaited = u64::MAX >> (64 - label.parts.min(64));
+            let stale_at = world.now + world[to].profile.request_deadline;
+            let incoming = &mut self.exchanges.get_mut(to).incoming;
+            incoming.retain(|split| {
+                split.stale_at > world.now && (split.from, split.request) != (from, label.request)
+            });
+            incoming.push(Split { from, request: label.request, awaited, stale_at });
+        } else if label.kind == kind::Challenge {
+            self.exchanges.get_mut(to).last_challenger = Some(from);
+        } else if label.kind == kind::Handshake {
+            let mut own = world.challenges.unexpired(from, world.now);
+            let crossed = own.any(|challenge| challenge.peer == to && challenge.answer_is_on_its_way());
+            self.count(Race::CrossedHandshakes, crossed);
+        }
+    }
+
+    fn delivered(
+        &mut self,
+        Datagram { from, to, label, payload, .. }: Datagram<'_>,
+        again: bool,
+        world: &World,
+    ) {
+        if label.parts > 1 && again {
+            self.count(Race::DuplicatePart, true);
+        } else if label.parts > 1 {
+            let incoming = &mut self.exchanges.get_mut(to).incoming;
+            let same_reply = |split: &Split| (split.from, split.request) == (from, label.request);
+            let Some(place) = incoming.iter().position(same_reply) else { return };
+            let part = 1 << (label.part.clamp(1, 64) - 1);
+            let overtook = incoming[place].awaited & (part - 1) != 0;
+            incoming[place].awaited &= !part;
+            if incoming[place].awaited == 0 {
+                incoming.swap_remove(place);
+            }
+            self.count(Race::ReorderedPart, overtook);
+        } else if label.kind == kind::Handshake {
+            let challenge = world.challenges.answered_by(to, Digest::of(payload), world.now);
+            self.count(Race::Handshake, challenge.is_some_and(|challenge| !challenge.answer_arrived));
+        }
+    }
+
+    fn crashed(&mut self, node: NodeId, world: &World) {
+        let Exchanges { incoming, last_asker, last_challenger } =
+            std::mem::take(self.exchanges.get_mut(node));
+        let open =
+            |challenger| world.challenges.unexpired(challenger, world.now).filter(|c| !c.answer_arrived);
+        let challenged = last_challenger.is_some_and(|challenger| open(challenger).any(|c| c.peer == node));
+        self.count(Race::RestartInHandshake, challenged || open(node).next().is_some());
+
+        let outgoing = last_asker.and_then(|asker| self.exchanges.get(asker)).into_iter();
+        let outgoing = outgoing.flat_map(|asker| &asker.incoming).filter(|split| split.from == node);
+        let mid_reply = incoming.iter().chain(outgoing).any(|split| split.stale_at > world.now);
+        self.count(Race::RestartInSplitReply, mid_reply);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    #[test]
+    fn handshakes_cross_only_when_both_are_in_flight() {
+        let mut story = Story::counting();
+        let first = story.handshake(ADA, BOB);
+        story.deliver(&first);
+        let second = story.handshake(BOB, ADA);
+        assert_eq!([story.reached("handshakes"), story.reached("crossed handshakes")], [1, 0]);
+
+        let third = story.handshake(ADA, BOB);
+        story.deliver(&second).deliver(&third).deliver(&third);
+        assert_eq!([story.reached("handshakes"), story.reached("crossed handshakes")], [3, 1]);
+    }
+
+    #[test]
+    fn a_restart_is_inside_a_handshake_until_the_answer_arrives() {
+        let mut story = Story::counting();
+        let handshake = story.handshake(ADA, BOB);
+        story.deliver(&handshake).restart(ADA).restart(BOB);
+        assert_eq!([story.reached("restarts"), story.reached("restarts inside a handshake")], [2, 0]);
+
+        for end in [ADA, BOB] {
+            story.handshake(ADA, BOB);
+            story.restart(end);
+        }
+        assert_eq!(story.reached("restarts inside a handshake"), 2);
+    }
+
+    #[test]
+    fn parts_are_counted_when_they_repeat_overtake_or_straddle_a_restart() {
+        let mut story = Story::counting();
+        let races = ["split replies", "duplicate parts", "reordered parts", "restarts inside a split reply"];
+        let [one, two, three] = story.split_reply(BOB, ADA);
+        story.deliver(&one).deliver(&two).deliver(&three).restart(BOB);
+        assert_eq!(races.map(|race| story.reached(race)), [1, 0, 0, 0]);
+
+        let [one, two, _] = story.split_reply(BOB, ADA);
+        story.deliver(&two).deliver(&one).duplicate(&one).restart(BOB);
+        assert_eq!(races.map(|race| story.reached(race)), [2, 1, 1, 1]);
+    }
+}

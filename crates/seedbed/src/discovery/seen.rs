@@ -1,0 +1,73 @@
+//! What the stock checks are shown: the simulator's observations of discovery nodes, and nothing else.
+
+use super::world::{Lookup, Request};
+use seedbed_format::NodeId;
+use seedbed_node::discovery::{Event, RecordTags, Reply};
+use seedbed_node::{Label, VirtualTime};
+use std::net::SocketAddr;
+
+/// A datagram between two discovery nodes.
+#[derive(Clone, Copy)]
+pub(super) struct Datagram<'a> {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub label: &'a Label,
+    pub payload: &'a [u8],
+    pub sent_at: VirtualTime,
+}
+
+/// One observation. Checks see it before the [`World`](super::world::World) takes it in.
+#[derive(Clone, Copy)]
+pub(super) enum Seen<'a> {
+    Booted {
+        node: NodeId,
+        addr: SocketAddr,
+    },
+    Crashed {
+        node: NodeId,
+        wiped: bool,
+    },
+    Paused {
+        node: NodeId,
+    },
+    Resumed {
+        node: NodeId,
+    },
+    /// A node sent this many bytes, whether or not anyone is at the address.
+    Transmitted {
+        node: NodeId,
+        bytes: usize,
+    },
+    Sent(Datagram<'a>),
+    /// The receiver is about to handle a datagram. `again` marks a duplicate.
+    Delivered {
+        datagram: Datagram<'a>,
+        again: bool,
+    },
+    /// A fault touched a datagram, either as it left or as it arrived.
+    Disturbed {
+        from: NodeId,
+        to: NodeId,
+        lost: bool,
+    },
+    Emitted {
+        node: NodeId,
+        event: &'a Event,
+    },
+    /// Follows the `RequestEnded` of a request that was open.
+    RequestOver {
+        node: NodeId,
+        request: &'a Request,
+        reply: &'a Reply,
+    },
+    /// Follows the `LookupEnded` of a lookup that was open.
+    LookupOver {
+        node: NodeId,
+        lookup: &'a Lookup,
+        found: &'a RecordTags,
+    },
+    /// A moment that this check asked for with [`Findings::wake`](super::findings::Findings::wake).
+    Woken {
+        node: NodeId,
+    },
+}

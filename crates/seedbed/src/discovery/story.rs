@@ -1,0 +1,313 @@
+//! The fixture for the checks' tests: tells a [`Judge`] what four made-up nodes did, with no simulator.
+
+use super::checks::{Check, CheckSet};
+use super::judge::Judge;
+use super::seen::{Datagram, Seen};
+pub(super) use seedbed_format::NodeId;
+pub(super) use seedbed_node::discovery::*;
+use seedbed_node::{Label, VirtualTime};
+pub(super) use seedbed_node::{micros, millis, secs};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+pub(super) const ADA: NodeId = NodeId(0);
+pub(super) const BOB: NodeId = NodeId(1);
+pub(super) const CAL: NodeId = NodeId(2);
+pub(super) const DEE: NodeId = NodeId(3);
+pub(super) const ADAS_BOOTNODE: NodeId = DEE;
+
+pub(super) const REQUEST_DEADLINE: Duration = millis(1500);
+pub(super) const LOOKUP_DEADLINE: Duration = secs(20);
+pub(super) const CHALLENGE_LIFETIME: Duration = secs(1);
+pub(super) const SETTLING: Duration = secs(3);
+pub(super) const REJOINS_WITHIN: Duration = secs(2);
+
+const PROFILE: Profile = Profile {
+    request_deadline: REQUEST_DEADLINE,
+    lookup_deadline: LOOKUP_DEADLINE,
+    challenge_lifetime: CHALLENGE_LIFETIME,
+    settling: SETTLING,
+    survives_one_loss: true,
+    rejoins_within: Some(REJOINS_WITHIN),
+    refreshes_records: true,
+    lookup_size: 2,
+    reports: Reports::ALL,
+};
+
+fn addr(node: NodeId) -> SocketAddr {
+    ([127, 0, 0, 1], 9000 + node.0 as u16).into()
+}
+
+fn record(node: NodeId, seq: u64, content: &str) -> Record {
+    let (id, content) = (PeerId([node.0 as u8; 32]), Digest::of(content.as_bytes()));
+    Record { id, seq, addr: addr(node), content, bytes: Vec::new() }
+}
+
+pub(super) fn tag(node: NodeId) -> PeerTag {
+    record(node, 1, "").id.tag()
+}
+
+pub(super) fn records_of(nodes: &[NodeId]) -> RecordTags {
+    nodes.iter().map(|&node| RecordTag::new(tag(node), 1)).collect()
+}
+
+/// The records of nodes that take no part.
+pub(super) fn records<const N: usize>(numbers: [u32; N]) -> RecordTags {
+    records_of(&numbers.map(|number| NodeId(100 + number)))
+}
+
+pub(super) fn complete<const N: usize>(numbers: [u32; N]) -> Reply {
+    Reply::Complete(records(numbers))
+}
+
+/// A datagram in flight.
+pub(super) struct Packet {
+    from: NodeId,
+    to: NodeId,
+    label: Label,
+    payload: Vec<u8>,
+    sent_at: VirtualTime,
+}
+
+impl Packet {
+    fn seen(&self) -> Datagram<'_> {
+        Datagram {
+            from: self.from,
+            to: self.to,
+            label: &self.label,
+            payload: &self.payload,
+            sent_at: self.sent_at,
+        }
+    }
+}
+
+/// A request, and the datagram that carries it.
+#[derive(Clone, Copy)]
+pub(super) struct Asked {
+    from: NodeId,
+    to: NodeId,
+    id: RequestId,
+    at: VirtualTime,
+}
+
+impl Asked {
+    fn wire_id(self) -> Digest {
+        Digest::of(&self.id.0.to_be_bytes())
+    }
+}
+
+pub(super) struct Story {
+    judge: Judge,
+    serial: u32,
+}
+
+impl Story {
+    /// Four ready nodes, watched by one check.
+    pub fn of(check: Check) -> Story {
+        let mut story = Story { judge: Judge::new(CheckSet::only(check)), serial: 0 };
+        for (node, name) in [(ADA, "ada"), (BOB, "bob"), (CAL, "cal"), (DEE, "dee")] {
+            let bootnodes = (node == ADA).then(|| record(ADAS_BOOTNODE, 1, "first"));
+            story.judge.world.enrol(node, name.into(), PROFILE, bootnodes.into_iter().collect());
+            story.boot(node).publish(node, 1, "first");
+        }
+        story
+    }
+
+    pub fn counting() -> Story {
+        Story::of(Check::DatagramFits)
+    }
+
+    fn serial(&mut self) -> u32 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn see(&mut self, seen: Seen<'_>) -> &mut Story {
+        self.judge.see(seen);
+        self
+    }
+
+    pub fn emit(&mut self, node: NodeId, event: Event) -> &mut Story {
+        self.judge.hear(node, &event);
+        self
+    }
+
+    /// Lets time pass, and wakes the check whenever it asked to be.
+    pub fn wait(&mut self, time: Duration) -> &mut Story {
+        let until = self.judge.world.now + time;
+        self.judge.world.handling = None;
+        loop {
+            self.judge.findings.wakes.sort_by_key(|wake| std::cmp::Reverse(wake.at));
+            let Some(wake) = self.judge.findings.wakes.pop_if(|wake| wake.at <= until) else { break };
+            self.judge.world.now = wake.at;
+            self.judge.wake(wake.check, wake.node);
+        }
+        self.judge.world.now = until;
+        self
+    }
+
+    /// Ends the faults and waits for the calm tail.
+    pub fn calm(&mut self) -> &mut Story {
+        self.judge.world.faults_end = self.judge.world.now + secs(1);
+        self.wait(secs(1) + SETTLING)
+    }
+
+    pub fn boot(&mut self, node: NodeId) -> &mut Story {
+        self.see(Seen::Booted { node, addr: addr(node) })
+    }
+
+    pub fn crash(&mut self, node: NodeId, wiped: bool) -> &mut Story {
+        self.see(Seen::Crashed { node, wiped })
+    }
+
+    pub fn restart(&mut self, node: NodeId) -> &mut Story {
+        self.crash(node, false).boot(node).publish(node, 1, "first")
+    }
+
+    /// Restarts a node at an address that its peers do not know.
+    pub fn relocate(&mut self, node: NodeId) -> &mut Story {
+        self.crash(node, false).see(Seen::Booted { node, addr: addr(NodeId(99)) }).publish(node, 2, "moved")
+    }
+
+    pub fn pause(&mut self, node: NodeId, time: Duration) -> &mut Story {
+        self.see(Seen::Paused { node }).wait(time).see(Seen::Resumed { node })
+    }
+
+    pub fn publish(&mut self, node: NodeId, seq: u64, content: &str) -> &mut Story {
+        self.emit(node, Event::Published(record(node, seq, content)))
+    }
+
+    pub fn store(&mut self, node: NodeId, peer: NodeId, seq: u64) -> &mut Story {
+        self.emit(node, Event::Stored { peer: tag(peer), seq, content: Digest::of(&seq.to_be_bytes()) })
+    }
+
+    pub fn evict(&mut self, node: NodeId, peer: NodeId) -> &mut Story {
+        self.emit(node, Event::Evicted { peer: tag(peer) })
+    }
+
+    pub fn send(&mut self, from: NodeId, to: NodeId, label: impl Into<Label>, payload: Vec<u8>) -> Packet {
+        let packet = Packet { from, to, label: label.into(), payload, sent_at: self.judge.world.now };
+        self.see(Seen::Transmitted { node: from, bytes: packet.payload.len() })
+            .see(Seen::Sent(packet.seen()));
+        packet
+    }
+
+    pub fn deliver(&mut self, packet: &Packet) -> &mut Story {
+        self.see(Seen::Delivered { datagram: packet.seen(), again: false })
+    }
+
+    pub fn duplicate(&mut self, packet: &Packet) -> &mut Story {
+        self.see(Seen::Delivered { datagram: packet.seen(), again: true })
+    }
+
+    pub fn chat(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+        self.send(from, to, kind::Message, Vec::new());
+        self
+    }
+
+    pub fn lose(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+        self.chat(from, to).see(Seen::Disturbed { from, to, lost: true })
+    }
+
+    pub fn delay(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+        self.chat(from, to).see(Seen::Disturbed { from, to, lost: false })
+    }
+
+    /// `to` challenges `from`, whose answer is left in flight.
+    pub fn handshake(&mut self, from: NodeId, to: NodeId) -> Packet {
+        let bytes = self.serial().to_be_bytes();
+        let challenge = self.send(to, from, kind::Challenge, bytes.to_vec());
+        self.deliver(&challenge).send(from, to, kind::Handshake, bytes.repeat(2))
+    }
+
+    pub fn split_reply(&mut self, from: NodeId, to: NodeId) -> [Packet; 3] {
+        let label = Label::new(kind::Nodes).request(self.serial());
+        [1, 2, 3].map(|part| self.send(from, to, label.part(part, 3), Vec::new()))
+    }
+
+    fn start(&mut self, from: NodeId, to: NodeId, id: RequestId, origin: Origin) -> Asked {
+        let asked = Asked { from, to, id, at: self.judge.world.now };
+        let (peer, wire_id) = (tag(to), Some(asked.wire_id()));
+        self.emit(
+            from,
+            Event::RequestStarted { request: id, origin, peer, to: addr(to), query: Query::Ping, wire_id },
+        );
+        self.chat(from, to);
+        asked
+    }
+
+    pub fn ask(&mut self, from: NodeId, to: NodeId) -> Asked {
+        let id = RequestId(self.serial());
+        self.start(from, to, id, Origin::Upkeep)
+    }
+
+    /// A new request with the id of an old one.
+    pub fn ask_again(&mut self, old: Asked) -> Asked {
+        self.start(old.from, old.to, old.id, Origin::Upkeep)
+    }
+
+    pub fn ask_for(&mut self, lookup: LookupId, from: NodeId, to: NodeId) -> Asked {
+        let id = RequestId(self.serial());
+        self.start(from, to, id, Origin::Lookup(lookup))
+    }
+
+    /// A liveness ping that is answered.
+    pub fn ping(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+        let id = RequestId(self.serial());
+        let asked = self.start(from, to, id, Origin::Liveness);
+        self.end(asked, complete([]))
+    }
+
+    /// A copy of the request reaches its peer, which answers.
+    pub fn answer<const N: usize>(&mut self, asked: Asked, numbers: [u32; N]) -> &mut Story {
+        let Asked { from, to, at: sent_at, .. } = asked;
+        self.deliver(&Packet { from, to, label: kind::FindNodes.into(), payload: Vec::new(), sent_at });
+        self.emit(
+            to,
+            Event::Answered { peer: tag(from), wire_id: asked.wire_id(), records: records(numbers) },
+        )
+    }
+
+    pub fn end(&mut self, asked: Asked, reply: Reply) -> &mut Story {
+        self.emit(asked.from, Event::RequestEnded { request: asked.id, reply })
+    }
+
+    pub fn look_up(&mut self, node: NodeId, target: NodeId) -> LookupId {
+        let lookup = LookupId(self.serial());
+        self.emit(node, Event::LookupStarted { lookup, ticket: None, target: tag(target) });
+        lookup
+    }
+
+    pub fn reached(&self, race: &str) -> u64 {
+        self.judge.races.counts().find(|&(name, _)| name == race).expect("a known race").1
+    }
+
+    #[track_caller]
+    fn expect(&self, cause: Option<&str>) {
+        let violation = &self.judge.findings.violation;
+        assert_eq!(violation.as_ref().map(|violation| violation.cause), cause, "{violation:?}");
+    }
+
+    fn exercised(&self) -> u64 {
+        self.judge.findings.exercised.iter().sum()
+    }
+
+    /// The check has judged something and found nothing wrong.
+    #[track_caller]
+    pub fn holds(&self) {
+        self.expect(None);
+        assert!(self.exercised() > 0, "the check had nothing to judge");
+    }
+
+    /// The check has had nothing to judge.
+    #[track_caller]
+    pub fn undecided(&self) {
+        self.expect(None);
+        assert_eq!(self.exercised(), 0, "the check passed judgement");
+    }
+
+    #[track_caller]
+    pub fn fails(&self, cause: &str) {
+        self.expect(Some(cause));
+    }
+}

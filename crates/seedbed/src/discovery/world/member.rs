@@ -1,0 +1,163 @@
+//! What has been observed of one node.
+
+use super::{Lookup, Request};
+use rustc_hash::FxHashMap;
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply, RequestId};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// A value for each node, made when it is first needed.
+pub(crate) struct PerNode<T>(Vec<T>);
+
+impl<T> Default for PerNode<T> {
+    fn default() -> Self {
+        PerNode(Vec::new())
+    }
+}
+
+impl<T: Default> PerNode<T> {
+    #[inline]
+    pub fn get(&self, node: NodeId) -> Option<&T> {
+        self.0.get(node.index())
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, node: NodeId) -> &mut T {
+        if node.index() >= self.0.len() {
+            self.0.resize_with(node.index() + 1, T::default);
+        }
+        &mut self.0[node.index()]
+    }
+}
+
+/// A peer's record in a node's table.
+pub(crate) struct Entry {
+    pub seq: u64,
+    pub content: Digest,
+    /// When the peer entered the table.
+    pub since: VirtualTime,
+}
+
+/// A discovery node that takes part in the run.
+pub(crate) struct Member {
+    pub name: String,
+    pub profile: Profile,
+    pub bootnodes: Vec<Record>,
+    /// Its address, while it is up.
+    pub addr: Option<SocketAddr>,
+    pub boots: u32,
+    /// Its latest record, from this boot or an earlier one.
+    pub record: Option<Record>,
+    pub published_at: VirtualTime,
+    /// Whether its disk has been lost since it published that record.
+    pub wiped: bool,
+    /// When this boot published its first record; never, until it has.
+    pub ready_at: VirtualTime,
+    /// Orders that moment against the traffic on links, which may share its instant.
+    pub(super) ready_turn: u32,
+    pub(super) resumed_at: Option<VirtualTime>,
+    paused_at: Option<VirtualTime>,
+    paused_for: Duration,
+    /// The open requests, oldest first.
+    pub requests: Vec<Request>,
+    /// The open lookups, oldest first.
+    pub lookups: Vec<Lookup>,
+    pub table: FxHashMap<PeerTag, Entry>,
+}
+
+impl Member {
+    pub(super) fn new(name: String, profile: Profile, bootnodes: Vec<Record>) -> Member {
+        Member {
+            name,
+            profile,
+            bootnodes,
+            addr: None,
+            boots: 0,
+            record: None,
+            published_at: VirtualTime::NEVER,
+            wiped: false,
+            ready_at: VirtualTime::NEVER,
+            ready_turn: 0,
+            resumed_at: None,
+            paused_at: None,
+            paused_for: Duration::ZERO,
+            requests: Vec::new(),
+            lookups: Vec::new(),
+            table: FxHashMap::default(),
+        }
+    }
+
+    pub fn tag(&self) -> Option<PeerTag> {
+        self.record.as_ref().map(|record| record.id.tag())
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.paused_at.is_some()
+    }
+
+    /// Whether it has been ready and unpaused from `start` until now.
+    pub fn is_steady_since(&self, start: VirtualTime) -> bool {
+        self.ready_at <= start && !self.is_paused() && self.resumed_at.is_none_or(|resumed| resumed <= start)
+    }
+
+    /// The time on a clock that stops while this node is paused.
+    pub fn unpaused(&self, now: VirtualTime) -> VirtualTime {
+        self.paused_at.unwrap_or(now) - self.paused_for
+    }
+
+    pub fn close_request(&mut self, id: RequestId) -> Option<Request> {
+        let place = self.requests.iter().position(|request| request.id == id)?;
+        Some(self.requests.remove(place))
+    }
+
+    pub fn close_lookup(&mut self, id: LookupId) -> Option<Lookup> {
+        let place = self.lookups.iter().position(|lookup| lookup.id == id)?;
+        Some(self.lookups.remove(place))
+    }
+
+    /// Tells the lookup that made a request, if one did, how it ended.
+    pub(super) fn credit_lookup(&mut self, request: &Request, reply: &Reply) {
+        if let Origin::Lookup(id) = request.origin
+            && let Some(lookup) = self.lookups.iter_mut().find(|lookup| lookup.id == id)
+        {
+            lookup.hear(request.peer, reply);
+        }
+    }
+
+    pub(super) fn publish(&mut self, record: &Record, now: VirtualTime, turn: u32) {
+        if self.ready_at == VirtualTime::NEVER {
+            (self.ready_at, self.ready_turn) = (now, turn);
+        }
+        self.record = Some(record.clone());
+        self.published_at = now;
+        self.wiped = false;
+    }
+
+    pub(super) fn boot(&mut self, addr: SocketAddr, now: VirtualTime) {
+        self.resume(now);
+        self.addr = Some(addr);
+        self.boots += 1;
+    }
+
+    pub(super) fn crash(&mut self, wiped: bool) {
+        self.addr = None;
+        self.ready_at = VirtualTime::NEVER;
+        self.wiped |= wiped;
+        self.requests.clear();
+        self.lookups.clear();
+        self.table.clear();
+    }
+
+    pub(super) fn pause(&mut self, now: VirtualTime) {
+        self.paused_at.get_or_insert(now);
+    }
+
+    pub(super) fn resume(&mut self, now: VirtualTime) {
+        if let Some(paused_at) = self.paused_at.take() {
+            self.paused_for += now - paused_at;
+            self.resumed_at = Some(now);
+        }
+    }
+}

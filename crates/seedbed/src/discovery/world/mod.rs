@@ -1,0 +1,248 @@
+//! What has been observed so far: the state that several checks need, kept once.
+//!
+//! Taking in an observation costs constant time, apart from short scans of one node's open requests.
+
+mod challenges;
+mod links;
+mod member;
+mod requests;
+
+pub(super) use challenges::Challenges;
+pub(super) use member::{Member, PerNode};
+pub(super) use requests::{Answer, Lookup, Request};
+
+use super::seen::{Datagram, Seen};
+use links::Links;
+use member::Entry;
+use rustc_hash::FxHashMap;
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RecordTags, kind};
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+/// The datagram that a node is handling.
+#[derive(Clone, Copy)]
+pub(super) struct Handling {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub sent_at: VirtualTime,
+    /// Its digest, if it is a challenge.
+    challenge: Option<Digest>,
+}
+
+/// The discovery nodes of a run and what has passed between them.
+pub(super) struct World {
+    pub now: VirtualTime,
+    /// When the last fault is over. The calm tail begins once nodes have settled after it.
+    pub faults_end: VirtualTime,
+    /// The longest settling time of any member.
+    pub settling: Duration,
+    /// `None` while a node handles anything but a datagram.
+    pub handling: Option<Handling>,
+    pub challenges: Challenges,
+    members: PerNode<Option<Box<Member>>>,
+    by_tag: FxHashMap<PeerTag, NodeId>,
+    links: Links,
+}
+
+impl World {
+    pub fn new() -> World {
+        World {
+            now: VirtualTime::ZERO,
+            faults_end: VirtualTime::NEVER,
+            settling: Duration::ZERO,
+            handling: None,
+            challenges: Challenges::default(),
+            members: PerNode::default(),
+            by_tag: FxHashMap::default(),
+            links: Links::default(),
+        }
+    }
+
+    /// Adds a node that has not booted yet.
+    pub fn enrol(&mut self, node: NodeId, name: String, profile: Profile, bootnodes: Vec<Record>) {
+        self.settling = self.settling.max(profile.settling);
+        *self.members.get_mut(node) = Some(Box::new(Member::new(name, profile, bootnodes)));
+    }
+
+    /// The node, if it is a discovery node that takes part in this run.
+    #[inline]
+    pub fn member(&self, node: NodeId) -> Option<&Member> {
+        self.members.get(node)?.as_deref()
+    }
+
+    /// The node that has published a record with this id.
+    pub fn node_of(&self, peer: PeerTag) -> Option<NodeId> {
+        self.by_tag.get(&peer).copied()
+    }
+
+    /// A peer's name for messages.
+    pub fn name_of(&self, peer: PeerTag) -> String {
+        self.node_of(peer).map_or_else(|| format!("{peer:?}"), |node| self[node].name.clone())
+    }
+
+    /// A list of records for messages.
+    pub fn describe(&self, records: &RecordTags) -> String {
+        records.iter().map(|record| self.name_of(record.peer())).collect::<Vec<_>>().join(", ")
+    }
+
+    /// The peer's node, if it has been up and unpaused from `since` until now.
+    pub fn live(&self, peer: PeerTag, since: VirtualTime) -> Option<NodeId> {
+        self.node_of(peer).filter(|&node| self[node].is_steady_since(since))
+    }
+
+    /// When the calm tail begins.
+    pub fn calm(&self) -> VirtualTime {
+        self.faults_end + self.settling
+    }
+
+    /// The datagram that `node` is handling, if any.
+    pub fn handled_by(&self, node: NodeId) -> Option<Handling> {
+        self.handling.filter(|handling| handling.to == node)
+    }
+
+    /// The request's peer, if the request went to its address and nothing excuses a failure.
+    pub fn undisturbed_peer(&self, node: NodeId, request: &Request) -> Option<NodeId> {
+        self.node_of(request.peer).filter(|&peer| {
+            self[peer].addr == Some(request.to) && self.undisturbed(node, peer, request.started)
+        })
+    }
+
+    /// Whether nothing has disturbed two nodes, or their link, since shortly before `start`.
+    pub fn undisturbed(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
+        let ends = [&self[one], &self[other]];
+        let link = self.links.get(one, other);
+        let window = start - ends[0].profile.settling.max(ends[1].profile.settling);
+        let losses_survived = ends.iter().all(|end| end.profile.survives_one_loss).into();
+        // A restart while the link was quiet leaves only a lost session, as one long ago would.
+        let spoils = |end: &Member| {
+            !end.is_steady_since(start)
+                || end.resumed_at.is_some_and(|resumed| resumed >= window)
+                || end.ready_at >= window && link.was_busy_before(end.ready_turn)
+        };
+        !link.faulted_since(window, losses_survived) && !ends.into_iter().any(spoils)
+    }
+
+    /// Whether a datagram between two nodes has been lost since shortly before `start`.
+    pub fn lost_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
+        self.links.get(one, other).faulted_since(start - self.settling, 0)
+    }
+
+    /// Takes in an observation that the checks have seen.
+    #[inline(always)]
+    pub fn take_in(&mut self, seen: Seen<'_>) {
+        let now = self.now;
+        match seen {
+            Seen::Booted { node, addr } => self[node].boot(addr, now),
+            Seen::Crashed { node, wiped } => {
+                self[node].crash(wiped);
+                self.challenges.forget(node);
+            }
+            Seen::Paused { node } => self[node].pause(now),
+            Seen::Resumed { node } => self[node].resume(now),
+            Seen::Sent(datagram) => self.sent(datagram),
+            Seen::Delivered { datagram, .. } => self.delivered(datagram),
+            Seen::Disturbed { from, to, lost } => self.links.disturb(from, to, lost, now),
+            Seen::Emitted { node, event } => self.emitted(node, event),
+            Seen::RequestOver { node, request, reply } => self[node].credit_lookup(request, reply),
+            Seen::Transmitted { .. } | Seen::LookupOver { .. } | Seen::Woken { .. } => {}
+        }
+    }
+
+    fn sent(&mut self, datagram: Datagram<'_>) {
+        let Datagram { from, to, label, payload, .. } = datagram;
+        if label.part > 1 {
+            return; // The first part has said all that there is to say.
+        }
+        self.links.carry(from, to, self.now, self.settling);
+        if label.kind == kind::Challenge {
+            let challenger = self.members.get(from).and_then(Option::as_deref).expect("senders are members");
+            self.challenges.issue(from, challenger, to, Digest::of(payload), self.now);
+        } else if label.kind == kind::Handshake
+            && let Some(Handling { from: challenger, challenge: Some(challenge), .. }) = self.handled_by(from)
+            && challenger == to
+        {
+            self.challenges.answer(challenger, challenge, Digest::of(payload));
+        }
+    }
+
+    fn delivered(&mut self, Datagram { from, to, label, payload, sent_at }: Datagram<'_>) {
+        let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
+        self.handling = Some(Handling { from, to, sent_at, challenge });
+        if label.kind == kind::Handshake {
+            self.challenges.receive(to, Digest::of(payload));
+        }
+    }
+
+    fn emitted(&mut self, node: NodeId, event: &Event) {
+        let (now, calm) = (self.now, self.calm());
+        match *event {
+            Event::Published(ref record) => {
+                self.by_tag.insert(record.id.tag(), node);
+                let turn = self.links.next_turn();
+                self[node].publish(record, now, turn);
+            }
+            Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
+                let member = &mut self[node];
+                let due = member.unpaused(now) + member.profile.request_deadline;
+                let answers = Vec::new();
+                member.requests.push(Request { id, origin, peer, to, wire_id, started: now, due, answers });
+            }
+            Event::LookupStarted { lookup: id, target, .. } => {
+                let member = &mut self[node];
+                let due = member.unpaused(now) + member.profile.lookup_deadline;
+                member.lookups.push(Lookup::new(id, target, now, due, now >= calm));
+            }
+            Event::Answered { peer, wire_id, ref records } => self.answered(node, peer, wire_id, records),
+            Event::HandshakeAccepted { peer } => {
+                if let Some(peer) = self.node_of(peer) {
+                    self.challenges.accept(node, peer);
+                }
+            }
+            Event::Stored { peer, seq, content } => {
+                let since = self[node].table.get(&peer).map_or(now, |entry| entry.since);
+                self[node].table.insert(peer, Entry { seq, content, since });
+            }
+            Event::Evicted { peer } => {
+                self[node].table.remove(&peer);
+            }
+            Event::RequestEnded { .. }
+            | Event::LookupEnded { .. }
+            | Event::Encrypted { .. }
+            | Event::Bootstrapped => {}
+        }
+    }
+
+    /// Files an answer under the request that caused it.
+    ///
+    /// The id on the wire is not enough, since a node may use one twice. The datagram being answered must also have
+    /// left after the request began, and in the same boot.
+    fn answered(&mut self, responder: NodeId, asker: PeerTag, wire_id: Digest, records: &RecordTags) {
+        let (Some(asker), Some(peer)) = (self.node_of(asker), self[responder].tag()) else { return };
+        let asked_at = self.handled_by(responder).map_or(self.now, |handling| handling.sent_at);
+        let (at, boot) = (self.now, self[responder].boots);
+        let caused_it = |request: &&mut Request| {
+            request.wire_id == Some(wire_id) && request.peer == peer && request.started <= asked_at
+        };
+        if let Some(request) = self[asker].requests.iter_mut().find(caused_it) {
+            request.answers.push(Answer { at, boot, records: records.clone() });
+        }
+    }
+}
+
+impl Index<NodeId> for World {
+    type Output = Member;
+
+    #[inline]
+    fn index(&self, node: NodeId) -> &Member {
+        self.member(node).expect("only members are observed")
+    }
+}
+
+impl IndexMut<NodeId> for World {
+    #[inline]
+    fn index_mut(&mut self, node: NodeId) -> &mut Member {
+        self.members.get_mut(node).as_deref_mut().expect("only members are observed")
+    }
+}

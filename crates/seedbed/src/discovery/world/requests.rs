@@ -1,0 +1,62 @@
+//! Open requests and lookups, with the evidence on which their ends are judged.
+
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, RecordTags, Reply, RequestId};
+use std::net::SocketAddr;
+
+/// A request that has started and not ended.
+pub(crate) struct Request {
+    pub id: RequestId,
+    pub origin: Origin,
+    pub peer: PeerTag,
+    pub to: SocketAddr,
+    pub wire_id: Option<Digest>,
+    pub started: VirtualTime,
+    /// Its deadline, on its node's unpaused clock.
+    pub due: VirtualTime,
+    /// What the peer said each time that a copy of this request reached it, in order.
+    pub answers: Vec<Answer>,
+}
+
+/// All the parts that a peer sent for one copy of a request.
+pub(crate) struct Answer {
+    pub at: VirtualTime,
+    /// Which boot of the peer gave it.
+    pub boot: u32,
+    pub records: RecordTags,
+}
+
+/// A lookup that has started and not ended.
+pub(crate) struct Lookup {
+    pub id: LookupId,
+    pub target: PeerTag,
+    pub started: VirtualTime,
+    /// Its deadline, on its node's unpaused clock.
+    pub due: VirtualTime,
+    /// Whether it began in the calm tail. Only then are the lists below kept.
+    pub calm: bool,
+    /// The peers that its replies named, with repeats.
+    pub named: Vec<PeerTag>,
+    /// The peers that it asked without getting a whole reply.
+    pub unanswered: Vec<PeerTag>,
+}
+
+impl Lookup {
+    pub(super) fn new(
+        id: LookupId,
+        target: PeerTag,
+        started: VirtualTime,
+        due: VirtualTime,
+        calm: bool,
+    ) -> Self {
+        Lookup { id, target, started, due, calm, named: Vec::new(), unanswered: Vec::new() }
+    }
+
+    pub(super) fn hear(&mut self, peer: PeerTag, reply: &Reply) {
+        match reply {
+            _ if !self.calm => {}
+            Reply::Complete(records) => self.named.extend(records.iter().map(|record| record.peer())),
+            Reply::Partial(_) | Reply::Missing => self.unanswered.push(peer),
+        }
+    }
+}

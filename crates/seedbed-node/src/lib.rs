@@ -28,6 +28,7 @@
 //! ```
 
 pub mod discovery;
+pub mod udp;
 
 mod context;
 mod driver;

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
-/// Nanoseconds since the run began (on real UDP, since the driver started). Arithmetic saturates.
+/// Nanoseconds since the run began (on real UDP, since the Unix epoch). Arithmetic saturates.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VirtualTime(pub u64);
 

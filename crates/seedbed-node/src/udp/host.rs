@@ -1,0 +1,194 @@
+//! The real world as a [`Driver`](crate::Driver), and the loop that feeds a node from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use mio::net::UdpSocket;
+use mio::{Events, Interest, Poll, Token, Waker};
+
+use super::disk::FileDisk;
+use super::{Options, Order, Published};
+use crate::{Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, VirtualTime};
+
+pub struct Host {
+    pub address: SocketAddr,
+    pub published: Published,
+    socket: UdpSocket,
+    poll: Poll,
+    booted: (Instant, VirtualTime),
+    /// The deadline and token of each timer, by id.
+    timers: BTreeMap<u64, (VirtualTime, u64)>,
+    deadlines: BTreeSet<(VirtualTime, u64)>,
+    timers_set: u64,
+    disk: FileDisk,
+    syncs: Vec<u64>,
+    events: Vec<Vec<u8>>,
+}
+
+impl Host {
+    /// The host, and a way to interrupt its wait.
+    pub fn open(options: &Options) -> io::Result<(Host, Waker)> {
+        if options.public.unwrap_or(options.listen).ip().is_unspecified() {
+            return Err(io::Error::new(
+                ErrorKind::InvalidInput,
+                "peers cannot reach a wildcard: set `public`",
+            ));
+        }
+        let mut socket = UdpSocket::bind(options.listen)?;
+        let poll = Poll::new()?;
+        poll.registry().register(&mut socket, Token(0), Interest::READABLE)?;
+        let waker = Waker::new(poll.registry(), Token(1))?;
+        let host = Host {
+            address: options.public.unwrap_or(socket.local_addr()?),
+            published: Published::default(),
+            socket,
+            poll,
+            booted: (Instant::now(), VirtualTime::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default()),
+            timers: BTreeMap::new(),
+            deadlines: BTreeSet::new(),
+            timers_set: 0,
+            disk: FileDisk::open(&options.disk)?,
+            syncs: Vec::new(),
+            events: Vec::new(),
+        };
+        Ok((host, waker))
+    }
+
+    /// Boots a node and feeds it until it is told to stop. Each turn takes one input of each sort, so that a
+    /// flood of datagrams starves nothing.
+    pub fn run<N: Node>(
+        mut self,
+        config: &N::Config,
+        orders: &Receiver<Order>,
+        mut on_event: impl FnMut(N::Event),
+    ) -> io::Result<()> {
+        let (mut scratch, mut buffer) = (Vec::new(), vec![0; 1 << 16]);
+        let mut readiness = Events::with_capacity(2);
+        let mut node = N::boot(config, &mut Context::new(&mut self, &mut scratch));
+        loop {
+            for event in self.events.drain(..) {
+                on_event(postcard::from_bytes(&event).map_err(io::Error::other)?);
+            }
+            let synced = self.finish_syncs()?;
+            let (timer, datagram, order) =
+                (self.due_timer(), self.receive(&mut buffer)?, orders.try_recv().ok());
+            if synced.is_empty() && timer.is_none() && datagram.is_none() && order.is_none() {
+                self.wait(&mut readiness)?;
+            }
+            let cx = &mut Context::new(&mut self, &mut scratch);
+            // The timer goes first: any other input could cancel it.
+            if let Some(token) = timer {
+                node.on_timer(cx, token);
+            }
+            synced.into_iter().for_each(|token| node.on_synced(cx, token));
+            if let Some((len, from)) = datagram {
+                node.on_datagram(cx, from, &buffer[..len]);
+            }
+            match order {
+                Some(Order::Command(bytes)) => {
+                    node.on_command(cx, postcard::from_bytes(&bytes).map_err(io::Error::other)?);
+                }
+                Some(Order::Stop) => return Ok(()),
+                None => {}
+            }
+        }
+    }
+
+    fn finish_syncs(&mut self) -> io::Result<Vec<u64>> {
+        if !self.syncs.is_empty() {
+            self.disk.sync()?;
+        }
+        Ok(std::mem::take(&mut self.syncs))
+    }
+
+    fn due_timer(&mut self) -> Option<u64> {
+        let &(_, id) = self.deadlines.first().filter(|(deadline, _)| *deadline <= self.now())?;
+        self.deadlines.pop_first();
+        self.timers.remove(&id).map(|(_, token)| token)
+    }
+
+    fn receive(&self, buffer: &mut [u8]) -> io::Result<Option<(usize, SocketAddr)>> {
+        loop {
+            match self.socket.recv_from(buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+                // Some systems report here that an earlier datagram found nobody listening.
+                Err(error) if matches!(error.kind(), ErrorKind::ConnectionReset | ErrorKind::Interrupted) => {
+                }
+                received => return received.map(Some),
+            }
+        }
+    }
+
+    fn wait(&mut self, readiness: &mut Events) -> io::Result<()> {
+        let timeout: Option<Duration> = self.deadlines.first().map(|&(deadline, _)| deadline - self.now());
+        match self.poll.poll(readiness, timeout) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
+            waited => waited,
+        }
+    }
+}
+
+impl Transport for Host {
+    fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn send(&mut self, to: SocketAddr, payload: &[u8], _: Label) {
+        // A datagram that cannot be sent is lost, as any datagram may be.
+        self.socket.send_to(payload, to).ok();
+    }
+}
+
+impl Clock for Host {
+    fn now(&self) -> VirtualTime {
+        self.booted.1 + self.booted.0.elapsed()
+    }
+
+    fn set_timer(&mut self, deadline: VirtualTime, token: u64, _: Option<SocketAddr>) -> TimerId {
+        self.timers_set += 1;
+        self.timers.insert(self.timers_set, (deadline, token));
+        self.deadlines.insert((deadline, self.timers_set));
+        TimerId(self.timers_set)
+    }
+
+    fn cancel_timer(&mut self, TimerId(id): TimerId) {
+        if let Some((deadline, _)) = self.timers.remove(&id) {
+            self.deadlines.remove(&(deadline, id));
+        }
+    }
+}
+
+impl Entropy for Host {
+    fn fill_random(&mut self, bytes: &mut [u8]) {
+        getrandom::fill(bytes).expect("the operating system must supply entropy");
+    }
+}
+
+impl Disk for Host {
+    fn read(&mut self, name: &str) -> Option<&[u8]> {
+        self.disk.values.get(name).map(Vec::as_slice)
+    }
+
+    fn write(&mut self, name: &str, value: &[u8]) {
+        self.disk.values.insert(name.into(), value.into());
+    }
+
+    fn sync(&mut self, token: u64) {
+        self.syncs.push(token);
+    }
+}
+
+impl Observer for Host {
+    fn emit(&mut self, event: &[u8]) {
+        self.events.push(event.into());
+    }
+
+    fn publish(&mut self, name: &str, value: &[u8]) {
+        self.published.lock().expect("readers do not panic").insert(name.into(), value.into());
+    }
+}
+
+impl Memo for Host {}

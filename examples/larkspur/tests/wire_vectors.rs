@@ -1,0 +1,155 @@
+//! The official test vectors of discv5 5.1. They carry no licence, so they are read from beside the repository.
+
+use std::io::Write;
+
+use larkspur::cipher::{self, Masking};
+use larkspur::curve::{self, KeyPair};
+use larkspur::id::Id;
+use larkspur::wire::message::{Body, Message};
+use larkspur::wire::packet::{self, Auth, Handshake, Header, Packet};
+use larkspur::wire::record::Record;
+use serde_json::Value;
+
+const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/data/discv5-wire-vectors.json");
+
+fn with_vectors(test: impl FnOnce(&Value)) {
+    match std::fs::read(VECTORS) {
+        Ok(json) => test(&serde_json::from_slice(&json).unwrap()),
+        #[expect(clippy::explicit_write, reason = "the test runner hides what a passing test prints")]
+        Err(error) => writeln!(std::io::stderr(), "wire vectors NOT CHECKED: {VECTORS}: {error}").unwrap(),
+    }
+}
+
+fn bytes(value: &Value) -> Vec<u8> {
+    hex::decode(value.as_str().unwrap()).unwrap()
+}
+
+fn array<const N: usize>(value: &Value) -> [u8; N] {
+    bytes(value).try_into().unwrap()
+}
+
+/// Checks that `auth` and the vector's PING encode to its packet, and that the packet decodes to them.
+fn assert_ping_packet(vector: &Value, auth: Auth) {
+    let (key, recipient) = (array(&vector["read_key"]), Id(array(&vector["dest_node_id"])));
+    let header = Header { iv: [0; 16], nonce: array(&vector["nonce"]), auth };
+    let body = Body::Ping { seq: vector["ping_enr_seq"].as_u64().unwrap() };
+    let ping = Message { request_id: &bytes(&vector["ping_req_id"]), body };
+
+    let mut datagram = Vec::new();
+    header.write(&mut datagram);
+    packet::seal(&mut datagram, &key, &header.nonce, &ping);
+    packet::mask(&mut datagram, &recipient);
+    assert_eq!(hex::encode(&datagram), vector["packet"]);
+
+    let (mut scratch, mut message) = Default::default();
+    let packet = Packet::unmask(&datagram, &Masking::new(&recipient), &mut scratch).unwrap();
+    assert_eq!(packet.header, header);
+    assert!(packet.open(&key, &mut message));
+    assert_eq!(Message::decode(&message), Ok(ping));
+}
+
+/// Makes node A's handshake from its keys alone, and checks it from node B's side.
+fn assert_handshake(vectors: &Value, vector: &Value, record: &[u8]) {
+    let [a, b] = ["node_a_key", "node_b_key"].map(|name| KeyPair::new(array(&vectors["keys"][name])));
+    let (ephemeral, challenge) =
+        (KeyPair::new(array(&vector["ephemeral_key"])), &vector["whoareyou_challenge_data"]);
+    let shared = ephemeral.agree(&b.public()).unwrap();
+    assert_eq!(b.agree(&ephemeral.public()), Some(shared));
+    assert_eq!(
+        cipher::derive_keys(&shared, &bytes(challenge), &a.id(), &b.id())[0],
+        array(&vector["read_key"])
+    );
+
+    let proof = curve::identity_proof(&bytes(challenge), &ephemeral.public(), &b.id());
+    let (signature, ephemeral) = (&a.sign(&proof), &ephemeral.public());
+    assert_eq!(curve::signer(&a.public(), &proof, signature), Some(a.id()));
+    assert_ping_packet(vector, Auth::Handshake(Handshake { source: a.id(), signature, ephemeral, record }));
+}
+
+#[test]
+fn ping_in_a_session() {
+    with_vectors(|vectors| {
+        let vector = &vectors["packets"]["ping_message"];
+        assert_ping_packet(vector, Auth::Message { source: Id(array(&vector["src_node_id"])) });
+    });
+}
+
+#[test]
+fn challenge() {
+    with_vectors(|vectors| {
+        let vector = &vectors["packets"]["whoareyou"];
+        let recipient = Id(array(&vector["dest_node_id"]));
+        let auth = Auth::Challenge { id_nonce: array(&vector["whoareyou_id_nonce"]), known_seq: 0 };
+        let header = Header { iv: [0; 16], nonce: array(&vector["whoareyou_request_nonce"]), auth };
+        let (mut datagram, mut scratch) = Default::default();
+        header.write(&mut datagram);
+        packet::mask(&mut datagram, &recipient);
+        assert_eq!(hex::encode(&datagram), vector["packet"]);
+
+        let packet = Packet::unmask(&datagram, &Masking::new(&recipient), &mut scratch).unwrap();
+        assert_eq!(packet.header, header);
+        assert_eq!(hex::encode(packet.header_bytes), vector["whoareyou_challenge_data"]);
+    });
+}
+
+#[test]
+fn handshake() {
+    with_vectors(|vectors| assert_handshake(vectors, &vectors["packets"]["ping_handshake"], &[]));
+}
+
+#[test]
+fn handshake_with_record() {
+    with_vectors(|vectors| {
+        let vector = &vectors["packets"]["ping_handshake_with_record"];
+        let (datagram, mut scratch) = (bytes(&vector["packet"]), Default::default());
+        let masking = Masking::new(&Id(array(&vector["dest_node_id"])));
+        let packet = Packet::unmask(&datagram, &masking, &mut scratch).unwrap();
+        let Auth::Handshake(Handshake { record, source, .. }) = packet.header.auth else {
+            panic!("{packet:?}")
+        };
+        assert_eq!(Record::verify(record).map(|record| (record.id, record.seq)), Ok((source, 1)));
+        assert_handshake(vectors, vector, record);
+    });
+}
+
+#[test]
+fn key_agreement() {
+    with_vectors(|vectors| {
+        let vector = &vectors["primitives"]["ecdh"];
+        let shared = KeyPair::new(array(&vector["secret_key"])).agree(&array(&vector["public_key"]));
+        assert_eq!(shared, Some(array(&vector["shared_secret"])));
+    });
+}
+
+#[test]
+fn key_derivation() {
+    with_vectors(|vectors| {
+        let vector = &vectors["primitives"]["key_derivation"];
+        let shared =
+            KeyPair::new(array(&vector["ephemeral_key"])).agree(&array(&vector["dest_pubkey"])).unwrap();
+        let [a, b] = ["node_id_a", "node_id_b"].map(|name| Id(array(&vector[name])));
+        let keys = cipher::derive_keys(&shared, &bytes(&vector["challenge_data"]), &a, &b);
+        assert_eq!(keys, ["initiator_key", "recipient_key"].map(|name| array(&vector[name])));
+    });
+}
+
+#[test]
+fn identity_signature() {
+    with_vectors(|vectors| {
+        let vector = &vectors["primitives"]["id_signature"];
+        let (ephemeral, recipient) = (array(&vector["ephemeral_pubkey"]), Id(array(&vector["node_id_b"])));
+        let proof = curve::identity_proof(&bytes(&vector["challenge_data"]), &ephemeral, &recipient);
+        assert_eq!(KeyPair::new(array(&vector["static_key"])).sign(&proof), array(&vector["id_signature"]));
+    });
+}
+
+#[test]
+fn message_encryption() {
+    with_vectors(|vectors| {
+        let vector = &vectors["primitives"]["aes_gcm"];
+        let (key, nonce) = (array(&vector["encryption_key"]), array(&vector["nonce"]));
+        let mut message = bytes(&vector["pt"]);
+        let tag = cipher::seal(&key, &nonce, &bytes(&vector["ad"]), &mut message);
+        assert_eq!(hex::encode([&message, &tag[..]].concat()), vector["message_ciphertext"]);
+    });
+}

@@ -1,0 +1,122 @@
+//! Suites as people write them, and as they get them wrong.
+
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use seedbed_format::protocol::ScenarioListing;
+use seedbed_format::{Parameter, Plan, Suite};
+
+const CLEAN: &str = r#"package = "larkspur"
+
+[[runs]]
+scenario = "network"
+seeds = "0..40000"
+strategy = "pct"
+set = { nodes = "50..91", duration = "60s", defect = "a,b" }
+
+[[runs]]
+scenario = "storm"
+seeds = "7..9"
+set = { nodes = "5000" }
+"#;
+
+fn plan(text: &str) -> Plan {
+    Suite::parse("night.toml", text).unwrap_or_else(|error| panic!("{error}")).plan().clone()
+}
+
+/// The error for the clean suite with one change.
+fn mistake(right: &str, wrong: &str) -> String {
+    let listing = |name: &str| ScenarioListing {
+        name: name.into(),
+        parameters: ["nodes", "duration", "defect"].map(|name| Parameter::new(name, "")).into(),
+    };
+    Suite::parse("night.toml", &CLEAN.replacen(right, wrong, 1))
+        .and_then(|suite| suite.check(&["network", "storm"].map(listing)))
+        .expect_err(wrong)
+        .to_string()
+}
+
+#[test]
+fn a_suite_lists_its_runs_in_order() {
+    let plan = plan(CLEAN);
+    assert_eq!(plan.len(), 40_002);
+    let (first, last) = (plan.run(0).unwrap(), plan.run(40_001).unwrap());
+    assert_eq!((&*first.scenario, first.seed, first.strategy.name()), ("network", 0, "pct"));
+    assert!((50..91).contains(&first.parameters["nodes"].parse::<u32>().unwrap()));
+    assert_eq!(first.parameters["duration"], "60s");
+    assert_eq!((&*last.scenario, last.seed, last.strategy.name()), ("storm", 8, "guided"));
+}
+
+#[test]
+fn ordinary_differences_change_nothing() {
+    let variants = [
+        CLEAN.replace('\n', "\r\n"),
+        format!("\u{feff}{CLEAN}"),
+        CLEAN.replace(" = ", "\t=   "),
+        CLEAN.replace("40000", "40_000"),
+        CLEAN.replace("\"0..40000\"", "40_000"),
+        CLEAN.replace("0..40000", "0 ..= 39999"),
+        CLEAN.replace("\"5000\"", "5_000"),
+        CLEAN.replace("\"5000\"", "\"5_000\""),
+        CLEAN.replace("\"a,b\"", "[\"a\", \"b\"]"),
+        CLEAN.replace("set = { nodes = \"5000\" }", "[runs.set]\nnodes = 5000"),
+    ];
+    for variant in variants {
+        assert_ne!(variant, CLEAN);
+        assert_eq!(plan(&variant), plan(CLEAN), "{variant}");
+    }
+}
+
+#[test]
+fn a_misspelt_scenario_is_shown_on_its_line() {
+    let expected = r#"the build has no scenario `strom`
+  --> night.toml:10:12
+   |
+10 | scenario = "strom"
+   |            ^^^^^^^ did you mean `storm`?"#;
+    assert_eq!(mistake("storm", "strom"), expected);
+}
+
+#[test]
+fn each_mistake_names_its_line_and_its_cure() {
+    let cases = [
+        ("package", "pakage", 1, "did you mean `package`?"),
+        ("seeds", "seed", 5, "did you mean `seeds`?"),
+        ("pct", "ptc", 6, "did you mean `pct`?"),
+        ("duration", "duraton", 7, "did you mean `duration`?"),
+        ("50..91", "91..50", 7, "is empty"),
+        ("7..9", "7-9", 11, "like `0..2000`"),
+        ("seeds = \"7..9\"", "", 9, "`seeds` is missing"),
+        ("\"7..9\"", "7..9", 11, "not valid TOML"),
+        ("{ nodes = \"5000\" }", "\"nodes=5000\"", 12, "set = { nodes = 50 }"),
+    ];
+    for (right, wrong, line, cure) in cases {
+        let error = mistake(right, wrong);
+        assert!(error.contains(&format!("night.toml:{line}:")) && error.contains(cure), "{error}");
+    }
+}
+
+#[test]
+fn too_many_runs_and_too_large_a_file_are_refused() {
+    assert!(mistake("40000", "99999999999").contains("at most 10000000 runs"));
+    let file = tempfile::NamedTempFile::new().unwrap();
+    file.as_file().set_len(2 << 20).unwrap();
+    assert!(Suite::read(file.path()).unwrap_err().to_string().contains("larger than 1 MiB"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 3000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn any_edit_gives_a_usable_plan_or_an_error_that_names_the_file(
+        at in 0..CLEAN.len(),
+        removed in 0..12usize,
+        inserted in "[\\[\\]{}=\"'#.,_\r\n\t0-9a-fé\u{feff}]{0,6}",
+    ) {
+        let mut text = CLEAN.to_owned();
+        text.replace_range(at..CLEAN.len().min(at + removed), &inserted);
+        match Suite::parse("night.toml", &text) {
+            Ok(suite) => prop_assert!(suite.plan().run(suite.plan().len() - 1).is_some()),
+            Err(error) => prop_assert!(error.to_string().contains("night.toml"), "{}", error),
+        }
+    }
+}

@@ -6,7 +6,12 @@
 //! Names, messages and events are the user's text. Every renderer here keeps them as text: they
 //! cannot become markup, terminal codes or shell syntax.
 
+#[cfg(feature = "cli")]
+mod capture;
+mod causes;
 mod closing;
+#[cfg(feature = "cli")]
+mod files;
 #[cfg(feature = "cli")]
 pub mod json;
 #[cfg(feature = "cli")]
@@ -14,13 +19,21 @@ mod progress;
 #[cfg(feature = "cli")]
 mod reporter;
 mod status;
+mod story;
 mod tally;
 mod text;
+#[cfg(feature = "cli")]
+pub mod view;
+mod wording;
 
+#[cfg(feature = "cli")]
+pub use capture::Capture;
 #[cfg(feature = "cli")]
 pub use progress::say;
 #[cfg(feature = "cli")]
 pub use reporter::{Output, Reporter};
 pub use status::Status;
+pub use story::{difference, story};
 pub use tally::{Audits, Saved, Tally, Totals};
 pub use text::shell_word;
+pub use wording::Names;

@@ -1,16 +1,20 @@
 //! Everything that a command prints and writes about a sweep, from the first verdict to the last.
 
+use crate::files::{self, Plots, Smallest};
 use crate::json::{self, SummaryLine, VerdictLine};
 use crate::progress::{Progress, say};
 use crate::tally::Example;
 use crate::text::printable;
-use crate::{Audits, Saved, Status, Tally};
+use crate::{Audits, Saved, Status, Tally, story};
 use seedbed_format::Outcome;
 use std::io;
 use std::path::PathBuf;
+use std::time::Instant;
 
 /// How many runs that did not pass get a line as they arrive. A failure gets one only if its cause is new.
 const ANNOUNCED_MAX: usize = 20;
+/// How many groups' stories the terminal gets. The HTML report has more.
+const STORIES_MAX: usize = 3;
 
 /// Where a sweep's results go.
 #[derive(Clone, Debug, Default)]
@@ -29,12 +33,15 @@ pub struct Reporter {
     output: Output,
     progress: Progress,
     announced: usize,
+    started: Instant,
+    plots: Plots,
 }
 
 impl Reporter {
     /// Starts showing progress.
     pub fn start(tally: Tally, output: Output) -> Self {
-        Self { progress: Progress::start(&tally), tally, output, announced: 0 }
+        let progress = Progress::start(&tally);
+        Self { tally, output, progress, announced: 0, started: Instant::now(), plots: Plots::default() }
     }
 
     /// What is known so far.
@@ -49,6 +56,7 @@ impl Reporter {
             return Ok(());
         }
         self.progress.update(&self.tally);
+        self.plots.add(self.started.elapsed(), saved.verdict);
         let news = match saved.verdict.outcome {
             Outcome::Pass => false,
             Outcome::Fail => self.tally.groups.len() > groups,
@@ -88,12 +96,24 @@ impl Reporter {
 
     /// Prints the closing report and the summary line, and writes the reports.
     pub fn finish(self) -> io::Result<Status> {
-        let Self { tally, output, progress, .. } = self;
+        let Self { tally, output, progress, started, plots, .. } = self;
         drop(progress);
-        say(&format!("\n{tally}"));
-        if output.json {
-            json::print(&SummaryLine::new(output.sweep.as_deref(), &tally))?;
+        let (elapsed, smallest) = (started.elapsed(), Smallest::read(&tally));
+        for Smallest { trace, file, .. } in smallest.iter().take(STORIES_MAX) {
+            say(&format!("\n{}", story(trace, Some(file))));
         }
-        Ok(tally.status())
+        say(&format!("\n{tally}"));
+        let sweep = output.sweep.as_deref();
+        // The reports come first, so that a script that has read the summary line finds them.
+        let written = output.folder.as_ref().map_or(Ok(()), |folder| {
+            files::Sweep { id: sweep, tally: &tally, elapsed, plots: &plots, smallest: &smallest }
+                .write(folder)?;
+            say(&printable(&format!("Report: {}", folder.join(files::HTML).display())));
+            Ok(())
+        });
+        if output.json {
+            json::print(&SummaryLine::new(sweep, &tally))?;
+        }
+        written.map(|()| tally.status())
     }
 }

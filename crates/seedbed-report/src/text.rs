@@ -1,5 +1,6 @@
 //! Small conversions to text that several reports share.
 
+use seedbed_format::Run;
 use std::path::Path;
 use std::time::Duration;
 
@@ -60,4 +61,10 @@ pub(crate) fn rounded(duration: Duration) -> String {
         seconds @ 60..3600 => format!("{}m {:02}s", seconds / 60, seconds % 60),
         seconds => format!("{}h {:02}m", seconds / 3600, seconds % 3600 / 60),
     }
+}
+
+/// A run's scenario and, in brackets, its other inputs.
+pub(crate) fn run_title(run: &Run) -> String {
+    let parameters: String = run.parameters.iter().map(|(key, value)| format!(", {key}={value}")).collect();
+    format!("{} (seed {}, {}{parameters})", run.scenario, run.seed, run.strategy)
 }

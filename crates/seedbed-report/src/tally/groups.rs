@@ -113,6 +113,7 @@ impl Groups {
         }
     }
 
+    #[cfg(feature = "cli")]
     pub fn len(&self) -> usize {
         self.by_cause.len()
     }

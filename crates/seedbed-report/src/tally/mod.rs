@@ -57,6 +57,16 @@ impl Totals {
         self.pass + self.fail + self.diverged + self.inconclusive
     }
 
+    /// The count of each outcome.
+    pub fn by_outcome(&self) -> [(Outcome, u64); 4] {
+        [
+            (Outcome::Pass, self.pass),
+            (Outcome::Fail, self.fail),
+            (Outcome::Diverged, self.diverged),
+            (Outcome::Inconclusive, self.inconclusive),
+        ]
+    }
+
     fn add(&mut self, outcome: Outcome) {
         *match outcome {
             Outcome::Pass => &mut self.pass,
@@ -222,7 +232,8 @@ impl Tally {
         all
     }
 
-    pub(crate) fn unfinished_attempts(&self) -> u64 {
+    /// How many attempts did not finish.
+    pub fn unfinished_attempts(&self) -> u64 {
         self.unfinished.values().map(|unfinished| unfinished.attempts).sum()
     }
 

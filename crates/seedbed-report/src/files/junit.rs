@@ -1,0 +1,93 @@
+//! JUnit XML: a suite for each scenario, a case for each run that did not pass, and one case that
+//! counts the passes.
+//!
+//! The file is green only when the exit status is 0. Whatever is inconclusive or pending is an
+//! `<error>`, because tools show `<skipped>` as green.
+
+use super::Sweep;
+use crate::tally::{Example, Scenario};
+use crate::text::{counted, printable};
+use crate::{Status, Tally, story};
+use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
+
+pub(super) fn render(sweep: &Sweep<'_>) -> String {
+    let mut report = Report::new(sweep.id.map_or("seedbed".into(), |id| format!("seedbed sweep {id}")));
+    report.set_time(sweep.elapsed);
+    let scenarios = sweep.tally.scenarios.iter().map(|(name, of)| (name.as_str(), cases(sweep, name, of)));
+    for (name, mut cases) in scenarios.chain([("sweep", sweep_cases(sweep.tally))]) {
+        for case in &mut cases {
+            case.set_classname(printable(name));
+        }
+        if !cases.is_empty() {
+            let mut suite = TestSuite::new(printable(name));
+            suite.add_test_cases(cases);
+            report.add_test_suite(suite);
+        }
+    }
+    report.to_string().expect("writing to memory does not fail")
+}
+
+fn cases(sweep: &Sweep<'_>, name: &str, scenario: &Scenario) -> Vec<TestCase> {
+    let mut cases = Vec::new();
+    if scenario.totals.pass > 0 {
+        // Tools follow a case by its name from night to night, so the count is not part of it.
+        let mut passes = TestCase::new("passing runs", TestCaseStatus::success());
+        passes.set_assertions(scenario.totals.pass as usize).set_time(scenario.cpu);
+        passes.set_system_out(format!("{} passed", counted(scenario.totals.pass, "run")));
+        cases.push(passes);
+    }
+    cases.extend(scenario.listed.iter().map(|example| run_case(sweep, example)));
+    let unlisted = scenario.totals.done() - scenario.totals.pass - scenario.listed.len() as u64;
+    if unlisted > 0 {
+        let message = format!("{} more did not pass", counted(unlisted, "run"));
+        cases.push(red("runs not listed", Status::Failed, &message, ""));
+    }
+    for (_, check) in sweep.tally.unmet().into_iter().filter(|&(scenario, _)| scenario == name) {
+        cases.push(red(&format!("sometimes: {check}"), Status::Failed, "it held in no run", ""));
+    }
+    cases
+}
+
+fn run_case(sweep: &Sweep<'_>, example: &Example) -> TestCase {
+    let message = match &example.failure {
+        Some(failure) => format!("{}: {}", failure.check, failure.message),
+        None => example.outcome.to_string(),
+    };
+    let description = match sweep.smallest_of(example.number) {
+        Some(smallest) => story(&smallest.trace, Some(smallest.file)),
+        None => format!("{}\n{}", example.title(), example.command()),
+    };
+    red(
+        &format!("seed {} (run {})", example.run.seed, example.number),
+        example.outcome.into(),
+        &message,
+        &description,
+    )
+}
+
+/// What belongs to no one scenario.
+fn sweep_cases(tally: &Tally) -> Vec<TestCase> {
+    let mismatch = |(number, difference): &(u64, String)| {
+        red(&format!("audit of run {number}"), Status::Diverged, "it gave another hash", difference)
+    };
+    let pending = [(tally.pending(), "run"), (tally.audits.pending, "audit")]
+        .into_iter()
+        .filter(|&(count, _)| count > 0);
+    let pending = pending.map(|(count, noun)| {
+        red(
+            &format!("pending {noun}s"),
+            Status::Inconclusive,
+            &format!("{} did not finish", counted(count, noun)),
+            "",
+        )
+    });
+    tally.mismatches.iter().map(mismatch).chain(pending).collect()
+}
+
+fn red(name: &str, status: Status, message: &str, description: &str) -> TestCase {
+    let kind = if status == Status::Inconclusive { NonSuccessKind::Error } else { NonSuccessKind::Failure };
+    let mut outcome = TestCaseStatus::non_success(kind);
+    let description: Vec<_> = description.lines().map(printable).collect();
+    outcome.set_type(status.word()).set_message(printable(message)).set_description(description.join("\n"));
+    TestCase::new(printable(name), outcome)
+}

@@ -1,0 +1,64 @@
+//! A Markdown summary for a CI job's page. Lists are cut, openly, to stay far below GitHub's 1 MiB.
+
+use super::Sweep;
+use crate::Status;
+use crate::text::{clipped, grouped, printable, rounded};
+
+const ROWS_MAX: usize = 50;
+const CELL_LENGTH_MAX: usize = 300;
+
+pub(super) fn render(sweep: &Sweep<'_>) -> String {
+    let tally = sweep.tally;
+    let mut text = format!("## {} {}\n\n", tally.status().word(), tally.headline());
+    let id = sweep.id.map(|id| format!("Sweep {}. ", code(id))).unwrap_or_default();
+    text += &format!("{id}Wall time {}; {}.\n", rounded(sweep.elapsed), tally.effort());
+    if let Some(audits) = tally.audit_line() {
+        text += &format!("Audits: {audits}.\n");
+    }
+
+    let groups = tally.groups.sorted().into_iter().map(|group| {
+        let example = &group.smallest;
+        [grouped(group.runs), code(&group.title()), code(&example.title()), code(&example.command())]
+    });
+    text += &table("Failures", ["Runs", "Cause", "Smallest example", "Command"], groups);
+    let pairs = |(scenario, name)| [code(scenario), code(name)];
+    text += &table("Unmet `sometimes`", ["Scenario", "Name"], tally.unmet().into_iter().map(pairs));
+    let undecided = tally
+        .undecided()
+        .into_iter()
+        .map(|run| [Status::from(run.outcome).word().into(), code(&run.title()), code(&run.command())]);
+    text += &table("Diverged and inconclusive runs", ["Verdict", "Run", "Command"], undecided);
+    let mismatches = tally.mismatches.iter().map(|(number, difference)| {
+        [number.to_string(), code(&difference.split_whitespace().collect::<Vec<_>>().join(" "))]
+    });
+    text += &table("Audit mismatches", ["Run", "Difference"], mismatches);
+    let unfinished = tally.unfinished.iter().map(|(reason, of)| [grouped(of.attempts), code(reason)]);
+    text += &table("Inconclusive attempts", ["Attempts", "Reason"], unfinished);
+    text += &table("Never exercised", ["Scenario", "Check"], tally.unexercised().into_iter().map(pairs));
+    let reached =
+        tally.reached().into_iter().map(|(name, of)| [code(name), grouped(of.times), grouped(of.runs)]);
+    text + &table("Reached", ["Situation", "Times", "Runs"], reached)
+}
+
+/// A section with a table, or nothing if there are no rows.
+fn table<const N: usize>(
+    title: &str,
+    heads: [&str; N],
+    rows: impl ExactSizeIterator<Item = [String; N]>,
+) -> String {
+    let count = rows.len();
+    if count == 0 {
+        return String::new();
+    }
+    let rows: String = rows.take(ROWS_MAX).map(|row| format!("| {} |\n", row.join(" | "))).collect();
+    let cut = if count > ROWS_MAX { format!("\nThe first {ROWS_MAX} of {count}.\n") } else { String::new() };
+    format!("\n### {title}\n\n| {} |\n|{}\n{rows}{cut}", heads.join(" | "), " --- |".repeat(N))
+}
+
+/// `text` as a code span, inside which no markup, link or mention is read, fit for a table's cell.
+fn code(text: &str) -> String {
+    let text = printable(&clipped(text, CELL_LENGTH_MAX));
+    let longest_ticks = text.split(|character| character != '`').map(str::len).max().unwrap_or(0);
+    let fence = "`".repeat(longest_ticks + 1);
+    format!("{fence} {} {fence}", text.replace('|', "\\|"))
+}

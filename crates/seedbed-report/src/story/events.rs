@@ -1,0 +1,106 @@
+//! Chooses and tells the few events that explain a failure.
+
+use crate::causes;
+use crate::text::{clipped, counted};
+use crate::wording::{Names, is_arrival};
+use seedbed_format::log::{Entry, What};
+use seedbed_format::{Artifact, Failure};
+use std::cmp::Reverse;
+use std::collections::HashSet;
+
+/// About a screenful.
+const LINES_MAX: usize = 36;
+const LINE_LENGTH_MAX: usize = 140;
+/// How many datagrams still in flight get a note.
+const NOTES_MAX: usize = 3;
+
+/// How much an entry adds to the story. When there are too many, the oldest of the least go first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Weight {
+    /// It happened among the nodes that the failure names.
+    Setting,
+    /// It is a fault, or on the chain of causes that ends in the failure.
+    Plot,
+    /// It is a decision of the schedule, or the failure itself.
+    Essential,
+}
+
+/// The end of the shrunk schedule's log, cut down to a screenful.
+pub(super) fn tell(artifact: &Artifact) -> String {
+    let (entries, shrunk) = (&artifact.last_events, &artifact.shrunk);
+    let (names, links) = (Names::new(&shrunk.participants), causes::link(entries));
+    let shown = choose(entries, &links, &shrunk.failure);
+    let who = |at: usize| clipped(&names.who(&entries[at], links[at].map(|send| &entries[send])), 40);
+    let width = shown.iter().map(|&at| who(at).chars().count()).max().unwrap_or(0);
+
+    let mut text = String::new();
+    for &at in &shown {
+        let entry = &entries[at];
+        let star = if entry.decided { '*' } else { ' ' };
+        let what = clipped(&names.what(entry), LINE_LENGTH_MAX);
+        let pointer = if matches!(entry.what, What::CheckFailed(_)) { "   <- fails here" } else { "" };
+        text += &format!("  {star} {:>10}  {:<width$}  {what}{pointer}\n", entry.time, who(at));
+    }
+    let hidden = shrunk.log.events.saturating_sub(shown.len() as u64);
+    if hidden > 0 {
+        text += &format!(
+            "{:16}({} hidden; `seedbed log --shrunk` has all)\n",
+            "",
+            counted(hidden, "other event")
+        );
+    }
+    for (count, at) in in_flight(entries, &shrunk.failure).take(NOTES_MAX).enumerate() {
+        let gap = if count == 0 { "\n" } else { "" };
+        let (what, time) = (names.what(&entries[at]), entries[at].time);
+        text += &format!("{gap}  note: still in flight: {} {what} at {time}\n", who(at));
+    }
+    text
+}
+
+/// The positions of the entries to show, in order.
+fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<usize> {
+    let chain: HashSet<_> = std::iter::successors(entries.len().checked_sub(1), |&at| links[at]).collect();
+    let weigh = |at: usize| match &entries[at].what {
+        What::CheckFailed(_) => Some(Weight::Essential),
+        _ if entries[at].decided => Some(Weight::Essential),
+        // A datagram is told once, where it arrives. Bookkeeping is not told at all.
+        What::Send(..) | What::Publish(..) | What::CheckHeld(_) => None,
+        What::WindowOpen(check) => {
+            (*check == failure.check && entries[at].time.0 > 0).then_some(Weight::Plot)
+        }
+        What::Boot(_) if entries[at].boot <= 1 => None,
+        _ if chain.contains(&at) => Some(Weight::Plot),
+        _ if !concerns(failure, &entries[at]) => None,
+        What::Deliver(_) | What::Timer(..) | What::Synced | What::Command(_) | What::Event(_) => {
+            Some(Weight::Setting)
+        }
+        _ => Some(Weight::Plot),
+    };
+    let mut weighed: Vec<_> = (0..entries.len()).filter_map(|at| Some((weigh(at)?, at))).collect();
+    weighed.sort_by_key(|&rank| Reverse(rank));
+    let mut shown: Vec<_> = weighed.into_iter().take(LINES_MAX).map(|(_, at)| at).collect();
+    shown.sort_unstable();
+    shown
+}
+
+/// Whether an entry stays among the nodes that the failure names. A lone node keeps all its traffic.
+fn concerns(failure: &Failure, entry: &Entry) -> bool {
+    let named = |node| failure.nodes.is_empty() || failure.nodes.contains(&node);
+    match entry.what.datagram() {
+        Some(datagram) if failure.nodes.len() == 1 => named(datagram.from) || datagram.to.is_some_and(named),
+        Some(datagram) => named(datagram.from) && datagram.to.is_none_or(named),
+        None => entry.node.is_none_or(named),
+    }
+}
+
+/// The sends that concern the failure and had not arrived by then, the oldest first.
+fn in_flight<'a>(entries: &'a [Entry], failure: &'a Failure) -> impl Iterator<Item = usize> + 'a {
+    let arrived: HashSet<_> =
+        entries.iter().filter(|entry| is_arrival(entry)).map(|entry| entry.id).collect();
+    let end = entries.last().map(|entry| entry.time);
+    (0..entries.len()).filter(move |&at| {
+        let entry = &entries[at];
+        let sent_earlier = matches!(entry.what, What::Send(..)) && Some(entry.time) < end;
+        sent_earlier && !arrived.contains(&entry.id) && concerns(failure, entry)
+    })
+}

@@ -1,0 +1,97 @@
+//! A run's trace as a short story: what broke, the few events that matter, and what to type next.
+//!
+//! It needs only the trace, not the build, and reads the same without colour.
+
+mod divergence;
+mod events;
+
+pub use divergence::difference;
+
+use crate::Status;
+use crate::text::{command, counted, printable, run_title};
+use seedbed_format::{Artifact, End, Failure, Location, Trace};
+use std::path::Path;
+use std::{env, fs};
+
+/// The story of a trace. It ends with the commands for the `file` that holds it, if there is one.
+pub fn story(trace: &Trace, file: Option<&Path>) -> String {
+    let mut text =
+        format!("{} {}\n\n", Status::from(trace.outcome()).word(), printable(&run_title(&trace.run)));
+    match &trace.end {
+        End::Passed(log) => {
+            text += &format!("{} in {} of virtual time.\n", counted(log.events, "event"), log.time)
+        }
+        End::Failed(artifact) => text += &failure(artifact),
+        End::Diverged(divergence) => text += &difference(divergence),
+        End::Inconclusive(reasons) => {
+            for (reason, attempt) in reasons.iter().zip(1..) {
+                text += &format!("  attempt {attempt} did not finish: {}\n", printable(reason));
+            }
+        }
+    }
+    text.push('\n');
+    if let Some(Artifact { original, shrunk, .. }) = trace.artifact() {
+        let (original, shrunk) = (original.log.hash, shrunk.log.hash);
+        text += &format!(
+            "  verified  original (log {original:.8}) and shrunk (log {shrunk:.8}) both fail again\n"
+        );
+    }
+    text += &format!("  build     {:.8}\n", trace.build);
+    for (name, command) in file.map(|file| commands(trace, file)).unwrap_or_default() {
+        text += &format!("  {name:<9} {}\n", printable(&command));
+    }
+    text
+}
+
+/// What can be done with a trace's file: a name and a command for each.
+pub(crate) fn commands(trace: &Trace, file: &Path) -> Vec<(&'static str, String)> {
+    let (replay, view) = (command("replay", file), format!("{} --out failure.html", command("view", file)));
+    match trace.end {
+        End::Failed(_) => {
+            vec![("replay", format!("{replay} --shrunk")), ("view", view), ("keep", command("keep", file))]
+        }
+        End::Diverged(_) => vec![("view", view)],
+        End::Passed(_) | End::Inconclusive(_) => vec![("replay", replay)],
+    }
+}
+
+fn failure(artifact: &Artifact) -> String {
+    let Failure { check, cause, message, location, .. } = &artifact.shrunk.failure;
+    let mut text = format!(
+        "error[{}]: {}\n",
+        printable(check),
+        printable(if cause.is_empty() { "failed" } else { cause })
+    );
+    if let Some(location) = location {
+        text += &format!("  --> {}\n", printable(&location.to_string()));
+        text += &excerpt(location).unwrap_or_default();
+    }
+    for line in message.lines() {
+        text += &format!("  {}\n", printable(line));
+    }
+    let [before, after] = [&artifact.original, &artifact.shrunk].map(|reproduction| {
+        let decisions = reproduction.schedule.decisions.len() as u64;
+        format!("{} and {}", counted(reproduction.log.nodes, "node"), counted(decisions, "decision"))
+    });
+    let size = if before == after {
+        format!("It takes {after}")
+    } else {
+        format!("Shrunk from {before} to {after}")
+    };
+    format!("{text}\n{size} (marked *). Times are virtual.\n\n{}", events::tell(artifact))
+}
+
+/// The line of source at `location`, with its column marked, if the file is here.
+fn excerpt(location: &Location) -> Option<String> {
+    // The path comes from a file that anyone may have written, so only Rust source is opened.
+    let file = Some(Path::new(&location.file)).filter(|file| file.extension() == Some("rs".as_ref()))?;
+    // The compiler's paths start at the workspace, but cargo starts a test in its package.
+    let path =
+        env::current_dir().ok()?.ancestors().map(|root| root.join(file)).find(|path| path.is_file())?;
+    let source = fs::read_to_string(path).ok()?;
+    let line = source.lines().nth(location.line.checked_sub(1)? as usize)?;
+    let code = line.trim_start();
+    let column =
+        (location.column as usize).checked_sub(1 + line.len() - code.len()).filter(|&at| at < code.len())?;
+    Some(format!("   | {}\n   | {}^\n", printable(code), " ".repeat(column)))
+}

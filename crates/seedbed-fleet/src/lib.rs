@@ -2,5 +2,6 @@
 
 pub mod builds;
 pub mod config;
+pub mod ledger;
 pub mod sandbox;
 pub mod wire;

@@ -1,0 +1,149 @@
+//! Everything that can be asked of the ledger, and what it answers.
+//!
+//! Every command is idempotent: a caller that does not know whether one was applied sends it again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seedbed_format::{Digest, Plan, Verdict};
+use serde::{Deserialize, Serialize};
+
+use super::record::{Audit, SweepId, SweepSpec, Unfinished};
+
+/// The size of every chunk of a file but its last.
+pub const CHUNK_BYTES: usize = 256 << 10;
+/// The largest trace that may travel with its verdict. A larger one is uploaded as a file first.
+pub const INLINE_BYTES_MAX: usize = CHUNK_BYTES;
+/// The largest file.
+pub const FILE_BYTES_MAX: u64 = 1 << 30;
+/// The most that the commands of one write may take, encoded.
+pub const WRITE_BYTES_MAX: usize = 8 << 20;
+
+/// One change to the ledger.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Stores one chunk of a file that is not yet sealed. Chunks may come in any order.
+    PutChunk {
+        /// The digest of the whole file.
+        file: Digest,
+        /// Counts from 0.
+        index: u32,
+        /// [`CHUNK_BYTES`] bytes, or fewer in the last chunk.
+        bytes: Bytes,
+    },
+    /// Checks a file's chunks against its digest. Only a sealed file can be read or referred to.
+    SealFile {
+        /// The digest of the whole file.
+        file: Digest,
+        /// Its length.
+        bytes: u64,
+    },
+    /// Creates a sweep, unless it exists.
+    Submit {
+        /// Chosen by the client, once for all its retries.
+        sweep: SweepId,
+        /// Its build must be sealed already.
+        spec: SweepSpec,
+        /// The runs.
+        plan: Plan,
+    },
+    /// Gives a run its verdict, unless it has one.
+    Save {
+        /// The run's sweep.
+        sweep: SweepId,
+        /// The run's place in the plan.
+        run: u64,
+        /// Its checksum must be the trace's.
+        verdict: Verdict,
+        /// The worker that ran it.
+        worker: String,
+        /// The trace or artifact; `None` if it is the sealed file named by the verdict's checksum.
+        trace: Option<Bytes>,
+    },
+    /// Lists an attempt that gave no verdict.
+    Unfinished {
+        /// The run's sweep.
+        sweep: SweepId,
+        /// The attempt.
+        attempt: Unfinished,
+    },
+    /// Stores the result of a run's second attempt beside its verdict.
+    Audit {
+        /// The run's sweep.
+        sweep: SweepId,
+        /// The result.
+        audit: Audit,
+    },
+    /// Ends a sweep, keeping its verdicts.
+    Cancel(SweepId),
+    /// Removes a sweep. Its id is never accepted again.
+    Delete(SweepId),
+    /// Advances the ledger's clock, expires what is old and frees some space. The leader sends this itself,
+    /// and again while the answer is [`Applied::New`].
+    Tidy {
+        /// The time since this leader last sent one, on its own monotonic clock.
+        elapsed: Duration,
+        /// How long an ended sweep is kept.
+        keep_for: Duration,
+        /// How many ended sweeps are kept.
+        keep_sweeps: usize,
+    },
+}
+
+impl Command {
+    /// The commands that upload `contents` as a file: its chunks, then its seal.
+    pub fn upload(contents: Bytes) -> impl Iterator<Item = Command> {
+        let (file, len) = (Digest::of(&contents), contents.len());
+        let chunks = (0..len).step_by(CHUNK_BYTES).zip(0..).map(move |(start, index)| Command::PutChunk {
+            file,
+            index,
+            bytes: contents.slice(start..len.min(start + CHUNK_BYTES)),
+        });
+        chunks.chain([Command::SealFile { file, bytes: len as u64 }])
+    }
+}
+
+/// What the ledger says to one command.
+pub type Answer = Result<Applied, Refusal>;
+
+/// A command was accepted, and what it asked for is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Applied {
+    /// The command changed the ledger.
+    New,
+    /// It was done already. For a verdict or an attempt: the run has its verdict.
+    Repeat,
+    /// An unfinished attempt is listed, and its run still needs a verdict.
+    Listed {
+        /// How many tries the run has used.
+        tries: u32,
+    },
+}
+
+/// Why a command changed nothing. Sending it again will not help.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "each message documents its variant")]
+pub enum Refusal {
+    #[error("there is no sweep {0}")]
+    NoSuchSweep(SweepId),
+    #[error("sweep {0} was deleted")]
+    Deleted(SweepId),
+    #[error("sweep {0} has ended")]
+    Ended(SweepId),
+    #[error("sweep {0} already exists, with another build or suite")]
+    IdTaken(SweepId),
+    #[error("the sweep has no run {0}")]
+    NoSuchRun(u64),
+    #[error("run {0} has no verdict yet")]
+    NoVerdict(u64),
+    #[error("the trace of run {0} does not match its verdict's checksum")]
+    WrongChecksum(u64),
+    #[error("file {0} has not been uploaded")]
+    NoSuchFile(Digest),
+    #[error("file {file} lacks chunk {index}")]
+    MissingChunk { file: Digest, index: u32 },
+    #[error("the chunks of file {0} do not match its digest")]
+    WrongContents(Digest),
+    #[error("{what} is larger than the limit of {limit} bytes")]
+    TooLarge { what: String, limit: u64 },
+}

@@ -1,0 +1,98 @@
+//! Builds and large traces: files that arrive in chunks and are named by their digest.
+//!
+//! Chunks pass through the log like everything else, so a file is as durable as the verdict that refers to
+//! it and needs no rejoin rule of its own. A file lives while a sweep or verdict holds it. One that nothing
+//! holds is *loose*, and expires.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seedbed_format::Digest;
+
+use super::schema::{self, FileRow};
+use super::{Machine, ReadError};
+use crate::ledger::{Applied, CHUNK_BYTES, FILE_BYTES_MAX, Refusal};
+
+/// How long a loose file waits for the command that will hold it.
+pub(super) const GRACE: Duration = Duration::from_secs(3600);
+
+impl Machine<'_> {
+    pub(super) fn put_chunk(
+        &mut self,
+        file: Digest,
+        index: u32,
+        bytes: &Bytes,
+    ) -> Result<Applied, ReadError> {
+        if bytes.len() > CHUNK_BYTES {
+            return Err(Refusal::TooLarge { what: "a chunk".into(), limit: CHUNK_BYTES as u64 }.into());
+        }
+        check_size(u64::from(index) * CHUNK_BYTES as u64 + bytes.len() as u64)?;
+        if self.is_sealed_already(file)? {
+            return Ok(Applied::Repeat);
+        }
+        self.changes.put(schema::chunks(file).at(index.into()), bytes);
+        self.loosen(file, GRACE);
+        Ok(Applied::New)
+    }
+
+    pub(super) fn seal_file(&mut self, file: Digest, bytes: u64) -> Result<Applied, ReadError> {
+        check_size(bytes)?;
+        if self.is_sealed_already(file)? {
+            return Ok(Applied::Repeat);
+        }
+        let mut hasher = blake3::Hasher::new();
+        for (start, index) in (0..bytes).step_by(CHUNK_BYTES).zip(0u32..) {
+            let chunk = self.rows().row(&schema::chunks(file).at(index.into()))?;
+            let chunk = chunk.ok_or(Refusal::MissingChunk { file, index })?;
+            if chunk.len() as u64 != (bytes - start).min(CHUNK_BYTES as u64) {
+                return Err(Refusal::WrongContents(file).into());
+            }
+            hasher.update(&chunk);
+        }
+        if Digest::from(hasher.finalize()) != file {
+            return Err(Refusal::WrongContents(file).into());
+        }
+        self.changes.put(schema::file(file), &FileRow { bytes, holders: 0 });
+        self.loosen(file, GRACE);
+        Ok(Applied::New)
+    }
+
+    /// An uploader that is told "yes" will soon refer to the file, so that also postpones its expiry.
+    fn is_sealed_already(&mut self, file: Digest) -> Result<bool, ReadError> {
+        let row = self.rows().row(&schema::file(file))?;
+        if matches!(row, Some(FileRow { holders: 0, .. })) {
+            self.loosen(file, GRACE);
+        }
+        Ok(row.is_some())
+    }
+
+    pub(super) fn hold_file(&mut self, file: Digest) -> Result<(), ReadError> {
+        let mut row = self.view().sealed(file)?;
+        row.holders += 1;
+        self.changes.put(schema::file(file), &row);
+        self.changes.remove(&schema::loose().with(&file.0).bytes);
+        Ok(())
+    }
+
+    /// Undoes one [`hold_file`](Self::hold_file). After the last, the file expires in `grace`.
+    pub(super) fn release_file(&mut self, file: Digest, grace: Duration) -> Result<(), ReadError> {
+        let mut row = self.rows().required(&schema::file(file))?;
+        row.holders -= 1;
+        self.changes.put(schema::file(file), &row);
+        if row.holders == 0 {
+            self.loosen(file, grace);
+        }
+        Ok(())
+    }
+
+    fn loosen(&mut self, file: Digest, grace: Duration) {
+        self.changes.put(schema::loose().with(&file.0), &(file, self.globals.clock + grace));
+    }
+}
+
+fn check_size(bytes: u64) -> Result<(), Refusal> {
+    if bytes > FILE_BYTES_MAX {
+        return Err(Refusal::TooLarge { what: "a file".into(), limit: FILE_BYTES_MAX });
+    }
+    Ok(())
+}

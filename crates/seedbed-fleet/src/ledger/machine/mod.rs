@@ -1,0 +1,78 @@
+//! The ledger's state machine: commands in, changed rows and answers out.
+//!
+//! It reads no clock, draws no randomness and does no I/O, so every coordinator that applies the same
+//! writes holds the same rows, however it batches them. A command checks everything before it changes
+//! anything: a refused one leaves no mark.
+
+mod files;
+pub(super) mod rows;
+pub(super) mod schema;
+mod sweeps;
+#[cfg(test)]
+mod tests;
+mod tidy;
+mod view;
+
+pub use view::{ReadError, View};
+
+use self::rows::{Changes, Rows, StoreError, Writes};
+use self::schema::Globals;
+use super::{Answer, Applied, Command, Position};
+
+/// Applies writes to some stored rows.
+pub struct Machine<'a> {
+    changes: Changes<'a>,
+    globals: Globals,
+}
+
+impl<'a> Machine<'a> {
+    /// Starts from `stored`, which it never changes.
+    pub fn new(stored: &'a dyn Rows) -> Result<Machine<'a>, StoreError> {
+        let globals = stored.row(&schema::globals())?.unwrap_or_default();
+        Ok(Machine { changes: Changes::new(stored), globals })
+    }
+
+    /// Applies the write at `position`, and answers each of its commands.
+    pub fn apply(&mut self, position: Position, commands: Vec<Command>) -> Result<Vec<Answer>, StoreError> {
+        if position.tenure != self.globals.position.tenure {
+            self.changes.put(schema::tenures().at(!position.index), &position.tenure);
+        }
+        self.globals.position = position;
+        let answers = commands.into_iter().map(|command| match self.execute(command) {
+            Ok(applied) => Ok(Ok(applied)),
+            Err(ReadError::Refused(refusal)) => Ok(Err(refusal)),
+            Err(ReadError::Store(error)) => Err(error),
+        });
+        answers.collect()
+    }
+
+    /// Everything that the applied writes changed.
+    pub fn finish(mut self) -> Writes {
+        self.changes.put(schema::globals(), &self.globals);
+        self.changes.into_writes()
+    }
+
+    fn execute(&mut self, command: Command) -> Result<Applied, ReadError> {
+        match command {
+            Command::PutChunk { file, index, bytes } => self.put_chunk(file, index, &bytes),
+            Command::SealFile { file, bytes } => self.seal_file(file, bytes),
+            Command::Submit { sweep, spec, plan } => self.submit(sweep, spec, &plan),
+            Command::Save { sweep, run, verdict, worker, trace } => {
+                self.save(sweep, run, verdict, worker, trace)
+            }
+            Command::Unfinished { sweep, attempt } => self.list_unfinished(sweep, &attempt),
+            Command::Audit { sweep, audit } => self.audit(sweep, &audit),
+            Command::Cancel(sweep) => self.cancel(sweep),
+            Command::Delete(sweep) => self.delete(sweep),
+            Command::Tidy { elapsed, keep_for, keep_sweeps } => self.tidy(elapsed, keep_for, keep_sweeps),
+        }
+    }
+
+    fn rows(&self) -> &dyn Rows {
+        self.changes.rows()
+    }
+
+    fn view(&self) -> View<'_> {
+        View::new(self.rows())
+    }
+}

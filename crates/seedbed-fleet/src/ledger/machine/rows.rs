@@ -1,0 +1,170 @@
+//! The ledger's state as typed rows in one ordered map of bytes.
+//!
+//! The state machine sees storage only through [`Rows`], and changes it only by collecting [`Changes`], so
+//! it does no I/O of its own and runs as well on a `BTreeMap` as on a disk.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Why stored data could not be read or written.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// What the disk returned is not what was written.
+    #[error("damaged data: {0}")]
+    Damaged(String),
+    /// The operation failed, but what is on the disk may be sound.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// Keys and values, in key order.
+pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), StoreError>> + 'a>;
+
+/// Values to store by key; `None` removes the key.
+pub type Writes = BTreeMap<Vec<u8>, Option<Bytes>>;
+
+/// An ordered map that does not change while it is being read.
+pub trait Rows {
+    /// The value at `key`.
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    /// The rows in `keys`, whose bounds start with the same byte.
+    fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_>;
+}
+
+/// The key of a row that holds a `T`, or the start of such keys. Numbers are big-endian, so they sort.
+pub struct Key<T> {
+    pub bytes: Vec<u8>,
+    value: PhantomData<fn() -> T>,
+}
+
+impl<T> Key<T> {
+    /// The start of every key of one kind.
+    pub fn new(tag: u8) -> Key<T> {
+        let mut bytes = Vec::with_capacity(48);
+        bytes.push(tag);
+        Key { bytes, value: PhantomData }
+    }
+
+    /// This key with `part` appended.
+    pub fn with(mut self, part: &[u8]) -> Key<T> {
+        self.bytes.extend(part);
+        self
+    }
+
+    /// This key with `number` appended.
+    pub fn at(self, number: u64) -> Key<T> {
+        self.with(&number.to_be_bytes())
+    }
+
+    /// Every key that starts with this one.
+    pub fn all(&self) -> Range<Vec<u8>> {
+        const LONGER_THAN_ANY_KEY: [u8; 48] = [u8::MAX; 48];
+        self.bytes.clone()..[&self.bytes[..], &LONGER_THAN_ANY_KEY].concat()
+    }
+}
+
+impl dyn Rows + '_ {
+    /// The row at `key`.
+    pub fn row<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<T>, StoreError> {
+        self.get(&key.bytes)?.map(|value| decode(&value)).transpose()
+    }
+
+    /// The row at `key`, to which another row refers.
+    pub fn required<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<T, StoreError> {
+        self.row(key)?.ok_or_else(|| StoreError::Damaged(format!("row {:02x?} is missing", key.bytes)))
+    }
+
+    /// The rows whose keys continue `prefix` with a number from `start` on, each with that number.
+    pub fn rows_from<T: DeserializeOwned>(
+        &self,
+        prefix: Key<T>,
+        start: u64,
+    ) -> impl Iterator<Item = Result<(u64, T), StoreError>> {
+        let (offset, end) = (prefix.bytes.len(), prefix.all().end);
+        self.scan(prefix.at(start).bytes..end).map(move |row| {
+            let (key, value) = row?;
+            let number = key[offset..].first_chunk().expect("a number follows this prefix");
+            Ok((u64::from_be_bytes(*number), decode(&value)?))
+        })
+    }
+}
+
+/// The stored form of `value`.
+pub fn encode<T: Serialize>(value: &T) -> Bytes {
+    postcard::to_stdvec(value).expect("the ledger's types all serialise").into()
+}
+
+/// Bytes get here only past their checksum, so a failure is never damage, and must not cause a repair.
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
+    postcard::from_bytes(bytes).map_err(|error| {
+        StoreError::Failed(format!("the data was written by another version of seedbed: {error}"))
+    })
+}
+
+/// Writes that are not stored yet, over the rows that are. Reading it shows both.
+pub struct Changes<'a> {
+    stored: &'a dyn Rows,
+    writes: Writes,
+}
+
+impl<'a> Changes<'a> {
+    /// No changes yet.
+    pub fn new(stored: &'a dyn Rows) -> Changes<'a> {
+        Changes { stored, writes: Writes::new() }
+    }
+
+    /// The rows as they will be.
+    pub fn rows(&self) -> &dyn Rows {
+        self
+    }
+
+    /// Sets a row.
+    pub fn put<T: Serialize>(&mut self, key: Key<T>, value: &T) {
+        self.writes.insert(key.bytes, Some(encode(value)));
+    }
+
+    /// Removes a row, if it exists.
+    pub fn remove(&mut self, key: &[u8]) {
+        self.writes.insert(key.to_vec(), None);
+    }
+
+    /// What must be stored, all at once.
+    pub fn into_writes(self) -> Writes {
+        self.writes
+    }
+}
+
+impl Rows for Changes<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.writes.get(key).map_or_else(|| self.stored.get(key), |written| Ok(written.clone()))
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
+        let mut written = self.writes.range(keys.clone()).peekable();
+        let mut stored = self.stored.scan(keys).peekable();
+        Box::new(std::iter::from_fn(move || {
+            loop {
+                let order = match (stored.peek(), written.peek()) {
+                    (Some(Ok((old, _))), Some((new, _))) => old[..].cmp(new),
+                    (None, Some(_)) => Ordering::Greater,
+                    _ => Ordering::Less,
+                };
+                match order {
+                    Ordering::Less => return stored.next(),
+                    Ordering::Equal => drop(stored.next()),
+                    Ordering::Greater => {}
+                }
+                if let Some((key, Some(value))) = written.next() {
+                    return Some(Ok((Bytes::copy_from_slice(key), value.clone())));
+                }
+            }
+        }))
+    }
+}

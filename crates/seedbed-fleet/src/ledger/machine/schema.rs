@@ -1,0 +1,134 @@
+//! Every kind of row in the ledger's state, and its key.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seedbed_format::{Digest, Plan};
+use serde::{Deserialize, Serialize};
+
+use super::rows::Key;
+use crate::ledger::{Audit, Position, SavedVerdict, Sweep, SweepId, Unfinished};
+
+/// The first byte of a key. Tag 0 belongs to the store.
+pub mod tag {
+    pub const GLOBALS: u8 = 1;
+    pub const TENURE: u8 = 2;
+    pub const SWEEP: u8 = 3;
+    pub const TOMBSTONE: u8 = 4;
+    pub const GARBAGE: u8 = 5;
+    pub const FILE: u8 = 6;
+    pub const LOOSE: u8 = 7;
+    pub const PLAN: u8 = 8;
+    pub const RUN: u8 = 9;
+    pub const UNFINISHED: u8 = 10;
+    pub const AUDIT: u8 = 11;
+    pub const VERDICT: u8 = 12;
+    pub const TRACE: u8 = 13;
+    pub const CHUNK: u8 = 14;
+
+    /// The kinds whose keys continue with a sweep's id, and which go when it is deleted.
+    pub const OF_A_SWEEP: [u8; 6] = [PLAN, RUN, UNFINISHED, AUDIT, VERDICT, TRACE];
+}
+
+/// What there is one of.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Globals {
+    /// The latest write.
+    pub position: Position,
+    /// How long the cluster has had a leader. It is a sum of durations, so no two clocks are compared.
+    pub clock: Duration,
+    pub submissions: u64,
+}
+
+/// A run that has a verdict or an unfinished attempt. Other runs have no row.
+#[derive(Default, Serialize, Deserialize)]
+pub struct RunRow {
+    /// Its verdict's place in the sweep's order of saving.
+    pub cursor: Option<u64>,
+    pub unfinished: u32,
+    pub tries: u32,
+    pub audit_pending: bool,
+}
+
+/// Where a verdict's trace is.
+#[derive(Serialize, Deserialize)]
+pub enum TraceRow {
+    Inline(Bytes),
+    File(Digest),
+}
+
+/// A sealed file.
+#[derive(Serialize, Deserialize)]
+pub struct FileRow {
+    pub bytes: u64,
+    /// The sweeps and verdicts that refer to it.
+    pub holders: u64,
+}
+
+pub fn globals() -> Key<Globals> {
+    Key::new(tag::GLOBALS)
+}
+
+/// Each tenure, by the complement of its first write's index: a scan from any index finds its tenure first.
+pub fn tenures() -> Key<u64> {
+    Key::new(tag::TENURE)
+}
+
+/// By id.
+pub fn sweeps() -> Key<Sweep> {
+    Key::new(tag::SWEEP)
+}
+
+/// Kept for ever, so that a late retry cannot bring a deleted sweep back.
+pub fn tombstone(sweep: SweepId) -> Key<()> {
+    Key::new(tag::TOMBSTONE).at(sweep.0)
+}
+
+/// The deleted sweeps that still have rows, by id, each with the last key removed. Resuming there avoids
+/// stepping over the store's markers of all the earlier removals.
+pub fn garbage() -> Key<Vec<u8>> {
+    Key::new(tag::GARBAGE)
+}
+
+pub fn file(file: Digest) -> Key<FileRow> {
+    Key::new(tag::FILE).with(&file.0)
+}
+
+/// The files, sealed or not, that nothing holds: by digest, each with the time at which it expires.
+pub fn loose() -> Key<(Digest, Duration)> {
+    Key::new(tag::LOOSE)
+}
+
+pub fn plan(sweep: SweepId) -> Key<Plan> {
+    Key::new(tag::PLAN).at(sweep.0)
+}
+
+/// By run.
+pub fn runs(sweep: SweepId) -> Key<RunRow> {
+    Key::new(tag::RUN).at(sweep.0)
+}
+
+/// By run, then in the order listed.
+pub fn unfinished(sweep: SweepId) -> Key<Unfinished> {
+    Key::new(tag::UNFINISHED).at(sweep.0)
+}
+
+/// By run.
+pub fn audits(sweep: SweepId) -> Key<Audit> {
+    Key::new(tag::AUDIT).at(sweep.0)
+}
+
+/// By cursor. The bulk of the data is thus written in key order, however the runs were dispatched.
+pub fn verdicts(sweep: SweepId) -> Key<SavedVerdict> {
+    Key::new(tag::VERDICT).at(sweep.0)
+}
+
+/// By cursor.
+pub fn traces(sweep: SweepId) -> Key<TraceRow> {
+    Key::new(tag::TRACE).at(sweep.0)
+}
+
+/// By index.
+pub fn chunks(file: Digest) -> Key<Bytes> {
+    Key::new(tag::CHUNK).with(&file.0)
+}

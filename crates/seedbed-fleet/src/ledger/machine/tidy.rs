@@ -1,0 +1,116 @@
+//! Deleting sweeps, by request or by age, and freeing what they held.
+//!
+//! A deleted sweep vanishes at once. Its rows go a slice at a time, so that removing a million verdicts
+//! never holds up the saving of others.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::files::GRACE;
+use super::rows::{Key, StoreError, decode};
+use super::schema::{self, TraceRow, tag};
+use super::{Machine, ReadError};
+use crate::ledger::{Applied, Refusal, SweepId};
+
+/// How much one `Tidy` removes, counting each row as [`ROW_COST`] more than its value.
+const SLICE_BYTES: usize = 4 << 20;
+const ROW_COST: usize = 512;
+
+impl Machine<'_> {
+    pub(super) fn delete(&mut self, id: SweepId) -> Result<Applied, ReadError> {
+        let sweep = match self.view().sweep(id) {
+            Err(ReadError::Refused(Refusal::Deleted(_))) => return Ok(Applied::Repeat),
+            sweep => sweep?,
+        };
+        // A client may just have seen this build, and so be submitting without uploading it.
+        self.release_file(sweep.spec.build_file, GRACE)?;
+        self.changes.remove(&schema::sweeps().at(id.0).bytes);
+        self.changes.put(schema::tombstone(id), &());
+        self.changes.put(schema::garbage().at(id.0), &Vec::new());
+        Ok(Applied::New)
+    }
+
+    /// Answers `New` if it stopped short, and `Repeat` if nothing is left to free.
+    pub(super) fn tidy(
+        &mut self,
+        elapsed: Duration,
+        keep_for: Duration,
+        keep_sweeps: usize,
+    ) -> Result<Applied, ReadError> {
+        self.globals.clock += elapsed;
+        let sweeps = self.view().sweeps()?;
+        let mut ended: Vec<_> = sweeps.iter().filter_map(|s| Some((s.ended_at?, s.number, s.id))).collect();
+        ended.sort_unstable();
+        for (newer, (ended_at, _, id)) in ended.into_iter().rev().enumerate() {
+            if newer >= keep_sweeps || self.globals.clock - ended_at > keep_for {
+                self.delete(id)?;
+            }
+        }
+        let mut budget = SLICE_BYTES;
+        self.free_sweeps(&mut budget)?;
+        self.free_files(&mut budget)?;
+        Ok(if budget == 0 { Applied::New } else { Applied::Repeat })
+    }
+
+    fn free_sweeps(&mut self, budget: &mut usize) -> Result<(), ReadError> {
+        let deleted = self.rows().rows_from(schema::garbage(), 0).collect::<Result<Vec<_>, _>>()?;
+        for (id, resume_at) in deleted {
+            for kind in tag::OF_A_SWEEP {
+                let Range { start, end } = Key::<()>::new(kind).at(id).all();
+                if resume_at >= end {
+                    continue;
+                }
+                for (key, value) in self.remove_slice(start.max(resume_at.clone())..end, budget)? {
+                    if kind == tag::TRACE
+                        && let TraceRow::File(file) = decode(&value)?
+                    {
+                        self.release_file(file, Duration::ZERO)?;
+                    }
+                    self.changes.put(schema::garbage().at(id), &key.to_vec());
+                }
+                if *budget == 0 {
+                    return Ok(());
+                }
+            }
+            self.changes.remove(&schema::garbage().at(id).bytes);
+        }
+        Ok(())
+    }
+
+    fn free_files(&mut self, budget: &mut usize) -> Result<(), StoreError> {
+        let loose = self.rows().rows_from(schema::loose(), 0).collect::<Result<Vec<_>, _>>()?;
+        for (_, (file, expiry)) in loose {
+            if expiry <= self.globals.clock && *budget > 0 {
+                self.changes.remove(&schema::file(file).bytes);
+                self.remove_slice(schema::chunks(file).all(), budget)?;
+                if *budget > 0 {
+                    self.changes.remove(&schema::loose().with(&file.0).bytes);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes and returns the first rows in `keys`, until they or the budget run out.
+    fn remove_slice(
+        &mut self,
+        keys: Range<Vec<u8>>,
+        budget: &mut usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        let mut removed = Vec::new();
+        for row in self.rows().scan(keys) {
+            if *budget == 0 {
+                break;
+            }
+            let (key, value) = row?;
+            *budget = budget.saturating_sub(value.len() + ROW_COST);
+            removed.push((key, value));
+        }
+        for (key, _) in &removed {
+            self.changes.remove(key);
+        }
+        Ok(removed)
+    }
+}

@@ -1,0 +1,183 @@
+//! Questions about the ledger, all answered from one instant.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use seedbed_format::{Digest, Plan};
+
+use super::rows::{Rows, StoreError};
+use super::schema::{self, FileRow, RunRow, TraceRow};
+use crate::ledger::{
+    Audit, CHUNK_BYTES, Pending, Position, Refusal, SavedVerdict, Sweep, SweepId, Unfinished,
+};
+
+/// Why a [`View`] gave no answer.
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    /// The thing asked about does not exist.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// This coordinator's copy failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// The ledger at one instant. Every row is checked against its checksum as it is read.
+pub struct View<'a> {
+    rows: &'a dyn Rows,
+}
+
+impl<'a> View<'a> {
+    pub(in crate::ledger) fn new(rows: &'a dyn Rows) -> View<'a> {
+        View { rows }
+    }
+
+    /// The latest write.
+    pub(in crate::ledger) fn position(&self) -> Result<Position, StoreError> {
+        Ok(self.rows.row(&schema::globals())?.unwrap_or_default().position)
+    }
+
+    /// Whether the write at `position` is part of this history.
+    pub(in crate::ledger) fn includes(&self, position: Position) -> Result<bool, StoreError> {
+        let tenure = self.rows.rows_from(schema::tenures(), !position.index).next().transpose()?;
+        Ok(position.index <= self.position()?.index && position.tenure == tenure.map_or(0, |row| row.1))
+    }
+
+    /// One sweep.
+    pub fn sweep(&self, id: SweepId) -> Result<Sweep, ReadError> {
+        match self.rows.row(&schema::sweeps().at(id.0))? {
+            Some(sweep) => Ok(sweep),
+            None if self.rows.row(&schema::tombstone(id))?.is_some() => Err(Refusal::Deleted(id).into()),
+            None => Err(Refusal::NoSuchSweep(id).into()),
+        }
+    }
+
+    /// Every sweep, oldest first.
+    pub fn sweeps(&self) -> Result<Vec<Sweep>, ReadError> {
+        let mut sweeps = values(self.rows.rows_from(schema::sweeps(), 0))?;
+        sweeps.sort_unstable_by_key(|sweep| sweep.number);
+        Ok(sweeps)
+    }
+
+    /// A sweep's runs.
+    pub fn plan(&self, id: SweepId) -> Result<Plan, ReadError> {
+        self.sweep(id)?;
+        Ok(self.rows.required(&schema::plan(id))?)
+    }
+
+    /// What is left to do in a sweep.
+    pub fn pending(&self, id: SweepId) -> Result<Pending, ReadError> {
+        let planned = self.sweep(id)?.totals.planned;
+        let mut pending = Pending::default();
+        let mut start = 0;
+        for row in self.rows.rows_from(schema::runs(id), 0) {
+            let (run, row) = row?;
+            if row.cursor.is_some() {
+                pending.runs.extend((start < run).then_some(start..run));
+                start = run + 1;
+            } else if row.tries > 0 {
+                pending.tries.push((run, row.tries));
+            }
+            pending.audits.extend(row.audit_pending.then_some(run));
+        }
+        pending.runs.extend((start < planned).then_some(start..planned));
+        Ok(pending)
+    }
+
+    /// Up to `limit` verdicts in the order saved, after the first `cursor`. That order never changes, so a
+    /// reader that adds each page's length to its cursor sees every verdict once.
+    pub fn verdicts(&self, id: SweepId, cursor: u64, limit: usize) -> Result<Vec<SavedVerdict>, ReadError> {
+        self.sweep(id)?;
+        values(self.rows.rows_from(schema::verdicts(id), cursor).take(limit))
+    }
+
+    /// One run's verdict, if it has one.
+    pub fn verdict(&self, id: SweepId, run: u64) -> Result<Option<SavedVerdict>, ReadError> {
+        let cursor = self.run(id, run)?.1.cursor;
+        Ok(cursor.map(|cursor| self.rows.required(&schema::verdicts(id).at(cursor))).transpose()?)
+    }
+
+    /// One run's trace or artifact, checked against its verdict's checksum.
+    pub fn trace(&self, id: SweepId, run: u64) -> Result<Bytes, ReadError> {
+        let cursor = self.run(id, run)?.1.cursor.ok_or(Refusal::NoVerdict(run))?;
+        match self.rows.required(&schema::traces(id).at(cursor))? {
+            TraceRow::File(file) => self.file(file),
+            TraceRow::Inline(trace) => {
+                verified(trace, self.rows.required(&schema::verdicts(id).at(cursor))?.verdict.checksum)
+            }
+        }
+    }
+
+    /// Up to `limit` unfinished attempts at `runs`, by run and then in the order listed.
+    pub fn unfinished(
+        &self,
+        id: SweepId,
+        runs: Range<u64>,
+        limit: usize,
+    ) -> Result<Vec<Unfinished>, ReadError> {
+        self.sweep(id)?;
+        let rows = self.rows.rows_from(schema::unfinished(id), runs.start);
+        values(rows.take_while(|row| !matches!(row, Ok((run, _)) if *run >= runs.end)).take(limit))
+    }
+
+    /// The result of one run's audit, if there is one.
+    pub fn audit(&self, id: SweepId, run: u64) -> Result<Option<Audit>, ReadError> {
+        self.sweep(id)?;
+        Ok(self.rows.row(&schema::audits(id).at(run))?)
+    }
+
+    /// Up to `limit` of the audits that found a mismatch, by run.
+    pub fn mismatches(&self, id: SweepId, limit: usize) -> Result<Vec<Audit>, ReadError> {
+        let count = self.sweep(id)?.totals.audit_mismatches as usize;
+        let rows = self.rows.rows_from(schema::audits(id), 0);
+        values(
+            rows.filter(|row| !matches!(row, Ok((_, audit)) if !audit.is_mismatch())).take(limit.min(count)),
+        )
+    }
+
+    /// A file's length, if it is sealed.
+    pub fn file_len(&self, file: Digest) -> Result<Option<u64>, ReadError> {
+        Ok(self.rows.row(&schema::file(file))?.map(|row| row.bytes))
+    }
+
+    /// One chunk of a sealed file.
+    pub fn chunk(&self, file: Digest, index: u32) -> Result<Bytes, ReadError> {
+        if u64::from(index) * CHUNK_BYTES as u64 >= self.sealed(file)?.bytes {
+            return Err(Refusal::MissingChunk { file, index }.into());
+        }
+        Ok(self.rows.required(&schema::chunks(file).at(index.into()))?)
+    }
+
+    /// A whole sealed file, checked against its digest.
+    pub fn file(&self, file: Digest) -> Result<Bytes, ReadError> {
+        let bytes = self.sealed(file)?.bytes as usize;
+        let mut contents = Vec::with_capacity(bytes);
+        for index in 0..bytes.div_ceil(CHUNK_BYTES) {
+            contents.extend_from_slice(&self.chunk(file, index as u32)?);
+        }
+        verified(contents.into(), file)
+    }
+
+    pub(super) fn sealed(&self, file: Digest) -> Result<FileRow, ReadError> {
+        Ok(self.rows.row(&schema::file(file))?.ok_or(Refusal::NoSuchFile(file))?)
+    }
+
+    pub(super) fn run(&self, id: SweepId, run: u64) -> Result<(Sweep, RunRow), ReadError> {
+        let sweep = self.sweep(id)?;
+        if run >= sweep.totals.planned {
+            return Err(Refusal::NoSuchRun(run).into());
+        }
+        Ok((sweep, self.rows.row(&schema::runs(id).at(run))?.unwrap_or_default()))
+    }
+}
+
+fn values<T>(rows: impl Iterator<Item = Result<(u64, T), StoreError>>) -> Result<Vec<T>, ReadError> {
+    rows.map(|row| Ok(row?.1)).collect()
+}
+
+fn verified(contents: Bytes, digest: Digest) -> Result<Bytes, ReadError> {
+    if Digest::of(&contents) != digest {
+        return Err(StoreError::Damaged(format!("file {digest} does not match its digest")).into());
+    }
+    Ok(contents)
+}

@@ -1,0 +1,221 @@
+//! Calls between coordinators, and the fencing of replaced processes.
+//!
+//! A call is one request and one reply on a connection that nobody else is using. Both carry their sender's
+//! *boot*, a number that each process draws at random. A coordinator trusts one boot of each peer: the one
+//! that answers a fresh connection to that peer's address. A replacement surveys every peer before it votes,
+//! so by then all have stopped trusting its predecessor, and if that was merely paused it can never vote or
+//! lead beside it. Asking the address, rather than believing the latest survey, keeps a delayed message from
+//! a dead process from fencing the live one.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+
+use super::machine::rows::StoreError;
+use super::raft::{AppendRequest, Entry, LogId, Vote, VoteRequest, VoteResponse, payload_bytes};
+use super::rejoin::Report;
+use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
+
+/// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
+const CALL_LIMIT: Duration = Duration::from_secs(2);
+const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
+/// A copy's reply may carry entries, and an install's follows a sync of the whole state.
+const TRANSFER_LIMIT: Duration = Duration::from_secs(30);
+const IDLE_CONNECTIONS_MAX: usize = 8;
+
+/// A request or reply, with its sender's boot.
+#[derive(Serialize, Deserialize)]
+pub struct Stamped<T> {
+    pub boot: u64,
+    pub message: T,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Request {
+    /// Asks only for the reply's boot.
+    Identify,
+    Survey,
+    /// Asks for the history that follows an entry.
+    Copy {
+        after: Option<LogId>,
+    },
+    Append(AppendRequest),
+    PreVote(VoteRequest),
+    Vote(VoteRequest),
+    /// Offers the leader's state, which follows in pages if the reply is `Ready`. A second reply ends the call.
+    Install(Vote),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Reply {
+    Identified,
+    Report(Report),
+    /// The next entries, read in one view with the report.
+    Entries {
+        source: Report,
+        entries: Vec<Entry>,
+    },
+    /// The entries asked for are purged, so the state follows, in pages.
+    Snapshot {
+        source: Report,
+    },
+    Appended(Option<LogId>),
+    Conflict {
+        at: LogId,
+        hint: Option<Vec<LogId>>,
+    },
+    HigherVote(Vote),
+    Voted(VoteResponse),
+    Ready,
+    Installed(Vote),
+    /// The peer cannot serve this now.
+    Unavailable,
+    /// Another process answers at the caller's address.
+    Fenced,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum PeerError {
+    #[error(transparent)]
+    Wire(#[from] WireError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the peer could not serve the request")]
+    Unexpected,
+}
+
+/// The way to every other coordinator.
+pub struct Peers {
+    pub boot: u64,
+    /// The first peer to say that this process has been replaced.
+    pub fenced_by: SetOnce<CoordinatorId>,
+    endpoint: Endpoint,
+    peers: BTreeMap<CoordinatorId, Peer>,
+}
+
+#[derive(Default)]
+struct Peer {
+    trusted_boot: Mutex<Option<u64>>,
+    /// Held while asking, so that a slow answer cannot overwrite a later one.
+    identifying: tokio::sync::Mutex<()>,
+    idle: Mutex<Vec<Connection>>,
+}
+
+impl Peers {
+    pub fn new(own_id: CoordinatorId, endpoint: Endpoint) -> Peers {
+        let peers =
+            endpoint.coordinators().filter(|&id| id != own_id).map(|id| (id, Peer::default())).collect();
+        Peers { boot: fastrand::u64(..), fenced_by: SetOnce::new(), endpoint, peers }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = CoordinatorId> {
+        self.peers.keys().copied()
+    }
+
+    /// Makes one call.
+    pub async fn call(&self, to: CoordinatorId, request: Request) -> Result<Reply, PeerError> {
+        let mut exchange = self.open(to).await?;
+        let reply = exchange.ask(request).await?;
+        exchange.finish();
+        Ok(reply)
+    }
+
+    /// A connection of one's own, for a call that has pages between or after its request and reply.
+    pub async fn open(&self, to: CoordinatorId) -> Result<Exchange<'_>, PeerError> {
+        let idle = self.peer(to)?.idle.lock().unwrap().pop();
+        let connection = match idle {
+            Some(connection) => connection,
+            None => within(CALL_LIMIT, self.endpoint.connect(to, Service::Peer)).await?,
+        };
+        Ok(Exchange { connection, peers: self, to })
+    }
+
+    /// Whether `boot` is the process that answers at `id`'s address.
+    pub async fn is_current(&self, id: CoordinatorId, boot: u64) -> Result<bool, PeerError> {
+        let peer = self.peer(id)?;
+        let is_trusted = || *peer.trusted_boot.lock().unwrap() == Some(boot);
+        if is_trusted() {
+            return Ok(true);
+        }
+        let identify = async {
+            let _identifying = peer.identifying.lock().await;
+            if !is_trusted() {
+                let mut connection = self.endpoint.connect(id, Service::Peer).await?;
+                connection.send(&Stamped { boot: self.boot, message: Request::Identify }).await?;
+                let current = connection.recv::<Stamped<Reply>>().await?.boot;
+                *peer.trusted_boot.lock().unwrap() = Some(current);
+                *peer.idle.lock().unwrap() = vec![connection];
+            }
+            Ok(is_trusted())
+        };
+        within(CALL_LIMIT, identify).await
+    }
+
+    fn peer(&self, id: CoordinatorId) -> Result<&Peer, PeerError> {
+        self.peers.get(&id).ok_or(PeerError::Unexpected)
+    }
+}
+
+/// A connection to one peer. Dropping it unfinished closes it.
+pub struct Exchange<'a> {
+    pub connection: Connection,
+    peers: &'a Peers,
+    to: CoordinatorId,
+}
+
+impl Exchange<'_> {
+    /// Sends a request and waits for its reply.
+    pub async fn ask(&mut self, request: Request) -> Result<Reply, PeerError> {
+        let limit = match &request {
+            Request::Append(append) => {
+                let bytes: u64 = append.entries.iter().map(payload_bytes).sum();
+                CALL_LIMIT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
+            }
+            Request::Copy { .. } => TRANSFER_LIMIT,
+            _ => CALL_LIMIT,
+        };
+        let reply = within(limit, async {
+            self.connection.send(&Stamped { boot: self.peers.boot, message: request }).await?;
+            self.connection.recv().await
+        });
+        let reply = reply.await;
+        self.check(reply).await
+    }
+
+    /// Waits for the reply that follows pages.
+    pub async fn reply(&mut self) -> Result<Reply, PeerError> {
+        let reply = within(TRANSFER_LIMIT, self.connection.recv()).await;
+        self.check(reply).await
+    }
+
+    /// Keeps the connection for another call.
+    pub fn finish(self) {
+        let mut idle = self.peers.peers[&self.to].idle.lock().unwrap();
+        if idle.len() < IDLE_CONNECTIONS_MAX {
+            idle.push(self.connection);
+        }
+    }
+
+    async fn check(&mut self, reply: Result<Stamped<Reply>, PeerError>) -> Result<Reply, PeerError> {
+        // What broke one connection has probably broken the idle ones too.
+        let reply = reply.inspect_err(|_| self.peers.peers[&self.to].idle.lock().unwrap().clear())?;
+        if !self.peers.is_current(self.to, reply.boot).await? {
+            return Err(PeerError::Unexpected);
+        }
+        if let Reply::Fenced = reply.message {
+            let _ = self.peers.fenced_by.set(self.to);
+        }
+        Ok(reply.message)
+    }
+}
+
+/// Gives up on `work` after `limit`.
+pub async fn within<T>(
+    limit: Duration,
+    work: impl Future<Output = Result<T, WireError>>,
+) -> Result<T, PeerError> {
+    Ok(tokio::time::timeout(limit, work).await.map_err(|_| WireError::Silent(limit))??)
+}

@@ -1,0 +1,164 @@
+//! The store as openraft's log and state machine.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMachine};
+use openraft::type_config::alias::SnapshotOf;
+use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
+
+use super::{Entry, LogId, MESSAGE_BYTES, SnapshotMeta, StoredMembership, Types, Vote, payload_bytes};
+use crate::ledger::machine::rows::StoreError;
+use crate::ledger::snapshot::Snapshot;
+use crate::ledger::store::Store;
+
+/// Entries are applied together up to about this size.
+const BATCH_BYTES: u64 = 2 << 20;
+
+#[derive(Clone)]
+pub struct Storage(pub Arc<Store>);
+
+impl Storage {
+    async fn run<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
+    ) -> io::Result<T> {
+        self.0.run(work).await.map_err(io::Error::other)
+    }
+}
+
+impl RaftLogReader<Types> for Storage {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index + 1,
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+        self.run(move |store| store.log.view()?.entries(start..end, usize::MAX)).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.run(move |store| store.log.view()?.entries(start..end, MESSAGE_BYTES)).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        self.run(|store| Ok(store.log.view()?.head.vote)).await
+    }
+}
+
+impl RaftLogStorage<Types> for Storage {
+    type LogReader = Storage;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let head = self.run(|store| Ok(store.log.view()?.head)).await?;
+        Ok(LogState { last_purged_log_id: head.purged, last_log_id: head.last })
+    }
+
+    async fn get_log_reader(&mut self) -> Storage {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let vote = *vote;
+        self.run(move |store| store.log.save_vote(vote)).await
+    }
+
+    /// Waits for the sync, though openraft would let it return sooner: entries become readable when this
+    /// returns. A leader whose disk hangs thereby also stops its heartbeats, and is replaced.
+    async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+        I::IntoIter: Send,
+    {
+        let entries: Vec<_> = entries.into_iter().collect();
+        self.run(move |store| store.log.append(&entries)).await?;
+        flushed.io_completed(Ok(()));
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.run(move |store| store.log.truncate_after(last)).await
+    }
+
+    async fn purge(&mut self, through: LogId) -> io::Result<()> {
+        self.run(move |store| store.log.purge(through)).await
+    }
+}
+
+impl RaftStateMachine<Types> for Storage {
+    type SnapshotData = Snapshot;
+    type SnapshotBuilder = Storage;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        let meta = self.run(|store| store.state().view().meta()).await?;
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<S>(&mut self, mut committed: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        loop {
+            let (mut entries, mut responders, mut bytes) = (Vec::new(), Vec::new(), 0);
+            while bytes < BATCH_BYTES
+                && let Some((entry, responder)) = committed.try_next().await?
+            {
+                bytes += payload_bytes(&entry);
+                entries.push(entry);
+                responders.push(responder);
+            }
+            if entries.is_empty() {
+                return Ok(());
+            }
+            let apply = move |store: &Store| {
+                let answers = store.state().apply(&entries)?;
+                store.applied_bytes.fetch_add(bytes, Ordering::Relaxed);
+                store.announce().map(|()| answers)
+            };
+            for (answers, responder) in self.run(apply).await?.into_iter().zip(responders) {
+                if let Some(responder) = responder {
+                    responder.send(answers);
+                }
+            }
+        }
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Storage {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, _: &SnapshotMeta, snapshot: Snapshot) -> io::Result<()> {
+        self.run(move |store| store.install(snapshot.state)).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Snapshot>>> {
+        let snapshot = self.build_snapshot().await?;
+        Ok(snapshot.meta.last_log_id.is_some().then_some(snapshot))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Storage {
+    type SnapshotData = Snapshot;
+
+    /// Copies nothing. The sync is what allows the log to be purged up to this point.
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Snapshot>> {
+        self.run(|store| {
+            let snapshot = Snapshot::of(store.state());
+            snapshot.state.sync()?;
+            Ok(SnapshotOf::<Types, _> { meta: snapshot.view.meta()?, snapshot })
+        })
+        .await
+    }
+}

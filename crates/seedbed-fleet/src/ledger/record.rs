@@ -1,0 +1,210 @@
+//! What the ledger keeps about sweeps and runs.
+
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
+use std::time::Duration;
+
+use seedbed_format::{Digest, Verdict};
+use serde::{Deserialize, Serialize};
+
+/// Names a sweep, as 16 hex digits. The client draws it, so that a retried submission is one sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SweepId(pub u64);
+
+impl fmt::Display for SweepId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for SweepId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        u64::from_str_radix(text, 16).map(SweepId)
+    }
+}
+
+/// What a client says about a sweep, besides its plan.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweepSpec {
+    /// For people: usually the suite's file name.
+    pub name: String,
+    /// The digest of the executable.
+    pub build: Digest,
+    /// The sealed file that holds the executable, packed. It is kept as long as the sweep.
+    pub build_file: Digest,
+    /// How many runs in a thousand are audited.
+    pub audits_per_thousand: u16,
+    /// Ends the sweep at this many failed or diverged runs.
+    pub stop_after_failures: Option<u64>,
+    /// The wall time that one attempt may take.
+    pub wall_limit: Duration,
+    /// Seconds since 1970 on the client's clock. Shown to people, and never compared.
+    pub submitted_at: u64,
+}
+
+/// A sweep and how far it has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    /// Its name.
+    pub id: SweepId,
+    /// Its place among all submissions, from 0.
+    pub number: u64,
+    /// As submitted.
+    pub spec: SweepSpec,
+    /// Whether it still takes results.
+    pub state: SweepState,
+    /// Its verdicts so far, counted.
+    pub totals: Totals,
+    /// The ledger's clock when it ended.
+    pub(super) ended_at: Option<Duration>,
+}
+
+impl Sweep {
+    /// Whether `run` is one of the share that is attempted a second time, if it passes or fails.
+    pub fn audits(&self, run: u64) -> bool {
+        // The golden ratio spreads the chosen runs evenly over any stretch of the plan.
+        let fraction = run.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.id.0) >> 32;
+        (fraction * 1000) >> 32 < u64::from(self.spec.audits_per_thousand)
+    }
+}
+
+/// Whether a sweep still takes results. Nothing in a sweep changes once it has left `Open`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SweepState {
+    /// Verdicts or audits are pending.
+    Open,
+    /// Every run has its verdict, and every audit its result.
+    Finished,
+    /// Cut short by a client.
+    Cancelled,
+    /// Cut short by its own limit on failures.
+    Stopped,
+}
+
+/// A sweep's running counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// Runs in the plan.
+    pub planned: u64,
+    /// Verdicts of `pass`.
+    pub pass: u64,
+    /// Verdicts of `fail`.
+    pub fail: u64,
+    /// Verdicts of `diverged`.
+    pub diverged: u64,
+    /// Verdicts of `inconclusive`.
+    pub inconclusive: u64,
+    /// Attempts that gave no verdict.
+    pub unfinished_attempts: u64,
+    /// Saved verdicts that await their audit.
+    pub audits_pending: u64,
+    /// Audits that gave the verdict's log hash.
+    pub audit_matches: u64,
+    /// Runs for which a second attempt gave another log hash.
+    pub audit_mismatches: u64,
+    /// Audits that could not be finished.
+    pub audits_abandoned: u64,
+    /// The size of the saved traces and artifacts.
+    pub trace_bytes: u64,
+}
+
+impl Totals {
+    /// Runs that have a verdict. This is also the cursor after the newest verdict.
+    pub fn saved(&self) -> u64 {
+        self.pass + self.fail + self.diverged + self.inconclusive
+    }
+
+    /// Runs that have none.
+    pub fn pending(&self) -> u64 {
+        self.planned - self.saved()
+    }
+}
+
+/// A verdict as the ledger keeps it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SavedVerdict {
+    /// The run's place in the plan.
+    pub run: u64,
+    /// As reported.
+    pub verdict: Verdict,
+    /// The worker that ran it.
+    pub worker: String,
+    /// How many attempts at the run were listed as unfinished before this one.
+    pub unfinished_attempts: u32,
+}
+
+/// An attempt that gave no verdict, and is listed as inconclusive.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// The run's place in the plan.
+    pub run: u64,
+    /// Tells this attempt from the run's others, so that a resent report counts once.
+    pub id: u64,
+    /// The worker that held it.
+    pub worker: String,
+    /// For people.
+    pub reason: String,
+    /// True if the run itself hung or died; false if its machine was lost or paused.
+    pub uses_try: bool,
+}
+
+/// The result of a second attempt at a run that has a verdict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    /// The run's place in the plan.
+    pub run: u64,
+    /// The worker that made the second attempt.
+    pub worker: String,
+    /// What it found.
+    pub finding: Finding,
+}
+
+impl Audit {
+    /// Whether the two attempts differed.
+    pub fn is_mismatch(&self) -> bool {
+        matches!(self.finding, Finding::Mismatch { .. })
+    }
+}
+
+/// How a second attempt compares with the verdict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// The same log hash.
+    Match,
+    /// Another log hash.
+    Mismatch {
+        /// The second attempt's.
+        log_hash: Digest,
+        /// Where the two logs first differ, for people.
+        difference: String,
+    },
+    /// No second attempt could be finished.
+    Abandoned {
+        /// For people.
+        reason: String,
+    },
+}
+
+/// What is left to do in a sweep: all that a new leader needs in order to dispatch it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Pending {
+    /// The runs that have no verdict, in order.
+    pub runs: Vec<std::ops::Range<u64>>,
+    /// Those of them that have used tries, and how many.
+    pub tries: Vec<(u64, u32)>,
+    /// The runs whose verdicts await an audit.
+    pub audits: Vec<u64>,
+}
+
+/// A point in the ledger's history. A client keeps the highest that it was given and presents it later,
+/// so that a ledger that has lost confirmed history is found out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    /// The write's place in the replicated log. The default, 0, is in every history.
+    pub(super) index: u64,
+    /// Drawn at random by the coordinator that proposed the write, each time that it rejoins.
+    pub(super) tenure: u64,
+}

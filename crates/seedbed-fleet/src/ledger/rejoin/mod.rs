@@ -1,0 +1,140 @@
+//! Catching up before voting or answering: the [`Gate`]'s steps, carried out on a real disk and network.
+
+mod gate;
+#[cfg(test)]
+mod model;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::sleep;
+
+pub use self::gate::Report;
+use self::gate::{Gate, Step};
+use super::machine::rows::StoreError;
+use super::peers::{PeerError, Peers, Reply, Request};
+use super::raft::{Ballot, Entry, LogId, Vote};
+use super::snapshot;
+use super::status::Phase;
+use super::store::Store;
+use crate::wire::CoordinatorId;
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const STALL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Returns once Raft may start on `store`, telling `show` what it is waiting for meanwhile. It returns no
+/// error: a peer's is retried, and the store records its own.
+pub async fn rejoin(store: &Arc<Store>, peers: &Peers, accept_loss: bool, show: &(dyn Fn(Phase) + Sync)) {
+    loop {
+        let attempt = Attempt { gate: Gate::new(peers.ids(), accept_loss), store, peers, show };
+        match attempt.run().await {
+            Ok(true) => return,
+            Ok(false) => sleep(STALL_INTERVAL).await,
+            Err(error) => {
+                tracing::debug!("surveying again: {error}");
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+}
+
+struct Attempt<'a> {
+    gate: Gate,
+    store: &'a Arc<Store>,
+    peers: &'a Peers,
+    show: &'a (dyn Fn(Phase) + Sync),
+}
+
+impl Attempt<'_> {
+    /// Whether the gate opened.
+    async fn run(mut self) -> Result<bool, PeerError> {
+        // Applied entries are committed, so every log that is worth copying agrees with ours that far.
+        let mut agreed = self.store.run(Store::applied).await?;
+        loop {
+            let own = self.store.run(|store| Store::report(&store.log.view()?)).await?;
+            match self.gate.poll_step(own) {
+                Step::Survey(peers) => self.survey(peers).await,
+                Step::Stall(blank) => return Ok(self.stall(Phase::TooManyBlank { blank })),
+                Step::NoHistory => return Ok(self.stall(Phase::NoHistory)),
+                Step::RestoreVote(vote) => self.raise_vote(own, Some(vote)).await?,
+                Step::Copy(from) => {
+                    (self.show)(Phase::Copying { from });
+                    agreed = self.copy(from, agreed, own).await?;
+                }
+                Step::Open => return Ok(true),
+            }
+        }
+    }
+
+    fn stall(&self, why: Phase) -> bool {
+        (self.show)(why);
+        false
+    }
+
+    async fn survey(&mut self, peers: Vec<CoordinatorId>) {
+        let replies = join_all(peers.iter().map(|&peer| self.peers.call(peer, Request::Survey))).await;
+        let mut waiting_for = Vec::new();
+        for (peer, reply) in peers.into_iter().zip(replies) {
+            match reply {
+                Ok(Reply::Report(report)) => self.gate.handle_report(peer, report),
+                _ => waiting_for.push(peer),
+            }
+        }
+        if !waiting_for.is_empty() {
+            (self.show)(Phase::Surveying { waiting_for });
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Copies the piece of history that follows `agreed`, and returns its end.
+    async fn copy(
+        &self,
+        from: CoordinatorId,
+        agreed: Option<LogId>,
+        own: Report,
+    ) -> Result<Option<LogId>, PeerError> {
+        let mut exchange = self.peers.open(from).await?;
+        let end = match exchange.ask(Request::Copy { after: agreed }).await? {
+            Reply::Entries { source, entries } if !entries.is_empty() => {
+                self.accept_source(source, own).await?;
+                let end = entries.last().map(|entry| entry.log_id);
+                self.store.run(move |store| store_new(store, &entries)).await?;
+                end
+            }
+            Reply::Snapshot { source } => {
+                self.accept_source(source, own).await?;
+                let state = snapshot::receive(&mut exchange.connection, self.store).await?;
+                let install = |store: &Store| {
+                    store.install(state)?;
+                    store.log.continue_from(store.applied()?)?;
+                    store.applied()
+                };
+                self.store.run(install).await?
+            }
+            _ => return Err(PeerError::Unexpected),
+        };
+        exchange.finish();
+        Ok(end)
+    }
+
+    async fn accept_source(&self, source: Report, own: Report) -> Result<(), PeerError> {
+        let vote = self.gate.handle_source(source, own).ok_or(PeerError::Unexpected)?;
+        Ok(self.raise_vote(own, vote).await?)
+    }
+
+    async fn raise_vote(&self, own: Report, vote: Option<Ballot>) -> Result<(), StoreError> {
+        let Some(vote) = vote.filter(|_| vote > own.vote) else { return Ok(()) };
+        self.store.run(move |store| store.log.save_vote(Vote::new(vote.term, vote.node_id))).await
+    }
+}
+
+/// Stores `entries` from the first that the log lacks. Removing any more would forget acknowledgements.
+fn store_new(store: &Store, entries: &[Entry]) -> Result<(), StoreError> {
+    let log = store.log.view()?;
+    let mut known = 0;
+    while known < entries.len() && log.holds(Some(entries[known].log_id))? {
+        known += 1;
+    }
+    store.log.append(&entries[known..])
+}

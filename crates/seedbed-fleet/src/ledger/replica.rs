@@ -1,0 +1,222 @@
+//! One coordinator's lives: open the disk, pass the rejoin gate, run Raft, and after a failure begin again.
+//!
+//! There is one way to recover. Whatever goes wrong with the disk ends the life, so nothing more is
+//! acknowledged, and the next life rejoins like any other. If the data was damaged it is set aside first, and
+//! rejoining then copies a sound one from a peer.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, ServerState};
+use tokio::sync::{Notify, Semaphore, SetOnce, watch};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::machine::rows::StoreError;
+use super::peers::Peers;
+use super::raft::{self, Raft};
+use super::rejoin::rejoin;
+use super::store::{self, FORMAT, Identity, Store};
+use super::{Leadership, LedgerConfig, Phase, Position, Stopped, WRITE_BYTES_MAX, upkeep};
+use crate::wire::Endpoint;
+
+const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
+/// A leader that no quorum has answered for this long stops claiming to lead. Safety does not depend on it.
+const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
+const PHASE_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What outlasts a life.
+pub struct Replica {
+    pub config: LedgerConfig,
+    pub peers: Arc<Peers>,
+    pub phase: watch::Sender<Phase>,
+    pub leadership: watch::Sender<Leadership>,
+    pub changes: watch::Sender<Position>,
+    /// Wakes the tidying, when a write may have left some to do.
+    pub untidy: Notify,
+    /// Bounds the bytes proposed and not yet applied, so that no sync is long enough to cause an election.
+    pub under_way: Semaphore,
+    pub shut_down: CancellationToken,
+    life: Mutex<Option<Arc<Life>>>,
+}
+
+/// One opening of the store. Whoever holds it must let go when it has ended.
+pub struct Life {
+    pub store: Arc<Store>,
+    /// Set once the gate is passed.
+    pub raft: SetOnce<Raft>,
+    /// Marks this life's proposals; see [`Position`].
+    pub tenure: u64,
+    pub ended: CancellationToken,
+}
+
+enum Ending {
+    Store(StoreError),
+    Stopped(Stopped),
+}
+
+impl Replica {
+    pub fn new(config: LedgerConfig, endpoint: Endpoint) -> Replica {
+        Replica {
+            peers: Arc::new(Peers::new(config.id, endpoint)),
+            config,
+            phase: watch::Sender::new(Phase::Opening),
+            leadership: watch::Sender::new(Phase::Opening.leadership()),
+            changes: watch::Sender::default(),
+            untidy: Notify::new(),
+            under_way: Semaphore::new(WRITE_BYTES_MAX),
+            shut_down: CancellationToken::new(),
+            life: Mutex::new(None),
+        }
+    }
+
+    /// The current life, if the store is open.
+    pub fn life(&self) -> Option<Arc<Life>> {
+        self.life.lock().unwrap().clone()
+    }
+
+    /// Runs life after life, until one of them stops the coordinator.
+    pub async fn run(&self) {
+        let stopped = loop {
+            let open = TaskTracker::new();
+            let ending = match self.open(open.clone()).await {
+                Ok(store) => self.live(store).await,
+                Err(ending) => ending,
+            };
+            if let Ending::Store(error) = &ending {
+                self.show(Phase::DiskFailed { reason: error.to_string() });
+            }
+            open.close();
+            open.wait().await;
+            match ending {
+                Ending::Stopped(why) => break why,
+                Ending::Store(StoreError::Damaged(what)) if self.peers.ids().next().is_none() => {
+                    let data = self.config.data.display();
+                    break Stopped::UnusableData(format!(
+                        "{data} is damaged, and there is no other copy: {what}"
+                    ));
+                }
+                Ending::Store(StoreError::Damaged(_)) if store::set_aside(&self.config.data).is_ok() => {
+                    tracing::warn!("the damaged data is set aside, and will be copied afresh from a peer");
+                }
+                Ending::Store(_) => {
+                    if timeout(REOPEN_INTERVAL, self.shut_down.cancelled()).await.is_ok() {
+                        break Stopped::ShutDown;
+                    }
+                }
+            }
+        };
+        self.show(Phase::Stopped(stopped));
+    }
+
+    fn identity(&self) -> Identity {
+        let coordinators = self.peers.ids().count() + 1;
+        Identity { format: FORMAT, cluster: self.config.cluster.clone(), coordinators }
+    }
+
+    async fn open(&self, open: TaskTracker) -> Result<Arc<Store>, Ending> {
+        let (data, identity, changes) = (self.config.data.clone(), self.identity(), self.changes.clone());
+        let opened = tokio::task::spawn_blocking(move || {
+            let store = Store::open(&data, &identity, open, changes)?;
+            Ok((store.log.view()?.identity()?, store))
+        });
+        // fjall meets some kinds of damage with a panic.
+        let opened = opened.await.unwrap_or_else(|panic| Err(StoreError::Damaged(panic.to_string())));
+        match opened.map_err(Ending::Store)? {
+            (Some(found), _) if found != self.identity() => {
+                let (data, expected) = (self.config.data.display(), self.identity());
+                Err(Ending::Stopped(Stopped::UnusableData(format!(
+                    "{data} belongs to {found}, not to {expected}"
+                ))))
+            }
+            (_, store) => Ok(Arc::new(store)),
+        }
+    }
+
+    async fn live(&self, store: Arc<Store>) -> Ending {
+        let (raft, ended) = (SetOnce::new(), CancellationToken::new());
+        let life = Arc::new(Life { store, raft, tenure: fastrand::u64(1..), ended });
+        *self.life.lock().unwrap() = Some(life.clone());
+        let ending = tokio::select! {
+            biased;
+            () = self.shut_down.cancelled() => Ending::Stopped(Stopped::ShutDown),
+            &by = self.peers.fenced_by.wait() => Ending::Stopped(Stopped::Fenced { by }),
+            error = life.store.failure.wait() => Ending::Store(error.clone()),
+            error = self.rejoin_and_serve(&life) => Ending::Store(error),
+        };
+        *self.life.lock().unwrap() = None;
+        life.ended.cancel();
+        if let Some(raft) = life.raft.get() {
+            // An error here only repeats the one that ended this life.
+            let _ = raft.shutdown().await;
+        }
+        ending
+    }
+
+    async fn rejoin_and_serve(&self, life: &Life) -> StoreError {
+        rejoin(&life.store, &self.peers, self.config.settings.accept_loss, &|phase| self.show(phase)).await;
+        let raft = match self.start_raft(life).await {
+            Ok(raft) => raft,
+            Err(error) => return error,
+        };
+        tokio::select! {
+            error = self.follow_phase(raft) => error,
+            never = upkeep::purge_log(&life.store, raft, self.config.settings.log_kib << 10) => match never {},
+            never = upkeep::tidy(self, life) => match never {},
+        }
+    }
+
+    async fn start_raft<'a>(&self, life: &'a Life) -> Result<&'a Raft, StoreError> {
+        let identity = self.identity();
+        let alone = identity.coordinators == 1;
+        let adopt = move |store: &Store| store.adopt(&identity).and_then(|()| store.log.view());
+        let never_voted = life.store.run(adopt).await?.head.vote.is_none();
+        let _ = life.raft.set(raft::start(self.config.id, &life.store, &self.peers).await?);
+        let raft = life.raft.wait().await;
+        if alone || (never_voted && self.config.id == 1) {
+            // There can be no leader to wait for. If Raft has stopped, `follow_phase` says why.
+            let _ = raft.trigger().elect(false).await;
+        }
+        Ok(raft)
+    }
+
+    /// Keeps the phase up to date until Raft fails.
+    async fn follow_phase(&self, raft: &Raft) -> StoreError {
+        let metrics = raft.metrics();
+        loop {
+            let phase = {
+                let metrics = metrics.borrow_watched();
+                if let Err(fatal) = &metrics.running_state {
+                    return StoreError::Failed(fatal.to_string());
+                }
+                let has_quorum =
+                    metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
+                match (metrics.state, metrics.current_leader) {
+                    (ServerState::Leader, _) if has_quorum => Phase::Leading { term: metrics.current_term },
+                    (ServerState::Follower, Some(leader)) if leader != self.config.id => {
+                        Phase::Following { leader }
+                    }
+                    _ => Phase::Electing,
+                }
+            };
+            self.show(phase);
+            sleep(PHASE_INTERVAL).await;
+        }
+    }
+
+    fn show(&self, phase: Phase) {
+        if *self.phase.borrow() == phase {
+            return;
+        }
+        match phase {
+            Phase::TooManyBlank { .. } | Phase::NoHistory | Phase::DiskFailed { .. } => {
+                tracing::warn!("coordinator {}: {phase}", self.config.id);
+            }
+            _ => tracing::info!("coordinator {}: {phase}", self.config.id),
+        }
+        self.leadership.send_replace(phase.leadership());
+        self.phase.send_replace(phase);
+    }
+}

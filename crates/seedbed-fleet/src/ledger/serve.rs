@@ -1,0 +1,116 @@
+//! Answering other coordinators.
+//!
+//! Surveys and copies are answered from the disk, also while this coordinator is itself rejoining: after a
+//! power cut all of them are. Raft's own requests are answered only once it has passed the gate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use openraft::raft::AppendError;
+use openraft::type_config::alias::SnapshotOf;
+use tokio::time::timeout;
+
+use super::peers::{PeerError, Reply, Request, Stamped, within};
+use super::raft::{LogId, MESSAGE_BYTES, Raft, Types, Vote};
+use super::replica::{Life, Replica};
+use super::snapshot::{self, Snapshot};
+use super::store::Store;
+use crate::wire::{Connection, CoordinatorId, WireError};
+
+/// How long a request waits for this coordinator to pass the gate. When all start together, this lets the
+/// first election succeed instead of timing out.
+const GATE_PATIENCE: Duration = Duration::from_millis(100);
+/// Bounds what a vanished peer's connections hold on to. A live peer connects again.
+const IDLE_LIMIT: Duration = Duration::from_secs(600);
+const SEND_LIMIT: Duration = Duration::from_secs(30);
+
+/// Answers requests from coordinator `from` until the connection is of no more use.
+pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connection) -> Result<(), PeerError> {
+    let mut caller = Caller { connection, own_boot: replica.peers.boot };
+    loop {
+        let request: Stamped<Request> = within(IDLE_LIMIT, caller.connection.recv()).await?;
+        if let Request::Identify = request.message {
+            caller.reply(Reply::Identified).await?;
+        } else if !replica.peers.is_current(from, request.boot).await? {
+            caller.reply(Reply::Fenced).await?;
+        } else if let Some(life) = replica.life() {
+            let answer = caller.answer(&life, request.message);
+            life.ended.run_until_cancelled(answer).await.ok_or(WireError::Closed)??;
+        } else {
+            caller.reply(Reply::Unavailable).await?;
+        }
+    }
+}
+
+struct Caller {
+    connection: Connection,
+    own_boot: u64,
+}
+
+impl Caller {
+    async fn answer(&mut self, life: &Life, request: Request) -> Result<(), PeerError> {
+        let raft = || async { timeout(GATE_PATIENCE, life.raft.wait()).await.map_err(unavailable) };
+        let reply = match request {
+            Request::Identify => Reply::Identified,
+            Request::Survey => {
+                Reply::Report(life.store.run(|store| Store::report(&store.log.view()?)).await?)
+            }
+            Request::Copy { after } => return self.copy(&life.store, after).await,
+            Request::Append(request) => {
+                match raft().await?.append_entries(request).await.map_err(unavailable)? {
+                    Ok(last) => Reply::Appended(last),
+                    Err(AppendError::HigherVote(vote)) => Reply::HigherVote(vote),
+                    Err(AppendError::Conflict { log_id, hint }) => {
+                        Reply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
+                    }
+                }
+            }
+            Request::PreVote(request) => {
+                Reply::Voted(raft().await?.pre_vote(request).await.map_err(unavailable)?)
+            }
+            Request::Vote(request) => Reply::Voted(raft().await?.vote(request).await.map_err(unavailable)?),
+            Request::Install(vote) => Reply::Installed(self.install(&life.store, raft().await?, vote).await?),
+        };
+        self.reply(reply).await
+    }
+
+    async fn copy(&mut self, store: &Arc<Store>, after: Option<LogId>) -> Result<(), PeerError> {
+        let read = move |store: &Store| {
+            let log = store.log.view()?;
+            if log.holds(after)? {
+                let entries = log.entries(after.next_index()..u64::MAX, MESSAGE_BYTES)?;
+                return Ok((Reply::Entries { source: Store::report(&log)?, entries }, None));
+            }
+            if after.next_index() >= log.head.purged.next_index() {
+                return Ok((Reply::Unavailable, None));
+            }
+            // The report is read after the state, so that its vote is at least that of any entry applied.
+            let snapshot = Snapshot::of(store.state());
+            Ok((Reply::Snapshot { source: Store::report(&store.log.view()?)? }, Some(snapshot)))
+        };
+        store.note_copy();
+        let (reply, snapshot) = store.run(read).await?;
+        self.reply(reply).await?;
+        match snapshot {
+            Some(snapshot) => snapshot::send(&mut self.connection, store, snapshot).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn install(&mut self, store: &Arc<Store>, raft: &Raft, vote: Vote) -> Result<Vote, PeerError> {
+        self.reply(Reply::Ready).await?;
+        let snapshot = Snapshot::of(snapshot::receive(&mut self.connection, store).await?);
+        let snapshot = SnapshotOf::<Types, _> { meta: snapshot.view.meta()?, snapshot };
+        Ok(raft.install_full_snapshot(vote, snapshot).await.map_err(unavailable)?.vote)
+    }
+
+    async fn reply(&mut self, message: Reply) -> Result<(), PeerError> {
+        within(SEND_LIMIT, self.connection.send(&Stamped { boot: self.own_boot, message })).await
+    }
+}
+
+/// Raft is not running here. Closing the connection tells the caller so.
+fn unavailable<E>(_: E) -> PeerError {
+    PeerError::Unexpected
+}

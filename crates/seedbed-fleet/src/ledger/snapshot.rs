@@ -1,0 +1,92 @@
+//! Streaming the state from one coordinator to another, a page at a time.
+//!
+//! Neither side holds more than a few pages. The receiver fills a new generation beside its current one, so
+//! a transfer that is cut short changes nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+
+use super::machine::rows::StoreError;
+use super::peers::{PeerError, within};
+use super::store::{State, StateView, Store};
+use crate::wire::Connection;
+
+const PAGE_BYTES: usize = 1 << 20;
+const PAGES_QUEUED: usize = 2;
+const PAGE_LIMIT: Duration = Duration::from_secs(10);
+
+/// One instant of a generation, which stays on disk while this exists.
+pub struct Snapshot {
+    pub view: StateView,
+    pub state: Arc<State>,
+}
+
+impl Snapshot {
+    pub fn of(state: Arc<State>) -> Snapshot {
+        Snapshot { view: state.view(), state }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum Page {
+    Rows(Vec<(Bytes, Bytes)>),
+    End,
+}
+
+/// Sends every row of `snapshot`, which belongs to `store`.
+pub async fn send(
+    connection: &mut Connection,
+    store: &Arc<Store>,
+    snapshot: Snapshot,
+) -> Result<(), PeerError> {
+    let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
+    let read = store.run(move |_| {
+        let snapshot = snapshot;
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        snapshot.view.read_all(|key, value| {
+            bytes += key.len() + value.len();
+            rows.push((key, value));
+            if bytes < PAGE_BYTES {
+                return true;
+            }
+            bytes = 0;
+            pages.blocking_send(Page::Rows(std::mem::take(&mut rows))).is_ok()
+        })?;
+        // If nobody is listening any more, `write` has the error.
+        let _ = pages.blocking_send(Page::Rows(rows)).and_then(|()| pages.blocking_send(Page::End));
+        Ok(())
+    });
+    let write = async move {
+        while let Some(page) = queue.recv().await {
+            within(PAGE_LIMIT, connection.send(&page)).await?;
+            store.note_copy();
+        }
+        Ok(())
+    };
+    let (read, write) = tokio::join!(read, write);
+    read.map_err(PeerError::from).and(write)
+}
+
+/// Receives a whole state into a new generation of `store`, synced but not installed.
+pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<Arc<State>, PeerError> {
+    let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
+    let fill = store.run(move |store| {
+        let rows = std::iter::from_fn(|| queue.blocking_recv()).flatten();
+        let filled = store.new_generation().and_then(|state| Ok(state.fill(rows)?.then_some(state)));
+        // Whatever went wrong with the new generation, the current one is not damaged.
+        filled.map_err(|error| StoreError::Failed(format!("cannot store a snapshot: {error}")))
+    });
+    let read = async move {
+        while let Page::Rows(rows) = within(PAGE_LIMIT, connection.recv()).await? {
+            pages.send(rows).await.map_err(|_| PeerError::Unexpected)?;
+        }
+        Ok::<_, PeerError>(())
+    };
+    let (state, read) = tokio::join!(fill, read);
+    read?;
+    state?.map(Arc::new).ok_or(PeerError::Unexpected)
+}

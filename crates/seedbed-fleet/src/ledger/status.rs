@@ -1,0 +1,153 @@
+//! What a coordinator is doing, for programs and for operators.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::CoordinatorId;
+
+/// Whether this coordinator may answer clients.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Leadership {
+    /// It won this term's election, and a quorum has answered it lately.
+    Leading {
+        /// Later leaders have higher terms.
+        term: u64,
+    },
+    /// It may not, for this reason.
+    Waiting(String),
+}
+
+/// Where a coordinator is in its life. Its text says what an operator can do, if anything is needed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Checking its disk.
+    Opening,
+    /// It cannot rejoin until these peers have answered.
+    Surveying {
+        /// The peers that have not.
+        waiting_for: Vec<CoordinatorId>,
+    },
+    /// Catching up.
+    Copying {
+        /// The peer that is furthest ahead.
+        from: CoordinatorId,
+    },
+    /// Its disk is blank, and so are other disks: more than the rejoin rule survives.
+    TooManyBlank {
+        /// The others.
+        blank: Vec<CoordinatorId>,
+    },
+    /// Every disk is blank.
+    NoHistory,
+    /// Its disk failed. It acknowledges nothing, and keeps trying to reopen it.
+    DiskFailed {
+        /// The error.
+        reason: String,
+    },
+    /// It has rejoined, and knows of no leader that has a quorum.
+    Electing,
+    /// It has rejoined, and follows a leader.
+    Following {
+        /// The leader.
+        leader: CoordinatorId,
+    },
+    /// It leads.
+    Leading {
+        /// The election that it won.
+        term: u64,
+    },
+    /// It has stopped for good.
+    Stopped(Stopped),
+}
+
+impl Phase {
+    /// Whether the coordinator has caught up, and so votes.
+    pub fn has_rejoined(&self) -> bool {
+        matches!(self, Phase::Electing | Phase::Following { .. } | Phase::Leading { .. })
+    }
+
+    pub(super) fn leadership(&self) -> Leadership {
+        match *self {
+            Phase::Leading { term } => Leadership::Leading { term },
+            _ => Leadership::Waiting(self.to_string()),
+        }
+    }
+}
+
+impl fmt::Display for Phase {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Phase::Opening => write!(f, "checking its disk"),
+            Phase::Surveying { waiting_for } => write!(
+                f,
+                "waiting for {} before it rejoins; start what is down, on an empty data directory if its disk \
+                 is lost",
+                name(waiting_for)
+            ),
+            Phase::Copying { from } => write!(f, "catching up from coordinator {from}"),
+            Phase::TooManyBlank { blank } => write!(
+                f,
+                "stalled: it has lost its data and so has {}, so saved verdicts may be gone; restore one of \
+                 those disks, or set `accept_loss = true` under [ledger] to go on with what remains",
+                name(blank)
+            ),
+            Phase::NoHistory => write!(
+                f,
+                "stalled: no coordinator has any data; restore a disk, or create a new cluster with `seedbed \
+                 cluster init`"
+            ),
+            Phase::DiskFailed { reason } => {
+                write!(f, "its disk failed ({reason}); free some space or replace it; retrying")
+            }
+            Phase::Electing => write!(f, "waiting for a majority of coordinators to elect a leader"),
+            Phase::Following { leader } => write!(f, "following coordinator {leader}"),
+            Phase::Leading { term } => write!(f, "leading in term {term}"),
+            Phase::Stopped(why) => write!(f, "stopped: {why}"),
+        }
+    }
+}
+
+fn name(ids: &[CoordinatorId]) -> String {
+    ids.iter().map(|id| format!("coordinator {id}")).collect::<Vec<_>>().join(" and ")
+}
+
+/// Why a coordinator stopped for good.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Stopped {
+    /// It was asked to.
+    #[error("it was shut down")]
+    ShutDown,
+    /// A replacement has its identity.
+    #[error("this process has been replaced: coordinator {by} reaches another one at its address")]
+    Fenced {
+        /// The peer that said so.
+        by: CoordinatorId,
+    },
+    /// Its data cannot be used, and is left as it was.
+    #[error("{0}")]
+    UnusableData(String),
+}
+
+/// One coordinator's own account of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Which coordinator it is.
+    pub id: CoordinatorId,
+    /// What it is doing.
+    pub phase: Phase,
+    /// The latest term that it knows.
+    pub term: u64,
+    /// How many log entries it has applied.
+    pub applied: u64,
+    /// How many of them it has purged from its log.
+    pub purged: u64,
+    /// The size of its log and state, without what is still only in their journals.
+    pub disk_bytes: u64,
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "coordinator {}: {}", self.id, self.phase)
+    }
+}

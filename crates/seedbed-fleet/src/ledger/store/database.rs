@@ -1,0 +1,214 @@
+//! One fjall database as checksummed [`Rows`] that are written in atomic batches.
+//!
+//! Each value ends in a checksum of its key and itself, which every read checks. fjall checks its own
+//! blocks too, but not that a value belongs to its key, nor anything that it holds in memory.
+
+use std::io::ErrorKind;
+use std::iter::Peekable;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable};
+use tokio_util::task::task_tracker::TaskTrackerToken;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::ledger::machine::rows::{Rows, Scan, StoreError, Writes};
+
+const CHECKSUM_BYTES: usize = size_of::<u64>();
+const MEMTABLE_BYTES: u64 = 16 << 20;
+const CACHE_BYTES: u64 = 16 << 20;
+/// fjall's least. It bounds what an opening replays.
+const JOURNAL_BYTES: u64 = 64 << 20;
+
+/// A range of keys that gets a tree of its own, so that compacting one never rewrites another.
+pub struct Tree {
+    /// The first byte of its least key. It holds all keys up to the next tree's.
+    pub first_tag: u8,
+    /// Whether its values are large enough to be kept out of the tree, and so out of compactions.
+    pub large_values: bool,
+}
+
+/// When a batch reaches the disk.
+#[derive(Clone, Copy)]
+pub enum Durability {
+    /// Before the write returns, and before any view shows it.
+    Synced,
+    /// By the next [`Database::sync`].
+    Later,
+}
+
+/// An open database.
+pub struct Database {
+    /// fjall can show part of a batch that is being written, so readers only get views taken between batches.
+    latest: Mutex<DatabaseView>,
+    writing: Mutex<()>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    trees: Vec<(u8, Keyspace)>,
+    database: fjall::Database,
+    /// Dropped last: whoever waits on it may then move or reopen the directory.
+    _open: TaskTrackerToken,
+}
+
+/// A database at one instant.
+#[derive(Clone)]
+pub struct DatabaseView {
+    snapshot: fjall::Snapshot,
+    shared: Arc<Shared>,
+}
+
+impl Database {
+    /// Opens or creates the database in `directory`. It holds `open` until its files are closed.
+    pub fn open(directory: &Path, trees: &[Tree], open: TaskTrackerToken) -> Result<Database, StoreError> {
+        let database = fjall::Database::builder(directory)
+            .worker_threads(2)
+            .cache_size(CACHE_BYTES)
+            .max_journaling_size(JOURNAL_BYTES)
+            .journal_compression(CompressionType::None)
+            .open()?;
+        let trees = trees.iter().map(|tree| {
+            let separation = KvSeparationOptions::default().compression(CompressionType::None);
+            let options = KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .with_kv_separation(tree.large_values.then_some(separation));
+            Ok((tree.first_tag, database.keyspace(&tree.first_tag.to_string(), || options)?))
+        });
+        let trees = trees.collect::<Result<_, StoreError>>()?;
+        let shared = Arc::new(Shared { trees, database, _open: open });
+        let latest = DatabaseView { snapshot: shared.database.snapshot(), shared: shared.clone() };
+        Ok(Database { latest: Mutex::new(latest), writing: Mutex::new(()), shared })
+    }
+
+    /// The database after its latest batch.
+    pub fn view(&self) -> DatabaseView {
+        self.latest.lock().unwrap().clone()
+    }
+
+    /// Stores all of `writes` or none.
+    pub fn write(&self, writes: Writes, durability: Durability) -> Result<(), StoreError> {
+        let mut batch = self.shared.database.batch().durability(Some(match durability {
+            Durability::Synced => PersistMode::SyncData,
+            Durability::Later => PersistMode::Buffer,
+        }));
+        for (key, value) in writes {
+            match value {
+                Some(value) => batch.insert(self.shared.tree(&key), &key[..], with_checksum(&key, &value)),
+                None => batch.remove(self.shared.tree(&key), &key[..]),
+            }
+        }
+        let _writing = self.writing.lock().unwrap();
+        batch.commit()?;
+        self.publish();
+        Ok(())
+    }
+
+    /// Fills an empty database from rows in key order, durably, without passing them through its journal.
+    pub fn fill(&self, mut rows: Peekable<impl Iterator<Item = (Bytes, Bytes)>>) -> Result<(), StoreError> {
+        while let Some((first, _)) = rows.peek() {
+            let tree = self.shared.tree(first);
+            let mut ingestion = tree.start_ingestion()?;
+            while let Some((key, value)) = rows.next_if(|(key, _)| self.shared.tree(key) == tree) {
+                ingestion.write(&key[..], with_checksum(&key, &value))?;
+            }
+            ingestion.finish()?;
+        }
+        self.publish();
+        Ok(())
+    }
+
+    /// Makes every earlier batch durable.
+    pub fn sync(&self) -> Result<(), StoreError> {
+        Ok(self.shared.database.persist(PersistMode::SyncData)?)
+    }
+
+    /// The size of its trees, without its journal.
+    pub fn disk_bytes(&self) -> u64 {
+        self.shared.trees.iter().map(|(_, tree)| tree.disk_space()).sum()
+    }
+
+    fn publish(&self) {
+        self.latest.lock().unwrap().snapshot = self.shared.database.snapshot();
+    }
+}
+
+impl Shared {
+    fn tree(&self, key: &[u8]) -> &Keyspace {
+        let tree = self.trees.iter().rfind(|(first_tag, _)| *first_tag <= key[0]);
+        &tree.expect("the first tree starts at tag 0").1
+    }
+}
+
+impl DatabaseView {
+    /// Every row, in key order.
+    pub fn all(&self) -> impl Iterator<Item = Result<(Bytes, Bytes), StoreError>> {
+        self.shared.trees.iter().flat_map(|(_, tree)| self.snapshot.iter(tree)).map(checked_row)
+    }
+
+    /// This view, for reading typed rows.
+    pub fn rows(&self) -> &dyn Rows {
+        self
+    }
+}
+
+impl Rows for DatabaseView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        self.snapshot.get(self.shared.tree(key), key)?.map(|stored| checked(key, stored)).transpose()
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
+        Box::new(self.snapshot.range(self.shared.tree(&keys.start), keys).map(checked_row))
+    }
+}
+
+/// A row's checksum.
+pub fn checksum(key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(key))
+}
+
+fn with_checksum(key: &[u8], value: &[u8]) -> Vec<u8> {
+    [value, &checksum(key, value).to_le_bytes()].concat()
+}
+
+fn checked(key: &[u8], stored: fjall::Slice) -> Result<Bytes, StoreError> {
+    match stored.split_last_chunk::<CHECKSUM_BYTES>() {
+        Some((value, sum)) if *sum == checksum(key, value).to_le_bytes() => {
+            let length = value.len();
+            Ok(Bytes::from_owner(stored).slice(..length))
+        }
+        _ => Err(StoreError::Damaged(format!("row {key:02x?} does not match its checksum"))),
+    }
+}
+
+fn checked_row(row: fjall::Guard) -> Result<(Bytes, Bytes), StoreError> {
+    let (key, stored) = row.into_inner()?;
+    let value = checked(&key, stored)?;
+    Ok((Bytes::from_owner(key), value))
+}
+
+impl From<fjall::Error> for StoreError {
+    fn from(error: fjall::Error) -> StoreError {
+        match error {
+            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => match error.kind()
+            {
+                ErrorKind::NotFound
+                | ErrorKind::UnexpectedEof
+                | ErrorKind::InvalidData
+                | ErrorKind::InvalidInput => StoreError::Damaged(error.to_string()),
+                _ => error.into(),
+            },
+            fjall::Error::Poisoned => StoreError::Failed("a write or sync failed".into()),
+            fjall::Error::Locked => StoreError::Failed("another process has the data open".into()),
+            other => StoreError::Damaged(format!("{other:?}")),
+        }
+    }
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> StoreError {
+        StoreError::Failed(error.to_string())
+    }
+}

@@ -1,0 +1,210 @@
+//! The replicated log and the vote, on disk.
+//!
+//! Every change is one batch that is synced before anyone can read it, on leaders too. The rejoin rule
+//! depends on that: otherwise a leader could commit on an acknowledgement that a follower then forgets, and
+//! lose its own copy before that follower surveys it.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::Path;
+
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use super::database::{Database, DatabaseView, Durability, Tree};
+use crate::ledger::machine::rows::{Changes, Key, Rows, StoreError, decode};
+use crate::ledger::raft::{Entry, LogId, Vote};
+
+const TREES: [Tree; 1] = [Tree { first_tag: 0, large_values: true }];
+
+/// The vote and the log's bounds.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct LogHead {
+    pub vote: Option<Vote>,
+    /// Entries up to this one are gone, and only the state has their effects.
+    pub purged: Option<LogId>,
+    /// The last entry, or `purged` if there is none.
+    pub last: Option<LogId>,
+}
+
+/// Whose history a disk holds. A disk without one is *blank*: new, emptied, or still catching up from that.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    pub format: u32,
+    pub cluster: String,
+    pub coordinators: usize,
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "cluster {} ({} coordinators, data format {})",
+            self.cluster, self.coordinators, self.format
+        )
+    }
+}
+
+fn identity_key() -> Key<Identity> {
+    Key::new(0)
+}
+
+fn head_key() -> Key<LogHead> {
+    Key::new(1)
+}
+
+/// Which directory holds the current state.
+fn generation_key() -> Key<u64> {
+    Key::new(2)
+}
+
+fn entry_key(index: u64) -> Key<Entry> {
+    Key::new(3).at(index)
+}
+
+/// The open log. Only one task at a time may change its entries or its vote.
+pub struct Log(Database);
+
+/// The log at one instant.
+pub struct LogView {
+    pub head: LogHead,
+    view: DatabaseView,
+}
+
+impl Log {
+    /// Opens or creates the log and checks every entry. Also returns their size.
+    pub fn open(directory: &Path, open: TaskTrackerToken) -> Result<(Log, u64), StoreError> {
+        let log = Log(Database::open(directory, &TREES, open)?);
+        let view = log.view()?;
+        let (mut previous, mut bytes) = (view.head.purged, 0);
+        for row in view.view.scan(entry_key(0).bytes..entry_key(u64::MAX).bytes) {
+            let (_, value) = row?;
+            let id = decode::<Entry>(&value)?.log_id;
+            if id.index != previous.next_index() || Some(id) < previous {
+                return Err(StoreError::Damaged(format!("the log has a gap before entry {}", id.index)));
+            }
+            (previous, bytes) = (Some(id), bytes + value.len() as u64);
+        }
+        if previous != view.head.last {
+            return Err(StoreError::Damaged("the end of the log is missing".into()));
+        }
+        // After a crash the system may hold entries that never reached the disk.
+        log.0.sync()?;
+        Ok((log, bytes))
+    }
+
+    pub fn view(&self) -> Result<LogView, StoreError> {
+        let view = self.0.view();
+        Ok(LogView { head: view.rows().row(&head_key())?.unwrap_or_default(), view })
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.0.disk_bytes()
+    }
+
+    pub fn save_vote(&self, vote: Vote) -> Result<(), StoreError> {
+        self.change_head(|head, _| head.vote = Some(vote))
+    }
+
+    /// Stores consecutive entries, in place of everything from the first one's index on.
+    pub fn append(&self, entries: &[Entry]) -> Result<(), StoreError> {
+        let Some(last) = entries.last() else { return Ok(()) };
+        self.change_head(|head, changes| {
+            remove(changes, last.log_id.index + 1..head.last.next_index());
+            for entry in entries {
+                changes.put(entry_key(entry.log_id.index), entry);
+            }
+            head.last = Some(last.log_id);
+        })
+    }
+
+    pub fn truncate_after(&self, last: Option<LogId>) -> Result<(), StoreError> {
+        self.change_head(|head, changes| {
+            if last.next_index() < head.last.next_index() {
+                remove(changes, last.next_index()..head.last.next_index());
+                head.last = last.max(head.purged);
+            }
+        })
+    }
+
+    /// Drops the entries up to `through`. The state must hold their effects durably.
+    pub fn purge(&self, through: LogId) -> Result<(), StoreError> {
+        self.change_head(|head, changes| {
+            remove(changes, head.purged.next_index()..head.last.next_index().min(through.index + 1));
+            head.purged = head.purged.max(Some(through));
+            head.last = head.last.max(head.purged);
+        })
+    }
+
+    /// Makes the log continue a state that has applied `applied`. If the log lacks that entry, then all that
+    /// it holds is either covered by the state or in conflict with it.
+    pub fn continue_from(&self, applied: Option<LogId>) -> Result<(), StoreError> {
+        if self.view()?.holds(applied)? {
+            return Ok(());
+        }
+        self.change_head(|head, changes| {
+            remove(changes, head.purged.next_index()..head.last.next_index());
+            (head.purged, head.last) = (applied, applied);
+        })
+    }
+
+    pub fn save_identity(&self, identity: &Identity) -> Result<(), StoreError> {
+        self.change(|changes| changes.put(identity_key(), identity))
+    }
+
+    pub fn save_generation(&self, generation: u64) -> Result<(), StoreError> {
+        self.change(|changes| changes.put(generation_key(), &generation))
+    }
+
+    fn change_head(&self, change: impl FnOnce(&mut LogHead, &mut Changes)) -> Result<(), StoreError> {
+        let mut head = self.view()?.head;
+        self.change(|changes| {
+            change(&mut head, changes);
+            changes.put(head_key(), &head);
+        })
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Changes)) -> Result<(), StoreError> {
+        let view = self.0.view();
+        let mut changes = Changes::new(&view);
+        change(&mut changes);
+        self.0.write(changes.into_writes(), Durability::Synced)
+    }
+}
+
+fn remove(changes: &mut Changes, indexes: Range<u64>) {
+    indexes.for_each(|index| changes.remove(&entry_key(index).bytes));
+}
+
+impl LogView {
+    pub fn identity(&self) -> Result<Option<Identity>, StoreError> {
+        self.view.rows().row(&identity_key())
+    }
+
+    pub fn generation(&self) -> Result<Option<u64>, StoreError> {
+        self.view.rows().row(&generation_key())
+    }
+
+    /// Whether the log can be read from just after `id`: it has that entry, or was purged exactly that far.
+    pub fn holds(&self, id: Option<LogId>) -> Result<bool, StoreError> {
+        let stored = id.map(|id| self.view.rows().row(&entry_key(id.index))).transpose()?.flatten();
+        Ok(id == self.head.purged || stored.is_some_and(|entry| Some(entry.log_id) == id))
+    }
+
+    /// Those of the entries at `indexes` that the log has, ending with the one that exceeds `bytes_max`.
+    pub fn entries(&self, indexes: Range<u64>, bytes_max: usize) -> Result<Vec<Entry>, StoreError> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let start = indexes.start.max(self.head.purged.next_index());
+        for index in start..indexes.end.min(self.head.last.next_index()) {
+            let stored = self.view.get(&entry_key(index).bytes)?;
+            let stored = stored.ok_or_else(|| StoreError::Damaged(format!("the log lacks entry {index}")))?;
+            entries.push(decode(&stored)?);
+            bytes += stored.len();
+            if bytes > bytes_max {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+}

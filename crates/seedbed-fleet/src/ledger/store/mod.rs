@@ -1,0 +1,234 @@
+//! A coordinator's disk.
+//!
+//! ```text
+//! DATA/founder            Written by `init`, and removed by the first start
+//! DATA/ledger/log/        The identity, the vote and the log
+//! DATA/ledger/state-*/    The state; the log names the current one
+//! DATA/damaged/           A ledger that failed a check, kept until its replacement has caught up
+//! ```
+//!
+//! Opening reads and checks everything. After any error, then or later, the store is closed and nothing more
+//! is acknowledged from it.
+
+mod database;
+mod log;
+mod state;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use tokio::sync::{SetOnce, watch};
+use tokio_util::task::TaskTracker;
+
+use self::log::Log;
+pub use self::log::{Identity, LogView};
+pub use self::state::{State, StateView};
+use super::machine::View;
+use super::machine::rows::StoreError;
+use super::raft::founding_entry;
+use super::rejoin::Report;
+use super::{Position, raft};
+
+/// Changes whenever stored rows or commands change their meaning.
+pub const FORMAT: u32 = 1;
+
+const FOUNDER: &str = "founder";
+const LEDGER: &str = "ledger";
+const DAMAGED: &str = "damaged";
+const LOG: &str = "log";
+
+/// Marks `data` as a founding disk of `cluster`: the only kind that may start without a history.
+pub fn found(data: &Path, cluster: &str) -> io::Result<()> {
+    if data.join(LEDGER).exists() {
+        return Err(io::Error::new(ErrorKind::AlreadyExists, format!("{} holds a ledger", data.display())));
+    }
+    fs::create_dir_all(data)?;
+    let mut file = File::create(data.join(FOUNDER))?;
+    file.write_all(cluster.as_bytes())?;
+    file.sync_all()?;
+    sync_directory(data)
+}
+
+/// Moves a closed, damaged ledger out of the way, which leaves the disk blank.
+pub fn set_aside(data: &Path) -> io::Result<()> {
+    // An earlier one was never replaced, so it holds more than this one does.
+    if data.join(DAMAGED).exists() {
+        fs::remove_dir_all(data.join(LEDGER))?;
+    } else {
+        fs::rename(data.join(LEDGER), data.join(DAMAGED))?;
+    }
+    sync_directory(data)
+}
+
+/// The open log and state.
+pub struct Store {
+    pub log: Log,
+    state: Mutex<Arc<State>>,
+    /// The size of the entries applied since the log was last purged.
+    pub applied_bytes: AtomicU64,
+    /// The first error, after which the store must be closed.
+    pub failure: SetOnce<StoreError>,
+    /// When history was last sent to a peer that is catching up.
+    copied_at: Mutex<Option<Instant>>,
+    data: PathBuf,
+    open: TaskTracker,
+    changes: watch::Sender<Position>,
+}
+
+impl Store {
+    /// Opens the store in `data`, as a blank one if there is none. `open` counts its open databases, and
+    /// `changes` is told of every change to its state.
+    pub fn open(
+        data: &Path,
+        identity: &Identity,
+        open: TaskTracker,
+        changes: watch::Sender<Position>,
+    ) -> Result<Store, StoreError> {
+        let root = data.join(LEDGER);
+        fs::create_dir_all(&root)?;
+        let (log, log_bytes) = Log::open(&root.join(LOG), open.token())?;
+        let state = open_state(&root, &log, &open)?;
+        sync_directory(&root)?;
+        sync_directory(data)?;
+        let store = Store {
+            log,
+            state: Mutex::new(Arc::new(state)),
+            applied_bytes: log_bytes.into(),
+            failure: SetOnce::new(),
+            copied_at: Mutex::new(None),
+            data: data.to_owned(),
+            open,
+            changes,
+        };
+        store.begin_history_if_founder(identity)?;
+        Ok(store)
+    }
+
+    fn begin_history_if_founder(&self, identity: &Identity) -> Result<(), StoreError> {
+        let founder = self.data.join(FOUNDER);
+        if !founder.exists() {
+            return Ok(());
+        }
+        if self.log.view()?.identity()?.is_none() {
+            let cluster = String::from_utf8_lossy(&fs::read(&founder)?).trim().to_owned();
+            self.log.append(&[founding_entry(identity.coordinators)])?;
+            self.log.save_identity(&Identity { cluster, ..*identity })?;
+        }
+        fs::remove_file(founder)?;
+        Ok(sync_directory(&self.data)?)
+    }
+
+    /// Does blocking work off the async threads. An error or a panic is also recorded as the store's failure.
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Store>,
+        work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, StoreError> {
+        let store = self.clone();
+        let result = tokio::task::spawn_blocking(move || work(&store)).await;
+        let result = result.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string())));
+        result.inspect_err(|error| drop(self.failure.set(error.clone())))
+    }
+
+    /// The current generation of the state.
+    pub fn state(&self) -> Arc<State> {
+        self.state.lock().unwrap().clone()
+    }
+
+    /// What a survey learns about this disk.
+    pub fn report(log: &LogView) -> Result<Report, StoreError> {
+        let vote = log.head.vote.map(|vote| vote.leader_id);
+        Ok(Report { vote, last: log.head.last, blank: log.identity()?.is_none() })
+    }
+
+    /// The last entry that the state has applied.
+    pub fn applied(&self) -> Result<Option<raft::LogId>, StoreError> {
+        Ok(self.state().view().meta()?.last_log_id)
+    }
+
+    /// An empty generation to receive a snapshot. It vanishes when dropped, unless it was installed.
+    pub fn new_generation(&self) -> Result<State, StoreError> {
+        let state = State::open(&self.data.join(LEDGER), fastrand::u64(..), self.open.token())?;
+        state.keep(false);
+        Ok(state)
+    }
+
+    /// Makes a filled generation the current one.
+    pub fn install(&self, state: Arc<State>) -> Result<(), StoreError> {
+        sync_directory(&self.data.join(LEDGER))?;
+        // If the next write fails, the log may name either generation.
+        state.keep(true);
+        self.log.save_generation(state.generation)?;
+        let replaced = std::mem::replace(&mut *self.state.lock().unwrap(), state);
+        replaced.keep(false);
+        self.announce()
+    }
+
+    /// Tells the watchers of changes where the state now is.
+    pub fn announce(&self) -> Result<(), StoreError> {
+        self.changes.send_replace(View::new(self.state().view().rows()).position()?);
+        Ok(())
+    }
+
+    /// Records that a peer is copying history, and will next need the entries that follow it.
+    pub fn note_copy(&self) {
+        *self.copied_at.lock().unwrap() = Some(Instant::now());
+    }
+
+    /// Whether a peer has copied history in the last `span`.
+    pub fn copied_within(&self, span: Duration) -> bool {
+        self.copied_at.lock().unwrap().is_some_and(|at| at.elapsed() < span)
+    }
+
+    /// Records that this disk has caught up, and so is blank no more.
+    pub fn adopt(&self, identity: &Identity) -> Result<(), StoreError> {
+        if self.log.view()?.identity()?.is_none() {
+            self.log.save_identity(identity)?;
+        }
+        remove_if_present(&self.data.join(DAMAGED))
+    }
+}
+
+/// Opens and checks the generation that the log names, removes any others, and fits the log to it.
+fn open_state(root: &Path, log: &Log, open: &TaskTracker) -> Result<State, StoreError> {
+    let named = log.view()?.generation()?;
+    let generation = named.unwrap_or_else(|| fastrand::u64(..));
+    let directory = State::directory(root, generation);
+    if named.is_some() && !directory.exists() {
+        return Err(StoreError::Damaged(format!("{} is missing", directory.display())));
+    }
+    let state = State::open(root, generation, open.token())?;
+    state.view().read_all(|_, _| true)?;
+    let applied = state.view().meta()?.last_log_id;
+    if applied < log.view()?.head.purged {
+        return Err(StoreError::Damaged("the state is older than the start of the log".into()));
+    }
+    state.sync()?;
+    log.continue_from(applied)?;
+    if named.is_none() {
+        log.save_generation(generation)?;
+    }
+    for entry in fs::read_dir(root)? {
+        let path = entry?.path();
+        if path.is_dir() && path != directory && path != root.join(LOG) {
+            remove_if_present(&path)?;
+        }
+    }
+    Ok(state)
+}
+
+fn remove_if_present(directory: &Path) -> Result<(), StoreError> {
+    match fs::remove_dir_all(directory) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn sync_directory(directory: &Path) -> io::Result<()> {
+    File::open(directory)?.sync_all()
+}

@@ -1,0 +1,179 @@
+//! The state machine's rows, on disk.
+//!
+//! The state is its own snapshot: a view of it, streamed row by row. It is not synced as it is written, since
+//! the log can always rebuild what is missing, but it is synced before the log is purged.
+//!
+//! A row's checksum cannot show that the row itself is gone, which a damaged journal can cause without any
+//! error. So the state keeps the sum of all its rows' checksums, and compares it whenever it reads them all:
+//! on opening, and on sending or receiving a snapshot.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use serde::{Deserialize, Serialize};
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use super::database::{Database, DatabaseView, Durability, Tree, checksum};
+use crate::ledger::machine::Machine;
+use crate::ledger::machine::rows::{Key, Rows, StoreError, decode, encode};
+use crate::ledger::machine::schema::tag;
+use crate::ledger::raft::{Entry, SnapshotMeta, StoredMembership};
+use crate::ledger::{Answer, Position};
+
+const TREES: [Tree; 4] = [
+    Tree { first_tag: 0, large_values: false },
+    Tree { first_tag: tag::VERDICT, large_values: false },
+    Tree { first_tag: tag::TRACE, large_values: false },
+    Tree { first_tag: tag::CHUNK, large_values: true },
+];
+
+/// Written with every batch.
+#[derive(Default, Serialize, Deserialize)]
+struct StateHead {
+    meta: SnapshotMeta,
+    /// The wrapping sum of the checksums of all other rows.
+    sum: u64,
+}
+
+fn head_key() -> Key<StateHead> {
+    Key::new(0)
+}
+
+/// One generation of the state. Installing a snapshot starts another.
+pub struct State {
+    database: Database,
+    pub generation: u64,
+    directory: Directory,
+}
+
+/// A directory that is removed once it is closed, unless it is to be kept.
+struct Directory {
+    path: PathBuf,
+    keep: AtomicBool,
+}
+
+impl Drop for Directory {
+    fn drop(&mut self) {
+        if !*self.keep.get_mut() {
+            // What cannot be removed now is removed when the store is next opened.
+            let _ = fs::remove_dir_all(&self.path);
+        }
+    }
+}
+
+impl State {
+    /// Opens or creates one generation under `root`.
+    pub fn open(root: &Path, generation: u64, open: TaskTrackerToken) -> Result<State, StoreError> {
+        let path = State::directory(root, generation);
+        let database = Database::open(&path, &TREES, open)?;
+        Ok(State { database, generation, directory: Directory { path, keep: AtomicBool::new(true) } })
+    }
+
+    pub fn directory(root: &Path, generation: u64) -> PathBuf {
+        root.join(format!("state-{generation:016x}"))
+    }
+
+    /// Decides whether this generation stays on disk after it is dropped.
+    pub fn keep(&self, keep: bool) {
+        self.directory.keep.store(keep, Ordering::Relaxed);
+    }
+
+    /// The state now. The view must be dropped before `self`.
+    pub fn view(&self) -> StateView {
+        StateView(self.database.view())
+    }
+
+    pub fn sync(&self) -> Result<(), StoreError> {
+        self.database.sync()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.database.disk_bytes()
+    }
+
+    /// Applies committed entries in one batch, and answers each.
+    pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Vec<Answer>>, StoreError> {
+        let stored = self.view();
+        let mut head = stored.head()?;
+        let mut machine = Machine::new(stored.rows())?;
+        let mut answers = Vec::with_capacity(entries.len());
+        for entry in entries {
+            head.meta.last_log_id = Some(entry.log_id);
+            answers.push(match &entry.payload {
+                EntryPayload::Normal(proposal) => {
+                    let position = Position { index: entry.log_id.index, tenure: proposal.tenure };
+                    machine.apply(position, decode(&proposal.commands)?)?
+                }
+                EntryPayload::Membership(members) => {
+                    head.meta.last_membership = StoredMembership::new(Some(entry.log_id), members.clone());
+                    Vec::new()
+                }
+                EntryPayload::Blank => Vec::new(),
+            });
+        }
+        let mut writes = machine.finish();
+        for (key, new) in &writes {
+            let share = |value: &Option<Bytes>| value.as_ref().map_or(0, |value| checksum(key, value));
+            head.sum = head.sum.wrapping_sub(share(&stored.0.get(key)?)).wrapping_add(share(new));
+        }
+        writes.insert(head_key().bytes, Some(encode(&head)));
+        self.database.write(writes, Durability::Later)?;
+        Ok(answers)
+    }
+
+    /// Fills this empty generation with another coordinator's rows. Returns whether they were all there.
+    pub fn fill(&self, rows: impl Iterator<Item = (Bytes, Bytes)>) -> Result<bool, StoreError> {
+        let mut sum = Sum::default();
+        self.database.fill(rows.inspect(|(key, value)| sum.add(key, value)).peekable())?;
+        let head = self.view().head()?;
+        Ok(head.meta.last_log_id.is_some() && head.sum == sum.0)
+    }
+}
+
+/// The state at one instant.
+pub struct StateView(DatabaseView);
+
+impl StateView {
+    pub fn rows(&self) -> &dyn Rows {
+        &self.0
+    }
+
+    /// What has been applied.
+    pub fn meta(&self) -> Result<SnapshotMeta, StoreError> {
+        Ok(self.head()?.meta)
+    }
+
+    /// Checks every row and hands it to `take`, until that returns false. Fails if any is missing.
+    pub fn read_all(&self, mut take: impl FnMut(Bytes, Bytes) -> bool) -> Result<(), StoreError> {
+        let mut sum = Sum::default();
+        for row in self.0.all() {
+            let (key, value) = row?;
+            sum.add(&key, &value);
+            if !take(key, value) {
+                return Ok(());
+            }
+        }
+        if sum.0 != self.head()?.sum {
+            return Err(StoreError::Damaged("rows of the state are missing or out of date".into()));
+        }
+        Ok(())
+    }
+
+    fn head(&self) -> Result<StateHead, StoreError> {
+        Ok(self.rows().row(&head_key())?.unwrap_or_default())
+    }
+}
+
+#[derive(Default)]
+struct Sum(u64);
+
+impl Sum {
+    fn add(&mut self, key: &[u8], value: &[u8]) {
+        if key[0] >= tag::GLOBALS {
+            self.0 = self.0.wrapping_add(checksum(key, value));
+        }
+    }
+}

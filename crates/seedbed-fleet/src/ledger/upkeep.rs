@@ -1,0 +1,56 @@
+//! The two chores of a running coordinator: purging its log, and, as leader, tidying the ledger.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::raft::Raft;
+use super::replica::{Life, Replica};
+use super::store::Store;
+use super::{Applied, Command, handle};
+
+const PURGE_INTERVAL: Duration = Duration::from_millis(50);
+/// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
+/// snapshot would be gone by the time that it arrived, and the peer would need another.
+const COPY_GRACE: Duration = Duration::from_secs(3);
+const TIDY_INTERVAL: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
+/// up to where the state was synced the time before, and syncs it again.
+pub async fn purge_log(store: &Store, raft: &Raft, log_bytes: u64) -> Infallible {
+    loop {
+        sleep(PURGE_INTERVAL).await;
+        if store.applied_bytes.load(Ordering::Relaxed) <= log_bytes / 2 || store.copied_within(COPY_GRACE) {
+            continue;
+        }
+        store.applied_bytes.store(0, Ordering::Relaxed);
+        let synced = raft.metrics().borrow_watched().snapshot;
+        // These fail only when Raft has stopped, which ends this task too.
+        if let Some(synced) = synced {
+            let _ = raft.trigger().purge_log(synced.index).await;
+        }
+        let _ = raft.trigger().snapshot().await;
+    }
+}
+
+/// While leading, writes a `Tidy` every minute, after a submission or deletion, and until nothing is left.
+pub async fn tidy(replica: &Replica, life: &Life) -> Infallible {
+    let settings = &replica.config.settings;
+    let mut counted_to = Instant::now();
+    loop {
+        let _ = timeout(TIDY_INTERVAL, replica.untidy.notified()).await;
+        // Time is counted even if the write then fails. Losing some keeps a sweep longer, which is harmless.
+        let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
+        let keep_for = DAY * settings.keep_days;
+        let command = Command::Tidy { elapsed, keep_for, keep_sweeps: settings.keep_sweeps.get() };
+        if let Ok((answers, _)) = handle::propose(replica, life, &[command]).await
+            && answers == [Ok(Applied::New)]
+        {
+            replica.untidy.notify_one();
+        }
+    }
+}

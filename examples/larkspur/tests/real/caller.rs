@@ -1,0 +1,105 @@
+//! A peer that a test drives one packet at a time, built from the wire format alone.
+
+use std::net::{SocketAddr, UdpSocket};
+
+use larkspur::cipher::{self, Key, Masking};
+use larkspur::curve::{self, KeyPair};
+use larkspur::wire::message::{Body, Message};
+use larkspur::wire::packet::{self, Auth, Handshake, Header, Packet};
+use larkspur::wire::record::Record;
+use seedbed_node::secs;
+
+use crate::running::Running;
+
+pub const PING: Message = Message { request_id: b"ping", body: Body::Ping { seq: 1 } };
+
+pub struct Caller {
+    socket: UdpSocket,
+    key: KeyPair,
+    pub record: Record,
+    node: Record,
+    /// To write with, and to read with.
+    keys: [Key; 2],
+    sent: u8,
+    message: Vec<u8>,
+}
+
+fn bind() -> UdpSocket {
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(secs(60))).unwrap();
+    socket
+}
+
+impl Caller {
+    /// A caller with no session.
+    pub fn new(number: u8, node: &Running) -> Caller {
+        let (socket, key) = (bind(), KeyPair::new([number; 32]));
+        let record = Record::sign(&key, 1, socket.local_addr().unwrap(), &[]).unwrap();
+        let node = Record::verify(&node.record.bytes).unwrap().keep();
+        Caller { socket, key, record, node, keys: [[0; 16]; 2], sent: 0, message: Vec::new() }
+    }
+
+    /// A caller that has completed a handshake.
+    pub fn connected(number: u8, node: &Running) -> Caller {
+        let mut caller = Caller::new(number, node);
+        let challenge = caller.draw_challenge();
+        caller.answer(&challenge, &PING);
+        assert_eq!(caller.receive().request_id, PING.request_id);
+        caller
+    }
+
+    pub fn addr(&self) -> SocketAddr {
+        self.socket.local_addr().unwrap()
+    }
+
+    /// Moves to another port, keeping its keys.
+    pub fn move_away(&mut self) {
+        self.socket = bind();
+    }
+
+    pub fn send(&mut self, message: &Message) {
+        self.send_with(Auth::Message { source: self.record.id }, message);
+    }
+
+    /// Sends a ping, and returns the data of the challenge that must follow.
+    pub fn draw_challenge(&mut self) -> Vec<u8> {
+        self.send(&PING);
+        self.next_packet(|packet| {
+            assert!(matches!(packet.header.auth, Auth::Challenge { .. }), "{packet:?}");
+            packet.header_bytes.to_vec()
+        })
+    }
+
+    pub fn answer(&mut self, challenge: &[u8], message: &Message) {
+        let (ephemeral, record) = (KeyPair::new([self.sent; 32]), self.record.clone());
+        let shared = ephemeral.agree(&self.node.key).unwrap();
+        self.keys = cipher::derive_keys(&shared, challenge, &record.id, &self.node.id);
+        let ephemeral = &ephemeral.public();
+        let signature = &self.key.sign(&curve::identity_proof(challenge, ephemeral, &self.node.id));
+        let handshake = Handshake { source: record.id, signature, ephemeral, record: &record.bytes };
+        self.send_with(Auth::Handshake(handshake), message);
+    }
+
+    /// The next message, which must be under the latest keys.
+    pub fn receive(&mut self) -> Message<'_> {
+        let mut message = Vec::new();
+        assert!(self.next_packet(|packet| packet.open(&self.keys[1], &mut message)));
+        self.message = message;
+        Message::decode(&self.message).unwrap()
+    }
+
+    fn send_with(&mut self, auth: Auth, message: &Message) {
+        self.sent += 1;
+        let (nonce, mut datagram) = ([self.sent; 12], Vec::new());
+        Header { iv: [self.sent; 16], nonce, auth }.write(&mut datagram);
+        packet::seal(&mut datagram, &self.keys[0], &nonce, message);
+        packet::mask(&mut datagram, &self.node.id);
+        self.socket.send_to(&datagram, self.node.addr.unwrap()).unwrap();
+    }
+
+    fn next_packet<T>(&self, read: impl FnOnce(&Packet) -> T) -> T {
+        let (mut datagram, mut scratch) = ([0; 2000], Default::default());
+        let len = self.socket.recv(&mut datagram).unwrap();
+        read(&Packet::unmask(&datagram[..len], &Masking::new(&self.record.id), &mut scratch).unwrap())
+    }
+}

@@ -4,7 +4,6 @@ use crate::text::{grouped, rounded};
 use crate::{Status, Tally};
 use anstyle::AnsiColor;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use std::io::Write;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -84,6 +83,5 @@ pub fn say(text: &str) {
         });
         painted.unwrap_or_else(|| format!("{line}\n"))
     };
-    // A closed standard error is no reason to lose a sweep's verdicts or its exit status.
-    let _ = anstream::stderr().write_all(text.lines().map(paint).collect::<String>().as_bytes());
+    anstream::eprint!("{}", text.lines().map(paint).collect::<String>());
 }

@@ -137,9 +137,9 @@ function follow(pair) {
   layOut({ ...state, scope: { show: "pair", pair } });
 }
 
-/** @param {Timeline} timeline */
-function switchTo(timeline) {
-  layOut(parseState(`schedule=${timeline.name}`));
+/** @param {string} schedule */
+function switchTo(schedule) {
+  layOut(parseState(`schedule=${schedule}`));
 }
 
 /** @param {number | null} index */
@@ -147,8 +147,8 @@ function selectIfAny(index) {
   if (index !== null && index >= 0) select(index);
 }
 
-/** @type {Map<string, (event: LogEvent) => void>} */
-const keys = new Map([
+/** @type {[string, (selected: LogEvent) => unknown][]} */
+const keys = [
   ["ArrowDown", () => step(1)],
   ["ArrowUp", () => step(-1)],
   ["j", () => step(1)],
@@ -161,18 +161,18 @@ const keys = new Map([
   ["ArrowRight", () => selectIfAny(state.timeline.events.findIndex(({ cause }) => cause === state.selected))],
   ["d", () => selectIfAny(diagram.rows.findLast((at) => at < state.selected && state.timeline.events[at].decision) ?? null)],
   ["p", ({ node, peer }) => node !== null && follow([node, peer ?? node])],
-  ["s", () => switchTo(timelines[(timelines.indexOf(state.timeline) + 1) % timelines.length])],
-]);
+  ["s", () => switchTo(timelines[(timelines.indexOf(state.timeline) + 1) % timelines.length].name)],
+];
 
 document.addEventListener("keydown", (press) => {
-  const action = keys.get(press.key);
+  const action = keys.find(([key]) => key === press.key)?.[1];
   if (!action || press.ctrlKey || press.metaKey || press.altKey || press.target instanceof HTMLSelectElement) return;
   press.preventDefault();
   action(state.timeline.events[state.selected]);
 });
 byId("controls").addEventListener("click", ({ target }) => {
   const { schedule, show } = /** @type {HTMLElement} */ (target).dataset;
-  if (schedule) layOut(parseState(`schedule=${schedule}`));
+  if (schedule) switchTo(schedule);
   if (show === "all" || show === "concerned") layOut({ ...state, scope: { show } });
   if (show === "causes") layOut({ ...state, scope: { show, of: state.selected } });
   if (show === "pair") follow(pairSelects.map((end) => end.selectedIndex));

@@ -1,0 +1,40 @@
+use crate::fixture::*;
+use etherparse::{SlicedPacket, TransportSlice};
+use pcap_file::pcapng::blocks::enhanced_packet::EnhancedPacketOption;
+use pcap_file::pcapng::blocks::opt_common::CommonOption;
+use pcap_file::pcapng::{Block, PcapNgReader};
+use seedbed_report::{Capture, Names};
+
+#[test]
+fn a_capture_has_each_send_once_with_its_fate_in_comments() {
+    let (reproduction, log) = race(0, "reply-whole");
+    let mut file = Vec::new();
+    let mut capture = Capture::new(&mut file, Names::new(&reproduction.participants)).unwrap();
+    log.entries.iter().for_each(|entry| capture.push(entry).unwrap());
+    assert_eq!(capture.finish().unwrap(), 5);
+
+    let (mut reader, mut packets) = (PcapNgReader::new(&file[..]).unwrap(), Vec::new());
+    while let Some(block) = reader.next_block() {
+        let (Block::EnhancedPacket(packet), _) = block.unwrap() else { continue };
+        let Some(TransportSlice::Udp(udp)) = SlicedPacket::from_ip(&packet.data).unwrap().transport else {
+            panic!()
+        };
+        assert_eq!((udp.destination_port(), udp.payload()), (9000, &[1, 2, 3][..]));
+        let comments = packet.options.iter().map(|option| match option {
+            EnhancedPacketOption::Common(CommonOption::Comment(text)) => text.to_string(),
+            other => panic!("{other:?}"),
+        });
+        packets.push((packet.timestamp.as_millis(), comments.collect::<Vec<_>>()));
+    }
+    assert_eq!(packets.iter().map(|(time, _)| *time).collect::<Vec<_>>(), [10, 20, 20, 20, 22]);
+    assert_eq!(
+        packets[1].1,
+        [
+            "bob#2 -> ada: Nodes req=7 part 1/3 sent",
+            "* 0.020000s Nodes req=7 part 1/3 duplicated",
+            "0.030000s Nodes req=7 part 1/3 delivered",
+            "0.032000s Nodes req=7 part 1/3 delivered",
+        ]
+    );
+    assert_eq!(packets[4].1, ["ada -> bob: Ping sent", "0.025000s Ping dropped"]);
+}

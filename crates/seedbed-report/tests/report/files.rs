@@ -1,0 +1,74 @@
+use crate::fixture::*;
+use pulldown_cmark::{Event, Options, Parser, Tag};
+use seedbed_report::{Output, Reporter, Tally};
+use std::fs;
+
+fn written(name: &str, word: &str) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    report_eventful_sweep(folder.path(), word);
+    fs::read_to_string(folder.path().join(name)).unwrap()
+}
+
+#[test]
+fn junit_is_well_formed_and_red_for_everything_but_passes() {
+    let xml = written("junit.xml", HOSTILE);
+    let document = roxmltree::Document::parse(&xml).unwrap();
+    let cases: Vec<_> = document
+        .descendants()
+        .filter(|node| node.has_tag_name("testcase"))
+        .map(|case| (case.attribute("name").unwrap(), case.first_element_child().unwrap().tag_name().name()))
+        .collect();
+    assert_eq!(
+        cases,
+        [
+            ("passing runs", "system-out"),
+            ("seed 0 (run 0)", "failure"),
+            ("seed 1 (run 1)", "failure"),
+            ("seed 2 (run 2)", "failure"),
+            ("seed 3 (run 3)", "failure"),
+            ("seed 4 (run 4)", "error"),
+            ("audit of run 9", "failure"),
+            ("pending runs", "error"),
+        ]
+    );
+    assert!(xml.contains("94 runs passed"));
+}
+
+#[test]
+fn hostile_text_leaves_the_markdown_structure_alone() {
+    let structure = |markdown: &str| -> Vec<String> {
+        let outline = |event| match event {
+            Event::Code(_) => "code".into(),
+            Event::Text(_) => "text".into(),
+            other => format!("{other:?}"),
+        };
+        Parser::new_ext(markdown, Options::ENABLE_TABLES).map(outline).collect()
+    };
+    let (plain, hostile) = (written("summary.md", "reply-whole"), written("summary.md", HOSTILE));
+
+    assert_eq!(structure(&hostile), structure(&plain));
+    assert!(
+        plain.starts_with(
+            "## DIVERGED 100 runs: 94 passed, 3 failed, 1 diverged, 1 inconclusive, 1 pending\n"
+        )
+    );
+    let tables = Parser::new_ext(&plain, Options::ENABLE_TABLES)
+        .filter(|event| matches!(event, Event::Start(Tag::Table(_))));
+    assert_eq!(tables.count(), 6);
+}
+
+#[test]
+fn hostile_text_opens_no_element_in_either_page() {
+    for name in ["report.html", "run-1.html"] {
+        let page = written(name, HOSTILE);
+        assert!(page.contains("img src=x") && !page.contains("<img") && !page.contains("<!--"), "{name}");
+    }
+}
+
+#[test]
+fn a_report_that_cannot_be_written_is_an_error_that_names_the_file() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let output = Output { folder: Some(file.path().into()), ..Output::default() };
+    let error = Reporter::start(Tally::new(1), output).finish().unwrap_err();
+    assert!(error.to_string().contains("junit.xml"), "{error}");
+}

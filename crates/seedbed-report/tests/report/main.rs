@@ -1,0 +1,7 @@
+//! The reports, from made-up traces and verdicts. `web/test` drives the two pages in a browser.
+
+mod capture;
+mod files;
+mod fixture;
+mod story;
+mod tally;

@@ -1,0 +1,160 @@
+use crate::fixture::*;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+use seedbed_format::{Digest, End, FailureSummary, Outcome, Shrunk, Verdict};
+use seedbed_report::json::{ReplayLine, SummaryLine, VerdictLine};
+use seedbed_report::{Audits, Saved, Status, Tally};
+use serde_json::{json, to_value};
+use std::path::Path;
+
+fn verdict(outcome: Outcome) -> Verdict {
+    Verdict { outcome, ..trace("", 0, passed()).verdict().0 }
+}
+
+fn failure(cause: &str, nodes: u32) -> Verdict {
+    let shrunk = Shrunk { nodes, decisions: 1 };
+    let failure = FailureSummary { check: "check".into(), cause: cause.into(), message: "so".into(), shrunk };
+    Verdict { failure: Some(failure), ..verdict(Outcome::Fail) }
+}
+
+fn sometimes(held: bool) -> Verdict {
+    let mut verdict = verdict(Outcome::Pass);
+    verdict.coverage.sometimes.insert("retried".into(), held);
+    verdict
+}
+
+fn record(tally: &mut Tally, number: u64, scenario: &str, verdict: &Verdict) -> bool {
+    tally.record(Saved { number, run: &trace(scenario, number, passed()).run, verdict, artifact: None })
+}
+
+fn tally_of(planned: u64, verdicts: &[Verdict]) -> Tally {
+    let mut tally = Tally::new(planned);
+    verdicts
+        .iter()
+        .zip(0..)
+        .for_each(|(verdict, number)| assert!(record(&mut tally, number, "network", verdict)));
+    tally
+}
+
+#[test]
+fn the_worst_verdict_sets_the_exit_status() {
+    let worsening = [Outcome::Pass, Outcome::Inconclusive, Outcome::Fail, Outcome::Diverged].map(verdict);
+    let codes = [1, 2, 3, 4].map(|count| tally_of(count as u64, &worsening[..count]).status().code());
+    assert_eq!(codes, [0, 106, 100, 107]);
+}
+
+#[test]
+fn passes_are_not_green_until_every_run_and_audit_agrees() {
+    let mut tally = tally_of(2, &[verdict(Outcome::Pass)]);
+    assert_eq!(tally.status(), Status::Inconclusive);
+
+    record(&mut tally, 1, "network", &verdict(Outcome::Pass));
+    tally.unfinished(1, "the worker was lost");
+    assert_eq!(tally.status(), Status::Passed);
+
+    tally.audits(Audits { done: 0, pending: 1 });
+    assert_eq!(tally.status(), Status::Inconclusive);
+
+    tally.audits(Audits { done: 1, pending: 0 });
+    tally.mismatch(1, "event 7 differs");
+    assert_eq!(tally.status(), Status::Diverged);
+}
+
+#[test]
+fn a_sometimes_must_hold_in_one_run_of_its_own_scenario() {
+    assert_eq!(tally_of(2, &[sometimes(true), sometimes(false)]).status(), Status::Passed);
+    assert_eq!(tally_of(2, &[sometimes(false)]).unmet(), []);
+
+    let mut tally = tally_of(2, &[sometimes(false)]);
+    record(&mut tally, 1, "storm", &sometimes(true));
+    assert_eq!((tally.status(), tally.unmet()), (Status::Failed, vec![("network", "retried")]));
+    assert_eq!(tally.excusing_sometimes().status(), Status::Passed);
+}
+
+#[test]
+fn the_closing_report_names_each_cause_and_what_was_never_exercised() {
+    let mut pass = verdict(Outcome::Pass);
+    pass.coverage.reached.insert("crossed handshakes".into(), 1200);
+    pass.coverage.exercised.extend([("idle".into(), 0), ("busy".into(), 5)]);
+    let report =
+        tally_of(5, &[failure("late", 9), failure("late", 2), failure("early", 4), pass]).to_string();
+
+    for expected in [
+        "1,200 in 1 run\n",
+        "Never exercised: idle in network\n",
+        "FAIL check: late (2 runs)\n  so\n  smallest: run 1: network, seed 1, shrunk to 2 nodes and 1 decision\n",
+        "FAIL check: early (1 run)\n",
+        "FAIL 5 runs: 1 passed, 3 failed, 0 diverged, 0 inconclusive, 1 pending\n",
+    ] {
+        assert!(report.contains(expected), "no {expected:?} in:\n{report}");
+    }
+    assert!(!report.contains("busy"));
+}
+
+#[test]
+fn failures_beyond_the_limit_on_groups_are_still_counted() {
+    let failures: Vec<_> = (0..1500).map(|cause| failure(&cause.to_string(), 2)).collect();
+    let report = tally_of(1500, &failures).to_string();
+    assert!(
+        report.contains("… and 980 more") && report.contains("500 runs with yet other causes"),
+        "{report}"
+    );
+    assert!(report.contains("1,500 failed") && report.len() < 10_000);
+}
+
+#[test]
+fn json_lines_keep_the_names_that_scripts_rely_on() {
+    let line = |end| {
+        let trace = trace("network", u64::MAX, end);
+        let (verdict, file) = trace.verdict();
+        let artifact = verdict.failure.as_ref().map(|_| Path::new("out/a.seedbed"));
+        let line =
+            to_value(VerdictLine::from(Saved { number: 17, run: &trace.run, verdict: &verdict, artifact }));
+        assert_eq!(line.as_ref().unwrap()["checksum"], Digest::of(&file).to_string());
+        line.unwrap()
+    };
+    let has = |line: serde_json::Value, fields: serde_json::Value| {
+        fields
+            .as_object()
+            .unwrap()
+            .iter()
+            .for_each(|(name, value)| assert_eq!(line.get(name), Some(value), "{name}"));
+    };
+    has(
+        line(failed("reply-whole", 0)),
+        json!({"type": "verdict", "run": 17, "scenario": "network", "seed": "18446744073709551615", "outcome": "fail",
+            "check": "reply-whole", "nodes": 500, "datagrams": 9, "cpu_s": 0.0, "attempts": 1,
+            "artifact": "out/a.seedbed", "shrunk": {"nodes": 2, "decisions": 2}}),
+    );
+    has(line(End::Inconclusive(vec![])), json!({"outcome": "inconclusive", "log_hash": null}));
+    assert!(["check", "shrunk", "artifact"].iter().all(|name| line(passed()).get(name).is_none()));
+    has(
+        to_value(SummaryLine::new(Some("s"), &tally_of(1, &[sometimes(false)]))).unwrap(),
+        json!({"type": "summary", "sweep": "s", "planned": 1, "pass": 1, "fail": 0, "diverged": 0, "inconclusive": 0,
+            "pending": 0, "audits_pending": 0, "audit_mismatches": 0, "unmet": ["retried"]}),
+    );
+    let replay =
+        ReplayLine { outcome: "fail", check: Some("c"), log_hash: Some(Digest([0; 32])), reproduced: true };
+    has(
+        to_value(replay).unwrap(),
+        json!({"type": "replay", "outcome": "fail", "check": "c", "log_hash": "0".repeat(64), "reproduced": true}),
+    );
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn neither_order_nor_repeats_change_the_report(
+        sizes in prop::collection::vec(0..4u32, 100),
+        arrivals in Just((0..200u64).collect::<Vec<_>>()).prop_shuffle(),
+    ) {
+        let of_size = |&size: &u32| if size == 0 { verdict(Outcome::Pass) } else { failure(&(size % 2).to_string(), size) };
+        let verdicts: Vec<_> = sizes.iter().map(of_size).collect();
+        let mut tally = Tally::new(100);
+        let arrive = |&arrival: &u64| record(&mut tally, arrival / 2, "network", &verdicts[arrival as usize / 2]);
+
+        prop_assert_eq!(arrivals.iter().map(arrive).filter(|&counted| counted).count(), 100);
+        prop_assert_eq!(tally.to_string(), tally_of(100, &verdicts).to_string());
+    }
+}

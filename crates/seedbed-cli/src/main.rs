@@ -10,6 +10,7 @@ mod keep;
 mod list;
 mod replay;
 mod run;
+mod wrappers;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -47,6 +48,7 @@ enum Command {
     Run(run::Args),
     Replay(replay::Args),
     Keep(keep::Args),
+    Sandbox(wrappers::Sandbox),
     /// Print a script that completes seedbed's commands in a shell
     #[command(after_help = "Example:\n  source <(seedbed completions bash)")]
     Completions {
@@ -63,6 +65,7 @@ fn main() -> ExitCode {
         Command::Run(args) => args.execute(json),
         Command::Replay(args) => args.execute(json),
         Command::Keep(args) => args.execute(json),
+        Command::Sandbox(args) => args.execute(),
         Command::Completions { shell } => completions(shell),
     };
     result.unwrap_or_else(|error| exit::report(&error))

@@ -131,6 +131,8 @@ fn execute(build: &File, arguments: &[OsString]) -> std::io::Result<Infallible> 
 
 fn confine(build: Option<&File>, secret: &Path) -> Result<()> {
     rustix::process::nice(NICENESS)?;
+    // When the machine runs out of memory, the kernel should take a run and spare the worker.
+    std::fs::write("/proc/self/oom_score_adj", "1000").context("cannot write /proc/self/oom_score_adj")?;
     let is_root = rustix::process::geteuid().is_root();
     if is_root {
         become_nobody().context("cannot switch to the user `nobody`")?;

@@ -4,7 +4,7 @@
 //! so nothing is synced, and an emptied, old or damaged directory only costs a download. The least
 //! recently used builds are deleted to stay within a budget; builds in use are never deleted.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, FileTimes, Permissions};
 use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -41,7 +41,8 @@ impl CachedBuild {
     fn pin(path: PathBuf) -> io::Result<Self> {
         let file = File::open(&path)?;
         file.lock_shared()?;
-        file.set_modified(SystemTime::now())?;
+        // Not the time of modification, which tells a runner that its build was replaced.
+        file.set_times(FileTimes::new().set_accessed(SystemTime::now()))?;
         Ok(Self { path, _pin: file })
     }
 }
@@ -91,7 +92,7 @@ impl Cache {
             .filter(|entry| entry.file_name().as_encoded_bytes().ends_with(SUFFIX.as_bytes()))
             .filter_map(|entry| {
                 let metadata = entry.metadata().ok()?;
-                Some((metadata.modified().ok()?, metadata.len(), entry.path()))
+                Some((metadata.accessed().ok()?, metadata.len(), entry.path()))
             })
             .collect();
         files.sort();

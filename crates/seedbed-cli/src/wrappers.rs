@@ -1,0 +1,26 @@
+//! The hidden commands through which seedbed starts other programs. Each changes its own process and then
+//! becomes the program, which needs no unsafe code between `fork` and `exec`.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use seedbed_fleet::sandbox;
+
+/// Run a build as a worker does: unprivileged, without files or network
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Sandbox {
+    /// Refuse to go on if this file is still readable
+    #[arg(long, value_name = "FILE")]
+    hide: PathBuf,
+    /// The build and its arguments; without them, only try the sandbox
+    #[arg(last = true)]
+    command: Vec<OsString>,
+}
+
+impl Sandbox {
+    pub fn execute(self) -> anyhow::Result<ExitCode> {
+        sandbox::enter(&self.hide, &self.command).map(|()| ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,138 @@
+//! Each guard of the workers' sandbox, with a shell in the place of a build.
+//!
+//! Every forbidden act is first done without the sandbox, to show that it would work. Run by root, the
+//! tests cover both a root worker and an ordinary one.
+
+use std::fs::{self, File};
+use std::net::{TcpListener, UdpSocket};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{MetadataExt, chown};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, Output, Stdio};
+
+const ORDINARY_USER: u32 = 54_321;
+
+/// A user, with a private directory that holds a key, and an idle process that stands for the worker.
+struct Worker {
+    user: u32,
+    directory: tempfile::TempDir,
+    process: Child,
+}
+
+fn workers() -> Vec<Worker> {
+    let own = fs::metadata("/proc/self").unwrap().uid();
+    let users = if own == 0 { vec![0, ORDINARY_USER] } else { vec![own] };
+    users.into_iter().map(Worker::new).collect()
+}
+
+impl Worker {
+    fn new(user: u32) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let key = directory.path().join("key");
+        fs::write(&key, "secret\n").unwrap();
+        for path in [directory.path(), &key] {
+            chown(path, Some(user), None).unwrap();
+        }
+        let process =
+            Command::new("cat").uid(user).current_dir(&directory).stdin(Stdio::piped()).spawn().unwrap();
+        Self { user, directory, process }
+    }
+
+    fn run(&self, words: &[&str]) -> Output {
+        let mut command = Command::new(words[0]);
+        command.args(&words[1..]).uid(self.user).current_dir(&self.directory).env("TOKEN", "secret");
+        command.output().unwrap()
+    }
+
+    fn run_confined(&self, hidden: &str, words: &[&str]) -> Output {
+        // By descriptor, because an ordinary user may be unable to reach root's target directory.
+        let seedbed = File::open(env!("CARGO_BIN_EXE_seedbed")).unwrap();
+        let path = format!("/proc/self/fd/{}", seedbed.as_raw_fd());
+        self.run(&[&[&path, "sandbox", "--hide", hidden, "--"], words].concat())
+    }
+
+    #[track_caller]
+    fn assert_forbids(&self, words: &[&str]) {
+        let (confined, free) = (self.run_confined("key", words), self.run(words));
+        assert!(free.status.success(), "{words:?} fails even without the sandbox: {free:?}");
+        assert!(!confined.status.success(), "user {} can run {words:?} in the sandbox", self.user);
+        assert!(!confined.stderr.starts_with(b"error:"), "{words:?} never started: {confined:?}");
+    }
+
+    #[track_caller]
+    fn assert_forbids_script(&self, script: &str) {
+        self.assert_forbids(&["/bin/bash", "-c", script]);
+    }
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        // Waiting closes its input, which ends it.
+        self.process.wait().unwrap();
+    }
+}
+
+#[test]
+fn a_build_can_fork_and_print_and_has_no_privileges() {
+    for worker in workers() {
+        let script = "echo $(echo user $EUID); while read -r name value; do echo $name $value; done < /proc/self/status";
+        let output = worker.run_confined("key", &["/bin/bash", "-c", script]);
+        assert!(output.status.success(), "{output:?}");
+        let user = format!("user {}", if worker.user == 0 { 65_534 } else { worker.user });
+        let printed = String::from_utf8(output.stdout).unwrap();
+        for expected in [&user, "NoNewPrivs: 1", "CapPrm: 0000000000000000", "Seccomp: 2"] {
+            assert!(printed.lines().any(|line| line == expected), "no `{expected}` in {printed}");
+        }
+    }
+}
+
+#[test]
+fn a_build_cannot_read_the_workers_key_or_environment() {
+    for worker in workers() {
+        let pid = worker.process.id();
+        worker.assert_forbids_script("read -r < key");
+        worker.assert_forbids_script(&format!("read -r < /proc/{pid}/cwd/key"));
+        worker.assert_forbids_script(&format!("read -r -n 1 < /proc/{pid}/environ"));
+        worker.assert_forbids_script("test -n \"$TOKEN\"");
+    }
+}
+
+#[test]
+fn a_build_cannot_change_files() {
+    for worker in workers() {
+        worker.assert_forbids_script("echo > new");
+        worker.assert_forbids_script("echo > key");
+        worker.assert_forbids(&["/bin/chmod", "666", "key"]);
+        worker.assert_forbids_script("echo > key");
+        worker.assert_forbids(&["/bin/rm", "key"]);
+    }
+}
+
+#[test]
+fn a_build_cannot_use_the_network() {
+    let (tcp, udp) = (TcpListener::bind("127.0.0.1:0").unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let (tcp_port, udp_port) = (tcp.local_addr().unwrap().port(), udp.local_addr().unwrap().port());
+    for worker in workers() {
+        worker.assert_forbids_script(&format!("echo > /dev/tcp/127.0.0.1/{tcp_port}"));
+        worker.assert_forbids_script(&format!("echo > /dev/udp/127.0.0.1/{udp_port}"));
+    }
+}
+
+#[test]
+fn a_build_cannot_signal_the_worker() {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version: Vec<u32> = release.split(['.', '-']).take(2).flat_map(str::parse).collect();
+    // Older kernels' Landlock knows nothing of signals, as the sandbox's documentation admits.
+    for worker in workers().iter().filter(|worker| worker.user == 0 || version >= vec![6, 12]) {
+        worker.assert_forbids_script(&format!("kill -0 {}", worker.process.id()));
+    }
+}
+
+#[test]
+fn a_key_that_the_sandbox_cannot_hide_stops_the_build_from_starting() {
+    for worker in workers() {
+        let output = worker.run_confined("/proc/self/status", &["/bin/echo", "started"]);
+        assert!(String::from_utf8_lossy(&output.stderr).contains("runs could read"), "{output:?}");
+        assert!(output.stdout.is_empty());
+    }
+}

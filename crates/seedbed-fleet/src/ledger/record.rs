@@ -41,6 +41,8 @@ pub struct SweepSpec {
     pub stop_after_failures: Option<u64>,
     /// The wall time that one attempt may take.
     pub wall_limit: Duration,
+    /// The memory that one attempt may hold, in bytes.
+    pub memory_limit: u64,
     /// Seconds since 1970 on the client's clock. Shown to people, and never compared.
     pub submitted_at: u64,
 }

@@ -1,4 +1,4 @@
-//! Creating a cluster: its identity, certificates and configuration files.
+//! Creating a cluster: its identity, certificates, configuration files and first data directories.
 
 use std::fs::{self, OpenOptions};
 use std::io::Write;
@@ -10,9 +10,8 @@ use serde::Serialize;
 
 use super::certificates::Authority;
 use super::{ClientConfig, ConfigError, CoordinatorConfig, Membership, WorkerConfig};
+use crate::ledger::{Ledger, LedgerSettings};
 use crate::wire::{CoordinatorId, Role};
-
-const KEEP_SWEEPS: usize = 200;
 
 /// Where a new cluster's coordinators are.
 #[derive(Clone, Debug)]
@@ -72,9 +71,11 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
             listen,
             data: format!("coordinator-{id}").into(),
             metrics: None,
-            keep_sweeps: KEEP_SWEEPS,
+            ledger: LedgerSettings::default(),
             cluster: membership(Role::Coordinator(id))?,
         };
+        let data = directory.join(&config.data);
+        Ledger::init(&data, &config.cluster.id).map_err(|error| ConfigError::new(&data, error))?;
         write(&files.coordinator(id), &config)?;
     }
     let widest = listens.iter().find(|listen| !listen.ip().is_loopback()).unwrap_or(&listens[0]);

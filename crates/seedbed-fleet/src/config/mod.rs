@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use init::{ClusterFiles, Layout, init};
 
+use crate::ledger::LedgerSettings;
 use crate::wire::{CoordinatorId, Endpoint, Role};
 
 /// How a process belongs to its cluster: the `[cluster]` table of every file.
@@ -53,8 +54,9 @@ pub struct CoordinatorConfig {
     pub data: PathBuf,
     /// Where it serves Prometheus metrics, over plain HTTP. Unset, it serves none.
     pub metrics: Option<SocketAddr>,
-    /// How many finished sweeps to keep. Older ones are deleted.
-    pub keep_sweeps: usize,
+    /// What it keeps, and for how long.
+    #[serde(default)]
+    pub ledger: LedgerSettings,
     /// Its cluster.
     pub cluster: Membership,
 }

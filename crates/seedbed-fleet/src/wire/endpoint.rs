@@ -43,6 +43,10 @@ impl Endpoint {
         let key = PrivateKeyDer::from_pem_slice(tls.key.as_bytes()).map_err(unusable("key"))?;
         let role = role_of(&certificate)?;
 
+        #[allow(
+            deprecated,
+            reason = "ring lacks post-quantum key exchange, but needs only a C compiler to build"
+        )]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()

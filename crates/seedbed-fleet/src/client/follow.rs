@@ -1,0 +1,125 @@
+//! Reading a sweep's verdicts without gaps or repeats.
+//!
+//! The ledger numbers a sweep's verdicts in the order in which they were saved, and every leader has the
+//! same order. A count of those read so far is therefore all the state that a failover has to preserve.
+
+use std::collections::HashSet;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use seedbed_format::Digest;
+
+use super::{Client, ClientError, OTHER_REPLY};
+use crate::ledger::{Audit, SavedVerdict, Sweep, SweepId, SweepState, Unfinished};
+use crate::protocol::sweeps::{PAGE_LENGTH, Reply, Request};
+
+/// Unfinished attempts have no such order and are read whole, so not more often than this.
+const UNFINISHED_INTERVAL: Duration = Duration::from_secs(3);
+
+/// How far to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Until {
+    /// Until every verdict saved so far has been read.
+    CaughtUp,
+    /// Until the sweep has ended, audits included.
+    Ended,
+}
+
+/// What has happened in a sweep since the last news of it.
+#[derive(Debug)]
+pub struct News {
+    /// The sweep, as of the newest verdict that was saved when these were read.
+    pub sweep: Sweep,
+    /// The next verdicts.
+    pub verdicts: Vec<SavedVerdict>,
+    /// Unfinished attempts not given before.
+    pub unfinished: Vec<Unfinished>,
+    /// Audits that did not match, in the last news only. There are at most [`PAGE_LENGTH`].
+    pub mismatches: Vec<Audit>,
+}
+
+/// A place in one sweep's verdicts.
+pub struct Follower {
+    sweep: SweepId,
+    until: Until,
+    cursor: u64,
+    caught_up: bool,
+    done: bool,
+    unfinished_given: HashSet<(u64, u64)>,
+    unfinished_read: Instant,
+}
+
+impl Follower {
+    /// Starts at a sweep's first verdict.
+    pub fn new(sweep: SweepId, until: Until) -> Follower {
+        Follower {
+            sweep,
+            until,
+            cursor: 0,
+            caught_up: false,
+            done: false,
+            unfinished_given: HashSet::new(),
+            unfinished_read: Instant::now(),
+        }
+    }
+
+    /// The next news, within about a second even if it is empty, or `None` after the last.
+    pub async fn next(&mut self, client: &mut Client) -> Result<Option<News>, ClientError> {
+        if self.done {
+            return Ok(None);
+        }
+        let request = Request::Verdicts { sweep: self.sweep, cursor: self.cursor, linger: self.caught_up };
+        let Reply::Verdicts(sweep, verdicts) = client.call(request).await? else { return Err(OTHER_REPLY) };
+        let cursor = self.cursor + verdicts.len() as u64;
+        let caught_up = cursor == sweep.totals.saved();
+        let done = caught_up && (self.until == Until::CaughtUp || sweep.state != SweepState::Open);
+
+        let mut news = News { sweep, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };
+        let totals = news.sweep.totals;
+        if done && totals.audit_mismatches > 0 {
+            let Reply::Mismatches(audits) = client.call(Request::Mismatches(self.sweep)).await? else {
+                return Err(OTHER_REPLY);
+            };
+            news.mismatches = audits;
+        }
+        let due = done || self.unfinished_read.elapsed() > UNFINISHED_INTERVAL;
+        if due && totals.unfinished_attempts > self.unfinished_given.len() as u64 {
+            news.unfinished = client.unfinished(self.sweep).await?;
+            news.unfinished.retain(|attempt| self.unfinished_given.insert((attempt.run, attempt.id)));
+            self.unfinished_read = Instant::now();
+        }
+        (self.cursor, self.caught_up, self.done) = (cursor, caught_up, done);
+        Ok(Some(news))
+    }
+}
+
+impl Client {
+    /// The trace or artifact of each of the first few `verdicts`, checked against its checksum.
+    pub async fn traces_of(
+        &mut self,
+        sweep: SweepId,
+        verdicts: &[&SavedVerdict],
+    ) -> Result<Vec<Bytes>, ClientError> {
+        let files = self.traces(sweep, verdicts.iter().map(|saved| saved.run).collect()).await?;
+        if files.iter().zip(verdicts).any(|(file, saved)| Digest::of(file) != saved.verdict.checksum) {
+            return Err(ClientError::BadReply("a trace that does not match its checksum"));
+        }
+        Ok(files)
+    }
+
+    /// Every unfinished attempt, and some twice: a page can end in the middle of a run's attempts.
+    async fn unfinished(&mut self, sweep: SweepId) -> Result<Vec<Unfinished>, ClientError> {
+        let (mut attempts, mut from) = (Vec::new(), 0);
+        loop {
+            let Reply::Unfinished(page) = self.call(Request::Unfinished(sweep, from)).await? else {
+                return Err(OTHER_REPLY);
+            };
+            let next = page.get(PAGE_LENGTH - 1).map(|last| last.run.max(from + 1));
+            attempts.extend(page);
+            match next {
+                Some(next) => from = next,
+                None => return Ok(attempts),
+            }
+        }
+    }
+}

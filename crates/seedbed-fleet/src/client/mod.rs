@@ -1,0 +1,181 @@
+//! Submitting and reading sweeps.
+//!
+//! A [`Client`] keeps nothing that matters: a sweep's id is enough to pick up from anywhere. Each request is
+//! repeated through failovers until a leader answers it, which is safe because all are idempotent. Whatever
+//! comes back with a digest is checked against it.
+
+mod follow;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use seedbed_format::{Digest, Plan};
+use tokio::time::{Instant, timeout, timeout_at};
+
+pub use follow::{Follower, News, Until};
+
+use crate::builds::{Pack, PackError};
+use crate::ledger::{CHUNK_BYTES, Position, Refusal, Sweep, SweepId, SweepSpec};
+use crate::protocol::sweeps::{Ask, CoordinatorStatus, Rejection, Reply, Request, Response};
+use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, WireError};
+
+/// How long a client waits for a leader before it gives up, or says why it is waiting.
+const PATIENCE: Duration = Duration::from_secs(10);
+const STATUS_LIMIT: Duration = Duration::from_secs(3);
+/// Two mebibytes: few round trips, yet not an entry that holds up other sweeps' verdicts for long.
+const CHUNKS_PER_REQUEST: usize = 8;
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+pub enum ClientError {
+    /// No leader was found in time. A write may or may not have taken effect.
+    #[error(
+        "no coordinator has led for {PATIENCE:?}:\n{0}\nCheck that a majority are running, and that the cluster file is theirs."
+    )]
+    Unreachable(String),
+    /// The leader said no.
+    #[error(transparent)]
+    Rejected(#[from] Rejection),
+    /// A build could not be packed or unpacked.
+    #[error(transparent)]
+    Pack(#[from] PackError),
+    /// The leader's answer is not what was asked for.
+    #[error("the leader sent {0}")]
+    BadReply(&'static str),
+}
+
+const OTHER_REPLY: ClientError = ClientError::BadReply("the answer to another question");
+
+/// A connection to whichever coordinator leads.
+pub struct Client {
+    link: LeaderLink<Response, Ask>,
+    seen: Position,
+    on_delay: Option<Box<dyn FnMut(String) + Send>>,
+}
+
+impl Client {
+    /// Starts connecting. Must be called inside a tokio runtime.
+    pub fn new(endpoint: &Endpoint) -> Client {
+        Client { link: LeaderLink::new(endpoint, Service::Sweeps), seen: Position::default(), on_delay: None }
+    }
+
+    /// From now on waits for a leader however long it takes, and tells `on_delay` why, now and then.
+    pub fn never_give_up(&mut self, on_delay: impl FnMut(String) + Send + 'static) {
+        self.on_delay = Some(Box::new(on_delay));
+    }
+
+    /// Stores a build, unless the cluster has it, and creates the sweep `id`, unless it exists.
+    /// The build's digests in `spec` are filled in here.
+    pub async fn submit(
+        &mut self,
+        id: SweepId,
+        spec: SweepSpec,
+        plan: Plan,
+        executable: &[u8],
+    ) -> Result<(), ClientError> {
+        let pack = Pack::new(executable)?;
+        let packed = Bytes::from(pack.bytes());
+        let file = Digest::of(&packed);
+        let spec = SweepSpec { build: pack.manifest().digest, build_file: file, ..spec };
+        let submit = Request::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, plan };
+        // Asking first finds out whether the build is needed, and costs nothing if it is not.
+        match self.call(submit.clone()).await {
+            Err(ClientError::Rejected(Rejection::Refused(
+                Refusal::MissingChunk { .. } | Refusal::NoSuchFile(_),
+            ))) => {}
+            answered => return answered.map(drop),
+        }
+        let chunks: Vec<Bytes> = packed.chunks(CHUNK_BYTES).map(|chunk| packed.slice_ref(chunk)).collect();
+        for (chunks, first) in chunks.chunks(CHUNKS_PER_REQUEST).zip((0..).step_by(CHUNKS_PER_REQUEST)) {
+            self.call(Request::PutChunks { file, first, chunks: chunks.to_vec() }).await?;
+        }
+        self.call(submit).await.map(drop)
+    }
+
+    /// A sweep as it stands, and its plan.
+    pub async fn open(&mut self, id: SweepId) -> Result<(Sweep, Plan), ClientError> {
+        let Reply::Opened(sweep, plan) = self.call(Request::Open(id)).await? else { return Err(OTHER_REPLY) };
+        Ok((sweep, plan))
+    }
+
+    /// The trace or artifact of each of the first few `runs`, and of one at least.
+    pub async fn traces(&mut self, id: SweepId, runs: Vec<u64>) -> Result<Vec<Bytes>, ClientError> {
+        match self.call(Request::Traces(id, runs)).await? {
+            Reply::Files(files) if !files.is_empty() => Ok(files),
+            _ => Err(OTHER_REPLY),
+        }
+    }
+
+    /// A sweep's executable.
+    pub async fn build(&mut self, spec: &SweepSpec) -> Result<Vec<u8>, ClientError> {
+        let mut packed = Vec::new();
+        loop {
+            let request = Request::GetChunks {
+                file: spec.build_file,
+                first: packed.len().div_ceil(CHUNK_BYTES) as u32,
+            };
+            let Reply::Files(chunks) = self.call(request).await? else { return Err(OTHER_REPLY) };
+            if chunks.is_empty() {
+                break;
+            }
+            chunks.iter().for_each(|chunk| packed.extend_from_slice(chunk));
+        }
+        if Digest::of(&packed) != spec.build_file {
+            return Err(ClientError::BadReply("a build that does not match its digest"));
+        }
+        Ok(Pack::parse(packed.into())?.unpack()?)
+    }
+
+    /// Every sweep, oldest first.
+    pub async fn sweeps(&mut self) -> Result<Vec<Sweep>, ClientError> {
+        let Reply::Sweeps(sweeps) = self.call(Request::List).await? else { return Err(OTHER_REPLY) };
+        Ok(sweeps)
+    }
+
+    /// Ends a sweep, keeping its verdicts.
+    pub async fn cancel(&mut self, id: SweepId) -> Result<(), ClientError> {
+        self.call(Request::Cancel(id)).await.map(drop)
+    }
+
+    /// Removes a sweep with its verdicts and traces.
+    pub async fn delete(&mut self, id: SweepId) -> Result<(), ClientError> {
+        self.call(Request::Delete(id)).await.map(drop)
+    }
+
+    async fn call(&mut self, request: Request) -> Result<Reply, ClientError> {
+        let ask = Ask { seen: self.seen, request };
+        self.link.send(ask.clone());
+        let mut deadline = Instant::now() + PATIENCE;
+        loop {
+            match timeout_at(deadline, self.link.next()).await {
+                Ok(LeaderEvent::Message(response)) => {
+                    let (reply, position) = response?;
+                    self.seen = self.seen.max(position);
+                    return Ok(reply);
+                }
+                Ok(LeaderEvent::Connected(_)) => self.link.send(ask.clone()),
+                Ok(LeaderEvent::Lost) => deadline = Instant::now() + PATIENCE,
+                // A leader that is merely slow is waited for: one without a quorum steps down.
+                Err(_) if self.link.is_connected() => deadline += PATIENCE,
+                Err(_) => {
+                    let obstacles = self.link.obstacles();
+                    let Some(on_delay) = &mut self.on_delay else {
+                        return Err(ClientError::Unreachable(obstacles));
+                    };
+                    on_delay(format!("waiting for a leader:\n{obstacles}"));
+                    deadline = Instant::now() + PATIENCE;
+                }
+            }
+        }
+    }
+}
+
+/// What each coordinator says of itself, or why it says nothing.
+pub async fn status(endpoint: &Endpoint) -> Vec<(CoordinatorId, Result<CoordinatorStatus, WireError>)> {
+    let ask = async |id| {
+        let exchange = async { endpoint.connect(id, Service::Status).await?.recv().await };
+        (id, timeout(STATUS_LIMIT, exchange).await.unwrap_or(Err(WireError::Silent(STATUS_LIMIT))))
+    };
+    join_all(endpoint.coordinators().map(ask)).await
+}

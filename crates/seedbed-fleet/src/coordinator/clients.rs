@@ -1,0 +1,161 @@
+//! The leader's side of a client's session.
+//!
+//! Every answer comes from a linearizable read or a committed write, so a deposed leader cannot show an old
+//! state, and a verdict once seen is seen by every later request. When leadership is in doubt the session
+//! ends unanswered, and the client asks again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seedbed_format::{Digest, Plan};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use super::BEAT_INTERVAL;
+use super::term::Term;
+use crate::ledger::{CHUNK_BYTES, Command, LedgerError, Position, ReadError, SweepId, SweepSpec, View};
+use crate::protocol::sweeps::{Ask, PAGE_LENGTH, Rejection, Reply, Request, Response};
+use crate::wire::Connection;
+
+/// A reply stops growing at this size.
+const REPLY_BYTES: usize = 4 << 20;
+/// A client that has caught up waits at least this long, which spares the leader a read for each commit.
+const LINGER_MIN: Duration = Duration::from_millis(20);
+const LINGER_MAX: Duration = Duration::from_secs(1);
+
+/// Answers a client's requests in order, until it hangs up.
+pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result<()> {
+    // A client's silence is not limited: it may be stopped, or blocked on its own output.
+    let Connection { mut sender, mut receiver } = connection;
+    let (responses, mut outbox) = mpsc::unbounded_channel::<Response>();
+    let mut changes = term.ledger.changes();
+    let answer = async {
+        loop {
+            let Ask { seen, request } = receiver.recv().await?;
+            let response = match (Session { term, seen }).answer(request, &mut changes).await {
+                Ok(reply) => Ok(reply),
+                Err(Failure::Rejected(rejection)) => Err(rejection),
+                Err(Failure::Ledger(LedgerError::Refused(refusal))) => Err(refusal.into()),
+                Err(Failure::Ledger(error @ LedgerError::NotLeader)) => return Err(error.into()),
+                Err(Failure::Ledger(error)) => Err(Rejection::Failed(error.to_string())),
+            };
+            responses.send(response)?;
+        }
+    };
+    tokio::select! {
+        ended = answer => ended,
+        ended = sender.forward(&mut outbox, BEAT_INTERVAL) => Ok(ended?),
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+enum Failure {
+    Rejected(#[from] Rejection),
+    Ledger(#[from] LedgerError),
+}
+
+type Answered = Result<(Reply, Position), Failure>;
+
+struct Session<'a> {
+    term: &'a Term,
+    seen: Position,
+}
+
+impl Session<'_> {
+    async fn answer(&self, request: Request, changes: &mut watch::Receiver<Position>) -> Answered {
+        match request {
+            Request::PutChunks { file, first, chunks } => {
+                let indexed = chunks.into_iter().zip(first..=u32::MAX);
+                self.write(indexed.map(|(bytes, index)| Command::PutChunk { file, index, bytes }).collect())
+                    .await
+            }
+            Request::GetChunks { file, first } => self.read(move |view| chunks(view, file, first)).await,
+            Request::Submit { sweep, spec, build_file_bytes, plan } => {
+                self.submit(sweep, spec, build_file_bytes, plan).await
+            }
+            Request::Open(id) => {
+                self.read(move |view| Ok(Reply::Opened(view.sweep(id)?, view.plan(id)?))).await
+            }
+            Request::Verdicts { sweep, cursor, linger } => {
+                if linger {
+                    let _news_or_not =
+                        tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, changes.changed()));
+                }
+                changes.mark_unchanged();
+                self.read(move |view| verdicts(view, sweep, cursor)).await
+            }
+            Request::Traces(sweep, runs) => {
+                self.read(move |view| {
+                    one_reply_of(runs.into_iter().map(|run| view.trace(sweep, run))).map(Reply::Files)
+                })
+                .await
+            }
+            Request::Unfinished(sweep, from) => {
+                self.read(move |view| {
+                    view.unfinished(sweep, from..u64::MAX, PAGE_LENGTH).map(Reply::Unfinished)
+                })
+                .await
+            }
+            Request::Mismatches(sweep) => {
+                self.read(move |view| view.mismatches(sweep, PAGE_LENGTH).map(Reply::Mismatches)).await
+            }
+            Request::List => self.read(|view| view.sweeps().map(Reply::Sweeps)).await,
+            Request::Cancel(sweep) => self.change_sweeps(Command::Cancel(sweep)).await,
+            Request::Delete(sweep) => self.change_sweeps(Command::Delete(sweep)).await,
+        }
+    }
+
+    /// The build is checked first, because workers would retry an unusable one for ever.
+    async fn submit(&self, sweep: SweepId, spec: SweepSpec, build_file_bytes: u64, plan: Plan) -> Answered {
+        self.write(vec![Command::SealFile { file: spec.build_file, bytes: build_file_bytes }]).await?;
+        let pack = self.term.packs.get(spec.build_file).await.map_err(|error| match error.downcast() {
+            Ok(error) => Failure::Ledger(error),
+            Err(error) => Rejection::BadBuild(format!("{error:#}")).into(),
+        })?;
+        if pack.manifest().digest != spec.build {
+            return Err(Rejection::BadBuild("it is not the build that the sweep names".into()).into());
+        }
+        self.change_sweeps(Command::Submit { sweep, spec, plan }).await
+    }
+
+    async fn change_sweeps(&self, command: Command) -> Answered {
+        self.write(vec![command]).await.inspect(|_| self.term.sweeps_changed.notify_one())
+    }
+
+    async fn write(&self, commands: Vec<Command>) -> Answered {
+        let (answers, position) = self.term.ledger.write(commands).await?;
+        answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Rejection::from)?;
+        Ok((Reply::Done, position))
+    }
+
+    async fn read(&self, read: impl FnOnce(&View) -> Result<Reply, ReadError> + Send + 'static) -> Answered {
+        Ok(self.term.ledger.read(self.seen, read).await?)
+    }
+}
+
+fn verdicts(view: &View, sweep: SweepId, cursor: u64) -> Result<Reply, ReadError> {
+    let verdicts = one_reply_of(view.verdicts(sweep, cursor, PAGE_LENGTH)?.into_iter().map(Ok))?;
+    Ok(Reply::Verdicts(view.sweep(sweep)?, verdicts))
+}
+
+fn chunks(view: &View, file: Digest, first: u32) -> Result<Reply, ReadError> {
+    let count = view.file_len(file)?.unwrap_or(0).div_ceil(CHUNK_BYTES as u64) as u32;
+    one_reply_of::<Bytes>((first..count).map(|index| view.chunk(file, index))).map(Reply::Files)
+}
+
+/// Items from the front, until they fill a reply.
+fn one_reply_of<T: serde::Serialize>(
+    items: impl Iterator<Item = Result<T, ReadError>>,
+) -> Result<Vec<T>, ReadError> {
+    let (mut taken, mut bytes) = (Vec::new(), 0);
+    for item in items {
+        let item = item?;
+        bytes += super::commits::encoded_size(&item);
+        taken.push(item);
+        if bytes >= REPLY_BYTES {
+            break;
+        }
+    }
+    Ok(taken)
+}

@@ -1,0 +1,184 @@
+//! The coordinator process: one copy of the ledger, and the services around it.
+//!
+//! Any coordinator replicates, serves builds and reports its status. Workers and clients wait on their
+//! connections until it leads, and are then served by a [`Term`], which holds all that a leader keeps in
+//! memory. When leadership is lost, the term's tasks and connections end together.
+
+mod clients;
+mod commits;
+mod packs;
+mod results;
+mod term;
+mod workers;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use metrics::gauge;
+use metrics_exporter_prometheus::PrometheusBuilder;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::builds::serve_pack;
+use crate::config::CoordinatorConfig;
+use crate::ledger::{Leadership, Ledger, LedgerConfig, Phase};
+use crate::protocol::sweeps::CoordinatorStatus;
+use crate::wire::{Accepted, Connection, Endpoint, Listener, Role, SILENCE_MAX, Service, Standing};
+use packs::Packs;
+use term::Term;
+
+/// Workers and clients hear from a coordinator at least this often.
+const BEAT_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 4);
+
+/// How long a term outlives its quorum. A busy leader may miss a few answers and then carry on, and it would
+/// only get busier if every worker had to reconnect. Meanwhile the ledger lets it save and answer nothing.
+const DOUBT_MAX: Duration = Duration::from_secs(3);
+
+/// Runs a coordinator until `stop` completes, or its ledger must stop. Needs a multi-threaded runtime.
+pub async fn run(
+    config: CoordinatorConfig,
+    endpoint: Endpoint,
+    stop: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
+    let listener =
+        endpoint.listen(config.listen).with_context(|| format!("cannot listen at {}", config.listen))?;
+    if let Some(address) = config.metrics {
+        let exporter = PrometheusBuilder::new().with_http_listener(address);
+        exporter.install().with_context(|| format!("cannot serve metrics at {address}"))?;
+    }
+    tracing::info!("coordinator {} listens at {}", config.id, listener.address());
+
+    let coordinators = config.cluster.coordinators.len();
+    let ledger = Ledger::start(
+        LedgerConfig {
+            cluster: config.cluster.id,
+            id: config.id,
+
+            data: config.data,
+            settings: config.ledger,
+        },
+        endpoint,
+    );
+    let coordinator = Arc::new(Coordinator {
+        packs: Packs::new(ledger.clone()),
+        ledger: ledger.clone(),
+        coordinators,
+        term: watch::Sender::new(None),
+    });
+    let outcome = tokio::select! {
+        () = coordinator.clone().accept(listener) => unreachable!("accepting never ends"),
+        () = coordinator.follow_leadership() => unreachable!("following never ends"),
+        reason = ledger.stopped() => Err(reason.into()),
+        () = stop => Ok(()),
+    };
+    ledger.shut_down().await;
+    outcome
+}
+
+struct Coordinator {
+    ledger: Ledger,
+    packs: Packs,
+    coordinators: usize,
+    /// Present while this coordinator leads and is ready to serve.
+    term: watch::Sender<Option<Arc<Term>>>,
+}
+
+impl Coordinator {
+    async fn accept(self: Arc<Self>, mut listener: Listener) {
+        let mut callers = JoinSet::new();
+        loop {
+            let accepted = listener.accept().await;
+            let (coordinator, address) = (self.clone(), accepted.address);
+            callers.spawn(async move {
+                if let Err(error) = coordinator.serve(accepted).await {
+                    tracing::debug!("the connection from {address} ended: {error:#}");
+                }
+            });
+            while callers.try_join_next().is_some() {}
+        }
+    }
+
+    async fn serve(
+        &self,
+        Accepted { mut connection, role, service, address }: Accepted,
+    ) -> anyhow::Result<()> {
+        match service {
+            Service::Peer => {
+                let Role::Coordinator(peer) = role else {
+                    unreachable!("only coordinators may use this service")
+                };
+                self.ledger.serve_peer(peer, connection).await;
+            }
+            Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
+            Service::Status => {
+                let ledger = self.ledger.status();
+                let term = self
+                    .term
+                    .borrow()
+                    .clone()
+                    .filter(|term| ledger.phase == Phase::Leading { term: term.number });
+                connection.send(&CoordinatorStatus { ledger, load: term.map(|term| term.load()) }).await?;
+            }
+            Service::Work => {
+                let term = self.stand_by(&mut connection).await?;
+                term.during(workers::serve(&term, connection, address.ip())).await.transpose()?;
+            }
+            Service::Sweeps => {
+                let term = self.stand_by(&mut connection).await?;
+                term.during(clients::serve(&term, connection)).await.transpose()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Tells a caller why this coordinator does not lead, until it does.
+    async fn stand_by(&self, connection: &mut Connection) -> anyhow::Result<Arc<Term>> {
+        let mut terms = self.term.subscribe();
+        loop {
+            let term = terms.borrow_and_update().clone();
+            if let Some(term) = term {
+                connection.send(&Standing::Leading { term: term.number }).await?;
+                return Ok(term);
+            }
+            connection.send(&Standing::Waiting(self.ledger.status().phase.to_string())).await?;
+            let _beat_is_due = timeout(BEAT_INTERVAL, terms.changed()).await;
+        }
+    }
+
+    async fn follow_leadership(&self) {
+        let mut leadership = self.ledger.leadership();
+        loop {
+            let current = leadership.borrow_and_update().clone();
+            let Leadership::Leading { term: number } = current else {
+                let _changed = leadership.changed().await;
+                continue;
+            };
+            let lead = async {
+                let (term, duties) = Term::begin(number, self).await;
+                self.term.send_replace(Some(term));
+                duties.await;
+            };
+            gauge!("seedbed_leader").set(1);
+            tokio::select! {
+                () = lead => {}
+                () = end_of_term(&mut leadership, number) => {}
+            }
+            self.term.send_replace(None);
+            gauge!("seedbed_leader").set(0);
+            term::publish(Default::default());
+        }
+    }
+}
+
+async fn end_of_term(leadership: &mut watch::Receiver<Leadership>, term: u64) {
+    loop {
+        let _in_doubt = leadership.wait_for(|now| *now != Leadership::Leading { term }).await.map(drop);
+        let leads_again = leadership.wait_for(|now| matches!(now, Leadership::Leading { .. }));
+        if !matches!(timeout(DOUBT_MAX, leads_again).await, Ok(Ok(now)) if *now == Leadership::Leading { term })
+        {
+            return;
+        }
+    }
+}

@@ -1,0 +1,210 @@
+//! From a worker's report to a durable record.
+//!
+//! The dispatcher hears of a report at once, so that the slot is filled again without waiting for a disk.
+//! The worker hears only when a quorum has synced it. Until then it keeps the report, so a leader that dies
+//! at any point here loses nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use metrics::counter;
+use seedbed_format::{Digest, End, Outcome, Trace, Verdict};
+
+use super::commits::encoded_size;
+use super::term::{OpenSweep, Term, UNSAVED_BYTES_MAX};
+use super::workers::Worker;
+use crate::ledger::{Answer, Applied, Audit, Command, Finding, INLINE_BYTES_MAX, Refusal, Unfinished};
+use crate::protocol::work::{Job, JobResult, Report, ToWorker};
+use crate::wire::WireError;
+
+/// A run that hangs or dies this often closes as inconclusive, and an audit is abandoned.
+const TRIES: u32 = 3;
+const VERDICT_BYTES_MAX: usize = 1 << 20;
+const REASON_BYTES_MAX: usize = 4 << 10;
+const DIFFERENCE_BYTES_MAX: usize = 8 << 10;
+/// How many of a run's attempts an inconclusive trace gives reasons for.
+const REASONS_MAX: usize = 1000;
+
+/// Takes in a worker's reports, and returns as soon as there is memory for more.
+pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<Report>) {
+    let bytes = encoded_size(&reports).min(UNSAVED_BYTES_MAX) as u32;
+    let room = term.unsaved_bytes.clone().acquire_many_owned(bytes).await.expect("it is never closed");
+    let sweeps: Vec<_> = term.at_desk(|desk, _| {
+        reports.iter().map(|report| desk.sweeps.get(&report.job.sweep).cloned()).collect()
+    });
+    for (report, open) in reports.iter_mut().zip(&sweeps) {
+        if let Some(open) = open {
+            vet(report, open);
+        }
+    }
+
+    let key = worker.origin.worker;
+    term.at_desk(|desk, now| {
+        for Report { job, result } in &mut reports {
+            match result {
+                JobResult::Verdict { verdict, .. } => desk.dispatcher.finished(key, *job, Some(verdict), now),
+                JobResult::Audited(_) => desk.dispatcher.finished(key, *job, None, now),
+                JobResult::Unfinished { reason, uses_try, .. } => {
+                    // The ledger counts a run's tries. An audit's are not worth a write.
+                    if desk.dispatcher.unfinished(key, *job, *uses_try, now) >= TRIES as usize && job.audit {
+                        desk.dispatcher.give_up(*job, now);
+                        *result = JobResult::Audited(Finding::Abandoned { reason: std::mem::take(reason) });
+                    }
+                }
+            }
+        }
+        desk.dispatcher.top_up(key, now);
+    });
+
+    let (leader, worker) = (term.clone(), worker.clone());
+    term.spawn(async move {
+        let jobs: Vec<Job> = reports.iter().map(|report| report.job).collect();
+        let (term, worker) = (&*leader, &worker);
+        let records = reports.into_iter().zip(sweeps).map(|(Report { job, result }, open)| async move {
+            Recorder { term, worker, open: &*open?, job }.record(result).await
+        });
+        let again = join_all(records).await;
+        drop(room);
+        // In this order, since a worker ignores a lease for a job whose report it still holds.
+        term.at_desk(|desk, _| {
+            desk.sessions.tell(key, ToWorker::Confirmed(jobs));
+            again.into_iter().flatten().for_each(|job| desk.dispatcher.requeue(job));
+        });
+    });
+}
+
+/// Lists the attempts that a lost worker had started.
+pub(super) async fn list_lost(term: &Term, worker: &Worker, started: Vec<Job>, error: &WireError) {
+    let listings = started.into_iter().filter(|job| !job.audit).map(|job| {
+        let reason = format!("worker {} was lost: {error}", worker.name);
+        list(term, worker, job, fastrand::u64(..), reason, false)
+    });
+    join_all(listings).await;
+}
+
+async fn list(term: &Term, worker: &Worker, job: Job, id: u64, reason: String, uses_try: bool) -> Answer {
+    counter!("seedbed_unfinished_attempts_total").increment(1);
+    let attempt = Unfinished { run: job.run, id, worker: worker.name.to_string(), reason, uses_try };
+    term.commits.commit(Command::Unfinished { sweep: job.sweep, attempt }).await
+}
+
+/// Bounds a report's text, and turns one that is not a true result of its job into an unfinished attempt.
+fn vet(Report { job, result }: &mut Report, open: &OpenSweep) {
+    let clip = |text: &mut String, bytes| text.truncate(text.floor_char_boundary(bytes));
+    let (objection, uses_try) = match result {
+        JobResult::Unfinished { reason, .. } => return clip(reason, REASON_BYTES_MAX),
+        JobResult::Audited(finding) if job.audit => {
+            if let Finding::Mismatch { difference: text, .. } | Finding::Abandoned { reason: text } = finding
+            {
+                clip(text, DIFFERENCE_BYTES_MAX);
+            }
+            return;
+        }
+        JobResult::Verdict { verdict, .. } if encoded_size(verdict) > VERDICT_BYTES_MAX => {
+            (format!("its failure message and counts take more than {VERDICT_BYTES_MAX} bytes"), true)
+        }
+        JobResult::Verdict { verdict, trace } if !job.audit && is_evidence(trace, verdict, *job, open) => {
+            return;
+        }
+        _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
+    };
+    *result = JobResult::Unfinished { id: fastrand::u64(..), reason: objection, uses_try };
+}
+
+/// Whether `file` is a trace of this very run that says what `verdict` says.
+fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, open: &OpenSweep) -> bool {
+    // Only the leader knows when the tries are used up.
+    verdict.outcome != Outcome::Inconclusive
+        && verdict.checksum == Digest::of(file)
+        && Trace::decode(file).is_ok_and(|trace| {
+            trace.build == open.sweep.spec.build
+                && trace.supports(verdict)
+                && Some(trace.run) == open.plan.run(job.run)
+        })
+}
+
+/// Writes one job's result to the ledger.
+struct Recorder<'a> {
+    term: &'a Term,
+    worker: &'a Worker,
+    open: &'a OpenSweep,
+    job: Job,
+}
+
+impl Recorder<'_> {
+    /// Returns the job if it must be attempted again.
+    async fn record(self, result: JobResult) -> Option<Job> {
+        let Self { term, worker, job, .. } = self;
+        let answer = match result {
+            JobResult::Verdict { verdict, trace } => self.save(*verdict, trace).await,
+            JobResult::Audited(finding) => self.save_audit(finding).await,
+            JobResult::Unfinished { .. } if job.audit => return Some(job),
+            JobResult::Unfinished { id, reason, uses_try } => {
+                match list(term, worker, job, id, reason, uses_try).await {
+                    Ok(Applied::Listed { tries: ..TRIES }) => return Some(job),
+                    Ok(Applied::Listed { .. }) => self.close_as_inconclusive().await,
+                    other => other.inspect(|_| term.at_desk(|desk, now| desk.dispatcher.give_up(job, now))),
+                }
+            }
+        };
+        match answer {
+            Ok(_) => {}
+            Err(Refusal::Ended(_) | Refusal::Deleted(_)) => term.sweeps_changed.notify_one(),
+            Err(refusal) => {
+                tracing::warn!("the ledger refused a result from {}: {refusal}", worker.name);
+                term.at_desk(|desk, now| desk.dispatcher.give_up(job, now));
+            }
+        }
+        None
+    }
+
+    async fn save(&self, verdict: Verdict, file: Bytes) -> Answer {
+        let Self { term, worker, job: Job { sweep, run, .. }, .. } = *self;
+        let trace = if file.len() <= INLINE_BYTES_MAX {
+            Some(file)
+        } else {
+            let mut upload: Vec<Command> = Command::upload(file).collect();
+            let seal = upload.pop().expect("an upload ends with its seal");
+            join_all(upload.into_iter().map(|chunk| term.commits.commit(chunk))).await;
+            term.commits.commit(seal).await?;
+            None
+        };
+        let outcome = verdict.outcome;
+        let save = Command::Save { sweep, run, verdict, worker: worker.name.to_string(), trace };
+        let applied = term.commits.commit(save).await?;
+        if applied == Applied::New {
+            counter!("seedbed_verdicts_total", "outcome" => outcome.to_string()).increment(1);
+            if outcome != Outcome::Inconclusive && self.open.sweep.audits(run) {
+                term.at_desk(|desk, _| desk.dispatcher.audit(sweep, run, worker.origin));
+            }
+        }
+        Ok(applied)
+    }
+
+    async fn save_audit(&self, finding: Finding) -> Answer {
+        let label = match finding {
+            Finding::Match => "match",
+            Finding::Mismatch { .. } => "mismatch",
+            Finding::Abandoned { .. } => "abandoned",
+        };
+        counter!("seedbed_audits_total", "finding" => label).increment(1);
+        let audit = Audit { run: self.job.run, worker: self.worker.name.to_string(), finding };
+        self.term.commits.commit(Command::Audit { sweep: self.job.sweep, audit }).await
+    }
+
+    async fn close_as_inconclusive(&self) -> Answer {
+        let Self { term, open, job, .. } = *self;
+        term.at_desk(|desk, now| desk.dispatcher.give_up(job, now));
+        let read =
+            term.ledger.read_local(move |view| view.unfinished(job.sweep, job.run..job.run + 1, REASONS_MAX));
+        let attempts = read.await.map_err(|_| Refusal::NoSuchRun(job.run))?;
+        let trace = Trace {
+            build: open.sweep.spec.build,
+            run: open.plan.run(job.run).ok_or(Refusal::NoSuchRun(job.run))?,
+            end: End::Inconclusive(attempts.into_iter().map(|attempt| attempt.reason).collect()),
+        };
+        let (verdict, file) = trace.verdict();
+        self.save(verdict, file.into()).await
+    }
+}

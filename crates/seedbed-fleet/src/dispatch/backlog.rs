@@ -1,0 +1,197 @@
+//! One sweep's jobs that still need a result, and the order in which to hand them out.
+//!
+//! Retries and audits come first, since each already trails one attempt. Runs of unknown cost come next,
+//! because any of them may be the longest and starting one is the only way to find out. The rest go
+//! longest first.
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use seedbed_format::Plan;
+
+use super::costs::{Class, Cost, Costs};
+use super::holder::{Origin, WorkerKey};
+use crate::ledger::{Pending, SweepId};
+use crate::protocol::work::Job;
+
+/// Sorting a million runs at once would hold up a failover, so the rest are sorted a few each tick.
+const SORTED_AT_FIRST: usize = 1 << 16;
+const SORTED_PER_TICK: usize = 1 << 13;
+/// How far to look past urgent jobs that would be better done elsewhere.
+const URGENT_LOOKAHEAD: usize = 32;
+
+/// The runs of one class that have never been leased.
+struct Queue {
+    class: Class,
+    cost: Cost,
+    runs: VecDeque<u32>,
+    taken: u64,
+}
+
+/// A job that has been leased, or is due for a retry or an audit.
+#[derive(Default)]
+pub(super) struct Progress {
+    pub(super) class: Class,
+    /// Who holds a lease on it now.
+    pub(super) holders: Vec<WorkerKey>,
+    /// Who failed to finish it.
+    pub(super) failed_on: Vec<Origin>,
+    /// For an audit, who gave the verdict.
+    pub(super) author: Option<Origin>,
+}
+
+/// What is left of one sweep.
+pub struct Backlog {
+    pub(super) sweep: SweepId,
+    plan: Arc<Plan>,
+    /// By run: whether it has no verdict, and no entry in `progress`.
+    untouched: Vec<bool>,
+    untouched_count: u64,
+    /// Runs from here on are in no queue yet.
+    unsorted_from: usize,
+    /// The next to hand out is last.
+    queues: Vec<Queue>,
+    /// May name jobs that have since been leased or settled.
+    urgent: VecDeque<Job>,
+    progress: HashMap<Job, Progress>,
+    /// The share of the fleet that its leases take up; see [`super::holder::Held::weight`].
+    pub(super) weight: Duration,
+}
+
+impl Backlog {
+    /// The `pending` runs of a sweep. Its audits are added one by one, with their authors.
+    pub fn new(sweep: SweepId, plan: Arc<Plan>, pending: &Pending) -> Backlog {
+        let mut untouched = vec![false; plan.len() as usize];
+        pending.runs.iter().for_each(|runs| untouched[runs.start as usize..runs.end as usize].fill(true));
+        let mut backlog = Backlog {
+            sweep,
+            plan,
+            untouched,
+            untouched_count: pending.runs.iter().map(|runs| runs.end - runs.start).sum(),
+            unsorted_from: 0,
+            queues: Vec::new(),
+            urgent: VecDeque::new(),
+            progress: HashMap::new(),
+            weight: Duration::ZERO,
+        };
+        backlog.sort_more(SORTED_AT_FIRST);
+        backlog
+    }
+
+    /// Puts the next `count` untouched runs into their classes' queues.
+    fn sort_more(&mut self, count: usize) {
+        let mut places: HashMap<Class, usize> =
+            self.queues.iter().map(|queue| queue.class).zip(0..).collect();
+        let unsorted = (self.unsorted_from..self.untouched.len()).filter(|&run| self.untouched[run]);
+        let runs: Vec<usize> = unsorted.take(count).collect();
+        self.unsorted_from = runs.last().map_or(self.untouched.len(), |last| last + 1);
+        for run in runs {
+            let class = self.class(run as u64).expect("the plan has every pending run");
+            let place = *places.entry(class).or_insert_with(|| {
+                self.queues.push(Queue { class, cost: Cost::UNKNOWN, runs: VecDeque::new(), taken: 0 });
+                self.queues.len() - 1
+            });
+            self.queues[place].runs.push_back(run as u32);
+        }
+    }
+
+    pub(super) fn class(&self, run: u64) -> Option<Class> {
+        match self.progress.get(&Job { sweep: self.sweep, run, audit: false }) {
+            Some(progress) => Some(progress.class),
+            None => self.plan.run(run).map(|run| Class::of(&run)),
+        }
+    }
+
+    /// Jobs that lack a result, leased or not.
+    pub(super) fn open_jobs(&self) -> u64 {
+        self.untouched_count + self.progress.len() as u64
+    }
+
+    pub(super) fn progress(&self, job: Job) -> Option<&Progress> {
+        self.progress.get(&job)
+    }
+
+    /// The job's progress, begun if need be. `None` if the job needs no result.
+    pub(super) fn touch(&mut self, job: Job) -> Option<&mut Progress> {
+        if !job.audit && self.untouched.get_mut(job.run as usize).is_some_and(std::mem::take) {
+            self.untouched_count -= 1;
+            self.begin(job);
+        }
+        self.progress.get_mut(&job)
+    }
+
+    /// Makes a job needed.
+    pub(super) fn begin(&mut self, job: Job) -> Option<&mut Progress> {
+        let class = self.class(job.run)?;
+        Some(self.progress.entry(job).or_insert_with(|| Progress { class, ..Progress::default() }))
+    }
+
+    /// Marks a job as having its result.
+    pub(super) fn settle(&mut self, job: Job) -> Option<Progress> {
+        self.touch(job)?;
+        self.progress.remove(&job)
+    }
+
+    /// Puts a job ahead of the untouched runs, if it is needed.
+    pub(super) fn make_urgent(&mut self, job: Job) {
+        if self.touch(job).is_some() {
+            self.urgent.push_back(job);
+        }
+    }
+
+    /// Refreshes the estimates and the order, and returns the expected time of the untouched runs.
+    pub(super) fn reorder(&mut self, costs: &Costs) -> Duration {
+        self.sort_more(SORTED_PER_TICK);
+        self.queues.retain(|queue| !queue.runs.is_empty());
+        self.queues.iter_mut().for_each(|queue| queue.cost = costs.estimate(queue.class));
+        self.queues.sort_by_key(|queue| (queue.cost.time.unwrap_or(Duration::MAX), queue.class.size));
+        self.queues.iter().filter_map(|queue| Some(queue.cost.time? * queue.runs.len() as u32)).sum()
+    }
+
+    /// Takes the first urgent job that `suits` the worker in question.
+    pub(super) fn take_urgent(&mut self, suits: impl Fn(&Progress) -> bool) -> Option<Job> {
+        let mut index = 0;
+        while index < self.urgent.len().min(URGENT_LOOKAHEAD) {
+            let job = self.urgent[index];
+            match self.progress.get(&job).filter(|progress| progress.holders.is_empty()) {
+                Some(progress) if suits(progress) => return self.urgent.remove(index),
+                Some(_) => index += 1,
+                None => drop(self.urgent.remove(index)),
+            }
+        }
+        None
+    }
+
+    /// Takes the first untouched run whose cost `fits` the worker in question.
+    pub(super) fn take_untouched(&mut self, fits: impl Fn(Cost) -> bool) -> Option<Job> {
+        loop {
+            let mut candidates =
+                self.queues.iter_mut().rev().filter(|queue| !queue.runs.is_empty() && fits(queue.cost));
+            let first = candidates.next()?;
+            let queue = if first.cost.time.is_some() {
+                first
+            } else {
+                // Unknown families take turns, so that a small one of long runs is not left until last.
+                let unknown = candidates.take_while(|queue| queue.cost.time.is_none());
+                least_explored(std::iter::once(first).chain(unknown).collect())
+            };
+            let run = queue.runs.pop_front().expect("empty queues were filtered out");
+            if self.untouched[run as usize] {
+                queue.taken += 1;
+                return Some(Job { sweep: self.sweep, run: run.into(), audit: false });
+            }
+        }
+    }
+}
+
+/// The largest class of the family from which the fewest runs have been taken.
+fn least_explored(queues: Vec<&mut Queue>) -> &mut Queue {
+    let mut taken = HashMap::<u64, u64>::new();
+    for queue in &queues {
+        *taken.entry(queue.class.family).or_default() += queue.taken;
+    }
+    let rank = |queue: &&mut Queue| (taken[&queue.class.family], Reverse(queue.class.size));
+    queues.into_iter().min_by_key(rank).expect("there is at least one queue")
+}

@@ -1,0 +1,190 @@
+//! One worker as the leader sees it: its size, its leases and its record.
+//!
+//! A worker starts leases in order, so the leader takes the first `slots` of them to be running, and times
+//! each from the moment that it joined those. Only the leader's own monotonic clock is involved.
+
+use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::{Duration, Instant};
+
+use super::backlog::Progress;
+use super::costs::Cost;
+use crate::protocol::work::{Job, Join};
+
+/// The most work queued behind each slot: enough to keep it busy through a failover.
+pub(super) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
+const LEASES_PER_SLOT_MAX: usize = 512;
+/// Strikes in a row that bench a worker. Each further one doubles its time out.
+const STRIKES_TO_BENCH: u32 = 3;
+const BENCH_SECONDS_MAX: u64 = 64;
+/// A run of unknown cost counts as a straggler after this long.
+const PATIENCE_UNKNOWN: Duration = Duration::from_secs(20);
+/// Added to twice a run's expected time, to allow for downloading the build.
+const PATIENCE_MARGIN: Duration = Duration::from_secs(2);
+
+/// Names a worker process, across its sessions and across leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WorkerKey(u64);
+
+/// Where an attempt took place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Origin {
+    /// The process.
+    pub worker: WorkerKey,
+    machine: u64,
+}
+
+impl Origin {
+    /// The origin of the worker with this [`Join::name`].
+    pub fn named(name: &str) -> Origin {
+        let hash = |text: &str| {
+            let mut hasher = DefaultHasher::new();
+            text.hash(&mut hasher);
+            hasher.finish()
+        };
+        let machine = name.rsplit_once('/').map_or(name, |(machine, _)| machine);
+        Origin { worker: WorkerKey(hash(name)), machine: hash(machine) }
+    }
+}
+
+/// A lease.
+#[derive(Clone, Copy)]
+pub(super) struct Held {
+    pub(super) job: Job,
+    pub(super) cost: Cost,
+    /// When it was granted, or, once it is running, when it started.
+    pub(super) since: Instant,
+}
+
+impl Held {
+    /// How much of a slot's near future it takes. A long run fills one slot, and so do many short ones
+    /// together, which makes sweeps of either kind comparable.
+    pub(super) fn weight(&self) -> Duration {
+        self.cost.time.map_or(QUEUE_TIME_MAX, |time| time.min(QUEUE_TIME_MAX))
+    }
+
+    /// Whether it has run for so long that a second copy might finish first.
+    pub(super) fn straggles(&self, now: Instant) -> bool {
+        now - self.since > self.cost.time.map_or(PATIENCE_UNKNOWN, |time| time * 2 + PATIENCE_MARGIN)
+    }
+
+    /// The time that a running lease still needs. One that is late is expected to be as late again.
+    fn remaining(&self, now: Instant) -> Duration {
+        self.cost.time.map_or(QUEUE_TIME_MAX, |time| time.abs_diff(now - self.since).min(QUEUE_TIME_MAX))
+    }
+}
+
+pub(super) struct Holder {
+    pub(super) origin: Origin,
+    pub(super) slots: usize,
+    pub(super) memory: u64,
+    pub(super) running: Vec<Held>,
+    pub(super) queued: VecDeque<Held>,
+    queued_weight: Duration,
+    /// Whether its latest report was of an unfinished attempt.
+    stumbled: bool,
+    strikes: u32,
+    benched_until: Option<Instant>,
+}
+
+impl Holder {
+    pub(super) fn new(join: &Join) -> Holder {
+        Holder {
+            origin: Origin::named(&join.name()),
+            slots: join.slots as usize,
+            memory: join.memory,
+            running: Vec::new(),
+            queued: VecDeque::new(),
+            queued_weight: Duration::ZERO,
+            stumbled: false,
+            strikes: 0,
+            benched_until: None,
+        }
+    }
+
+    pub(super) fn add(&mut self, held: Held) {
+        if self.running.len() < self.slots {
+            self.running.push(held);
+        } else {
+            self.queued_weight += held.weight();
+            self.queued.push_back(held);
+        }
+    }
+
+    pub(super) fn remove(&mut self, job: Job, now: Instant) -> Option<Held> {
+        let Some(index) = self.running.iter().position(|held| held.job == job) else {
+            return self.dequeue(self.queued.iter().position(|held| held.job == job)?);
+        };
+        let next = self.dequeue(0);
+        self.running.extend(next.map(|held| Held { since: now, ..held }));
+        Some(self.running.swap_remove(index))
+    }
+
+    fn dequeue(&mut self, index: usize) -> Option<Held> {
+        self.queued.remove(index).inspect(|held| self.queued_weight -= held.weight())
+    }
+
+    pub(super) fn jobs(&self) -> impl Iterator<Item = Job> {
+        self.running.iter().chain(&self.queued).map(|held| held.job)
+    }
+
+    /// Whether a lease would start at once. A worker back from the bench gets one at a time.
+    pub(super) fn has_free_slot(&self, now: Instant) -> bool {
+        let slots = if self.strikes >= STRIKES_TO_BENCH { 1 } else { self.slots };
+        !self.is_benched(now) && self.running.len() < slots
+    }
+
+    /// Whether its slots would run dry within `horizon`.
+    pub(super) fn runs_dry_within(&self, horizon: Duration, now: Instant) -> bool {
+        let work = self.queued_weight + self.running.iter().map(|held| held.remaining(now)).sum::<Duration>();
+        !self.stumbled
+            && self.queued.len() < self.slots * LEASES_PER_SLOT_MAX
+            && work < horizon * self.slots as u32
+    }
+
+    /// Whether an attempt of this cost fits in memory beside those that it would run with.
+    pub(super) fn has_room_for(&self, cost: Cost) -> bool {
+        let in_use = self.running.iter().map(|held| held.cost.memory);
+        let freed_first = if self.running.len() < self.slots { 0 } else { in_use.clone().min().unwrap_or(0) };
+        let beside = in_use.fold(0, u64::saturating_add) - freed_first;
+        beside == 0 || beside.saturating_add(cost.memory) <= self.memory
+    }
+
+    /// How well it suits a job with this history, as a value to compare with other workers'.
+    pub(super) fn fitness(&self, progress: &Progress, cost: Cost) -> Fitness {
+        let earlier = || progress.failed_on.iter().chain(&progress.author);
+        [
+            self.memory >= cost.memory,
+            earlier().all(|origin| origin.worker != self.origin.worker),
+            // Broken workers fail quickly and so are often free. Left alone they would take every try.
+            progress.failed_on.is_empty() || !self.stumbled,
+            earlier().all(|origin| origin.machine != self.origin.machine),
+        ]
+    }
+
+    pub(super) fn is_benched(&self, now: Instant) -> bool {
+        self.benched_until.is_some_and(|until| now < until)
+    }
+
+    pub(super) fn note_finished(&mut self) {
+        (self.stumbled, self.strikes, self.benched_until) = (false, 0, None);
+    }
+
+    pub(super) fn note_unfinished(&mut self) {
+        self.stumbled = true;
+    }
+
+    /// Records a failure that was the worker's fault, unless it has finished something since.
+    pub(super) fn strike(&mut self, now: Instant) {
+        if self.stumbled && !self.is_benched(now) {
+            self.strikes += 1;
+            let doublings = self.strikes.checked_sub(STRIKES_TO_BENCH);
+            let seconds = doublings.map(|doublings| 2u64.saturating_pow(doublings).min(BENCH_SECONDS_MAX));
+            self.benched_until = seconds.map(|seconds| now + Duration::from_secs(seconds));
+        }
+    }
+}
+
+/// Merits in falling order of importance.
+pub(super) type Fitness = [bool; 4];
+pub(super) const FITNESS_BEST: Fitness = [true; 4];

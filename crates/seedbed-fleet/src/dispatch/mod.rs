@@ -1,0 +1,347 @@
+//! Deciding which worker does what, without I/O: events and time go in, [`Order`]s come out.
+//!
+//! Leases only save work. Nothing here is durable and nothing here can make a verdict wrong, because the
+//! ledger keeps the first result for each run whoever held what. A new leader starts from the ledger's
+//! pending runs and from what the workers say that they hold.
+//!
+//! - **Fair shares.** The next lease goes to the sweep that occupies least of the fleet.
+//! - **Order** within a sweep is [`backlog`]'s, from the estimates in [`costs`].
+//! - **Leases are sized by time.** Up to two seconds of work waits behind each slot, and less as the
+//!   backlog runs out, so that no worker hoards the end of a sweep.
+//! - **Idle slots** take over other workers' queued leases, then start a second copy of each straggler.
+
+mod backlog;
+mod costs;
+mod holder;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use seedbed_format::{Run, Verdict};
+
+pub use backlog::Backlog;
+use backlog::Progress;
+use costs::{Class, Cost, Costs};
+use holder::{FITNESS_BEST, Held, Holder, QUEUE_TIME_MAX};
+pub use holder::{Origin, WorkerKey};
+
+use crate::ledger::SweepId;
+use crate::protocol::work::{Job, Join};
+
+/// How often [`Dispatcher::tick`] should be called.
+pub const TICK: Duration = Duration::from_millis(100);
+
+/// What one worker is to be told. Cancellations go first.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Order {
+    /// Jobs to drop.
+    pub cancel: Vec<Job>,
+    /// Jobs to do, each with the bytes of memory that it is expected to use.
+    pub lease: Vec<(Job, u64)>,
+}
+
+/// The dispatcher's state, in numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Load {
+    /// Connected workers.
+    pub workers: u64,
+    /// Those of them that are benched.
+    pub workers_benched: u64,
+    /// Their slots.
+    pub slots: u64,
+    /// Slots that hold a lease.
+    pub slots_busy: u64,
+    /// Open sweeps.
+    pub sweeps: u64,
+    /// Their runs and audits that lack a result.
+    pub jobs: u64,
+    /// Second copies of stragglers that this leader has started.
+    pub second_copies: u64,
+}
+
+/// One leader's view of the work and the workers.
+#[derive(Default)]
+pub struct Dispatcher {
+    backlogs: BTreeMap<SweepId, Backlog>,
+    holders: BTreeMap<WorkerKey, Holder>,
+    costs: Costs,
+    orders: BTreeMap<WorkerKey, Order>,
+    held_until: Option<Instant>,
+    /// How much work should wait behind each slot.
+    queue_time: Duration,
+    second_copies: u64,
+}
+
+impl Dispatcher {
+    /// Leases nothing before `time`, so that workers can first say what they hold.
+    pub fn hold_until(&mut self, time: Instant) {
+        self.held_until = Some(time);
+    }
+
+    /// Learns what a run cost under an earlier leader.
+    pub fn recall(&mut self, run: &Run, verdict: &Verdict) {
+        self.costs.learn(Class::of(run), verdict);
+    }
+
+    /// Starts dispatching a sweep, in place of any earlier backlog of it.
+    pub fn open(&mut self, backlog: Backlog, now: Instant) {
+        self.close(backlog.sweep, now);
+        self.backlogs.insert(backlog.sweep, backlog);
+    }
+
+    /// Stops dispatching a sweep and cancels its leases.
+    pub fn close(&mut self, sweep: SweepId, now: Instant) {
+        let leases =
+            self.holders.iter().flat_map(|(&worker, holder)| holder.jobs().map(move |job| (worker, job)));
+        for (worker, job) in leases.filter(|(_, job)| job.sweep == sweep).collect::<Vec<_>>() {
+            self.cancel(worker, job, now);
+        }
+        self.backlogs.remove(&sweep);
+    }
+
+    /// How many of a sweep's runs and audits lack a result, if it is open.
+    pub fn open_jobs(&self, sweep: SweepId) -> Option<u64> {
+        self.backlogs.get(&sweep).map(Backlog::open_jobs)
+    }
+
+    /// Adds a worker, which must not be present. It keeps the jobs that it holds if they are still needed.
+    pub fn join(&mut self, join: &Join, now: Instant) {
+        let holder = Holder::new(join);
+        let worker = holder.origin.worker;
+        self.holders.insert(worker, holder);
+        for &job in &join.held {
+            if self.hold(worker, job, now).is_none() {
+                self.orders.entry(worker).or_default().cancel.push(job);
+            }
+        }
+    }
+
+    /// Removes a worker and requeues its jobs. Returns those that it had started.
+    pub fn leave(&mut self, worker: WorkerKey, now: Instant) -> Vec<Job> {
+        let Some(holder) = self.holders.get(&worker) else { return Vec::new() };
+        let started = holder.running.iter().map(|held| held.job).collect();
+        for job in holder.jobs().collect::<Vec<_>>() {
+            self.release(worker, job, now);
+            self.requeue(job);
+        }
+        self.holders.remove(&worker);
+        self.orders.remove(&worker);
+        started
+    }
+
+    /// A worker has a job's result, which is a `verdict` unless the job is an audit. Other copies stop.
+    pub fn finished(&mut self, worker: WorkerKey, job: Job, verdict: Option<&Verdict>, now: Instant) {
+        self.release(worker, job, now);
+        self.holders.entry(worker).and_modify(Holder::note_finished);
+        let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
+        if let (Some(class), Some(verdict)) = (backlog.class(job.run), verdict) {
+            self.costs.learn(class, verdict);
+        }
+        // The run can be finished, so those who could not were at fault.
+        for origin in self.settle(job, now).failed_on {
+            self.holders.entry(origin.worker).and_modify(|holder| holder.strike(now));
+        }
+    }
+
+    /// A worker could not finish a job. The job waits for [`requeue`](Self::requeue) or
+    /// [`give_up`](Self::give_up). Returns how many tries it has used under this leader.
+    pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) -> usize {
+        self.release(worker, job, now);
+        let Some(holder) = self.holders.get_mut(&worker) else { return 0 };
+        holder.note_unfinished();
+        if !uses_try {
+            holder.strike(now);
+        }
+        let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job)) else {
+            return 0;
+        };
+        progress.failed_on.extend(uses_try.then_some(holder.origin));
+        progress.failed_on.len()
+    }
+
+    /// Puts a job that still lacks a result at the front of its sweep.
+    pub fn requeue(&mut self, job: Job) {
+        if let Some(backlog) = self.backlogs.get_mut(&job.sweep) {
+            backlog.make_urgent(job);
+        }
+    }
+
+    /// Stops trying a job.
+    pub fn give_up(&mut self, job: Job, now: Instant) {
+        self.settle(job, now);
+    }
+
+    /// Asks for a run to be repeated, away from the `author` of its verdict.
+    pub fn audit(&mut self, sweep: SweepId, run: u64, author: Origin) {
+        let job = Job { sweep, run, audit: true };
+        if let Some(progress) = self.backlogs.get_mut(&sweep).and_then(|backlog| backlog.begin(job)) {
+            progress.author = Some(author);
+            self.requeue(job);
+        }
+    }
+
+    /// Gives one worker what it needs now. Call it after each message from the worker.
+    pub fn top_up(&mut self, worker: WorkerKey, now: Instant) {
+        if Some(now) < self.held_until || !self.holders.contains_key(&worker) {
+            return;
+        }
+        while self.holders[&worker].has_free_slot(now) && self.lease_next(worker, now) {}
+        // Waiting until the queue is half empty lets many short runs share a message.
+        if self.holders[&worker].runs_dry_within(self.queue_time / 2, now) {
+            while self.holders[&worker].runs_dry_within(self.queue_time, now) && self.lease_next(worker, now)
+            {
+            }
+        }
+    }
+
+    /// Revises estimates and gives every worker what it needs. Call it every [`TICK`], and after `open`.
+    pub fn tick(&mut self, now: Instant) {
+        if Some(now) < self.held_until || self.backlogs.is_empty() {
+            return;
+        }
+        let waiting: Duration = self.backlogs.values_mut().map(|backlog| backlog.reorder(&self.costs)).sum();
+        let slots: usize = self.holders.values().map(|holder| holder.slots).sum();
+        self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * slots.max(1) as u32));
+
+        // A slot each in turn, so that the longest runs are spread over machines.
+        let workers: Vec<WorkerKey> = self.holders.keys().copied().collect();
+        let mut turn = workers.clone();
+        while !turn.is_empty() {
+            turn.retain(|&worker| self.holders[&worker].has_free_slot(now) && self.lease_next(worker, now));
+        }
+        for &worker in &workers {
+            self.top_up(worker, now);
+        }
+        self.use_idle_slots(workers, now);
+    }
+
+    /// What workers are to be told as a result of the calls so far.
+    pub fn take_orders(&mut self) -> BTreeMap<WorkerKey, Order> {
+        std::mem::take(&mut self.orders)
+    }
+
+    /// The present state, in numbers.
+    pub fn load(&self, now: Instant) -> Load {
+        let sum = |count: &dyn Fn(&Holder) -> usize| self.holders.values().map(count).sum::<usize>() as u64;
+        Load {
+            workers: self.holders.len() as u64,
+            workers_benched: sum(&|holder| holder.is_benched(now).into()),
+            slots: sum(&|holder| holder.slots),
+            slots_busy: sum(&|holder| holder.running.len()),
+            sweeps: self.backlogs.len() as u64,
+            jobs: self.backlogs.values().map(Backlog::open_jobs).sum(),
+            second_copies: self.second_copies,
+        }
+    }
+
+    /// Leases one job from the least served sweep that has one for this worker.
+    fn lease_next(&mut self, worker: WorkerKey, now: Instant) -> bool {
+        let placement = Placement { holders: &self.holders, holder: &self.holders[&worker], now };
+        let mut backlogs: Vec<&mut Backlog> = self.backlogs.values_mut().collect();
+        backlogs.sort_by_key(|backlog| backlog.weight);
+        let job = backlogs.into_iter().find_map(|backlog| {
+            let urgent = backlog
+                .take_urgent(|progress| placement.suits(progress, self.costs.estimate(progress.class)));
+            urgent.or_else(|| backlog.take_untouched(|cost| placement.suits(&Progress::default(), cost)))
+        });
+        job.inspect(|&job| self.lease(worker, job, now)).is_some()
+    }
+
+    fn use_idle_slots(&mut self, mut idle: Vec<WorkerKey>, now: Instant) {
+        idle.retain(|worker| self.holders[worker].has_free_slot(now));
+        if idle.is_empty() {
+            return;
+        }
+        // The lease at the back of a queue has the longest to wait.
+        let queued = self.holders.iter().flat_map(|(&from, holder)| {
+            holder.queued.iter().rev().take(holder.slots).map(move |&held| (Some(from), held))
+        });
+        let running = self.holders.values().flat_map(|holder| &holder.running);
+        let stragglers = running.filter(|held| held.straggles(now)).map(|&held| (None, held));
+        for (queued_at, held) in queued.chain(stragglers).collect::<Vec<_>>() {
+            let progress =
+                self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
+            let [holder] = progress.holders[..] else { continue };
+            let suits = |worker: &WorkerKey| {
+                let placement = Placement { holders: &self.holders, holder: &self.holders[worker], now };
+                *worker != holder
+                    && placement.holder.has_free_slot(now)
+                    && placement.suits(progress, held.cost)
+            };
+            let Some(index) = idle.iter().position(suits) else { continue };
+            match queued_at {
+                Some(from) => self.cancel(from, held.job, now),
+                None => self.second_copies += 1,
+            }
+            self.lease(idle[index], held.job, now);
+            if !self.holders[&idle[index]].has_free_slot(now) {
+                idle.swap_remove(index);
+            }
+        }
+    }
+
+    fn lease(&mut self, worker: WorkerKey, job: Job, now: Instant) {
+        let cost = self.hold(worker, job, now).expect("only needed jobs are leased");
+        self.orders.entry(worker).or_default().lease.push((job, cost.memory));
+    }
+
+    fn cancel(&mut self, worker: WorkerKey, job: Job, now: Instant) {
+        self.release(worker, job, now);
+        let order = self.orders.entry(worker).or_default();
+        order.lease.retain(|&(leased, _)| leased != job);
+        order.cancel.push(job);
+    }
+
+    fn settle(&mut self, job: Job, now: Instant) -> Progress {
+        let progress =
+            self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.settle(job)).unwrap_or_default();
+        for &worker in &progress.holders {
+            self.cancel(worker, job, now);
+        }
+        progress
+    }
+
+    /// Records that a worker holds a job, if the job is needed.
+    fn hold(&mut self, worker: WorkerKey, job: Job, now: Instant) -> Option<Cost> {
+        let backlog = self.backlogs.get_mut(&job.sweep)?;
+        let Progress { class, holders, .. } = backlog.touch(job)?;
+        let held = Held { job, cost: self.costs.estimate(*class), since: now };
+        if !holders.contains(&worker) {
+            holders.push(worker);
+            backlog.weight += held.weight();
+            self.holders.get_mut(&worker).expect("only a present worker holds jobs").add(held);
+        }
+        Some(held.cost)
+    }
+
+    /// Undoes [`hold`](Self::hold), if it was done.
+    fn release(&mut self, worker: WorkerKey, job: Job, now: Instant) {
+        let Some(held) = self.holders.get_mut(&worker).and_then(|holder| holder.remove(job, now)) else {
+            return;
+        };
+        let backlog = self.backlogs.get_mut(&job.sweep).expect("closing a sweep releases its jobs first");
+        backlog.weight -= held.weight();
+        if let Some(progress) = backlog.touch(job) {
+            progress.holders.retain(|&holder| holder != worker);
+        }
+    }
+}
+
+/// The question of whether one worker should take a job.
+struct Placement<'a> {
+    holders: &'a BTreeMap<WorkerKey, Holder>,
+    holder: &'a Holder,
+    now: Instant,
+}
+
+impl Placement<'_> {
+    /// Whether the job fits, and no other worker would suit it better. Some worker is always the best, so
+    /// a job waits only for that one's next free slot.
+    fn suits(&self, progress: &Progress, cost: Cost) -> bool {
+        let fitness = self.holder.fitness(progress, cost);
+        let better = |other: &Holder| !other.is_benched(self.now) && other.fitness(progress, cost) > fitness;
+        self.holder.has_room_for(cost) && (fitness == FITNESS_BEST || !self.holders.values().any(better))
+    }
+}

@@ -1,0 +1,236 @@
+//! All times here are virtual. `--nocapture` prints the figures that the journal quotes.
+
+mod model;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use seedbed_format::Plan;
+
+use crate::protocol::work::Job;
+use model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
+
+fn networks(count: u32, nodes: &str) -> String {
+    format!("[[runs]]\nscenario = 'network'\nseeds = '0..{count}'\nset = {{ nodes = '{nodes}' }}\n")
+}
+
+fn series(scenario: &str, count: u32) -> String {
+    format!("[[runs]]\nscenario = '{scenario}'\nseeds = '0..{count}'\n")
+}
+
+/// 40,000 runs, with the longest last, where a suite's author would put them.
+fn night() -> Plan {
+    plan(&[networks(35_900, "50..91"), networks(4000, "250..501"), series("storm", 100)].concat())
+}
+
+/// No schedule can beat this.
+fn bound(plan: &Plan, slots: u32) -> Duration {
+    let times = || plan.runs().map(|run| time_of(&run));
+    (times().sum::<Duration>() / slots).max(times().max().unwrap())
+}
+
+/// The time that the suite's own order takes, with no latency at all.
+fn in_order(plan: &Plan, slots: usize) -> Duration {
+    let mut free_at = BinaryHeap::from(vec![Reverse(Duration::ZERO); slots]);
+    plan.runs().for_each(|run| free_at.peek_mut().unwrap().0 += time_of(&run));
+    free_at.into_iter().map(|Reverse(time)| time).max().unwrap()
+}
+
+#[test]
+fn a_night_ends_near_the_bound_even_when_nothing_is_known_of_it() {
+    let mut fleet = Model::with_workers(1000);
+    let first = fleet.submit(night());
+    let cold = fleet.finish(first);
+    let second = fleet.submit(night());
+    let warm = fleet.finish(second);
+
+    let (bound, in_order) = (bound(&night(), 1000), in_order(&night(), 1000));
+    println!("bound {bound:.1?}, in order {in_order:.1?}, cold {cold:.1?}, warm {warm:.1?}");
+    assert!(cold.max(warm) < bound.mul_f64(1.03));
+    assert!(in_order > bound.mul_f64(1.3), "the night no longer tests the order");
+}
+
+#[test]
+fn a_night_loses_little_to_a_failover_and_a_tenth_of_its_workers() {
+    let mut fleet = Model::with_workers(1000);
+    let sweep = fleet.submit(night());
+    fleet.run_for(secs(10.0));
+    fleet.fail_over();
+    fleet.workers().into_iter().step_by(10).for_each(|worker| fleet.lose(worker));
+    fleet.finish(sweep);
+
+    let repeated = fleet.starts.len() - 40_000;
+    println!("{:.1?} against a bound of {:.1?}, {repeated} runs repeated", fleet.time, bound(&night(), 900));
+    assert!(fleet.time < bound(&night(), 900).mul_f64(1.05));
+    assert!(repeated < 200);
+}
+
+#[test]
+fn a_small_sweep_overtakes_the_night() {
+    let mut fleet = Model::with_workers(100);
+    fleet.submit(plan(&networks(40_000, "50..501")));
+    fleet.run_for(secs(30.0));
+    let small = plan(&networks(500, "50..91"));
+    let alone = bound(&small, 100);
+    let sweep = fleet.submit(small);
+
+    let time = fleet.finish(sweep);
+    println!("{time:.1?} during the night, {alone:.1?} on an empty fleet");
+    // Half the fleet, once the night's longest runs (10 s) have made way.
+    assert!(time < alone * 2 + secs(10.0));
+}
+
+#[test]
+fn long_and_short_runs_share_a_fleet_by_time_and_not_by_count() {
+    let mut fleet = Model::with_workers(10);
+    let long = fleet.submit(plan(&networks(5000, "300")));
+    let short = fleet.submit(plan(&networks(50_000, "10")));
+    fleet.run_for(secs(200.0));
+
+    let time_given = |sweep| {
+        let starts = fleet.starts.iter().filter(|start| start.job.sweep == sweep);
+        starts.map(|start| time_of(&fleet.run_of(start.job))).sum::<Duration>().as_secs_f64()
+    };
+    let ratio = time_given(long) / time_given(short);
+    assert!((0.5..2.0).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn short_runs_share_messages_and_never_wait_for_one() {
+    let mut fleet = Model::with_workers(4);
+    let tiny = plan(&series("tiny", 50_000));
+    let bound = bound(&tiny, 4);
+    let sweep = fleet.submit(tiny);
+
+    assert!(fleet.finish(sweep) < bound.mul_f64(1.05));
+    assert!(fleet.lease_messages < 1000, "{} messages", fleet.lease_messages);
+}
+
+#[test]
+fn a_stalled_machine_does_not_hold_a_sweep_open() {
+    let mut fleet = Model::with_workers(10);
+    fleet.add("stalled", Kind { slowness: 1000.0, ..PLAIN });
+    let sweep = fleet.submit(plan(&networks(100, "100")));
+
+    let time = fleet.finish(sweep);
+    assert!(time < secs(13.0), "{time:?}");
+    assert_eq!(fleet.dispatcher.load(fleet.now()).second_copies, 1);
+    assert_eq!(fleet.dispatcher.load(fleet.now()).slots_busy, 0, "the losing copy is cancelled");
+}
+
+#[test]
+fn storms_go_where_they_fit_and_small_runs_fill_the_rest() {
+    let mut fleet = Model::with_workers(0);
+    fleet.add("middling", Kind { slots: 8, memory: 2 * GIB + GIB / 2, ..PLAIN });
+    let small = fleet.add("small", Kind { memory: GIB / 2, ..PLAIN });
+    let suite = plan(&[series("storm", 8), networks(400, "100")].concat());
+    let learning = fleet.submit(suite.clone());
+    fleet.finish(learning);
+    fleet.starts.clear();
+    let sweep = fleet.submit(suite);
+    fleet.finish(sweep);
+
+    for start in &fleet.starts {
+        assert!(start.memory_in_use <= if start.worker == small { GIB / 2 } else { 2 * GIB + GIB / 2 });
+    }
+    assert!(
+        fleet.starts.iter().any(|start| start.memory_in_use > 2 * GIB),
+        "two storms and more ran together"
+    );
+}
+
+#[test]
+fn a_run_too_large_for_every_worker_is_still_tried() {
+    let mut fleet = Model::with_workers(0);
+    fleet.add("small", Kind { slots: 2, memory: GIB / 2, ..PLAIN });
+    let sweep = fleet.submit(plan(&series("storm", 6)));
+    fleet.finish(sweep);
+    assert_eq!(fleet.starts.len(), 6);
+}
+
+#[test]
+fn broken_workers_are_benched_and_use_up_no_runs_tries() {
+    let mut fleet = Model::with_workers(5);
+    for machine in ["a", "b", "c"] {
+        fleet.add(machine, Kind { broken: true, ..PLAIN });
+    }
+    let sweep = fleet.submit(plan(&networks(2000, "100")));
+    fleet.finish(sweep);
+
+    let wasted: u32 = fleet.tries.values().sum();
+    println!("{wasted} attempts wasted");
+    assert_eq!(fleet.tries.values().max(), Some(&1));
+    assert!(wasted < 200);
+}
+
+#[test]
+fn every_audit_goes_to_another_machine() {
+    let mut fleet = Model::with_workers(0);
+    for machine in ["a", "a", "a", "b"] {
+        fleet.add(machine, PLAIN);
+    }
+    fleet.audit_all = true;
+    let sweep = fleet.submit(plan(&networks(300, "50..91")));
+    fleet.finish(sweep);
+
+    let audits: Vec<_> = fleet.starts.iter().filter(|start| start.job.audit).collect();
+    assert!(audits.len() >= 300);
+    for audit in audits {
+        assert!(!fleet.authors[&Job { audit: false, ..audit.job }].starts_with(&audit.machine));
+    }
+}
+
+#[test]
+fn a_lone_worker_audits_its_own_runs() {
+    let mut fleet = Model::with_workers(1);
+    fleet.audit_all = true;
+    let sweep = fleet.submit(plan(&networks(10, "50")));
+    fleet.finish(sweep);
+    assert_eq!(fleet.starts.len(), 20);
+}
+
+#[test]
+fn closing_a_sweep_frees_its_slots_at_once() {
+    let mut fleet = Model::with_workers(3);
+    let storms = fleet.submit(plan(&series("storm", 10)));
+    fleet.run_for(secs(1.0));
+    fleet.dispatcher.close(storms, fleet.now());
+    let next = fleet.submit(plan(&series("tiny", 3)));
+
+    assert!(fleet.finish(next) < secs(1.0));
+    assert!(fleet.starts.iter().all(|start| start.job.sweep == next || start.time < secs(1.0)));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn every_job_gets_its_result_whatever_comes_and_goes(
+        steps in prop::collection::vec((0..6u8, any::<prop::sample::Index>(), 0..3000u64), 0..30),
+        audit_all: bool,
+    ) {
+        let mut fleet = Model::with_workers(2);
+        fleet.audit_all = audit_all;
+        let mut sweeps = vec![fleet.submit(plan(&networks(40, "10..300")))];
+        for (step, pick, pause_ms) in steps {
+            let (machine, workers) = (*pick.get(&["a", "b", "c"]), fleet.workers());
+            match step {
+                0 => drop(fleet.add(machine, Kind { slots: 3, memory: GIB / 2, ..PLAIN })),
+                1 => drop(fleet.add(machine, Kind { slowness: 20.0, ..PLAIN })),
+                2 => drop(fleet.add(machine, Kind { broken: true, ..PLAIN })),
+                3 if !workers.is_empty() => fleet.lose(*pick.get(&workers)),
+                4 => fleet.fail_over(),
+                _ => sweeps.push(fleet.submit(plan(&[series("storm", 1), series("tiny", 30)].concat()))),
+            }
+            fleet.run_for(Duration::from_millis(pause_ms));
+        }
+        fleet.add("a", PLAIN);
+        for &sweep in &sweeps {
+            fleet.finish(sweep);
+        }
+        let load = fleet.dispatcher.load(fleet.now());
+        prop_assert_eq!((load.jobs, load.slots_busy), (0, 0));
+    }
+}

@@ -1,0 +1,290 @@
+//! A fleet in virtual time: workers that obey a real dispatcher, and runs whose costs are known.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use seedbed_format::{Coverage, Digest, Outcome, Plan, Run, Suite, Verdict};
+
+use crate::dispatch::{Backlog, Dispatcher, Origin, TICK, WorkerKey};
+use crate::ledger::{Pending, SweepId};
+use crate::protocol::work::{Job, Join};
+
+/// Each way, between the leader and a worker.
+const LATENCY: Duration = Duration::from_millis(10);
+pub const GIB: u64 = 1 << 30;
+
+pub fn secs(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds)
+}
+
+pub fn plan(suite: &str) -> Plan {
+    Suite::parse("suite", suite).unwrap().plan().clone()
+}
+
+/// The true cost of a run, which the dispatcher has to learn: it grows faster than `nodes`, and varies by
+/// a fifth either way with the seed.
+pub fn time_of(run: &Run) -> Duration {
+    let typical = match run.scenario.as_str() {
+        "storm" => 20.0,
+        "tiny" => 0.002,
+        _ => (run.parameters["nodes"].parse::<f64>().unwrap() / 100.0).powf(1.3),
+    };
+    secs(typical * (0.8 + 0.4 * fastrand::Rng::with_seed(run.seed).f64()))
+}
+
+fn memory_of(run: &Run) -> u64 {
+    if run.scenario == "storm" { GIB } else { GIB / 16 }
+}
+
+#[derive(Clone, Copy)]
+pub struct Kind {
+    pub slots: u32,
+    pub memory: u64,
+    /// How many times longer its runs take.
+    pub slowness: f64,
+    /// Whether it fails every attempt at once, and blames the run.
+    pub broken: bool,
+}
+
+pub const PLAIN: Kind = Kind { slots: 1, memory: 4 * GIB, slowness: 1.0, broken: false };
+
+struct Worker {
+    join: Join,
+    kind: Kind,
+    /// Each with the number of the attempt.
+    running: BTreeMap<Job, usize>,
+    queued: VecDeque<Job>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Tick,
+    Order { worker: WorkerKey, cancel: Vec<Job>, lease: Vec<Job> },
+    Ends { worker: WorkerKey, job: Job, attempt: usize },
+    Report { worker: WorkerKey, job: Job },
+}
+
+/// One attempt, as it started.
+pub struct Start {
+    pub job: Job,
+    pub worker: WorkerKey,
+    pub machine: String,
+    pub time: Duration,
+    /// Including this attempt.
+    pub memory_in_use: u64,
+}
+
+pub struct Model {
+    pub dispatcher: Dispatcher,
+    epoch: Instant,
+    pub time: Duration,
+    events: BinaryHeap<Reverse<(Duration, u64, Event)>>,
+    events_made: u64,
+    workers: BTreeMap<WorkerKey, Worker>,
+    plans: BTreeMap<SweepId, Arc<Plan>>,
+    /// What the ledger would say is pending.
+    needed: BTreeSet<Job>,
+    pub audit_all: bool,
+    pub starts: Vec<Start>,
+    pub authors: BTreeMap<Job, String>,
+    pub tries: BTreeMap<Job, u32>,
+    pub lease_messages: usize,
+}
+
+impl Model {
+    /// `count` plain workers, each on its own machine.
+    pub fn with_workers(count: usize) -> Model {
+        let mut model = Model {
+            dispatcher: Dispatcher::default(),
+            epoch: Instant::now(),
+            time: Duration::ZERO,
+            events: BinaryHeap::new(),
+            events_made: 0,
+            workers: BTreeMap::new(),
+            plans: BTreeMap::new(),
+            needed: BTreeSet::new(),
+            audit_all: false,
+            starts: Vec::new(),
+            authors: BTreeMap::new(),
+            tries: BTreeMap::new(),
+            lease_messages: 0,
+        };
+        model.after(TICK, Event::Tick);
+        for machine in 0..count {
+            model.add(&format!("m{machine}"), PLAIN);
+        }
+        model
+    }
+
+    pub fn now(&self) -> Instant {
+        self.epoch + self.time
+    }
+
+    pub fn add(&mut self, machine: &str, kind: Kind) -> WorkerKey {
+        self.events_made += 1;
+        let (process, Kind { slots, memory, .. }) = (self.events_made as u32, kind);
+        let join = Join { machine: machine.into(), process, port: 0, slots, memory, held: Vec::new() };
+        self.dispatcher.join(&join, self.now());
+        let key = Origin::named(&join.name()).worker;
+        self.workers.insert(key, Worker { join, kind, running: BTreeMap::new(), queued: VecDeque::new() });
+        key
+    }
+
+    pub fn workers(&self) -> Vec<WorkerKey> {
+        self.workers.keys().copied().collect()
+    }
+
+    pub fn lose(&mut self, worker: WorkerKey) {
+        self.workers.remove(&worker);
+        self.dispatcher.leave(worker, self.now());
+    }
+
+    pub fn submit(&mut self, plan: Plan) -> SweepId {
+        let sweep = SweepId(self.plans.len() as u64);
+        self.needed.extend((0..plan.len()).map(|run| Job { sweep, run, audit: false }));
+        self.plans.insert(sweep, Arc::new(plan));
+        self.open(sweep);
+        sweep
+    }
+
+    fn open(&mut self, sweep: SweepId) {
+        let (audits, runs): (Vec<&Job>, _) =
+            self.needed.iter().filter(|job| job.sweep == sweep).partition(|job| job.audit);
+        let pending =
+            Pending { runs: runs.iter().map(|job| job.run..job.run + 1).collect(), ..Pending::default() };
+        self.dispatcher.open(Backlog::new(sweep, self.plans[&sweep].clone(), &pending), self.now());
+        for job in audits {
+            self.dispatcher.audit(
+                sweep,
+                job.run,
+                Origin::named(&self.authors[&Job { audit: false, ..*job }]),
+            );
+        }
+    }
+
+    /// Replaces the dispatcher with one that knows only what is pending and what workers hold.
+    pub fn fail_over(&mut self) {
+        self.dispatcher = Dispatcher::default();
+        self.events.retain(|Reverse((_, _, event))| !matches!(event, Event::Order { .. }));
+        self.plans.clone().into_keys().for_each(|sweep| self.open(sweep));
+        for worker in self.workers.values() {
+            let held = worker.running.keys().chain(&worker.queued).copied().collect();
+            self.dispatcher.join(&Join { held, ..worker.join.clone() }, self.epoch + self.time);
+        }
+        self.dispatcher.hold_until(self.now() + secs(0.5));
+    }
+
+    pub fn run_of(&self, job: Job) -> Run {
+        self.plans[&job.sweep].run(job.run).unwrap()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.time + duration;
+        while self.time < end {
+            self.step();
+        }
+    }
+
+    /// Runs until a sweep has all its results, and returns how long that took.
+    pub fn finish(&mut self, sweep: SweepId) -> Duration {
+        let start = self.time;
+        let first = Job { sweep, run: 0, audit: false };
+        while self.needed.range(first..).next().is_some_and(|job| job.sweep == sweep) {
+            assert!(self.time - start < secs(20_000.0), "the sweep is stuck");
+            self.step();
+        }
+        self.time - start
+    }
+
+    fn after(&mut self, delay: Duration, event: Event) {
+        self.events_made += 1;
+        self.events.push(Reverse((self.time + delay, self.events_made, event)));
+    }
+
+    fn step(&mut self) {
+        let Reverse((time, _, event)) = self.events.pop().expect("there is always a tick");
+        self.time = time;
+        match event {
+            Event::Tick => {
+                self.dispatcher.tick(self.now());
+                self.after(TICK, Event::Tick);
+            }
+            Event::Order { worker, cancel, lease } => self.obey(worker, &cancel, &lease),
+            Event::Ends { worker, job, attempt } => {
+                if self.workers.get(&worker).is_some_and(|state| state.running.get(&job) == Some(&attempt)) {
+                    self.after(LATENCY, Event::Report { worker, job });
+                    self.obey(worker, &[job], &[]);
+                }
+            }
+            Event::Report { worker, job } => self.report(worker, job),
+        }
+        for (worker, order) in self.dispatcher.take_orders() {
+            self.lease_messages += usize::from(!order.lease.is_empty());
+            let lease = order.lease.iter().map(|(job, _)| *job).collect();
+            self.after(LATENCY, Event::Order { worker, cancel: order.cancel, lease });
+        }
+    }
+
+    fn obey(&mut self, key: WorkerKey, cancel: &[Job], lease: &[Job]) {
+        let Some(mut worker) = self.workers.remove(&key) else { return };
+        worker.running.retain(|job, _| !cancel.contains(job));
+        worker.queued.retain(|job| !cancel.contains(job));
+        worker.queued.extend(lease);
+        while worker.running.len() < worker.kind.slots as usize
+            && let Some(job) = worker.queued.pop_front()
+        {
+            let attempt = self.starts.len();
+            worker.running.insert(job, attempt);
+            let memory_in_use = worker.running.keys().map(|&job| memory_of(&self.run_of(job))).sum();
+            self.starts.push(Start {
+                job,
+                worker: key,
+                machine: worker.join.machine.clone(),
+                time: self.time,
+                memory_in_use,
+            });
+            let time = if worker.kind.broken {
+                LATENCY
+            } else {
+                time_of(&self.run_of(job)).mul_f64(worker.kind.slowness)
+            };
+            self.after(time, Event::Ends { worker: key, job, attempt });
+        }
+        self.workers.insert(key, worker);
+    }
+
+    fn report(&mut self, key: WorkerKey, job: Job) {
+        let (Some(worker), now) = (self.workers.get(&key), self.now()) else { return };
+        if worker.kind.broken {
+            self.dispatcher.unfinished(key, job, true, now);
+            *self.tries.entry(job).or_default() += 1;
+            self.dispatcher.requeue(job);
+        } else {
+            let run = self.run_of(job);
+            let verdict = Verdict {
+                outcome: Outcome::Pass,
+                log_hash: None,
+                checksum: Digest::default(),
+                nodes: 0,
+                datagrams: 0,
+                cpu: time_of(&run),
+                shrink_cpu: Duration::ZERO,
+                memory: memory_of(&run),
+                attempts: 1,
+                failure: None,
+                coverage: Coverage::default(),
+            };
+            self.dispatcher.finished(key, job, (!job.audit).then_some(&verdict), now);
+            if self.needed.remove(&job) {
+                self.authors.insert(job, worker.join.name());
+                if self.audit_all && !job.audit {
+                    self.needed.insert(Job { audit: true, ..job });
+                    self.dispatcher.audit(job.sweep, job.run, Origin::named(&worker.join.name()));
+                }
+            }
+        }
+        self.dispatcher.top_up(key, now);
+    }
+}

@@ -1,0 +1,117 @@
+//! What a client and the coordinators say to each other.
+//!
+//! A client sends one [`Ask`] at a time and gets one [`Response`]. Every request is idempotent, so a
+//! client that loses its session simply asks the next leader again.
+
+use bytes::Bytes;
+use seedbed_format::{Digest, Plan};
+use serde::{Deserialize, Serialize};
+
+use crate::dispatch::Load;
+use crate::ledger::{self, Audit, Position, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, Unfinished};
+
+/// The most verdicts, unfinished attempts or audit mismatches in one reply.
+pub const PAGE_LENGTH: usize = 4096;
+
+/// A request, with the latest point in history that the client has been told of.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ask {
+    /// A ledger whose history lacks this has lost confirmed writes, and must not answer.
+    pub seen: Position,
+    /// The request.
+    pub request: Request,
+}
+
+/// A reply with the point in history that it reflects, or why there will be none.
+pub type Response = Result<(Reply, Position), Rejection>;
+
+/// What a client can ask for. Each variant names its [`Reply`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Stores consecutive chunks of a packed build: [`Reply::Done`].
+    PutChunks {
+        /// The digest of the whole file.
+        file: Digest,
+        /// The index of the first.
+        first: u32,
+        /// Their contents.
+        chunks: Vec<Bytes>,
+    },
+    /// Consecutive chunks of a stored file, as many as suit one message: [`Reply::Files`].
+    GetChunks {
+        /// The digest of the whole file.
+        file: Digest,
+        /// The index of the first. Past the end, the reply is empty.
+        first: u32,
+    },
+    /// Creates a sweep whose build has been stored: [`Reply::Done`].
+    Submit {
+        /// Drawn by the client.
+        sweep: SweepId,
+        /// Its build and settings.
+        spec: SweepSpec,
+        /// The length of the packed build.
+        build_file_bytes: u64,
+        /// Its runs.
+        plan: Plan,
+    },
+    /// A sweep and its plan: [`Reply::Opened`].
+    Open(SweepId),
+    /// Verdicts in the order in which they were saved: [`Reply::Verdicts`].
+    Verdicts {
+        /// The sweep.
+        sweep: SweepId,
+        /// How many to skip.
+        cursor: u64,
+        /// Whether to wait a moment for news first.
+        linger: bool,
+    },
+    /// The traces of these runs, or of as many from the front as suit one message: [`Reply::Files`].
+    Traces(SweepId, Vec<u64>),
+    /// Unfinished attempts at this run and later ones, in order of run: [`Reply::Unfinished`].
+    Unfinished(SweepId, u64),
+    /// Audits that did not match: [`Reply::Mismatches`].
+    Mismatches(SweepId),
+    /// Every sweep, oldest first: [`Reply::Sweeps`].
+    List,
+    /// Ends a sweep and keeps its verdicts: [`Reply::Done`].
+    Cancel(SweepId),
+    /// Removes a sweep: [`Reply::Done`].
+    Delete(SweepId),
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each is described at its request")]
+pub enum Reply {
+    Done,
+    Files(Vec<Bytes>),
+    Opened(Sweep, Plan),
+    Verdicts(Sweep, Vec<SavedVerdict>),
+    Unfinished(Vec<Unfinished>),
+    Mismatches(Vec<Audit>),
+    Sweeps(Vec<Sweep>),
+}
+
+/// Why a request failed. Asking again will not help.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// The request is at fault.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The submitted build is not what its sweep says.
+    #[error("the uploaded build is unusable: {0}")]
+    BadBuild(String),
+    /// The cluster needs its operator.
+    #[error("{0}")]
+    Failed(String),
+}
+
+/// All that a coordinator says to a caller of the status service.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CoordinatorStatus {
+    /// Its copy of the ledger.
+    pub ledger: ledger::Status,
+    /// The workers and the work, if it leads.
+    pub load: Option<Load>,
+}

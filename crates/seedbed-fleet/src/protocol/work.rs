@@ -1,0 +1,141 @@
+//! What a worker and the leader say to each other.
+//!
+//! A session opens with [`FromWorker::Join`]. The leader then pushes leases, enough to fill the worker's
+//! slots and a short queue behind them, and the worker starts them in the order given. A worker keeps each
+//! report until it is confirmed, and sends it again in every new session.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seedbed_format::{Digest, Run, Verdict};
+use serde::{Deserialize, Serialize};
+
+use crate::builds::{Manifest, Source};
+use crate::ledger::{Finding, SweepId};
+
+/// The largest trace or artifact that a worker may report.
+pub const TRACE_BYTES_MAX: usize = 48 << 20;
+
+/// One thing that a worker can be asked to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Job {
+    /// The run's sweep.
+    pub sweep: SweepId,
+    /// The run's place in the plan.
+    pub run: u64,
+    /// Whether the run has its verdict, and is to be repeated and compared.
+    pub audit: bool,
+}
+
+/// A message to the leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum FromWorker {
+    /// The first message of every session.
+    Join(Join),
+    /// Jobs that have ended.
+    Reports(Vec<Report>),
+    /// Asks where to download a build. The answer is [`ToWorker::BuildSource`].
+    WantBuild {
+        /// The lease's `build_file`.
+        build_file: Digest,
+        /// Whether the source last named for it let this worker down.
+        last_source_failed: bool,
+    },
+}
+
+/// A worker's description of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    /// The machine's name. Audits and retries go to another machine where there is one.
+    pub machine: String,
+    /// Drawn at random when the process starts.
+    pub process: u32,
+    /// The port on which it serves builds, at the address from which it calls.
+    pub port: u16,
+    /// How many attempts it executes at once.
+    pub slots: u32,
+    /// How many bytes they may use together.
+    pub memory: u64,
+    /// Jobs from earlier sessions: those awaiting confirmation, then those running, then those queued.
+    pub held: Vec<Job>,
+}
+
+impl Join {
+    /// What verdicts and logs call the worker.
+    pub fn name(&self) -> String {
+        format!("{}/{:08x}", self.machine, self.process)
+    }
+}
+
+/// How a job ended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    /// The job.
+    pub job: Job,
+    /// Its result.
+    pub result: JobResult,
+}
+
+/// The result of a job.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum JobResult {
+    /// A run ended in a pass, a failure or a divergence.
+    Verdict {
+        /// The verdict.
+        verdict: Box<Verdict>,
+        /// The trace or artifact that its checksum names, of at most [`TRACE_BYTES_MAX`].
+        trace: Bytes,
+    },
+    /// An audit ended.
+    Audited(Finding),
+    /// A run or an audit did not end.
+    Unfinished {
+        /// Drawn at random, and kept when the report is sent again, so that it counts once.
+        id: u64,
+        /// For people.
+        reason: String,
+        /// True if the run itself hung or died; false if the worker was at fault.
+        uses_try: bool,
+    },
+}
+
+/// A message to a worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToWorker {
+    /// More work. A lease for a job that the worker holds already is to be ignored.
+    Leases(Vec<Lease>),
+    /// These jobs' reports are durable, or will never be needed.
+    Confirmed(Vec<Job>),
+    /// These jobs are to be dropped, queued or running, without a report.
+    Cancel(Vec<Job>),
+    /// Where to download a build.
+    BuildSource {
+        /// The file that was asked for.
+        build_file: Digest,
+        /// What the build consists of.
+        manifest: Manifest,
+        /// Who has it, or soon will.
+        source: Source,
+    },
+}
+
+/// A job and everything needed to do it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lease {
+    /// The job.
+    pub job: Job,
+    /// The executable's digest.
+    pub build: Digest,
+    /// The digest of the executable's pack, by which it is downloaded.
+    pub build_file: Digest,
+    /// The run.
+    pub run: Run,
+    /// The wall time that one attempt may take.
+    pub wall_limit: Duration,
+    /// The bytes of memory that one attempt may take.
+    pub memory_limit: u64,
+    /// How many bytes the attempt is expected to use.
+    pub memory: u64,
+    /// For an audit, the saved trace or artifact to compare with.
+    pub audited: Option<Bytes>,
+}

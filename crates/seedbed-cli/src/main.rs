@@ -8,8 +8,10 @@ mod build;
 mod exit;
 mod keep;
 mod list;
+mod log;
 mod replay;
 mod run;
+mod view;
 mod wrappers;
 
 use std::io::{self, Write};
@@ -47,6 +49,8 @@ enum Command {
     List(list::Args),
     Run(run::Args),
     Replay(replay::Args),
+    Log(log::Args),
+    View(view::Args),
     Keep(keep::Args),
     Sandbox(wrappers::Sandbox),
     /// Print a script that completes seedbed's commands in a shell
@@ -64,6 +68,8 @@ fn main() -> ExitCode {
         Command::List(args) => args.execute(json),
         Command::Run(args) => args.execute(json),
         Command::Replay(args) => args.execute(json),
+        Command::Log(args) => args.execute(json),
+        Command::View(args) => args.execute(json),
         Command::Keep(args) => args.execute(json),
         Command::Sandbox(args) => args.execute(),
         Command::Completions { shell } => completions(shell),

@@ -78,13 +78,12 @@ impl<W: Write> Capture<W> {
         Ok(())
     }
 
-    /// Writes the packets that are still in flight, and returns how many there were in all.
-    pub fn finish(mut self) -> io::Result<u64> {
+    /// Writes the packets that are still in flight.
+    pub fn finish(mut self) -> io::Result<()> {
         while !self.waiting.is_empty() {
             self.write_oldest()?;
         }
-        self.writer.into_inner().flush()?;
-        Ok(self.written)
+        self.writer.into_inner().flush()
     }
 
     fn note_fate(&mut self, entry: &Entry) {

@@ -2,7 +2,9 @@
 //!
 //! Seeds are strings, because JavaScript rounds large integers.
 
-use crate::{Saved, Tally};
+use crate::wording::{kind, payload, peer};
+use crate::{Names, Saved, Tally};
+use seedbed_format::log::Entry;
 use seedbed_format::{Digest, Outcome, Shrunk};
 use serde::Serialize;
 use std::borrow::Cow;
@@ -11,9 +13,14 @@ use std::io::{self, Write};
 
 /// Writes `line` to standard output as one line of JSON.
 pub fn print(line: &impl Serialize) -> io::Result<()> {
+    write(&mut io::stdout(), line)
+}
+
+/// Writes `line` to `out` as one line of JSON, in one piece.
+pub fn write(out: &mut impl Write, line: &impl Serialize) -> io::Result<()> {
     let mut bytes = serde_json::to_vec(line)?;
     bytes.push(b'\n');
-    io::stdout().write_all(&bytes)
+    out.write_all(&bytes)
 }
 
 /// The line for one run.
@@ -129,6 +136,43 @@ pub struct ReplayLine<'a> {
     pub log_hash: Option<Digest>,
     /// Whether the replay gave the recorded result and hash.
     pub reproduced: bool,
+}
+
+/// The line for an entry of the event log.
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename = "event")]
+pub struct EventLine {
+    index: u64,
+    time_ns: u64,
+    kind: &'static str,
+    id: String,
+    cause: Option<String>,
+    node: Option<String>,
+    boot: u32,
+    peer: Option<String>,
+    decision: bool,
+    text: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    payload: Option<String>,
+}
+
+impl EventLine {
+    /// The line for `entry`, with its bytes in hexadecimal if `payloads` is set.
+    pub fn new(names: &Names, entry: &Entry, payloads: bool) -> Self {
+        Self {
+            index: entry.index,
+            time_ns: entry.time.0,
+            kind: kind(entry),
+            id: format!("{:?}", entry.id),
+            cause: entry.cause.map(|cause| format!("{cause:?}")),
+            node: entry.node.map(|node| names.of(node)),
+            boot: entry.boot,
+            peer: peer(entry).map(|node| names.of(node)),
+            decision: entry.decided,
+            text: names.what(entry),
+            payload: payloads.then(|| payload(entry)).flatten(),
+        }
+    }
 }
 
 fn hex<S: serde::Serializer>(digest: &Option<Digest>, serializer: S) -> Result<S::Ok, S::Error> {

@@ -98,11 +98,23 @@ impl Names {
             self.what(entry)
         )
     }
+
+    /// The same line, followed by the entry's bytes in hexadecimal.
+    pub fn line_with_payload(&self, entry: &Entry) -> String {
+        payload(entry).map_or_else(|| self.line(entry), |hex| format!("{}  {hex}", self.line(entry)))
+    }
 }
 
 /// Whether an entry ends a datagram's flight.
 pub(crate) fn is_arrival(entry: &Entry) -> bool {
     matches!(entry.what, What::Deliver(_) | What::Drop(..))
+}
+
+/// The end of a datagram at which the entry does not happen.
+#[cfg(feature = "cli")]
+pub(crate) fn peer(entry: &Entry) -> Option<NodeId> {
+    let datagram = entry.what.datagram()?;
+    if is_arrival(entry) { Some(datagram.from) } else { datagram.to }
 }
 
 /// One word for the kind of an entry.

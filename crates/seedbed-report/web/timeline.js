@@ -107,7 +107,7 @@ function pickRows(timeline, scope) {
  */
 function pickLanes(timeline, rows, favoured) {
   /** @type {Map<number, number>} */
-  const activity = new Map();
+  const activity = new Map(favoured.map((node) => [node, 0]));
   for (const row of rows) {
     for (const node of [timeline.events[row].node, timeline.events[row].peer]) {
       if (node !== null) activity.set(node, (activity.get(node) ?? 0) + 1);

@@ -42,7 +42,7 @@ pub fn page(trace: &Trace, file: &Path, timelines: &[Timeline]) -> String {
         status: trace.outcome().into(),
         run: run_title(&trace.run),
         failure: trace.artifact().map(|artifact| &artifact.shrunk.failure),
-        commands: commands(trace, file),
+        commands: commands(trace, file).into_iter().filter(|&(name, _)| name != "view").collect(),
         timelines,
         // Inside a script element only `<` can start markup, and in JSON it occurs only within strings.
         json: json.replace('<', "\\u003c"),

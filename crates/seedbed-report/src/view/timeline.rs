@@ -2,7 +2,7 @@
 
 use crate::causes;
 use crate::text::{clipped, counted, grouped};
-use crate::wording::{Names, is_arrival, kind, payload};
+use crate::wording::{Names, is_arrival, kind, payload, peer};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{
     Divergence, End, LogSummary, NodeId, Participant, Reproduction, Side, Trace, VirtualTime,
@@ -165,12 +165,6 @@ impl Timeline {
 /// Microseconds, since JavaScript cannot count a long run's nanoseconds exactly.
 fn micros(time: VirtualTime) -> u64 {
     time.0 / 1000
-}
-
-/// The end of a datagram at which the entry does not happen.
-fn peer(entry: &Entry) -> Option<NodeId> {
-    let datagram = entry.what.datagram()?;
-    if is_arrival(entry) { Some(datagram.from) } else { datagram.to }
 }
 
 fn details(entry: &Entry, cause: Option<&Entry>) -> Vec<(&'static str, String)> {

@@ -11,7 +11,7 @@ fn a_capture_has_each_send_once_with_its_fate_in_comments() {
     let mut file = Vec::new();
     let mut capture = Capture::new(&mut file, Names::new(&reproduction.participants)).unwrap();
     log.entries.iter().for_each(|entry| capture.push(entry).unwrap());
-    assert_eq!(capture.finish().unwrap(), 5);
+    capture.finish().unwrap();
 
     let (mut reader, mut packets) = (PcapNgReader::new(&file[..]).unwrap(), Vec::new());
     while let Some(block) = reader.next_block() {

@@ -73,8 +73,8 @@ test("500 nodes open on the two that matter", async (t) => {
 
 test("it follows one pair", async (t) => {
   const page = await open(t, "plain/failure.html", "#schedule=original");
-  await page.locator("#pair-1").selectOption("n52");
-  assert.deepEqual(await lanes(page), ["ada", "n52"]);
+  await page.locator("#pair-1").selectOption("n490");
+  assert.deepEqual(await lanes(page), ["ada", "n490"]);
   assert.ok((await rows(page)).includes("Ping delivered"));
 });
 

@@ -1,0 +1,169 @@
+//! `seedbed log`: regenerates a run's event log, as text, JSON lines or a packet capture.
+
+use std::io::{self, BufWriter, Write};
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use seedbed_format::log::{Entry, Filter};
+use seedbed_format::{Ending, NodeId, Participant, Trace, VirtualTime, Which, suggest, write_whole};
+use seedbed_report::json::{self, EventLine};
+use seedbed_report::{Capture, Names, say};
+use seedbed_runner::{Cancel, Runner};
+
+use crate::args::TraceArgs;
+use crate::exit::BadInput;
+
+/// Print a run's event log, regenerated and checked against its hash
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  seedbed log FILE --shrunk
+  seedbed log FILE --node ada --from 1.5s --to 2s
+  seedbed log FILE --pcapng run.pcapng && tshark -r run.pcapng")]
+pub struct Args {
+    #[command(flatten)]
+    selection: SelectionArgs,
+    /// Only this many events, from the end of those selected
+    #[arg(long, value_name = "N")]
+    last: Option<u32>,
+    /// Also print the bytes of each datagram and published value
+    #[arg(long)]
+    payloads: bool,
+    /// Write the datagrams to this file, for Wireshark or tshark, instead of printing
+    #[arg(long, value_name = "FILE")]
+    pcapng: Option<PathBuf>,
+    #[command(flatten)]
+    trace: TraceArgs,
+}
+
+/// Which part of an event log is wanted.
+#[derive(clap::Args)]
+pub struct SelectionArgs {
+    /// Only this node's events, and datagrams from or to it. Repeat it for several nodes
+    #[arg(long = "node", value_name = "NAME")]
+    nodes: Vec<String>,
+    /// Only events at or after this virtual time, such as 1.5s
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    from: Option<Duration>,
+    /// Only events before this virtual time
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    to: Option<Duration>,
+}
+
+impl SelectionArgs {
+    /// Whether the user named any nodes.
+    pub fn has_nodes(&self) -> bool {
+        !self.nodes.is_empty()
+    }
+
+    /// Whether the user narrowed the log in any way.
+    pub fn is_given(&self) -> bool {
+        self.has_nodes() || self.from.is_some() || self.to.is_some()
+    }
+
+    /// The filter for a log in which `participants` take part.
+    pub fn filter(&self, participants: &[Participant]) -> Result<Filter, BadInput> {
+        let find = |name: &String| -> Result<NodeId, BadInput> {
+            participants.iter().find(|node| node.name == *name).map(|node| node.id).ok_or_else(|| {
+                let hint = suggest(name, participants.iter().map(|node| node.name.as_str()));
+                BadInput(format!("no node `{name}` takes part in this schedule; {hint}"))
+            })
+        };
+        let start = VirtualTime::ZERO + self.from.unwrap_or_default();
+        let end = self.to.map_or(VirtualTime::NEVER, |to| VirtualTime::ZERO + to);
+        if start >= end {
+            return Err(BadInput(format!("--from ({start}) must come before --to ({end})")));
+        }
+        Ok(Filter {
+            nodes: self.nodes.iter().map(find).collect::<Result<_, _>>()?,
+            time: start..end,
+            ..Filter::default()
+        })
+    }
+}
+
+/// The nodes of a trace's log. A pass stores none, so it is executed once to learn them.
+pub fn participants(runner: &mut Runner, trace: &Trace, which: Which) -> anyhow::Result<Vec<Participant>> {
+    Ok(match trace.artifact() {
+        Some(artifact) => artifact.get(which).participants.clone(),
+        None => runner.log(trace, which, Filter { indices: 0..0, ..Filter::default() }, drop)?.participants,
+    })
+}
+
+impl Args {
+    pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let TraceArgs { file, limits, build, .. } = &self.trace;
+        let (trace, which, options) = (Trace::read(file)?, self.trace.which(), limits.options());
+        let cancel = options.cancel.clone();
+        let mut runner = Runner::start(&build.resolve_for(file, &trace)?, options)?;
+        let participants = participants(&mut runner, &trace, which)?;
+        let payloads = self.payloads || self.pcapng.is_some();
+        let filter = Filter { last: self.last, payloads, ..self.selection.filter(&participants)? };
+        let (names, mut log) = (Names::new(&participants), Log { runner, cancel, trace, which, filter });
+
+        let Ending { log_hash, events, .. } = match &self.pcapng {
+            Some(path) => log.capture(names, path)?,
+            None => log.print(&names, json)?,
+        };
+        say(&format!("The log has {events} events, and its hash {log_hash:.12} is the trace's."));
+        if json {
+            json::print(
+                &serde_json::json!({"type": "log", "log_hash": log_hash.to_string(), "events": events}),
+            )?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// A log that is ready to be regenerated.
+struct Log {
+    runner: Runner,
+    cancel: Cancel,
+    trace: Trace,
+    which: Which,
+    filter: Filter,
+}
+
+impl Log {
+    fn print(&mut self, names: &Names, json: bool) -> anyhow::Result<Ending> {
+        let (mut out, payloads) = (BufWriter::new(io::stdout().lock()), self.filter.payloads);
+        let ending = self.write(|entry| {
+            if json {
+                json::write(&mut out, &EventLine::new(names, entry, payloads))
+            } else {
+                writeln!(out, "{}", if payloads { names.line_with_payload(entry) } else { names.line(entry) })
+            }
+        })?;
+        out.flush()?;
+        Ok(ending)
+    }
+
+    /// The file appears only once the hash has been checked.
+    fn capture(&mut self, names: Names, path: &Path) -> anyhow::Result<Ending> {
+        let mut regenerated = None;
+        let written = write_whole(path, 0o666, |file| {
+            let mut capture = Capture::new(BufWriter::new(file), names)?;
+            let ending = regenerated.insert(self.write(|entry| capture.push(entry)));
+            if ending.is_ok() { capture.finish() } else { Err(io::ErrorKind::Other.into()) }
+        });
+        // The runner's error comes first, since it says why and sets the exit status.
+        let ending = regenerated.transpose()?;
+        written.with_context(|| format!("cannot write {}", path.display()))?;
+        say(&format!("Wrote {}", path.display()));
+        Ok(ending.expect("the file was written, so the log was regenerated"))
+    }
+
+    /// Passes each entry to `write`. Its first error, such as a closed pipe, ends the attempt early.
+    fn write(&mut self, mut write: impl FnMut(&Entry) -> io::Result<()>) -> anyhow::Result<Ending> {
+        let mut written = Ok(());
+        let ending = self.runner.log(&self.trace, self.which, self.filter.clone(), |entry| {
+            if written.is_ok() {
+                written = write(&entry).inspect_err(|_| self.cancel.cancel());
+            }
+        });
+        written?;
+        Ok(ending?)
+    }
+}

@@ -1,0 +1,92 @@
+//! `seedbed view`: writes a run as one page that works offline.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use seedbed_format::log::Filter;
+use seedbed_format::{End, Trace, Which, write_whole};
+use seedbed_report::view::{EVENTS_MAX, Excerpt, Timeline, page};
+use seedbed_report::{json, say};
+use seedbed_runner::Runner;
+
+use crate::args::{BuildArgs, LimitArgs};
+use crate::exit::BadInput;
+use crate::log::{SelectionArgs, participants};
+
+/// Write a run as one self-contained HTML page
+///
+/// The page holds the last 10,000 events of each schedule. Of a longer log it holds those of the nodes that
+/// the failure names, unless --node, --from or --to choose others.
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  seedbed view FILE --out failure.html
+  seedbed view FILE --node ada --to 2s --out start.html")]
+pub struct Args {
+    /// A trace or artifact
+    file: PathBuf,
+    /// The page to write
+    #[arg(long, value_name = "FILE.html", default_value = "failure.html")]
+    out: PathBuf,
+    #[command(flatten)]
+    selection: SelectionArgs,
+    #[command(flatten)]
+    limits: LimitArgs,
+    #[command(flatten)]
+    build: BuildArgs,
+}
+
+impl Args {
+    pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let trace = Trace::read(&self.file)?;
+        let start = || anyhow::Ok(self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?);
+        let mut timelines = match &trace.end {
+            End::Passed(_) => vec![self.timeline(&mut start()?, &trace, Which::Original)?],
+            End::Failed(_) => {
+                let mut runner = start()?;
+                let shrunk = self.timeline(&mut runner, &trace, Which::Shrunk)?;
+                vec![shrunk, self.timeline(&mut runner, &trace, Which::Original)?]
+            }
+            End::Diverged(_) | End::Inconclusive(_) => Timeline::stored(&trace),
+        };
+        timelines.retain(|timeline| !timeline.is_empty());
+        if timelines.is_empty() {
+            let why = if self.selection.is_given() { "none was selected" } else { "the file holds none" };
+            return Err(BadInput(format!("there are no events to show: {why}")).into());
+        }
+
+        let (html, out) = (page(&trace, &self.file, &timelines), self.out.display().to_string());
+        write_whole(&self.out, 0o666, |file| file.write_all(html.as_bytes()))
+            .with_context(|| format!("cannot write {out}"))?;
+        say(&format!("Wrote {out}"));
+        if json {
+            json::print(&serde_json::json!({"type": "view", "page": out}))?;
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn timeline(&self, runner: &mut Runner, trace: &Trace, which: Which) -> anyhow::Result<Timeline> {
+        // Names are looked up in the original, which has the nodes that shrinking left out too.
+        let mut filter = match self.selection.has_nodes() {
+            true => self.selection.filter(&participants(runner, trace, Which::Original)?)?,
+            false => self.selection.filter(&[])?,
+        };
+        let failed = trace.artifact().map(|artifact| artifact.get(which));
+        if let Some(long) =
+            failed.filter(|of| of.log.events > EVENTS_MAX as u64 && !self.selection.is_given())
+        {
+            filter.nodes.clone_from(&long.failure.nodes);
+        }
+        // An excerpt looks through the whole log for a failed check's window. A pass has none to find.
+        let filter = Filter { last: failed.is_none().then_some(EVENTS_MAX as u32), ..filter };
+        let mut excerpt = Excerpt::new(failed.map(|of| of.failure.check.as_str()));
+        let ending = runner.log(trace, which, filter, |entry| excerpt.push(entry))?;
+        Ok(match (failed, which) {
+            (Some(of), Which::Shrunk) => Timeline::of_failure("shrunk", of, excerpt),
+            (Some(of), Which::Original) => Timeline::of_failure("original", of, excerpt),
+            (None, _) => Timeline::new("run", &(&ending).into(), &ending.participants, &[], excerpt),
+        })
+    }
+}

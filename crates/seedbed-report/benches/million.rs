@@ -1,0 +1,54 @@
+//! Reports a sweep of a million runs, of which one in ten fails, and prints the time and memory taken.
+//!
+//! `cargo bench -p seedbed-report >/dev/null` includes printing every JSON line and writing the files.
+
+use seedbed_format::{Coverage, Digest, FailureSummary, Outcome, Run, Shrunk, Strategy, Verdict};
+use seedbed_report::{Output, Reporter, Saved, Tally};
+use std::time::{Duration, Instant};
+
+const RUNS: u64 = 1_000_000;
+
+fn main() -> std::io::Result<()> {
+    let named = |what: &str, count| (0..count).map(|number| (format!("{what} number {number}"), 3)).collect();
+    let coverage =
+        Coverage { reached: named("race", 20), exercised: named("check", 12), ..Coverage::default() };
+    let pass = Verdict {
+        outcome: Outcome::Pass,
+        log_hash: Some(Digest::default()),
+        checksum: Digest::default(),
+        nodes: 64,
+        datagrams: 80_000,
+        cpu: Duration::from_millis(400),
+        shrink_cpu: Duration::ZERO,
+        memory: 0,
+        attempts: 1,
+        failure: None,
+        coverage,
+    };
+    let shrunk = Shrunk { nodes: 2, decisions: 3 };
+    let failure =
+        FailureSummary { check: "check".into(), cause: "cause".into(), message: "message".into(), shrunk };
+    let fail = Verdict { outcome: Outcome::Fail, failure: Some(failure), ..pass.clone() };
+    let run = Run {
+        scenario: "network".into(),
+        parameters: Default::default(),
+        strategy: Strategy::Guided,
+        seed: 0,
+    };
+
+    let (folder, started) = (tempfile::tempdir()?, Instant::now());
+    let output = Output { sweep: None, json: true, folder: Some(folder.path().into()) };
+    let mut reporter = Reporter::start(Tally::new(RUNS), output);
+    for step in 0..RUNS {
+        // A prime stride visits every run once, out of order.
+        let number = step * 7919 % RUNS;
+        let verdict = if number.is_multiple_of(10) { &fail } else { &pass };
+        reporter.verdict(Saved { number, run: &run, verdict, artifact: None })?;
+    }
+    reporter.finish()?;
+
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
+    eprintln!("{RUNS} verdicts in {:.2?}; peak memory {peak}", started.elapsed());
+    Ok(())
+}

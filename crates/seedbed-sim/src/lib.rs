@@ -1,1 +1,51 @@
-//! A seeded, single-threaded simulator of datagram networks.
+//! A seeded, single-threaded simulator of datagram networks. It does no I/O of its own.
+//!
+//! [`execute`] plays one attempt of a [`Scenario`]. The scenario's code holds a [`Sim`], through
+//! which it starts nodes, acts, waits and checks. Underneath, one queue ordered by (time, event id)
+//! drives every node, and a strategy or a recorded schedule decides each fault.
+//!
+//! Every event's id derives from the id of the event that caused it, and its latency and entropy
+//! from that id. Removing a node or a decision therefore leaves unrelated events as they were.
+
+#![forbid(unsafe_code)]
+#![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
+
+mod address;
+mod condition;
+mod dice;
+mod disk;
+mod entries;
+mod fact;
+mod faults;
+mod group;
+mod host;
+mod log_hash;
+mod memo;
+mod monitor;
+mod port;
+mod process;
+mod prompter;
+mod queue;
+mod scenario;
+mod sim;
+mod strategy;
+mod survey;
+mod timers;
+mod view;
+mod world;
+
+pub use condition::{Condition, Each, Events, Holds, Packets, Sighting, State, Traffic, published};
+pub use dice::Dice;
+pub use faults::{Faults, Links};
+pub use group::Group;
+pub use host::{Activation, Host, Unsealed};
+pub use monitor::{Happening, Monitor, Review, Seen};
+pub use port::Port;
+pub use process::{Hosted, Input, Launch, Process};
+pub use prompter::{Prompter, StandIn};
+pub use scenario::{Scenario, Stage, execute};
+pub use seedbed_format::log::{Datagram, Loss};
+pub use seedbed_format::schedule::{Action, Prompt};
+pub use seedbed_format::{Coverage, EventId, Label, NodeId, Parameter};
+pub use sim::{Gate, Outcome, Sim, Stopped, Wait, Watch, Window};
+pub use view::View;

@@ -1,0 +1,39 @@
+//! Simulated addresses. All lie in 127.0.0.0/8, so a send that escapes reaches only loopback.
+//!
+//! Node `n` that has moved `m` times owns every port of `127.(1 + m).(n / 256).(n % 256)`, and of
+//! the same address mapped into IPv6. Routing is arithmetic and needs no table.
+
+use seedbed_format::NodeId;
+use std::net::{IpAddr, SocketAddr};
+
+/// How many nodes the scheme has room for.
+pub(crate) const NODES_MAX: usize = 1 << 16;
+
+const PORT: u16 = 9000;
+
+pub(crate) fn of(node: NodeId, moves: u32) -> SocketAddr {
+    let [_, _, high, low] = node.0.to_be_bytes();
+    SocketAddr::from(([127, 1 + (moves % 250) as u8, high, low], PORT))
+}
+
+/// The node that has, had or will have this address.
+#[inline]
+pub(crate) fn owner(address: SocketAddr) -> Option<NodeId> {
+    match address.ip().to_canonical() {
+        IpAddr::V4(ip) => match ip.octets() {
+            [127, 1..=250, high, low] => Some(NodeId(u32::from_be_bytes([0, 0, high, low]))),
+            _ => None,
+        },
+        IpAddr::V6(_) => None,
+    }
+}
+
+/// The address as 64 bits, for the log hash.
+#[inline]
+pub(crate) fn bits(address: SocketAddr) -> u64 {
+    let host = match address.ip() {
+        IpAddr::V4(ip) => u64::from(ip.to_bits()),
+        IpAddr::V6(ip) => twox_hash::XxHash3_64::oneshot(&ip.octets()),
+    };
+    host << 16 | u64::from(address.port())
+}

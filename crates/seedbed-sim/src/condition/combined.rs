@@ -1,0 +1,113 @@
+//! Conditions made of others.
+
+use crate::{Condition, Seen, View};
+use seedbed_format::{NodeId, VirtualTime};
+use std::collections::BTreeSet;
+
+pub(super) struct Both<E, A: Condition<E>, B: Condition<E>> {
+    first: (A, Option<A::Output>),
+    second: (B, Option<B::Output>),
+}
+
+impl<E, A: Condition<E>, B: Condition<E>> Both<E, A, B> {
+    pub fn new(first: A, second: B) -> Self {
+        Self { first: (first, None), second: (second, None) }
+    }
+}
+
+impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B> {
+    type Output = (A::Output, B::Output);
+
+    fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Self::Output> {
+        let Self { first, second } = self;
+        first.1 = first.1.take().or_else(|| first.0.check(seen, view));
+        second.1 = second.1.take().or_else(|| second.0.check(seen, view));
+        if first.1.is_some() && second.1.is_some() { first.1.take().zip(second.1.take()) } else { None }
+    }
+
+    fn describe(&self) -> String {
+        format!("{} and {}", self.first.0.describe(), self.second.0.describe())
+    }
+
+    fn deadline(&self) -> Option<VirtualTime> {
+        let first = self.first.0.deadline().filter(|_| self.first.1.is_none());
+        first.into_iter().chain(self.second.0.deadline().filter(|_| self.second.1.is_none())).min()
+    }
+
+    fn note_miss(&mut self, seen: &Seen<'_, E>) {
+        self.first.0.note_miss(seen);
+        self.second.0.note_miss(seen);
+    }
+
+    fn nearest_miss(&self, view: View<'_>) -> String {
+        match self.first.1 {
+            None => format!("missing {}: {}", self.first.0.describe(), self.first.0.nearest_miss(view)),
+            Some(_) => format!("missing {}: {}", self.second.0.describe(), self.second.0.nearest_miss(view)),
+        }
+    }
+
+    fn vacuity(&self) -> Option<String> {
+        self.first.0.vacuity().or_else(|| self.second.0.vacuity())
+    }
+}
+
+/// Holds once an event has satisfied a condition at every node of a [`Group`](crate::Group).
+pub struct Each<C> {
+    missing: BTreeSet<NodeId>,
+    condition: C,
+}
+
+impl<C> Each<C> {
+    pub(crate) fn new(nodes: &[NodeId], condition: C) -> Self {
+        Self { missing: nodes.iter().copied().collect(), condition }
+    }
+}
+
+impl<E, C: Condition<E>> Condition<E> for Each<C> {
+    type Output = ();
+
+    fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
+        if let Some(seen) = seen
+            && self.condition.check(Some(seen), view).is_some()
+        {
+            self.missing.remove(&seen.node);
+        }
+        self.missing.is_empty().then_some(())
+    }
+
+    fn describe(&self) -> String {
+        format!("{} at each node", self.condition.describe())
+    }
+
+    fn nearest_miss(&self, view: View<'_>) -> String {
+        let names: Vec<_> = self.missing.iter().take(8).map(|&node| view.name(node)).collect();
+        format!("{} nodes are missing, among them {}", self.missing.len(), names.join(", "))
+    }
+}
+
+/// A condition without its output, as windows keep it.
+pub(crate) struct Unit<C>(pub C);
+
+impl<E, C: Condition<E>> Condition<E> for Unit<C> {
+    type Output = ();
+
+    fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
+        self.0.check(seen, view).map(drop)
+    }
+
+    fn describe(&self) -> String {
+        self.0.describe()
+    }
+
+    fn deadline(&self) -> Option<VirtualTime> {
+        self.0.deadline()
+    }
+
+    fn culprits(&self) -> Vec<NodeId> {
+        self.0.culprits()
+    }
+
+    fn vacuity(&self) -> Option<String> {
+        self.0.vacuity()
+    }
+}

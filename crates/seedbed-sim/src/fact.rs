@@ -1,0 +1,92 @@
+//! The compact form of a log entry, which lives from its event until every monitor has seen it.
+
+use crate::port::Span;
+use seedbed_format::log::Loss;
+use seedbed_format::{EventId, NodeId};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+/// Stands for "no node" in a fact.
+pub(crate) const NOBODY: NodeId = NodeId(u32::MAX);
+
+/// Something that has just happened. Its time is the world's present time.
+#[derive(Clone, Copy)]
+pub(crate) struct Fact {
+    pub id: EventId,
+    pub cause: Option<EventId>,
+    pub node: NodeId,
+    pub boot: u32,
+    pub decided: bool,
+    pub deed: Deed,
+}
+
+/// Datagrams are named by their flight's slot, and cuts by their index.
+#[derive(Clone, Copy)]
+pub(crate) enum Deed {
+    Send(u32),
+    Deliver(u32),
+    Lose(u32, Loss),
+    Duplicate(u32),
+    Delay(u32, Duration),
+    Hold(u32),
+    Timer(u64, Option<NodeId>),
+    Synced(u64),
+    Command(Span),
+    Event(Span),
+    Publish(Span, Span),
+    Boot(SocketAddr),
+    Crash,
+    Wipe,
+    Pause,
+    Resume,
+    Partition(usize),
+    Heal(usize),
+    WindowOpen(Span),
+    CheckHeld(Span),
+    CheckFailed(Span),
+}
+
+/// The names under which a run's coverage counts entries, by tag.
+pub(crate) const COUNTED: [(usize, &str); 8] = [
+    (2, "datagrams lost"),
+    (3, "datagrams duplicated"),
+    (4, "datagrams delayed"),
+    (5, "datagrams held"),
+    (12, "crashes"),
+    (13, "disks wiped"),
+    (14, "pauses"),
+    (16, "partitions"),
+];
+
+pub(crate) const SEND_TAG: usize = 0;
+pub(crate) const TAGS: usize = 21;
+
+impl Deed {
+    /// Its number in the log hash.
+    #[inline]
+    pub fn tag(&self) -> usize {
+        match self {
+            Self::Send(_) => SEND_TAG,
+            Self::Deliver(_) => 1,
+            Self::Lose(..) => 2,
+            Self::Duplicate(_) => 3,
+            Self::Delay(..) => 4,
+            Self::Hold(_) => 5,
+            Self::Timer(..) => 6,
+            Self::Synced(_) => 7,
+            Self::Command(_) => 8,
+            Self::Event(_) => 9,
+            Self::Publish(..) => 10,
+            Self::Boot(_) => 11,
+            Self::Crash => 12,
+            Self::Wipe => 13,
+            Self::Pause => 14,
+            Self::Resume => 15,
+            Self::Partition(_) => 16,
+            Self::Heal(_) => 17,
+            Self::WindowOpen(_) => 18,
+            Self::CheckHeld(_) => 19,
+            Self::CheckFailed(_) => 20,
+        }
+    }
+}

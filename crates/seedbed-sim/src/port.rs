@@ -1,0 +1,175 @@
+//! The simulated driver. It only notes what a node does; the world acts once the node returns.
+//!
+//! That keeps the simulator's work off the node's stack and heap, so a node sees the same
+//! addresses whether a strategy, a recorded schedule or a log reader is at work.
+
+use crate::dice::mix;
+use crate::memo::Memo;
+use crate::timers::Timers;
+use seedbed_format::{EventId, Label, VirtualTime};
+use seedbed_node::{Clock, Disk, Entropy, Observer, TimerId, Transport};
+use std::net::SocketAddr;
+
+/// A stretch of [`Outbox::bytes`].
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    start: usize,
+    end: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Output {
+    Send { source: SocketAddr, destination: SocketAddr, label: Label, payload: Span },
+    SetTimer { reserved: TimerId, deadline: VirtualTime, token: u64, peer: Option<SocketAddr> },
+    CancelTimer(TimerId),
+    Write { name: Span, value: Span },
+    Sync(u64),
+    Emit(Span),
+    Publish { name: Span, value: Span },
+    Supply { key: Span, result: Span },
+}
+
+pub(crate) struct Outbox {
+    pub outputs: Vec<Output>,
+    /// Outlives the outputs: facts refer to it until they are cleared.
+    pub bytes: Vec<u8>,
+}
+
+impl Outbox {
+    pub fn new() -> Self {
+        Self { outputs: Vec::with_capacity(64), bytes: Vec::with_capacity(8192) }
+    }
+
+    #[inline]
+    pub fn store(&mut self, bytes: &[u8]) -> Span {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(bytes);
+        Span { start, end: self.bytes.len() }
+    }
+
+    #[inline]
+    pub fn get(&self, span: Span) -> &[u8] {
+        &self.bytes[span.start..span.end]
+    }
+
+    pub fn text(&self, span: Span) -> &str {
+        str::from_utf8(self.get(span)).expect("names are stored from strings")
+    }
+
+    #[inline]
+    fn store_key(&mut self, function: &str, inputs: &[&[u8]]) -> Span {
+        let start = self.bytes.len();
+        Memo::write_key(function, inputs, &mut self.bytes);
+        Span { start, end: self.bytes.len() }
+    }
+}
+
+/// The [`Driver`](seedbed_node::Driver) that a [`Process`](crate::Process) gets for one input.
+pub struct Port<'a> {
+    pub(crate) now: VirtualTime,
+    pub(crate) address: SocketAddr,
+    /// Entropy is keyed by boot and event, so what one event draws never shifts another's.
+    pub(crate) boot: EventId,
+    pub(crate) event: EventId,
+    pub(crate) drawn: u64,
+    pub(crate) outbox: &'a mut Outbox,
+    pub(crate) timers: &'a mut Timers,
+    pub(crate) disk: &'a crate::disk::Disk,
+    pub(crate) memo: &'a Memo,
+}
+
+impl Port<'_> {
+    /// Sends from another port of the node's address, or from its mapped IPv6 form.
+    #[inline]
+    pub fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label) {
+        let payload = self.outbox.store(payload);
+        self.outbox.outputs.push(Output::Send { source, destination, label, payload });
+    }
+}
+
+impl Transport for Port<'_> {
+    fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
+        self.send_from(self.address, to, payload, label);
+    }
+}
+
+impl Clock for Port<'_> {
+    fn now(&self) -> VirtualTime {
+        self.now
+    }
+
+    fn set_timer(&mut self, deadline: VirtualTime, token: u64, peer: Option<SocketAddr>) -> TimerId {
+        let reserved = self.timers.reserve();
+        self.outbox.outputs.push(Output::SetTimer {
+            reserved,
+            deadline: deadline.max(self.now),
+            token,
+            peer,
+        });
+        reserved
+    }
+
+    fn cancel_timer(&mut self, timer: TimerId) {
+        self.outbox.outputs.push(Output::CancelTimer(timer));
+    }
+}
+
+impl Entropy for Port<'_> {
+    fn fill_random(&mut self, bytes: &mut [u8]) {
+        for chunk in bytes.chunks_mut(8) {
+            let bits = mix(mix(self.boot.0, self.drawn), self.event.0);
+            chunk.copy_from_slice(&bits.to_le_bytes()[..chunk.len()]);
+            self.drawn += 1;
+        }
+    }
+}
+
+impl Disk for Port<'_> {
+    fn read(&mut self, wanted: &str) -> Option<&[u8]> {
+        let outbox = &*self.outbox;
+        let just_written = outbox.outputs.iter().rev().find_map(|output| match *output {
+            Output::Write { name, value } if outbox.text(name) == wanted => Some(outbox.get(value)),
+            _ => None,
+        });
+        just_written.or_else(|| self.disk.read(wanted))
+    }
+
+    fn write(&mut self, name: &str, value: &[u8]) {
+        let (name, value) = (self.outbox.store(name.as_bytes()), self.outbox.store(value));
+        self.outbox.outputs.push(Output::Write { name, value });
+    }
+
+    fn sync(&mut self, token: u64) {
+        self.outbox.outputs.push(Output::Sync(token));
+    }
+}
+
+impl Observer for Port<'_> {
+    fn emit(&mut self, event: &[u8]) {
+        let event = self.outbox.store(event);
+        self.outbox.outputs.push(Output::Emit(event));
+    }
+
+    fn publish(&mut self, name: &str, value: &[u8]) {
+        let (name, value) = (self.outbox.store(name.as_bytes()), self.outbox.store(value));
+        self.outbox.outputs.push(Output::Publish { name, value });
+    }
+}
+
+impl seedbed_node::Memo for Port<'_> {
+    fn recall(&mut self, function: &str, inputs: &[&[u8]], result: &mut [u8]) -> bool {
+        let key = self.outbox.store_key(function, inputs);
+        let known = self.memo.get(self.outbox.get(key)).filter(|known| known.len() == result.len());
+        self.outbox.bytes.truncate(key.start);
+        known.map(|known| result.copy_from_slice(known)).is_some()
+    }
+
+    fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
+        let (key, result) = (self.outbox.store_key(function, inputs), self.outbox.store(result));
+        self.outbox.outputs.push(Output::Supply { key, result });
+    }
+}

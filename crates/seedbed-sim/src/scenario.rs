@@ -1,0 +1,59 @@
+//! A scenario as a value, and the entry point that plays one attempt of it.
+
+use crate::host::panic_message;
+use crate::{Faults, Host, Launch, Outcome, Sim};
+use seedbed_format::{Attempt, Ending, Failure, Parameter};
+use std::mem::ManuallyDrop;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+/// A function that starts nodes, acts, waits and checks.
+#[derive(Clone, Copy, Debug)]
+pub struct Scenario {
+    /// What commands and suites call it.
+    pub name: &'static str,
+    /// Its parameters and their defaults.
+    pub parameters: fn() -> Vec<Parameter>,
+    /// The faults that are allowed until it says otherwise.
+    pub faults: Faults,
+    /// Calls [`Stage::play`] with the scenario's function, which fixes the type of node.
+    pub body: fn(Stage<'_>) -> Ending,
+}
+
+/// An attempt that is about to begin.
+pub struct Stage<'a> {
+    pub(crate) scenario: &'a Scenario,
+    pub(crate) attempt: &'a Attempt,
+    pub(crate) host: Box<dyn Host>,
+}
+
+impl Stage<'_> {
+    /// Plays the attempt to its end.
+    ///
+    /// The simulation is leaked, not dropped: a node that failed may be in no state to be dropped,
+    /// and an attempt's process ends with it.
+    pub fn play<L: Launch>(self, script: impl FnOnce(&mut Sim<L>) -> Outcome) -> Ending {
+        let mut sim = ManuallyDrop::new(Sim::new(self));
+        let played = catch_unwind(AssertUnwindSafe(|| {
+            sim.proceed()?;
+            script(&mut sim)?;
+            sim.close_windows()
+        }));
+        // A `Stopped` is only a signal: whatever made it has stored the conclusion already.
+        if let Err(panic) = played {
+            let failure = Failure {
+                check: "scenario-completes".into(),
+                cause: "the scenario's code panicked".into(),
+                message: panic_message(&*panic),
+                nodes: Vec::new(),
+                location: sim.world.host.panic_location(),
+            };
+            sim.world.fail(failure);
+        }
+        sim.ending()
+    }
+}
+
+/// Plays one attempt of a scenario.
+pub fn execute(scenario: &Scenario, attempt: &Attempt, host: Box<dyn Host>) -> Ending {
+    (scenario.body)(Stage { scenario, attempt, host })
+}

@@ -1,0 +1,196 @@
+//! Letting time pass, and showing each fact to everything that watches the run.
+
+use super::{Outcome, Sim};
+use crate::fact::{Deed, Fact};
+use crate::monitor::Effect;
+use crate::process::decode;
+use crate::world::World;
+use crate::{Happening, Launch, Monitor, Review, Seen, StandIn, View};
+use seedbed_format::{Conclusion, Coverage, VirtualTime};
+use seedbed_node::Message;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+pub(super) struct Monitors<E> {
+    /// In the order of their numbers.
+    active: Vec<(u32, Box<dyn Monitor<E>>)>,
+    added: u32,
+    alarms: BinaryHeap<Reverse<(VirtualTime, u32, u64)>>,
+    effects: Vec<Effect>,
+    /// How many of the world's facts the monitors have seen.
+    dispatched: usize,
+    /// How many of them lie in the scenario's past. A new monitor is shown the rest, which is how
+    /// a wait sees the effects of the actions before it.
+    pub consumed: usize,
+}
+
+impl<E> Default for Monitors<E> {
+    fn default() -> Self {
+        let (active, alarms, effects) = Default::default();
+        Self { active, added: 0, alarms, effects, dispatched: 0, consumed: 0 }
+    }
+}
+
+impl<E: 'static> Monitors<E> {
+    pub fn report(&self, coverage: &mut Coverage) {
+        self.active.iter().for_each(|(_, monitor)| monitor.report(coverage));
+    }
+}
+
+#[inline]
+fn event_of<E: Message>(fact: &Fact, world: &World) -> Option<E> {
+    if let Deed::Event(bytes) = fact.deed { Some(decode(world.outbox.get(bytes))) } else { None }
+}
+
+impl<L: Launch> Sim<L> {
+    /// Adds a monitor for the rest of the run. It first sees the events since time last passed.
+    pub fn monitor(&mut self, mut monitor: impl Monitor<L::Event>) {
+        let Monitors { active, added, effects, consumed, dispatched, .. } = &mut self.monitors;
+        *added += 1;
+        let mut review = Review { view: View(&self.world), effects, monitor: *added, position: *consumed };
+        monitor.start(&mut review);
+        for fact in &self.world.facts[*consumed..*dispatched] {
+            review.position += 1;
+            if let Some(seen) = Seen::of(fact, event_of(fact, &self.world).as_ref(), &self.world) {
+                monitor.observe(&seen, &mut review);
+            }
+        }
+        active.push((*added, Box::new(monitor)));
+        self.apply_effects();
+        self.dispatch();
+    }
+
+    /// Lets virtual time pass. Monitors and windows keep checking.
+    ///
+    /// # Errors
+    /// If a check fails meanwhile.
+    pub fn run_for(&mut self, duration: Duration) -> Outcome {
+        self.run_until(self.now() + duration)
+    }
+
+    /// Handles every event before `time`, and none at it.
+    ///
+    /// # Errors
+    /// If a check fails meanwhile.
+    pub fn run_until(&mut self, time: VirtualTime) -> Outcome {
+        self.advance(time, || false)
+    }
+
+    /// Advances until `done`, or else to `end`.
+    pub(super) fn advance(&mut self, end: VirtualTime, done: impl Fn() -> bool) -> Outcome {
+        let stop = end.min(self.give_up_at);
+        loop {
+            self.proceed()?;
+            if done() {
+                return Ok(());
+            }
+            self.world.clear_facts();
+            (self.monitors.dispatched, self.monitors.consumed) = (0, 0);
+            let alarm = self.monitors.alarms.peek().map_or(VirtualTime::NEVER, |alarm| alarm.0.0);
+            if !self.world.step(alarm.min(stop), &self.prompting) {
+                self.world.set_time(alarm.min(stop));
+                if alarm <= stop && alarm != VirtualTime::NEVER {
+                    self.sound_alarm();
+                } else if stop == end {
+                    return Ok(());
+                } else {
+                    self.world.conclusion = Some(Conclusion::Unfinished(format!("cut off at {stop}")));
+                }
+            }
+            self.dispatch();
+        }
+    }
+
+    fn sound_alarm(&mut self) {
+        let Monitors { active, alarms, effects, .. } = &mut self.monitors;
+        let Reverse((_, monitor, token)) = alarms.pop().expect("an alarm is due");
+        if let Ok(index) = active.binary_search_by_key(&monitor, |(number, _)| *number) {
+            active[index]
+                .1
+                .on_alarm(token, &mut Review { view: View(&self.world), effects, monitor, position: 0 });
+            self.apply_effects();
+        }
+    }
+
+    /// Shows the new facts to the monitors, the prompter and whoever asked for the log.
+    #[inline]
+    pub(super) fn dispatch(&mut self) {
+        while let Some(fact) = self.world.facts.get(self.monitors.dispatched) {
+            let (world, Monitors { active, effects, dispatched, .. }) = (&self.world, &mut self.monitors);
+            *dispatched += 1;
+            let event = event_of::<L::Event>(fact, world);
+            // Decoded whether or not the log is wanted, since decoding runs the user's code.
+            let command = match fact.deed {
+                Deed::Command(bytes) => Some(decode::<L::Command>(world.outbox.get(bytes))),
+                _ => None,
+            };
+            if let Some(entries) = &mut self.entries {
+                match (&event, &command) {
+                    (Some(event), _) => entries.push(fact, event, world),
+                    (_, Some(command)) => entries.push(fact, command, world),
+                    _ => entries.push(fact, &(), world),
+                }
+            }
+            let Some(seen) = Seen::of(fact, event.as_ref(), world) else { continue };
+            let mut surveyor = self.surveyor.as_mut().filter(|surveyor| surveyor.covers(fact.node));
+            if let Some(surveyor) = &mut surveyor {
+                surveyor.observe(fact, world);
+            }
+            if let Some(prompter) = &mut self.prompting.prompter {
+                prompter.observe(&seen, View(world));
+                let natural = self.prompting.natural.as_mut().filter(|_| !world.standing_in);
+                if let Happening::Event(event) = seen.what
+                    && (surveyor.is_some() || natural.is_some())
+                    && let Some(stand_in) = prompter.stand_in(fact.node, event, View(world))
+                {
+                    if let (Some(natural), StandIn::Request(prompt)) = (natural, &stand_in) {
+                        natural.insert((fact.id, prompt.peer));
+                    }
+                    if let Some(surveyor) = surveyor {
+                        surveyor.add(stand_in, fact, world.now);
+                    }
+                }
+            }
+            let mut review = Review { view: View(world), effects, monitor: 0, position: *dispatched };
+            for (number, monitor) in active {
+                review.monitor = *number;
+                monitor.observe(&seen, &mut review);
+            }
+            if !self.monitors.effects.is_empty() {
+                self.apply_effects();
+            }
+        }
+        if let Some(entries) = &mut self.entries {
+            entries.flush(&mut *self.world.host, false);
+        }
+    }
+
+    /// Gives the rest of the log to the host without running any more of the user's checks.
+    pub(super) fn finish_log(&mut self) {
+        let Some(entries) = &mut self.entries else { return };
+        for fact in &self.world.facts[self.monitors.dispatched..] {
+            entries.push(fact, &format_args!("(not decoded)"), &self.world);
+        }
+        entries.flush(&mut *self.world.host, true);
+    }
+
+    fn apply_effects(&mut self) {
+        let Monitors { active, alarms, effects, .. } = &mut self.monitors;
+        for effect in effects.drain(..) {
+            match effect {
+                Effect::Alarm { monitor, time, token } => alarms.push(Reverse((time, monitor, token))),
+                Effect::Fail(failure) => self.world.fail(failure),
+                Effect::Log(name, deed) if self.world.conclusion.is_none() => {
+                    self.world.record_check(&name, deed)
+                }
+                Effect::Log(..) => {}
+                Effect::Retire(monitor) => {
+                    if let Ok(index) = active.binary_search_by_key(&monitor, |(number, _)| *number) {
+                        active.remove(index).1.report(&mut self.coverage);
+                    }
+                }
+            }
+        }
+    }
+}

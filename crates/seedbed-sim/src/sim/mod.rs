@@ -1,0 +1,230 @@
+//! The handle that a scenario's code holds. Each file here adds one family of methods.
+
+mod dispatch;
+mod ending;
+mod gates;
+mod nodes;
+mod waits;
+mod windows;
+mod workload;
+
+pub use gates::Gate;
+pub use waits::{Wait, Watch};
+pub use windows::Window;
+
+use crate::dice::{Branch, follow};
+use crate::entries::Entries;
+use crate::fact::Deed;
+use crate::prompter::Prompting;
+use crate::scenario::Stage;
+use crate::survey::Surveyor;
+use crate::world::{Origin, World};
+use crate::{Dice, Launch, View, strategy};
+use seedbed_format::schedule::{Decision, Trigger};
+use seedbed_format::{Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, VirtualTime};
+use std::collections::BTreeMap;
+use std::fmt::{Debug, Display};
+use std::str::FromStr;
+use std::time::Duration;
+
+/// The run has ended; return this with `?`. Ignoring it cannot turn a failure into a pass.
+#[derive(Debug)]
+pub struct Stopped(());
+
+/// What a scenario, and each of its waits and checks, returns.
+pub type Outcome<T = ()> = Result<T, Stopped>;
+
+/// A simulated network of nodes of type `L`, or of other types with the same commands and events.
+///
+/// Actions take effect at once. Time passes only inside waits, windows and [`run_for`](Self::run_for).
+pub struct Sim<L: Launch> {
+    pub(crate) world: World,
+    seed: u64,
+    parameters: BTreeMap<String, String>,
+    absent: Vec<NodeId>,
+    /// How many decisions the schedule holds, when one is being replayed.
+    recorded: Option<usize>,
+    give_up_at: VirtualTime,
+    monitors: dispatch::Monitors<L::Event>,
+    prompting: Prompting<L>,
+    entries: Option<Entries>,
+    surveyor: Option<Surveyor>,
+    windows: Vec<windows::Pending>,
+    /// Where a wait or window was begun and never given its deadline or length.
+    incomplete: Vec<Location>,
+    coverage: Coverage,
+    actions: u64,
+    declarations: u64,
+}
+
+impl<L: Launch> Sim<L> {
+    pub(crate) fn new(Stage { scenario, attempt, host }: Stage<'_>) -> Self {
+        let run = &attempt.run;
+        let root = EventId(Dice::new(run.seed, "events").bits());
+        let mut world = World::new(root, scenario.faults, strategy::of(run, &attempt.choices), host);
+        world.wake_strategy_at(VirtualTime::ZERO);
+        let mut sim = Self {
+            world,
+            seed: run.seed,
+            parameters: (scenario.parameters)().into_iter().map(|each| (each.name, each.default)).collect(),
+            absent: Vec::new(),
+            recorded: None,
+            give_up_at: attempt.give_up_at,
+            monitors: dispatch::Monitors::default(),
+            prompting: Prompting { prompter: None, natural: None },
+            entries: attempt.log.clone().map(Entries::new),
+            surveyor: attempt.survey.clone().map(Surveyor::new),
+            windows: Vec::new(),
+            incomplete: Vec::new(),
+            coverage: Coverage::default(),
+            actions: 0,
+            declarations: 0,
+        };
+        if let Choices::Recorded(schedule) | Choices::Search { network: schedule, .. } = &attempt.choices {
+            sim.absent.clone_from(&schedule.absent);
+            sim.world.network.constant_latency = schedule.latency;
+        }
+        if let Choices::Recorded(schedule) = &attempt.choices {
+            sim.load(&schedule.decisions);
+        }
+        for (name, value) in &run.parameters {
+            if let Some(default) = sim.parameters.get_mut(name) {
+                default.clone_from(value);
+            } else {
+                sim.reject(format!("`{}` has no parameter `{name}`", scenario.name));
+            }
+        }
+        sim
+    }
+
+    fn load(&mut self, decisions: &[Decision]) {
+        self.recorded = Some(decisions.len());
+        for decision in decisions {
+            let Decision::Step(step) = decision else { continue };
+            if matches!(step.when, Trigger::InPlaceOf { .. }) {
+                self.prompting.natural.get_or_insert_default();
+            }
+            // A step that follows an event could drift out of the time in which faults are allowed.
+            let origin =
+                if matches!(step.when, Trigger::After { .. }) { Origin::Chosen } else { Origin::Declared };
+            self.world.add_step(step.clone(), origin);
+        }
+    }
+
+    /// The virtual time.
+    pub fn now(&self) -> VirtualTime {
+        self.world.now
+    }
+
+    /// The state of the run: addresses, published values, who is up.
+    pub fn view(&self) -> View<'_> {
+        View(&self.world)
+    }
+
+    /// Random choices for the scenario's own use, fixed by the run's seed and `purpose`.
+    pub fn dice(&self, purpose: &str) -> Dice {
+        Dice::new(self.seed, purpose)
+    }
+
+    /// The value of a parameter.
+    ///
+    /// # Errors
+    /// A value that does not parse is the user's mistake, and rejects the run.
+    ///
+    /// # Panics
+    /// If the scenario does not declare the parameter.
+    #[track_caller]
+    pub fn param<T: FromStr<Err: Display>>(&mut self, name: &str) -> Outcome<T> {
+        let Some(value) = self.parameters.get(name) else {
+            panic!("the scenario reads the parameter `{name}` but does not declare it")
+        };
+        let parsed = value.trim().parse().map_err(|error| format!("`{name}` cannot be `{value}`: {error}"));
+        parsed.map_err(|reason| self.reject(reason))
+    }
+
+    /// The value of a parameter written like `90s` or `2m 30s`.
+    ///
+    /// # Errors
+    /// As [`param`](Self::param).
+    #[track_caller]
+    pub fn duration_param(&mut self, name: &str) -> Outcome<Duration> {
+        self.param::<humantime::Duration>(name).map(Into::into)
+    }
+
+    /// Ends the run because its parameters make no sense. This is bad input, not a verdict.
+    pub fn reject(&mut self, reason: impl Into<String>) -> Stopped {
+        self.world.conclusion.get_or_insert(Conclusion::Rejected(reason.into()));
+        Stopped(())
+    }
+
+    /// Checks something that the scenario has already observed.
+    ///
+    /// # Errors
+    /// Fails the run if `holds` is false.
+    #[track_caller]
+    pub fn check(&mut self, name: &str, holds: bool) -> Outcome {
+        self.judge(name, (!holds).then(|| "it does not hold".into()))
+    }
+
+    /// Checks that two observed values are equal.
+    ///
+    /// # Errors
+    /// Fails the run, showing both, if they differ.
+    #[track_caller]
+    pub fn check_eq<A: PartialEq<B> + Debug, B: Debug>(
+        &mut self,
+        name: &str,
+        seen: A,
+        expected: B,
+    ) -> Outcome {
+        self.judge(name, (seen != expected).then(|| format!("expected {expected:?}, got {seen:?}")))
+    }
+
+    #[track_caller]
+    fn judge(&mut self, name: &str, complaint: Option<String>) -> Outcome {
+        self.proceed()?;
+        *self.coverage.exercised.entry(name.into()).or_default() += 1;
+        match complaint {
+            Some(message) => {
+                Err(self.fail(name, "it does not hold", message, std::panic::Location::caller().into()))
+            }
+            None => {
+                self.world.record_check(name, Deed::CheckHeld);
+                self.dispatch();
+                Ok(())
+            }
+        }
+    }
+
+    /// Notes something that must be true in at least one run of a test or sweep.
+    pub fn sometimes(&mut self, name: &str, holds: bool) {
+        *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
+    }
+
+    /// Counts a situation, such as a race, for the sweep's report.
+    pub fn reached(&mut self, name: &str) {
+        *self.coverage.reached.entry(name.into()).or_default() += 1;
+    }
+
+    fn fail(&mut self, check: &str, cause: &str, message: String, location: Location) -> Stopped {
+        let (check, cause) = (check.into(), cause.into());
+        self.world.fail(Failure { check, cause, message, nodes: Vec::new(), location: Some(location) });
+        Stopped(())
+    }
+
+    /// `Ok` while the run goes on.
+    #[inline]
+    pub(crate) fn proceed(&self) -> Outcome {
+        if self.world.conclusion.is_none() { Ok(()) } else { Err(Stopped(())) }
+    }
+
+    /// Does something to the world under a fresh id, unless the run has ended.
+    fn act(&mut self, action: impl FnOnce(&mut World, EventId)) {
+        if self.proceed().is_ok() {
+            self.actions += 1;
+            let id = follow(self.world.root, Branch::Scripted, self.actions);
+            action(&mut self.world, id);
+            self.dispatch();
+        }
+    }
+}

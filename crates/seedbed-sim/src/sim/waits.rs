@@ -1,0 +1,138 @@
+//! Waiting for a condition, always with a virtual deadline.
+
+use super::{Outcome, Sim};
+use crate::condition::Alarmed;
+use crate::fact::Deed;
+use crate::{Condition, Launch, Monitor, Review, Seen, View};
+use seedbed_format::Location;
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+/// A condition that is being watched from an earlier moment. Waiting for it succeeds even if it
+/// held before the wait began. See [`Sim::watch`].
+pub struct Watch<E, T>(Rc<RefCell<Watched<E, T>>>);
+
+struct Watched<E, T> {
+    condition: Alarmed<dyn Condition<E, Output = T>>,
+    /// What the condition gave, and how many of the buffered facts it had seen by then.
+    result: Option<(T, usize)>,
+}
+
+impl<E, T> Clone for Watch<E, T> {
+    fn clone(&self) -> Self {
+        Self(Rc::clone(&self.0))
+    }
+}
+
+impl<E: 'static, T: 'static> Watch<E, T> {
+    fn check(&self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
+        let watched = &mut *self.0.borrow_mut();
+        if watched.result.is_some() {
+            return;
+        }
+        if let Some(output) = watched.condition.check(seen, review) {
+            watched.result = Some((output, review.position));
+            review.retire();
+        } else if let Some(seen) = seen {
+            watched.condition.inner.note_miss(seen);
+        }
+    }
+}
+
+impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
+    fn start(&mut self, review: &mut Review<'_>) {
+        self.check(None, review);
+    }
+
+    fn observe(&mut self, seen: &Seen<'_, E>, review: &mut Review<'_>) {
+        self.check(Some(seen), review);
+    }
+
+    fn on_alarm(&mut self, _: u64, review: &mut Review<'_>) {
+        self.check(None, review);
+    }
+}
+
+impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
+    type Output = T;
+
+    fn check(&mut self, _: Option<&Seen<'_, E>>, _: View<'_>) -> Option<T> {
+        self.0.borrow().result.as_ref().map(|(output, _)| output.clone())
+    }
+
+    fn describe(&self) -> String {
+        self.0.borrow().condition.inner.describe()
+    }
+
+    fn deadline(&self) -> Option<seedbed_format::VirtualTime> {
+        self.0.borrow().condition.inner.deadline()
+    }
+
+    fn nearest_miss(&self, view: View<'_>) -> String {
+        self.0.borrow().condition.inner.nearest_miss(view)
+    }
+}
+
+/// A wait that still needs its deadline. Dropping it fails the run.
+#[must_use = "a wait needs a deadline: call `.within(…)`"]
+pub struct Wait<'a, L: Launch, C> {
+    sim: &'a mut Sim<L>,
+    condition: C,
+    location: Location,
+}
+
+impl<L: Launch> Sim<L> {
+    /// Waits until the condition holds. It sees every event since the previous wait ended,
+    /// including the immediate effects of the actions in between.
+    #[track_caller]
+    pub fn wait<C: Condition<L::Event>>(&mut self, condition: C) -> Wait<'_, L, C> {
+        let location = self.begin_check();
+        Wait { sim: self, condition, location }
+    }
+
+    /// Starts watching for a condition without letting time pass, so that a later wait cannot miss it.
+    pub fn watch<C: Condition<L::Event>>(&mut self, condition: C) -> Watch<L::Event, C::Output> {
+        let condition: Box<dyn Condition<L::Event, Output = C::Output>> = Box::new(condition);
+        let watch =
+            Watch(Rc::new(RefCell::new(Watched { condition: Alarmed::new(condition), result: None })));
+        self.monitor(watch.clone());
+        watch
+    }
+
+    /// Notes a check that must be completed, by popping the note, or the run fails.
+    #[track_caller]
+    pub(super) fn begin_check(&mut self) -> Location {
+        let location = Location::from(std::panic::Location::caller());
+        self.incomplete.push(location.clone());
+        location
+    }
+}
+
+impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
+    /// Lets time pass until the condition holds, and returns what it saw.
+    ///
+    /// # Errors
+    /// Fails the run, showing the nearest miss, if it has not held by the end of `limit`.
+    pub fn within(self, limit: Duration) -> Outcome<C::Output> {
+        let Self { sim, condition, location } = self;
+        sim.incomplete.pop();
+        let name = format!("wait for {}", condition.describe());
+        let Watch(watched) = sim.watch(condition);
+        sim.advance(sim.now() + limit + Duration::from_nanos(1), || watched.borrow().result.is_some())?;
+        let watched = &mut *watched.borrow_mut();
+        let Some((output, position)) = watched.result.take() else {
+            let miss = watched.condition.inner.nearest_miss(sim.view());
+            return Err(sim.fail(
+                &name,
+                "the deadline passed",
+                format!("not within {limit:?}; {miss}"),
+                location,
+            ));
+        };
+        sim.monitors.consumed = position;
+        sim.world.record_check(&name, Deed::CheckHeld);
+        sim.dispatch();
+        Ok(output)
+    }
+}

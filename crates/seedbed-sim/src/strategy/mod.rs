@@ -1,0 +1,53 @@
+//! What chooses faults. Replaying a schedule is one more strategy.
+//!
+//! A strategy proposes moves; the world trims them to what the scenario allows and records those
+//! that take effect. Strategies see labels, timers and lives, never payloads or defects.
+
+mod random;
+mod recorded;
+
+use crate::Dice;
+use crate::world::{Flight, Handled, World};
+use seedbed_format::schedule::{Fate, Step, Trigger};
+use seedbed_format::{Choices, EventId, NodeId, Run, VirtualTime};
+
+pub(crate) enum Move {
+    /// Only for the datagram being sent.
+    Fate(Fate),
+    /// Lets a held datagram arrive just after the event being handled. Not from `on_wake`.
+    Release(EventId),
+    Step(Step),
+    /// A prompt whose request the scenario's prompter invents from `draw` when it fires.
+    Prompt {
+        id: EventId,
+        when: Trigger,
+        node: NodeId,
+        peer: Option<NodeId>,
+        draw: u64,
+    },
+    Wake(VirtualTime),
+}
+
+pub(crate) trait Strategy {
+    /// A datagram for a known node has left, while its sender handled `cause`.
+    fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>);
+
+    /// A node has handled an event, and its sends have been decided.
+    fn after(&mut self, _world: &World, _handled: &Handled<'_>, _moves: &mut Vec<Move>) {}
+
+    /// The run has begun, or a `Move::Wake` is due.
+    fn on_wake(&mut self, _world: &World, _moves: &mut Vec<Move>) {}
+}
+
+pub(crate) fn of(run: &Run, choices: &Choices) -> Box<dyn Strategy> {
+    let dice = Dice::new(run.seed, "strategy");
+    let dice = match choices {
+        Choices::Recorded(schedule) => return Box::new(recorded::Recorded::new(schedule)),
+        Choices::Strategy => dice,
+        Choices::Search { salt, .. } => dice.fork(*salt),
+    };
+    match run.strategy {
+        seedbed_format::Strategy::Plain => Box::new(random::Random::new(random::PLAIN, dice)),
+        _ => Box::new(random::Random::new(random::DENSE, dice)),
+    }
+}

@@ -1,0 +1,74 @@
+//! What checks and prompters may know about the run besides its events.
+
+use crate::process::decode;
+use crate::world::World;
+use seedbed_format::{NodeId, VirtualTime};
+use seedbed_node::Message;
+use std::net::SocketAddr;
+
+/// The present state of the run, as seen from outside the nodes.
+///
+/// A monitor sees an event once the node has finished handling the input that caused it, so the
+/// view may already include that input's later effects.
+#[derive(Clone, Copy)]
+pub struct View<'a>(pub(crate) &'a World);
+
+impl<'a> View<'a> {
+    /// The virtual time.
+    pub fn now(self) -> VirtualTime {
+        self.0.now
+    }
+
+    /// Every node that the schedule has not left out, up or not.
+    pub fn nodes(self) -> impl Iterator<Item = NodeId> + 'a {
+        (0..self.0.nodes.len() as u32).map(NodeId).filter(move |&node| self.is_present(node))
+    }
+
+    /// Whether the node was declared and the schedule has not left it out.
+    pub fn is_present(self, node: NodeId) -> bool {
+        self.0.nodes.get(node.index()).is_some_and(|node| node.process.is_some())
+    }
+
+    /// The scenario's name for the node.
+    pub fn name(self, node: NodeId) -> &'a str {
+        &self.0.nodes[node.index()].name
+    }
+
+    /// Whether the node has booted and not crashed since. It may be paused.
+    pub fn is_up(self, node: NodeId) -> bool {
+        self.0.nodes[node.index()].up
+    }
+
+    /// Whether the node is paused.
+    pub fn is_paused(self, node: NodeId) -> bool {
+        self.0.nodes[node.index()].pause.is_some()
+    }
+
+    /// How many times the node has booted.
+    pub fn boots(self, node: NodeId) -> u32 {
+        self.0.nodes[node.index()].boots
+    }
+
+    /// Where the node is, or will be when it boots. Nodes that are left out have addresses too.
+    pub fn address(self, node: NodeId) -> SocketAddr {
+        self.0.nodes[node.index()].address
+    }
+
+    /// The node that has or had this address.
+    pub fn node_at(self, address: SocketAddr) -> Option<NodeId> {
+        self.0.node_at(address)
+    }
+
+    /// Whether a partition stops datagrams that go this way.
+    pub fn is_cut(self, from: NodeId, to: NodeId) -> bool {
+        self.0.network.is_cut(from, to)
+    }
+
+    /// The value that this boot of the node last published under `name`.
+    ///
+    /// # Panics
+    /// If it is not a `T`.
+    pub fn published<T: Message>(self, node: NodeId, name: &str) -> Option<T> {
+        self.0.nodes[node.index()].published.get(name).map(|bytes| decode(bytes))
+    }
+}

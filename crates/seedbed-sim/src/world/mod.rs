@@ -1,0 +1,220 @@
+//! The state of a run and the loop that advances it. It knows bytes, not the nodes' types.
+//!
+//! Each call of [`World::step`] handles one due event and leaves [`Fact`]s for the monitors.
+
+mod activation;
+mod lives;
+mod network;
+mod rules;
+mod steps;
+
+pub(crate) use activation::{Cue, Handled};
+pub(crate) use lives::NodeState;
+pub(crate) use network::Flight;
+pub(crate) use rules::{Rule, Treatment};
+pub(crate) use steps::{Origin, Prompts};
+
+use crate::fact::{Deed, Fact, NOBODY, TAGS};
+use crate::faults::{Allowance, Faults, Links};
+use crate::log_hash::{LogHash, fold};
+use crate::memo::Memo;
+use crate::port::{Outbox, Span};
+use crate::queue::{Due, Queue, Task};
+use crate::strategy::{Move, Strategy};
+use crate::timers::Timers;
+use crate::{Host, address};
+use seedbed_format::schedule::Decision;
+use seedbed_format::{Conclusion, EventId, Failure, NodeId, VirtualTime};
+use std::collections::VecDeque;
+
+/// More events than this at one instant is a livelock.
+const INSTANT_EVENTS_MAX: u32 = 2_000_000;
+/// More pending events than this is a flood.
+const QUEUE_MAX: usize = 4_000_000;
+
+pub(crate) struct World {
+    pub now: VirtualTime,
+    /// The cause of everything that has no other.
+    pub root: EventId,
+    pub host: Box<dyn Host>,
+    pub nodes: Vec<NodeState>,
+    pub timers: Timers,
+    pub links: Links,
+    pub allowance: Allowance,
+    pub network: network::Network,
+    pub rules: Vec<Rule>,
+    pub memo: Memo,
+    pub outbox: Outbox,
+    pub facts: Vec<Fact>,
+    pub counts: [u64; TAGS],
+    pub hash: LogHash,
+    /// The decisions that have taken effect.
+    pub applied: Vec<Decision>,
+    /// Set once, by whatever ends the run early.
+    pub conclusion: Option<Conclusion>,
+    /// Whether the latest input was a stand-in for another event.
+    pub standing_in: bool,
+    queue: Queue,
+    /// Inputs of nodes that have just resumed, in the order in which they fell due.
+    resumed: VecDeque<lives::Deferred>,
+    steps: steps::Steps,
+    siblings: activation::Siblings,
+    /// Absent only while it is being consulted.
+    strategy: Option<Box<dyn Strategy>>,
+    moves: Vec<Move>,
+    instant_events: u32,
+    /// When the flight that a rule let go last arrives.
+    last_release: VirtualTime,
+}
+
+impl World {
+    pub fn new(root: EventId, faults: Faults, strategy: Box<dyn Strategy>, host: Box<dyn Host>) -> Self {
+        Self {
+            now: VirtualTime::ZERO,
+            root,
+            host,
+            nodes: Vec::new(),
+            timers: Timers::new(),
+            links: Links::default(),
+            allowance: Allowance::new(faults),
+            network: network::Network::default(),
+            rules: Vec::new(),
+            memo: Memo::default(),
+            outbox: Outbox::new(),
+            facts: Vec::new(),
+            counts: [0; TAGS],
+            hash: LogHash::new(),
+            applied: Vec::new(),
+            conclusion: None,
+            standing_in: false,
+            queue: Queue::default(),
+            resumed: VecDeque::new(),
+            steps: steps::Steps::default(),
+            siblings: activation::Siblings::default(),
+            strategy: Some(strategy),
+            moves: Vec::new(),
+            instant_events: 0,
+            last_release: VirtualTime::ZERO,
+        }
+    }
+
+    /// Handles the next event if it is due before `limit`, and says whether there was one.
+    #[inline]
+    pub fn step(&mut self, limit: VirtualTime, prompts: &dyn Prompts) -> bool {
+        if self.now >= limit {
+            return false;
+        }
+        if let Some(step) = self.steps.urgent.pop_front() {
+            self.take_step(step, prompts);
+        } else if let Some(deferred) = self.resumed.pop_front() {
+            self.handle_deferred(deferred);
+        } else if let Some(due) = self.queue.pop_before(limit) {
+            self.set_time(due.time);
+            self.handle(due, prompts);
+        } else {
+            return false;
+        }
+        self.instant_events += 1;
+        if self.instant_events > INSTANT_EVENTS_MAX || self.queue.len() > QUEUE_MAX {
+            self.give_up_on_runaway();
+        }
+        true
+    }
+
+    #[inline]
+    pub fn set_time(&mut self, time: VirtualTime) {
+        if time > self.now {
+            (self.now, self.instant_events) = (time, 0);
+        }
+    }
+
+    #[inline]
+    fn handle(&mut self, due: Due, prompts: &dyn Prompts) {
+        match due.task {
+            Task::Arrive(slot) => self.arrive(slot),
+            Task::Unhold => self.release_held(due.id, None),
+            Task::Timer(slot) => self.fire_timer(due, slot),
+            Task::Sync(node) => self.finish_sync(node, due.id),
+            Task::Boot(node) => self.boot_if_awaited(node, due.id),
+            Task::Resume(node) => self.resume_if_awaited(node, due.id),
+            Task::Heal => self.heal(due.id),
+            Task::Wake => self.wake_strategy(),
+            Task::Step(step) => self.take_step(step, prompts),
+        }
+    }
+
+    #[cold]
+    fn give_up_on_runaway(&mut self) {
+        let reason = if self.queue.len() > QUEUE_MAX {
+            format!("more than {QUEUE_MAX} events were pending at {}", self.now)
+        } else {
+            format!("livelock: more than {INSTANT_EVENTS_MAX} events at the instant {}", self.now)
+        };
+        self.conclusion.get_or_insert(Conclusion::Unfinished(reason));
+    }
+
+    #[inline]
+    fn schedule(&mut self, time: VirtualTime, id: EventId, task: Task) {
+        self.queue.push(Due { time, id, task });
+    }
+
+    /// Asks the strategy something and returns its moves. Hand the list back to `self.moves`.
+    #[inline]
+    fn consult(&mut self, ask: impl FnOnce(&mut dyn Strategy, &World, &mut Vec<Move>)) -> Vec<Move> {
+        let mut moves = std::mem::take(&mut self.moves);
+        let mut strategy = self.strategy.take().expect("a strategy cannot reach back into the world");
+        ask(&mut *strategy, self, &mut moves);
+        self.strategy = Some(strategy);
+        moves
+    }
+
+    /// Adds an entry to the log.
+    #[inline]
+    pub fn record(&mut self, id: EventId, cause: Option<EventId>, node: NodeId, decided: bool, deed: Deed) {
+        let of = |span: Span| self.outbox.get(span);
+        let detail = match deed {
+            Deed::Send(slot) => {
+                let Flight { datagram, payload, .. } = self.network.flight(slot);
+                fold(address::bits(datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
+            }
+            Deed::Lose(_, loss) => loss as u64,
+            Deed::Delay(_, latency) => latency.as_nanos() as u64,
+            Deed::Timer(token, _) | Deed::Synced(token) => token,
+            Deed::Publish(name, value) => fold(fold(0, of(name)), of(value)),
+            Deed::Boot(address) => address::bits(address),
+            Deed::Command(bytes)
+            | Deed::Event(bytes)
+            | Deed::WindowOpen(bytes)
+            | Deed::CheckHeld(bytes)
+            | Deed::CheckFailed(bytes) => fold(0, of(bytes)),
+            _ => 0,
+        };
+        let tag = deed.tag();
+        self.counts[tag] += 1;
+        self.hash.push([tag as u64 | u64::from(node.0) << 32, self.now.0, id.0, detail]);
+        let boot = self.nodes.get(node.index()).map_or(0, |node| node.boots);
+        self.facts.push(Fact { id, cause, node, boot, decided, deed });
+    }
+
+    /// Adds an entry about the check called `name`.
+    pub fn record_check(&mut self, name: &str, deed: fn(Span) -> Deed) {
+        let name = self.outbox.store(name.as_bytes());
+        self.record(self.root, None, NOBODY, false, deed(name));
+    }
+
+    /// Ends the run with this failure, unless it has ended already.
+    pub fn fail(&mut self, failure: Failure) {
+        if self.conclusion.is_none() {
+            self.record_check(&failure.check, Deed::CheckFailed);
+            self.conclusion = Some(Conclusion::Failed(failure));
+        }
+    }
+
+    /// Forgets the facts, and frees the bytes and flights that they kept alive.
+    #[inline]
+    pub fn clear_facts(&mut self) {
+        self.facts.clear();
+        self.outbox.bytes.clear();
+        self.network.recycle();
+    }
+}

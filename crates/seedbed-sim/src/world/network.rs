@@ -1,0 +1,317 @@
+//! Datagrams in flight: their latency, their fates, and the cuts that they may arrive at.
+
+use super::lives::Deferred;
+use super::{Cue, World};
+use crate::dice::{Branch, follow, scale};
+use crate::fact::{Deed, NOBODY};
+use crate::queue::Task;
+use crate::strategy::Move;
+use crate::{Datagram, Faults, Loss};
+use rustc_hash::FxHashMap;
+use seedbed_format::schedule::{Arrival, Decision, Fate};
+use seedbed_format::{EventId, NodeId, VirtualTime};
+use std::time::Duration;
+
+const TICK: Duration = Duration::from_nanos(1);
+
+pub(crate) struct Flight {
+    pub id: EventId,
+    pub datagram: Datagram,
+    pub payload: Vec<u8>,
+    /// When it will arrive, if that is after the base latency.
+    pub base_arrival: Option<VirtualTime>,
+}
+
+pub(crate) struct Cut {
+    pub id: EventId,
+    /// Both sides are sorted.
+    pub from: Vec<NodeId>,
+    pub to: Vec<NodeId>,
+    pub one_way: bool,
+}
+
+impl Cut {
+    fn blocks(&self, from: NodeId, to: NodeId) -> bool {
+        let crosses = |from, to| self.from.binary_search(&from).is_ok() && self.to.binary_search(&to).is_ok();
+        crosses(from, to) || !self.one_way && crosses(to, from)
+    }
+}
+
+/// A datagram that waits for an event.
+struct Held {
+    slot: u32,
+    /// The applied decision that must name the event, once it is known.
+    decision: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// The schedule's constant base latency, if it has one.
+    pub constant_latency: Option<Duration>,
+    /// Every cut that there has been; facts refer to them by index.
+    pub cuts: Vec<Cut>,
+    pub open_cuts: Vec<usize>,
+    flights: Vec<Flight>,
+    free: Vec<u32>,
+    /// Flights that have ended but that facts still refer to.
+    landed: Vec<u32>,
+    last_arrivals: FxHashMap<(NodeId, NodeId), VirtualTime>,
+    held: FxHashMap<EventId, Held>,
+    /// For each event, the held datagrams that it releases.
+    behind: FxHashMap<EventId, Vec<EventId>>,
+}
+
+impl Network {
+    #[inline]
+    pub fn flight(&self, slot: u32) -> &Flight {
+        &self.flights[slot as usize]
+    }
+
+    #[inline]
+    pub(super) fn launch(&mut self, id: EventId, datagram: Datagram, payload: &[u8]) -> u32 {
+        let Some(slot) = self.free.pop() else {
+            self.flights.push(Flight { id, datagram, payload: payload.into(), base_arrival: None });
+            return self.flights.len() as u32 - 1;
+        };
+        let flight = &mut self.flights[slot as usize];
+        (flight.id, flight.datagram, flight.base_arrival) = (id, datagram, None);
+        flight.payload.clear();
+        flight.payload.extend_from_slice(payload);
+        slot
+    }
+
+    #[inline]
+    pub(super) fn recycle(&mut self) {
+        self.free.append(&mut self.landed);
+    }
+
+    #[inline]
+    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
+        self.open_cuts.iter().any(|&cut| self.cuts[cut].blocks(from, to))
+    }
+
+    pub fn is_held(&self, id: EventId) -> bool {
+        self.held.contains_key(&id)
+    }
+
+    /// The earliest time from `wanted` on that comes after everything else sent on the link.
+    fn in_order(&mut self, link: (NodeId, NodeId), wanted: VirtualTime) -> VirtualTime {
+        let last = self.last_arrivals.entry(link).or_default();
+        *last = wanted.max(*last + TICK);
+        *last
+    }
+}
+
+impl World {
+    /// Decides what becomes of a datagram that has just left. The scenario's rules come first.
+    #[inline]
+    pub(super) fn send(&mut self, slot: u32, cause: EventId) {
+        let flight = self.network.flight(slot);
+        let (id, from, to) = (flight.id, flight.datagram.from, flight.datagram.to);
+        self.record(id, Some(cause), from, false, Deed::Send(slot));
+        let Some(to) = to else { return self.lose(slot, Loss::Unreachable, false) };
+        if !self.rules.is_empty() && self.apply_rules(slot) {
+            return;
+        }
+        let mut moves = self.consult(|strategy, world, moves| {
+            strategy.on_send(world, world.network.flight(slot), cause, moves)
+        });
+        let mut placed = false;
+        for chosen in moves.drain(..) {
+            match chosen {
+                Move::Fate(fate @ Fate::Duplicate(_)) => _ = self.decide(slot, to, fate),
+                Move::Fate(fate) => placed = placed || self.decide(slot, to, fate),
+                other => self.make_move(other, cause),
+            }
+        }
+        self.moves = moves;
+        if !placed {
+            self.fly(slot);
+        }
+    }
+
+    fn keeps_order(&self) -> bool {
+        self.links.keep_order && !self.allowance.faults.contains(Faults::REORDER)
+    }
+
+    #[inline]
+    pub fn base_latency(&self, id: EventId) -> Duration {
+        self.network.constant_latency.unwrap_or_else(|| {
+            let (least, most) =
+                (self.links.latency.start.as_nanos() as u64, self.links.latency.end.as_nanos() as u64);
+            Duration::from_nanos(least + scale(follow(id, Branch::Latency, 0).0, most.saturating_sub(least)))
+        })
+    }
+
+    /// Sends the flight on its way with the base latency.
+    #[inline]
+    pub(super) fn fly(&mut self, slot: u32) {
+        let id = self.network.flight(slot).id;
+        let mut time = self.now + self.base_latency(id);
+        // A constant latency keeps order too, or ties would hide a reordering in the seed.
+        if self.keeps_order() || self.network.constant_latency.is_some() {
+            time = self.network.in_order(self.link(slot), time);
+        }
+        self.network.flights[slot as usize].base_arrival = Some(time);
+        self.schedule(time, id, Task::Arrive(slot));
+    }
+
+    fn link(&self, slot: u32) -> (NodeId, NodeId) {
+        let datagram = &self.network.flight(slot).datagram;
+        (datagram.from, datagram.to.unwrap_or(NOBODY))
+    }
+
+    pub(super) fn land_at(&mut self, time: VirtualTime, slot: u32) {
+        self.schedule(time, self.network.flight(slot).id, Task::Arrive(slot));
+    }
+
+    /// Applies a fate, if the scenario allows it and its timer exists, and says whether it did.
+    fn decide(&mut self, slot: u32, to: NodeId, fate: Fate) -> bool {
+        let Some(longest) = self.allowance.flight_limit(fate, &self.links) else { return false };
+        let (id, from) = (self.network.flight(slot).id, self.network.flight(slot).datagram.from);
+        let (Fate::Arrive(wanted) | Fate::Duplicate(wanted)) = fate else {
+            self.applied.push(Decision::Datagram { id, from, to, fate });
+            self.lose(slot, Loss::Dropped, true);
+            return true;
+        };
+        let (arrival, latency) = match wanted {
+            Arrival::After(latency) => (Arrival::After(latency.min(longest)), latency.min(longest)),
+            Arrival::Behind { limit, .. } => {
+                (Arrival::Behind { event: None, limit: limit.min(longest) }, limit.min(longest))
+            }
+            Arrival::AtTimer { timer, offset } => {
+                let Some(timer) = self.timers.of(to).find(|live| live.id == timer) else { return false };
+                let latency = VirtualTime(timer.deadline.0.saturating_add_signed(offset.into())) - self.now;
+                if latency.is_zero() || latency > longest {
+                    return false;
+                }
+                (wanted, latency)
+            }
+        };
+        let copied = matches!(fate, Fate::Duplicate(_));
+        let fate = if copied { Fate::Duplicate(arrival) } else { Fate::Arrive(arrival) };
+        self.applied.push(Decision::Datagram { id, from, to, fate });
+        let slot = if copied { self.duplicate(slot, true) } else { slot };
+        match wanted {
+            Arrival::Behind { event, .. } => self.hold_behind(slot, event, latency, !copied),
+            _ if copied => self.land_at(self.now + latency, slot),
+            _ => self.delay(slot, latency, true),
+        }
+        true
+    }
+
+    /// The id of a datagram's duplicate.
+    pub fn copy_id(id: EventId) -> EventId {
+        follow(id, Branch::Copy, 0)
+    }
+
+    /// Makes a copy that is not yet on its way, and returns its slot.
+    pub(super) fn duplicate(&mut self, slot: u32, decided: bool) -> u32 {
+        let Flight { id, datagram, .. } = *self.network.flight(slot);
+        let payload = std::mem::take(&mut self.network.flights[slot as usize].payload);
+        let copy = self.network.launch(Self::copy_id(id), datagram, &payload);
+        self.network.flights[slot as usize].payload = payload;
+        self.record(Self::copy_id(id), Some(id), datagram.from, decided, Deed::Duplicate(copy));
+        copy
+    }
+
+    pub(super) fn delay(&mut self, slot: u32, latency: Duration, decided: bool) {
+        let (id, link) = (self.network.flight(slot).id, self.link(slot));
+        self.record(id, None, link.0, decided, Deed::Delay(slot, latency));
+        let time = self.now + latency;
+        let time = if decided && self.keeps_order() { self.network.in_order(link, time) } else { time };
+        self.land_at(time, slot);
+    }
+
+    fn hold_behind(&mut self, slot: u32, event: Option<EventId>, limit: Duration, decided: bool) {
+        let (id, from) = (self.network.flight(slot).id, self.link(slot).0);
+        self.record(id, None, from, decided, Deed::Hold(slot));
+        self.network.held.insert(id, Held { slot, decision: self.applied.len() - 1 });
+        if let Some(event) = event {
+            self.network.behind.entry(event).or_default().push(id);
+        }
+        self.schedule(self.now + limit, id, Task::Unhold);
+    }
+
+    /// Lets a held datagram arrive next, because of `by` or because its time is up.
+    pub(super) fn release_held(&mut self, id: EventId, by: Option<EventId>) {
+        let Some(held) = self.network.held.remove(&id) else { return };
+        if let Decision::Datagram {
+            fate: Fate::Arrive(Arrival::Behind { event, .. }) | Fate::Duplicate(Arrival::Behind { event, .. }),
+            ..
+        } = &mut self.applied[held.decision]
+        {
+            *event = by;
+        }
+        self.land_at(self.now + TICK, held.slot);
+    }
+
+    #[inline]
+    pub(super) fn release_behind(&mut self, event: EventId) {
+        if !self.network.behind.is_empty() {
+            for id in self.network.behind.remove(&event).unwrap_or_default() {
+                self.release_held(id, Some(event));
+            }
+        }
+    }
+
+    pub(super) fn lose(&mut self, slot: u32, loss: Loss, decided: bool) {
+        let (from, to) = self.link(slot);
+        let node = if to == NOBODY { from } else { to };
+        self.record(self.network.flight(slot).id, None, node, decided, Deed::Lose(slot, loss));
+        self.network.landed.push(slot);
+    }
+
+    #[inline]
+    pub(super) fn arrive(&mut self, slot: u32) {
+        let (from, to) = self.link(slot);
+        if self.network.is_cut(from, to) {
+            self.lose(slot, Loss::Partitioned, false)
+        } else {
+            self.deliver(slot)
+        }
+    }
+
+    #[inline]
+    pub(super) fn deliver(&mut self, slot: u32) {
+        let (flight, to) = (self.network.flight(slot), self.link(slot).1);
+        let (id, receiver) = (flight.id, &self.nodes[to.index()]);
+        if receiver.address.ip() != flight.datagram.destination.ip().to_canonical() {
+            self.lose(slot, Loss::Unreachable, false);
+        } else if !receiver.up {
+            self.lose(slot, Loss::Down, false);
+        } else if !self.defer(to, || Deferred::Datagram(slot)) {
+            self.record(id, None, to, false, Deed::Deliver(slot));
+            self.activate(to, id, id, Cue::Datagram(slot));
+            self.network.landed.push(slot);
+        }
+    }
+
+    pub fn partition(
+        &mut self,
+        id: EventId,
+        sides: [&[NodeId]; 2],
+        one_way: bool,
+        end: VirtualTime,
+        decided: bool,
+    ) {
+        let [from, to] = sides.map(|side| {
+            let mut side = side.to_vec();
+            side.sort_unstable();
+            side
+        });
+        let index = self.network.cuts.len();
+        self.network.cuts.push(Cut { id, from, to, one_way });
+        self.network.open_cuts.push(index);
+        self.record(id, None, NOBODY, decided, Deed::Partition(index));
+        self.schedule(end, id, Task::Heal);
+    }
+
+    pub fn heal(&mut self, id: EventId) {
+        let Network { cuts, open_cuts, .. } = &mut self.network;
+        if let Some(position) = open_cuts.iter().position(|&cut| cuts[cut].id == id) {
+            let cut = open_cuts.remove(position);
+            self.record(id, None, NOBODY, false, Deed::Heal(cut));
+        }
+    }
+}

@@ -89,6 +89,11 @@ impl Reporter {
         self.tally.mismatch(number, difference);
     }
 
+    /// See [`Tally::unlisted_mismatches`].
+    pub fn unlisted_mismatches(&mut self, count: u64) {
+        self.tally.unlisted_mismatches(count);
+    }
+
     /// Prints a remark without disturbing the progress bar.
     pub fn say(&self, text: &str) {
         self.progress.say(text);

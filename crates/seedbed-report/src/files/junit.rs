@@ -81,7 +81,16 @@ fn sweep_cases(tally: &Tally) -> Vec<TestCase> {
             "",
         )
     });
-    tally.mismatches.iter().map(mismatch).chain(pending).collect()
+    let unlisted = tally.mismatch_count - tally.mismatches.len() as u64;
+    let unlisted = (unlisted > 0).then(|| {
+        red(
+            "audits not listed",
+            Status::Diverged,
+            &format!("{} more gave another hash", counted(unlisted, "audit")),
+            "",
+        )
+    });
+    tally.mismatches.iter().map(mismatch).chain(unlisted).chain(pending).collect()
 }
 
 fn red(name: &str, status: Status, message: &str, description: &str) -> TestCase {

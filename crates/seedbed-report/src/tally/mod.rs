@@ -186,6 +186,11 @@ impl Tally {
         }
     }
 
+    /// Counts `count` further mismatches, whose differences are not at hand.
+    pub fn unlisted_mismatches(&mut self, count: u64) {
+        self.mismatch_count += count;
+    }
+
     /// The verdicts so far.
     pub fn totals(&self) -> Totals {
         self.totals

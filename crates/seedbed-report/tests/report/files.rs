@@ -28,6 +28,7 @@ fn junit_is_well_formed_and_red_for_everything_but_passes() {
             ("seed 3 (run 3)", "failure"),
             ("seed 4 (run 4)", "error"),
             ("audit of run 9", "failure"),
+            ("audits not listed", "failure"),
             ("pending runs", "error"),
         ]
     );

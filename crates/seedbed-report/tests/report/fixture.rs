@@ -211,5 +211,6 @@ pub fn report_eventful_sweep(folder: &Path, word: &str) {
     }
     reporter.unfinished(4, word);
     reporter.mismatch(9, word);
+    reporter.unlisted_mismatches(2);
     reporter.finish().unwrap();
 }

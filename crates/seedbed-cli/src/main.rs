@@ -53,6 +53,7 @@ enum Command {
     View(view::Args),
     Keep(keep::Args),
     Sandbox(wrappers::Sandbox),
+    Tethered(wrappers::Tethered),
     /// Print a script that completes seedbed's commands in a shell
     #[command(after_help = "Example:\n  source <(seedbed completions bash)")]
     Completions {
@@ -72,6 +73,7 @@ fn main() -> ExitCode {
         Command::View(args) => args.execute(json),
         Command::Keep(args) => args.execute(json),
         Command::Sandbox(args) => args.execute(),
+        Command::Tethered(args) => args.execute(),
         Command::Completions { shell } => completions(shell),
     };
     result.unwrap_or_else(|error| exit::report(&error))

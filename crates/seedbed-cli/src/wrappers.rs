@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use seedbed_fleet::sandbox;
+use seedbed_fleet::{local, sandbox};
 
 /// Run a build as a worker does: unprivileged, without files or network
 #[derive(clap::Args)]
@@ -22,5 +22,22 @@ pub struct Sandbox {
 impl Sandbox {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
         sandbox::enter(&self.hide, &self.command).map(|()| ExitCode::SUCCESS)
+    }
+}
+
+/// Run a program that is killed when its parent ends
+#[derive(clap::Args)]
+#[command(hide = true)]
+pub struct Tethered {
+    /// The parent's process id
+    launcher: i32,
+    /// The program and its arguments
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+impl Tethered {
+    pub fn execute(self) -> anyhow::Result<ExitCode> {
+        local::tether(self.launcher, self.command[0].as_ref(), &self.command[1..]).map(|never| match never {})
     }
 }

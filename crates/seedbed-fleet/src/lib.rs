@@ -6,6 +6,8 @@ pub mod config;
 pub mod coordinator;
 pub mod dispatch;
 pub mod ledger;
+pub mod local;
 pub mod protocol;
 pub mod sandbox;
 pub mod wire;
+pub mod worker;

@@ -1,0 +1,187 @@
+//! A whole cluster on this machine: the same processes, sockets and files as on many.
+//!
+//! The launcher restarts nothing. Its children are killed when it is dropped, and by the kernel when the
+//! thread that started them ends, so not even `kill -9` leaves one behind.
+
+use std::convert::Infallible;
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::net::{Ipv4Addr, TcpListener};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use rustix::process::{Pid, Signal};
+use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::client;
+use crate::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout};
+use crate::protocol::sweeps::CoordinatorStatus;
+use crate::wire::Endpoint;
+use crate::worker::Capacity;
+
+/// Below the range that Linux gives to outgoing connections, one of which could otherwise take the port of
+/// a coordinator that is being restarted.
+const PORTS: std::ops::Range<u16> = 10_000..32_768;
+
+const READY_POLL: Duration = Duration::from_millis(10);
+const READY_LIMIT: Duration = Duration::from_secs(120);
+
+/// How many processes to start.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    /// One, three or five.
+    pub coordinators: usize,
+    /// They share this machine's cores and memory.
+    pub workers: u32,
+}
+
+impl Default for Shape {
+    /// The least that survives the loss of any one process.
+    fn default() -> Self {
+        Self { coordinators: 3, workers: 2 }
+    }
+}
+
+/// One of a local cluster's processes.
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename = "process")]
+pub struct Process {
+    /// `coordinator` or `worker`.
+    pub role: &'static str,
+    /// Its process id.
+    pub pid: u32,
+    /// Its data directory.
+    pub data: PathBuf,
+    /// The command that starts it again.
+    pub argv: Vec<PathBuf>,
+    /// The file that receives its messages.
+    pub log: PathBuf,
+    #[serde(skip)]
+    child: Child,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        // Every process must survive a crash, so there is nothing to gain by asking it to stop.
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+/// Running coordinators and workers.
+pub struct LocalCluster {
+    files: ClusterFiles,
+    endpoint: Endpoint,
+    processes: Vec<Process>,
+}
+
+impl LocalCluster {
+    /// Starts the cluster in `directory` from the `seedbed` executable, creating it unless it is there.
+    pub fn start(seedbed: &Path, directory: &Path, shape: &Shape) -> Result<Self> {
+        let mut files = ClusterFiles(std::path::absolute(directory)?);
+        if !files.client().exists() {
+            files = config::init(&files.0, &Layout { coordinators: free_addresses(shape.coordinators)? })?;
+        }
+        let endpoint = ClientConfig::load(&files.client())?;
+        let existing = endpoint.coordinators().count();
+        ensure!(
+            existing == shape.coordinators,
+            "the cluster in {} has {existing} coordinators; pass --coordinators {existing} or choose another directory",
+            directory.display(),
+        );
+
+        let mut processes = Vec::new();
+        for id in endpoint.coordinators() {
+            let (config, _) = CoordinatorConfig::load(&files.coordinator(id))?;
+            processes.push(spawn(seedbed, "coordinator", config.data, vec![files.coordinator(id)])?);
+        }
+        let machine = Capacity::of_this_machine()?;
+        for index in 0..shape.workers {
+            let data = files.0.join(format!("worker-{}", index + 1));
+            let slots = ((machine.slots + index) / shape.workers).max(1);
+            let memory_mib = (machine.memory >> 20) / u64::from(shape.workers);
+            let limits = [format!("--slots={slots}").into(), format!("--memory-mib={memory_mib}").into()];
+            let arguments = [files.worker(), "--data".into(), data.clone()].into_iter().chain(limits);
+            processes.push(spawn(seedbed, "worker", data, arguments.collect())?);
+        }
+        Ok(Self { files, endpoint, processes })
+    }
+
+    /// Where its configuration is.
+    pub fn files(&self) -> &ClusterFiles {
+        &self.files
+    }
+
+    /// The processes that are not known to have ended.
+    pub fn processes(&self) -> &[Process] {
+        &self.processes
+    }
+
+    /// Waits until there is a leader and every worker has joined it. Fails if a process ends first.
+    pub async fn ready(&mut self) -> Result<()> {
+        let workers = self.processes.iter().filter(|process| process.role == "worker").count();
+        let endpoint = self.endpoint.clone();
+        let joined = async {
+            let has_all =
+                |status: &CoordinatorStatus| status.load.is_some_and(|load| load.workers >= workers as u64);
+            while !client::status(&endpoint).await.iter().flat_map(|(_, status)| status).any(has_all) {
+                tokio::time::sleep(READY_POLL).await;
+            }
+        };
+        tokio::select! {
+            joined = tokio::time::timeout(READY_LIMIT, joined) => joined.ok().with_context(|| {
+                format!("the cluster is not ready after {READY_LIMIT:?}; see the logs in {}", self.files.0.display())
+            }),
+            ended = self.next_exit() => {
+                let (process, status) = ended?;
+                let log = fs::read_to_string(&process.log).unwrap_or_default();
+                bail!("a {} ended ({status}): {}", process.role, log.lines().last().unwrap_or("it said nothing"))
+            }
+        }
+    }
+
+    /// Waits for a process to end. Dropping the future loses nothing.
+    pub async fn next_exit(&mut self) -> Result<(Process, ExitStatus)> {
+        let mut exits = signal(SignalKind::child())?;
+        loop {
+            for index in 0..self.processes.len() {
+                if let Some(status) = self.processes[index].child.try_wait()? {
+                    return Ok((self.processes.remove(index), status));
+                }
+            }
+            exits.recv().await;
+        }
+    }
+}
+
+fn spawn(seedbed: &Path, role: &'static str, data: PathBuf, arguments: Vec<PathBuf>) -> Result<Process> {
+    let argv = [vec![seedbed.into(), role.into()], arguments].concat();
+    let log = data.with_added_extension("log");
+    let child = Command::new(seedbed)
+        .args(["tethered", &std::process::id().to_string(), "--"])
+        .args(&argv)
+        .stdin(Stdio::null())
+        .stdout(Stdio::null())
+        .stderr(File::options().create(true).append(true).open(&log)?)
+        .spawn()
+        .with_context(|| format!("cannot start {}", seedbed.display()))?;
+    Ok(Process { role, pid: child.id(), data, argv, log, child })
+}
+
+/// Becomes `program`, which the kernel will kill when `launcher`, this process's parent, ends. This is
+/// the hidden `seedbed tethered` command, and it returns only with an error.
+pub fn tether(launcher: i32, program: &Path, arguments: &[OsString]) -> Result<Infallible> {
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    ensure!(rustix::process::getppid() == Pid::from_raw(launcher), "the launcher has already ended");
+    Err(Command::new(program).args(arguments).exec().into())
+}
+
+fn free_addresses(count: usize) -> Result<Vec<String>> {
+    let candidates = std::iter::repeat_with(|| (Ipv4Addr::LOCALHOST, fastrand::u16(PORTS))).take(1000);
+    let held: Vec<_> = candidates.flat_map(TcpListener::bind).take(count).collect();
+    ensure!(held.len() == count, "cannot find {count} free ports on 127.0.0.1");
+    held.iter().map(|listener| Ok(listener.local_addr()?.to_string())).collect()
+}

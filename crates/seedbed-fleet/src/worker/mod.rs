@@ -1,0 +1,207 @@
+//! The worker: it executes the leader's leases in the sandbox, and reports until it is confirmed.
+//!
+//! A worker needs no leader in order to carry on with what it holds. Each new session opens with the list of
+//! its jobs and every unconfirmed report, so a failover loses no work. It keeps nothing on disk but a cache
+//! of builds, and may be killed at any moment: the leader then gives its jobs to others.
+
+mod capacity;
+mod jobs;
+mod slot;
+mod stock;
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tokio::sync::mpsc;
+use tokio::time::{MissedTickBehavior, interval};
+
+pub use capacity::Capacity;
+use jobs::{Jobs, SlotId, size_of_report};
+use slot::Slot;
+use stock::{News, Stock};
+
+use crate::builds::{Cache, Depot, PackError};
+use crate::config::WorkerConfig;
+use crate::protocol::work::{FromWorker, JobResult, Join, Lease, Report, ToWorker};
+use crate::sandbox::Sandbox;
+use crate::wire::{Endpoint, LeaderEvent, LeaderLink, Service};
+
+/// How many bytes of builds a worker keeps on disk.
+const CACHE_BYTES: u64 = 2 << 30;
+
+/// Reports share a message up to this size. With the largest trace on top, it still fits a frame.
+const BATCH_BYTES: usize = 1 << 20;
+
+/// How often unanswered questions are repeated, and unneeded builds let go.
+const TIDY_INTERVAL: Duration = Duration::from_secs(2);
+
+/// How often a worker without a leader says why.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Works until the future is dropped. Returns only if the worker cannot start.
+pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) -> Result<Infallible> {
+    let machine = Capacity::of_this_machine()?;
+    let capacity = Capacity {
+        slots: config.slots.unwrap_or(machine.slots),
+        memory: config.memory_mib.map_or(machine.memory, |mib| mib.saturating_mul(1 << 20)),
+    };
+    ensure!((1..=4096).contains(&capacity.slots), "a worker has 1 to 4096 slots, not {}", capacity.slots);
+    let builds = config.data.join("builds");
+    std::fs::create_dir_all(&builds).with_context(|| format!("cannot create {}", builds.display()))?;
+    let depot = Depot::new(endpoint.clone(), Cache::new(builds, CACHE_BYTES));
+    let listener =
+        endpoint.listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
+
+    let (done, finished) = mpsc::unbounded_channel();
+    let slot = |id| {
+        let done = done.clone();
+        Slot::new(sandbox.prefix(), move |lease, result| drop(done.send((id, lease, result))))
+    };
+    let worker = Worker {
+        identity: Join {
+            machine: rustix::system::uname().nodename().to_string_lossy().into(),
+            process: fastrand::u32(..),
+            port: listener.address().port(),
+            slots: capacity.slots,
+            memory: capacity.memory,
+            held: Vec::new(),
+        },
+        link: LeaderLink::new(endpoint, Service::Work),
+        jobs: Jobs::new(capacity),
+        stock: Stock::new(depot.clone()),
+        slots: (0..capacity.slots as usize).map(slot).collect(),
+        finished,
+    };
+    tracing::info!(
+        "{} has {} slots and {} MiB",
+        worker.identity.name(),
+        capacity.slots,
+        capacity.memory >> 20
+    );
+    Ok(tokio::join!(worker.work(), depot.serve(listener)).0)
+}
+
+struct Worker {
+    identity: Join,
+    link: LeaderLink<ToWorker, FromWorker>,
+    jobs: Jobs,
+    stock: Stock,
+    slots: Vec<Slot>,
+    finished: mpsc::UnboundedReceiver<(SlotId, Lease, JobResult)>,
+}
+
+impl Worker {
+    async fn work(mut self) -> Infallible {
+        let [mut tidy, mut complain] = [TIDY_INTERVAL, COMPLAINT_INTERVAL].map(|period| {
+            let mut timer = interval(period);
+            timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            timer.reset_after(TIDY_INTERVAL);
+            timer
+        });
+        let mut finished = Vec::new();
+        loop {
+            tokio::select! {
+                event = self.link.next() => self.hear(event),
+                _ = self.finished.recv_many(&mut finished, self.slots.len()) => self.finish(finished.drain(..)),
+                news = self.stock.next() => self.learn(news),
+                _ = tidy.tick() => self.tidy(),
+                _ = complain.tick(), if !self.link.is_connected() => {
+                    tracing::warn!("waiting for a leader:\n{}", self.link.obstacles());
+                }
+            }
+            while let Some((slot, lease)) = self.jobs.start_next(|build| self.stock.get(build).is_some()) {
+                let executable = self.stock.get(lease.build).expect("only jobs whose build is here start");
+                self.slots[slot].start(lease, executable.clone());
+            }
+        }
+    }
+
+    fn hear(&mut self, event: LeaderEvent<ToWorker>) {
+        match event {
+            LeaderEvent::Connected(leader) => {
+                let held = self.jobs.held();
+                tracing::info!("joining coordinator {leader}, holding {} jobs", held.len());
+                self.link.send(FromWorker::Join(Join { held, ..self.identity.clone() }));
+                self.send(self.jobs.unconfirmed().cloned());
+                self.stock.questions(Duration::ZERO).for_each(|question| self.link.send(question));
+            }
+            LeaderEvent::Lost => tracing::info!("lost the leader; carrying on"),
+            LeaderEvent::Message(ToWorker::Leases(leases)) => {
+                for lease in leases {
+                    self.stock.need(&lease, Instant::now());
+                    self.jobs.accept(lease);
+                }
+            }
+            LeaderEvent::Message(ToWorker::Confirmed(jobs)) => {
+                jobs.into_iter().for_each(|job| self.jobs.confirm(job))
+            }
+            LeaderEvent::Message(ToWorker::Cancel(jobs)) => {
+                for slot in jobs.into_iter().filter_map(|job| self.jobs.cancel(job)) {
+                    self.slots[slot].interrupt();
+                }
+            }
+            LeaderEvent::Message(ToWorker::BuildSource { build_file, manifest, source }) => {
+                self.stock.answer(build_file, &manifest, source);
+            }
+        }
+    }
+
+    fn finish(&mut self, finished: impl Iterator<Item = (SlotId, Lease, JobResult)>) {
+        let mut reports = Vec::new();
+        for (slot, lease, result) in finished {
+            let Some(report) = self.jobs.finish(slot, result) else { continue };
+            if let JobResult::Unfinished { reason, .. } = &report.result {
+                tracing::warn!("run {} of sweep {} did not finish: {reason}", lease.job.run, lease.job.sweep);
+                // The cause may be a cached build that has been damaged or deleted since it was checked.
+                self.stock.distrust(lease.build);
+                self.need_queued_builds();
+            }
+            reports.push(report);
+        }
+        self.send(reports);
+    }
+
+    fn learn(&mut self, news: News) {
+        match news {
+            News::Question(question) => self.link.send(question),
+            News::Arrived => {}
+            News::Failed(build, error) => {
+                let reason = format!("cannot obtain build {build:.8}: {error}");
+                tracing::warn!("{reason}");
+                // A bad pack is bad everywhere, so its runs must come to an end. A bad disk is this worker's.
+                let uses_try = !matches!(error, PackError::Io(_));
+                let reports = self.jobs.give_up_on(build, || unfinished(&reason, uses_try));
+                self.send(reports);
+            }
+        }
+    }
+
+    fn tidy(&mut self) {
+        self.need_queued_builds();
+        self.stock.tidy(Instant::now());
+        self.stock.questions(TIDY_INTERVAL).for_each(|question| self.link.send(question));
+    }
+
+    fn need_queued_builds(&mut self) {
+        let now = Instant::now();
+        self.jobs.queued().for_each(|lease| self.stock.need(lease, now));
+    }
+
+    fn send(&self, reports: impl IntoIterator<Item = Report>) {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        let mut reports = reports.into_iter().peekable();
+        while let Some(report) = reports.next() {
+            bytes += size_of_report(&report);
+            batch.push(report);
+            if bytes >= BATCH_BYTES || reports.peek().is_none() {
+                self.link.send(FromWorker::Reports(std::mem::take(&mut batch)));
+                bytes = 0;
+            }
+        }
+    }
+}
+
+fn unfinished(reason: impl ToString, uses_try: bool) -> JobResult {
+    JobResult::Unfinished { id: fastrand::u64(..), reason: reason.to_string(), uses_try }
+}

@@ -1,0 +1,152 @@
+//! A thread that executes one job at a time, in the sandbox.
+//!
+//! Every task gets exactly one answer, whatever goes wrong. The build stays running between tasks, since
+//! starting it costs more than a short run.
+
+use std::ffi::OsString;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use seedbed_format::protocol::{Limits, Terms};
+use seedbed_format::{End, Trace};
+use seedbed_runner::{Cancel, Error, Options, Runner};
+
+use super::stock::Executable;
+use super::unfinished;
+use crate::ledger::Finding;
+use crate::protocol::work::{JobResult, Lease, TRACE_BYTES_MAX};
+
+/// An idle slot stops its build after this long, which lets the cache evict it.
+const IDLE_MAX: Duration = Duration::from_secs(30);
+
+/// The handle of a slot's thread. Dropping it ends the attempt in progress and then the thread.
+pub(super) struct Slot {
+    tasks: mpsc::Sender<Task>,
+    cancel: Arc<Cancel>,
+}
+
+struct Task {
+    lease: Lease,
+    executable: Arc<Executable>,
+    cancel: Arc<Cancel>,
+}
+
+impl Slot {
+    /// Starts a thread that puts `wrapper` before each build's command line, and passes each result to `done`.
+    pub fn new(wrapper: Vec<OsString>, done: impl Fn(Lease, JobResult) + Send + 'static) -> Self {
+        let (tasks, inbox) = mpsc::channel();
+        std::thread::spawn(move || {
+            let mut started = None;
+            loop {
+                match inbox.recv_timeout(IDLE_MAX) {
+                    Ok(task) => {
+                        let result = execute(&mut started, &task, &wrapper);
+                        done(task.lease, result);
+                    }
+                    Err(mpsc::RecvTimeoutError::Timeout) => started = None,
+                    Err(mpsc::RecvTimeoutError::Disconnected) => return,
+                }
+            }
+        });
+        Self { tasks, cancel: Arc::default() }
+    }
+
+    pub fn start(&self, lease: Lease, executable: Arc<Executable>) {
+        let task = Task { lease, executable, cancel: self.cancel.clone() };
+        self.tasks.send(task).expect("a slot's thread outlives its handle");
+    }
+
+    /// Ends the attempt in progress, which then answers as unfinished.
+    pub fn interrupt(&mut self) {
+        std::mem::take(&mut self.cancel).cancel();
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.interrupt();
+    }
+}
+
+/// A running build, and what it was started with.
+struct Started {
+    runner: Runner,
+    executable: Arc<Executable>,
+    cancel: Arc<Cancel>,
+    limits: Limits,
+}
+
+impl Started {
+    fn new(Task { lease, executable, cancel }: &Task, wrapper: &[OsString]) -> Result<Self, Error> {
+        let limits = limits_of(lease);
+        let options = Options {
+            terms: Terms { limits, ..Terms::default() },
+            wrapper: wrapper.into(),
+            cancel: Cancel::clone(cancel),
+            ..Options::default()
+        };
+        let runner = Runner::start(&executable.build, options)?;
+        Ok(Self { runner, executable: executable.clone(), cancel: cancel.clone(), limits })
+    }
+
+    fn suits(&self, task: &Task) -> bool {
+        Arc::ptr_eq(&self.executable, &task.executable)
+            && Arc::ptr_eq(&self.cancel, &task.cancel)
+            && self.limits == limits_of(&task.lease)
+    }
+}
+
+/// The limits are the sweep's and not the worker's, so that a machine's size never decides a verdict.
+fn limits_of(lease: &Lease) -> Limits {
+    Limits { cpu: lease.wall_limit, stuck: lease.wall_limit, memory: lease.memory_limit }
+}
+
+fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString]) -> JobResult {
+    let attempt = || {
+        let mut started = match kept.take().filter(|started| started.suits(task)) {
+            Some(started) => started,
+            None => Started::new(task, wrapper)?,
+        };
+        let result = match &task.lease.audited {
+            Some(saved) => audit(&mut started.runner, saved)?,
+            None => run(&mut started.runner, &task.lease)?,
+        };
+        *kept = Some(started);
+        Ok(result)
+    };
+    // A build's answers are a submitter's input, and must not be able to take a slot out of service.
+    match catch_unwind(AssertUnwindSafe(attempt)) {
+        Ok(Ok(result)) => result,
+        Ok(Err(Error::Unfinished(reason))) => unfinished(reason, true),
+        Ok(Err(error @ (Error::NoScenario(_) | Error::Input(_)))) => unfinished(error, true),
+        // Not starting is most likely the build's fault, and must end in a verdict rather than loop for ever.
+        Ok(Err(Error::Protocol(_, error))) => unfinished(error, true),
+        Ok(Err(error)) => unfinished(error, false),
+        Err(_) => unfinished("the runner panicked; the worker's log has the message", true),
+    }
+}
+
+fn run(runner: &mut Runner, lease: &Lease) -> Result<JobResult, Error> {
+    let judged = runner.try_run(&lease.run)?;
+    if judged.file.len() > TRACE_BYTES_MAX {
+        let (outcome, size) = (judged.verdict.outcome, judged.file.len());
+        let reason = format!(
+            "its outcome was `{outcome}`, but its file has {size} bytes and the limit is {TRACE_BYTES_MAX}"
+        );
+        return Err(Error::Unfinished(reason));
+    }
+    Ok(JobResult::Verdict { verdict: judged.verdict.into(), trace: judged.file.into() })
+}
+
+fn audit(runner: &mut Runner, saved: &[u8]) -> Result<JobResult, Error> {
+    let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
+    Ok(JobResult::Audited(match runner.audit(&saved)?.map(|trace| trace.end) {
+        None => Finding::Match,
+        Some(End::Diverged(divergence)) => Finding::Mismatch {
+            log_hash: divergence.second.log.hash,
+            difference: seedbed_report::difference(&divergence),
+        },
+        Some(_) => unreachable!("an audit returns only diverged traces"),
+    }))
+}

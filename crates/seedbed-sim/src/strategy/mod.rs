@@ -3,6 +3,9 @@
 //! A strategy proposes moves; the world trims them to what the scenario allows and records those
 //! that take effect. Strategies see labels, timers and lives, never payloads or defects.
 
+mod guided;
+mod holds;
+mod pct;
 mod random;
 mod recorded;
 
@@ -48,6 +51,8 @@ pub(crate) fn of(run: &Run, choices: &Choices) -> Box<dyn Strategy> {
     };
     match run.strategy {
         seedbed_format::Strategy::Plain => Box::new(random::Random::new(random::PLAIN, dice)),
-        _ => Box::new(random::Random::new(random::DENSE, dice)),
+        seedbed_format::Strategy::Dense => Box::new(random::Random::new(random::DENSE, dice)),
+        seedbed_format::Strategy::Pct => Box::new(pct::Pct::new(dice)),
+        seedbed_format::Strategy::Guided => Box::new(guided::Guided::new(dice)),
     }
 }

@@ -14,16 +14,16 @@ const TICK: Duration = millis(100);
 
 pub(super) struct Rates {
     /// These three are per thousand datagrams.
-    drop: u64,
-    duplicate: u64,
-    delay: u64,
+    pub drop: u64,
+    pub duplicate: u64,
+    pub delay: u64,
     /// The latency of a delayed datagram or a copy.
-    lateness: Range<Duration>,
+    pub lateness: Range<Duration>,
     /// The mean time between one node's restarts, and likewise for pauses and partitions.
-    restart_gap: Duration,
-    pause_gap: Option<Duration>,
-    partition_gap: Option<Duration>,
-    outage: Range<Duration>,
+    pub restart_gap: Duration,
+    pub pause_gap: Option<Duration>,
+    pub partition_gap: Option<Duration>,
+    pub outage: Range<Duration>,
 }
 
 pub(super) const PLAIN: Rates = Rates {

@@ -1,0 +1,68 @@
+//! `pct`: probabilistic priority scheduling (Burckhardt et al., ASPLOS 2010), for each pair of nodes.
+//!
+//! PCT runs tasks by priority and demotes one at each of a few random change points. Its odds fall
+//! with the length of the run, and priorities that ignore time make every timeout meaningless. So
+//! here each pair's conversation is cut into short stretches with their own change points. A
+//! datagram at a change point drops below the pair's next few events, and waits no longer than the
+//! scenario's longest fault. Loss, duplication and restarts come at fixed rates underneath.
+
+use super::holds::{Awaited, Hold, Holds};
+use super::random::{DENSE, Random, Rates};
+use super::{Move, Strategy};
+use crate::world::{Flight, Handled, World};
+use crate::{Dice, Faults};
+use rustc_hash::FxHashMap;
+use seedbed_format::schedule::Fate;
+use seedbed_format::{EventId, NodeId};
+
+/// Datagrams in a stretch: PCT's `k`.
+const STRETCH: u64 = 10;
+/// The most change points in a stretch: PCT's `d - 1`.
+const CHANGE_POINTS_MAX: u64 = 4;
+
+pub(super) struct Pct {
+    base: Random,
+    dice: Dice,
+    holds: Holds,
+    /// For each pair, a bit for each datagram left in its stretch, below a closing 1.
+    change_points: FxHashMap<(NodeId, NodeId), u64>,
+}
+
+impl Pct {
+    pub fn new(dice: Dice) -> Self {
+        let base = Random::new(Rates { delay: 0, ..DENSE }, dice.fork(0));
+        Self { base, dice, holds: Holds::default(), change_points: FxHashMap::default() }
+    }
+
+    fn at_change_point(&mut self, one: NodeId, other: NodeId) -> bool {
+        let points = self.change_points.entry((one.min(other), one.max(other))).or_insert(1);
+        if *points == 1 {
+            let count = 1 + self.dice.below(CHANGE_POINTS_MAX);
+            *points = (0..count).fold(1 << STRETCH, |points, _| points | 1 << self.dice.below(STRETCH));
+        }
+        let here = *points & 1 == 1;
+        *points >>= 1;
+        here
+    }
+}
+
+impl Strategy for Pct {
+    fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>) {
+        self.base.on_send(world, flight, cause, moves);
+        let (from, Some(to)) = (flight.datagram.from, flight.datagram.to) else { return };
+        if world.allowance.faults.contains(Faults::REORDER) && self.at_change_point(from, to) {
+            let (node, peer) = if self.dice.chance(1, 2) { (to, from) } else { (from, to) };
+            let count = 1 + self.dice.below(CHANGE_POINTS_MAX);
+            let hold = Hold { datagram: flight.id, node, peer, awaited: Awaited::Anything, count };
+            moves.push(self.holds.add(hold, Fate::Arrive, world));
+        }
+    }
+
+    fn after(&mut self, world: &World, handled: &Handled<'_>, moves: &mut Vec<Move>) {
+        self.holds.after(world, handled, moves);
+    }
+
+    fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
+        self.base.on_wake(world, moves);
+    }
+}

@@ -129,7 +129,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
         log.at(time).then(part, What::Deliver);
     }
     log.add(ADA, What::Event(format!("Finished {word}")));
-    log.add(ADA, What::CheckFailed(word.into()));
+    log.at(32).add(None, What::CheckFailed(word.into()));
 
     let decision = Decision::Datagram { id: EventId(0), from: BOB, to: ADA, fate: Fate::Drop };
     let reproduction = Reproduction {

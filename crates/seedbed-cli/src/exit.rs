@@ -42,6 +42,7 @@ fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
         });
     }
     let bad_input = cause.is::<BadInput>()
+        || crate::fleet::is_bad_input(cause)
         || cause.is::<SuiteError>()
         || cause.is::<SettingError>()
         || cause.is::<TooManyRuns>()

@@ -6,6 +6,7 @@
 mod args;
 mod build;
 mod exit;
+mod fleet;
 mod keep;
 mod list;
 mod log;
@@ -52,6 +53,8 @@ enum Command {
     Log(log::Args),
     View(view::Args),
     Keep(keep::Args),
+    #[command(flatten)]
+    Fleet(fleet::Command),
     Sandbox(wrappers::Sandbox),
     Tethered(wrappers::Tethered),
     /// Print a script that completes seedbed's commands in a shell
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         Command::Keep(args) => args.execute(json),
         Command::Sandbox(args) => args.execute(),
         Command::Tethered(args) => args.execute(),
+        Command::Fleet(command) => command.execute(json),
         Command::Completions { shell } => completions(shell),
     };
     result.unwrap_or_else(|error| exit::report(&error))

@@ -8,7 +8,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::{Duration, Instant};
 
 use super::backlog::Progress;
-use super::costs::Cost;
+use super::costs::{Class, Cost, Costs};
 use crate::protocol::work::{Job, Join};
 
 /// The most work queued behind each slot: enough to keep it busy through a failover.
@@ -51,6 +51,8 @@ impl Origin {
 #[derive(Clone, Copy)]
 pub(super) struct Held {
     pub(super) job: Job,
+    pub(super) class: Class,
+    /// As estimated when it was granted.
     pub(super) cost: Cost,
     /// When it was granted, or, once it is running, when it started.
     pub(super) since: Instant,
@@ -63,9 +65,10 @@ impl Held {
         self.cost.time.map_or(QUEUE_TIME_MAX, |time| time.min(QUEUE_TIME_MAX))
     }
 
-    /// Whether it has run for so long that a second copy might finish first.
-    pub(super) fn straggles(&self, now: Instant) -> bool {
-        now - self.since > self.cost.time.map_or(PATIENCE_UNKNOWN, |time| time * 2 + PATIENCE_MARGIN)
+    /// Whether it has run for so long that a second copy might finish first, by the latest estimate.
+    pub(super) fn straggles(&self, costs: &Costs, now: Instant) -> bool {
+        now - self.since
+            > costs.estimate(self.class).time.map_or(PATIENCE_UNKNOWN, |time| time * 2 + PATIENCE_MARGIN)
     }
 
     /// The time that a running lease still needs. One that is late is expected to be as late again.
@@ -142,11 +145,12 @@ impl Holder {
             && work < horizon * self.slots as u32
     }
 
-    /// Whether an attempt of this cost fits in memory beside those that it would run with.
+    /// Whether an attempt of this cost fits in memory beside the largest of those that it might run with.
     pub(super) fn has_room_for(&self, cost: Cost) -> bool {
-        let in_use = self.running.iter().map(|held| held.cost.memory);
-        let freed_first = if self.running.len() < self.slots { 0 } else { in_use.clone().min().unwrap_or(0) };
-        let beside = in_use.fold(0, u64::saturating_add) - freed_first;
+        let neighbours = self.running.iter().chain(self.queued.iter().rev().take(self.slots));
+        let mut sizes: Vec<u64> = neighbours.map(|held| held.cost.memory).collect();
+        sizes.sort_unstable();
+        let beside = sizes.into_iter().rev().take(self.slots - 1).fold(0, u64::saturating_add);
         beside == 0 || beside.saturating_add(cost.memory) <= self.memory
     }
 
@@ -170,8 +174,13 @@ impl Holder {
         (self.stumbled, self.strikes, self.benched_until) = (false, 0, None);
     }
 
-    pub(super) fn note_unfinished(&mut self) {
+    /// Whose fault it was is known only when another worker has tried, unless this one `owns_up`. One that
+    /// is just back from the bench does not get the benefit of the doubt.
+    pub(super) fn note_unfinished(&mut self, owns_up: bool, now: Instant) {
         self.stumbled = true;
+        if owns_up || self.strikes >= STRIKES_TO_BENCH {
+            self.strike(now);
+        }
     }
 
     /// Records a failure that was the worker's fault, unless it has finished something since.

@@ -150,10 +150,7 @@ impl Dispatcher {
     pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) -> usize {
         self.release(worker, job, now);
         let Some(holder) = self.holders.get_mut(&worker) else { return 0 };
-        holder.note_unfinished();
-        if !uses_try {
-            holder.strike(now);
-        }
+        holder.note_unfinished(!uses_try, now);
         let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job)) else {
             return 0;
         };
@@ -259,7 +256,7 @@ impl Dispatcher {
             holder.queued.iter().rev().take(holder.slots).map(move |&held| (Some(from), held))
         });
         let running = self.holders.values().flat_map(|holder| &holder.running);
-        let stragglers = running.filter(|held| held.straggles(now)).map(|&held| (None, held));
+        let stragglers = running.filter(|held| held.straggles(&self.costs, now)).map(|&held| (None, held));
         for (queued_at, held) in queued.chain(stragglers).collect::<Vec<_>>() {
             let progress =
                 self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
@@ -307,7 +304,7 @@ impl Dispatcher {
     fn hold(&mut self, worker: WorkerKey, job: Job, now: Instant) -> Option<Cost> {
         let backlog = self.backlogs.get_mut(&job.sweep)?;
         let Progress { class, holders, .. } = backlog.touch(job)?;
-        let held = Held { job, cost: self.costs.estimate(*class), since: now };
+        let held = Held { job, class: *class, cost: self.costs.estimate(*class), since: now };
         if !holders.contains(&worker) {
             holders.push(worker);
             backlog.weight += held.weight();

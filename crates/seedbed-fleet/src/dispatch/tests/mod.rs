@@ -157,12 +157,14 @@ fn broken_workers_are_benched_and_use_up_no_runs_tries() {
         fleet.add(machine, Kind { broken: true, ..PLAIN });
     }
     let sweep = fleet.submit(plan(&networks(2000, "100")));
-    fleet.finish(sweep);
+    fleet.run_for(secs(10.0));
+    let wasted_at_first = fleet.tries.len();
+    let rest = fleet.finish(sweep);
 
-    let wasted: u32 = fleet.tries.values().sum();
-    println!("{wasted} attempts wasted");
+    let wasted_later = fleet.tries.len() - wasted_at_first;
+    println!("{wasted_at_first} attempts wasted in 10 s, then {wasted_later} in {rest:.0?}");
     assert_eq!(fleet.tries.values().max(), Some(&1));
-    assert!(wasted < 200);
+    assert!(wasted_later < 3 * 12, "each is tried about once a minute");
 }
 
 #[test]

@@ -1,0 +1,35 @@
+//! `seedbed coordinator`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use seedbed_fleet::config::CoordinatorConfig;
+
+/// Run one of a cluster's coordinators, until it is told to stop
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  seedbed coordinator /etc/seedbed/coordinator-1.toml")]
+pub struct Args {
+    /// Its coordinator-N.toml, written by `seedbed cluster init`
+    file: PathBuf,
+    /// Keep the ledger here, instead of where the file says
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+impl Args {
+    pub async fn execute(self) -> anyhow::Result<ExitCode> {
+        let (mut config, endpoint) = CoordinatorConfig::load(&self.file)?;
+        config.data = self.data.unwrap_or(config.data);
+        super::start_logging();
+        // Each worker holds a connection, and the usual soft limit is 1,024 files.
+        rlimit::increase_nofile_limit(u64::MAX)?;
+        // A task that panicked would leave a leader that leads nothing. A dead one is replaced.
+        let describe = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            describe(panic);
+            std::process::abort();
+        }));
+        seedbed_fleet::coordinator::run(config, endpoint, super::stop_signal()?).await?;
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,141 @@
+//! `seedbed sweep`.
+
+use std::fs;
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, bail};
+use seedbed_fleet::client::Until;
+use seedbed_fleet::ledger::{SweepId, SweepSpec};
+use seedbed_fleet::local::{LocalCluster, Shape};
+use seedbed_format::{Plan, Suite};
+use seedbed_report::{json, say, shell_word};
+use seedbed_runner::{Build, Target};
+
+use super::follow::{Files, follow};
+use crate::args::{BuildArgs, LimitArgs, OUT_DEFAULT};
+
+const EXAMPLES: &str = "\
+Examples:
+  seedbed sweep suites/smoke.toml
+  seedbed sweep suites/nightly.toml --cluster client.toml --out night
+  seedbed sweep suites/nightly.toml --cluster client.toml --detach --audit 100";
+
+/// Run a suite on a cluster, with one durable verdict for each run
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// The file that lists the runs
+    suite: PathBuf,
+    /// The cluster's client.toml [default: start a cluster on this machine, and stop it afterwards]
+    #[arg(long, value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// Print the sweep's id and return. `seedbed wait` follows it later
+    #[arg(long, requires = "cluster")]
+    detach: bool,
+    /// Write artifacts here, and HTML, JUnit and Markdown reports too [default: only artifacts, in target/seedbed]
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// The share of runs to repeat on another machine, comparing hashes
+    #[arg(long, value_name = "PERCENT", default_value = "5", value_parser = per_thousand)]
+    audit: u16,
+    /// End the sweep once this many runs have failed or diverged
+    #[arg(long, value_name = "N")]
+    stop_after: Option<NonZeroU64>,
+    #[command(flatten)]
+    limits: LimitArgs,
+    #[command(flatten)]
+    build: BuildArgs,
+}
+
+fn per_thousand(text: &str) -> Result<u16, &'static str> {
+    match text.trim().trim_end_matches('%').parse::<f64>() {
+        // Rounding up keeps a small share from becoming none.
+        Ok(percent @ 0.0..=100.0) => Ok((percent * 10.0).ceil() as u16),
+        _ => Err("give a percentage from 0 to 100"),
+    }
+}
+
+impl Args {
+    pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let suite = Suite::read(&self.suite)?;
+        // A wrong file is reported before a long compilation rather than after it.
+        self.cluster.as_deref().map(seedbed_fleet::config::ClientConfig::load).transpose()?;
+        let build =
+            self.build.resolve_or(Target { package: suite.package.clone(), test: suite.test.clone() })?;
+        suite.check(self.limits.start(&build)?.scenarios())?;
+
+        let id = SweepId(fastrand::u64(..));
+        let stop = super::stop_signal()?;
+        let Some(cluster) = &self.cluster else {
+            return tokio::select! {
+                status = self.sweep_locally(id, suite.plan(), &build, json) => status,
+                () = stop => bail!("interrupted; the local cluster has been stopped"),
+            };
+        };
+        tokio::select! {
+            status = self.sweep_on(cluster, id, suite.plan(), &build, json) => status,
+            () = stop => bail!(
+                "interrupted; if sweep {id} was submitted it goes on. `seedbed wait {id} --cluster {}` follows it, \
+                 and `seedbed cancel` ends it",
+                shell_word(&cluster.to_string_lossy())
+            ),
+        }
+    }
+
+    async fn sweep_locally(
+        &self,
+        id: SweepId,
+        plan: &Plan,
+        build: &Build,
+        json: bool,
+    ) -> anyhow::Result<ExitCode> {
+        // Not the system's temporary directory, which may be in memory or forbid executing builds.
+        let parent = self.out.as_deref().unwrap_or(Path::new(OUT_DEFAULT));
+        let directory = fs::create_dir_all(parent)
+            .and_then(|()| tempfile::tempdir_in(parent))
+            .with_context(|| format!("cannot write in {}", parent.display()))?;
+        let mut cluster =
+            LocalCluster::start(&std::env::current_exe()?, directory.path(), &Shape::default())?;
+        cluster.ready().await?;
+        self.sweep_on(&cluster.files().client(), id, plan, build, json).await
+    }
+
+    async fn sweep_on(
+        &self,
+        cluster: &Path,
+        id: SweepId,
+        plan: &Plan,
+        build: &Build,
+        json: bool,
+    ) -> anyhow::Result<ExitCode> {
+        let mut client = super::connect(cluster)?;
+        let executable =
+            fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
+        let limits = self.limits.options().terms.limits;
+        let spec = SweepSpec {
+            name: self.suite.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+            audits_per_thousand: self.audit,
+            stop_after_failures: self.stop_after.map(NonZeroU64::get),
+            wall_limit: limits.cpu,
+            memory_limit: limits.memory,
+            submitted_at: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
+            ..SweepSpec::default()
+        };
+        client
+            .submit(id, spec, plan.clone(), &executable)
+            .await
+            .with_context(|| format!("cannot submit sweep {id}"))?;
+        drop(executable);
+        say(&format!("submitted sweep {id}: {} runs of build {:.12}", plan.len(), build.digest()));
+        if self.detach {
+            json::print(&serde_json::json!({ "type": "submitted", "sweep": id.to_string() }))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        client.never_give_up(|delay| say(&delay));
+        let files = Files { out: self.out.clone(), local_build: Some(build) };
+        follow(client, id, Until::Ended, Some(files), json).await
+    }
+}

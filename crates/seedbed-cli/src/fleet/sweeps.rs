@@ -1,0 +1,84 @@
+//! `seedbed sweeps`, `seedbed cancel` and `seedbed delete`.
+
+use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
+
+use seedbed_fleet::ledger::{Sweep, SweepState};
+use seedbed_report::{json, say};
+
+use super::{ClusterArg, SweepArgs};
+
+/// The last second that RFC 3339 can name.
+const SECONDS_MAX: u64 = 253_402_300_799;
+
+/// List a cluster's sweeps, oldest first
+#[derive(clap::Args)]
+pub struct ListArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+}
+
+impl ListArgs {
+    pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let sweeps = self.cluster.connect()?.sweeps().await?;
+        if sweeps.is_empty() {
+            say("The cluster has no sweeps.");
+        }
+        for Sweep { id, spec, state, totals, .. } in sweeps {
+            let state = match state {
+                SweepState::Open => "open",
+                SweepState::Finished => "finished",
+                SweepState::Cancelled => "cancelled",
+                SweepState::Stopped => "stopped",
+            };
+            let submitted = UNIX_EPOCH + Duration::from_secs(spec.submitted_at.min(SECONDS_MAX));
+            let submitted = humantime::format_rfc3339_seconds(submitted).to_string();
+            let (saved, planned, not_passed) = (totals.saved(), totals.planned, totals.saved() - totals.pass);
+            let name = spec.name.escape_debug();
+            say(&format!(
+                "{id}  {submitted}  {state:<9}  {saved:>7}/{planned:<7}  {not_passed:>5} not passed  {name}"
+            ));
+            if json {
+                json::print(&serde_json::json!({
+                    "type": "sweep", "sweep": id.to_string(), "suite": spec.name, "build": spec.build.to_string(),
+                    "submitted": submitted, "state": state, "planned": planned, "pass": totals.pass,
+                    "fail": totals.fail, "diverged": totals.diverged, "inconclusive": totals.inconclusive,
+                    "pending": totals.pending(), "unfinished_attempts": totals.unfinished_attempts,
+                    "audits_pending": totals.audits_pending, "audit_matches": totals.audit_matches,
+                    "audit_mismatches": totals.audit_mismatches, "trace_bytes": totals.trace_bytes,
+                }))?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// End a sweep, keeping the verdicts that it has
+#[derive(clap::Args)]
+pub struct CancelArgs {
+    #[command(flatten)]
+    target: SweepArgs,
+}
+
+impl CancelArgs {
+    pub async fn execute(self) -> anyhow::Result<ExitCode> {
+        self.target.cluster.connect()?.cancel(self.target.sweep).await?;
+        say(&format!("sweep {} has ended", self.target.sweep));
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Remove a sweep for good, with its verdicts and traces
+#[derive(clap::Args)]
+pub struct DeleteArgs {
+    #[command(flatten)]
+    target: SweepArgs,
+}
+
+impl DeleteArgs {
+    pub async fn execute(self) -> anyhow::Result<ExitCode> {
+        self.target.cluster.connect()?.delete(self.target.sweep).await?;
+        say(&format!("sweep {} is deleted", self.target.sweep));
+        Ok(ExitCode::SUCCESS)
+    }
+}

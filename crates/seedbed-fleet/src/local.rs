@@ -18,7 +18,7 @@ use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::client;
-use crate::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout};
+use crate::config::{self, ClientConfig, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
 use crate::protocol::sweeps::CoordinatorStatus;
 use crate::wire::Endpoint;
 use crate::worker::Capacity;
@@ -76,6 +76,8 @@ pub struct LocalCluster {
     files: ClusterFiles,
     endpoint: Endpoint,
     processes: Vec<Process>,
+    /// Keeps a second launcher from mistaking this one's processes for its own.
+    _lock: File,
 }
 
 impl LocalCluster {
@@ -87,11 +89,14 @@ impl LocalCluster {
         }
         let endpoint = ClientConfig::load(&files.client())?;
         let existing = endpoint.coordinators().count();
-        ensure!(
-            existing == shape.coordinators,
-            "the cluster in {} has {existing} coordinators; pass --coordinators {existing} or choose another directory",
-            directory.display(),
-        );
+        if existing != shape.coordinators {
+            let problem = format!("its cluster has {existing} coordinators; pass --coordinators {existing}");
+            bail!(ConfigError::new(directory, problem));
+        }
+        let lock = File::open(directory)?;
+        if lock.try_lock().is_err() {
+            bail!(ConfigError::new(directory, "its cluster is already running"));
+        }
 
         let mut processes = Vec::new();
         for id in endpoint.coordinators() {
@@ -107,7 +112,7 @@ impl LocalCluster {
             let arguments = [files.worker(), "--data".into(), data.clone()].into_iter().chain(limits);
             processes.push(spawn(seedbed, "worker", data, arguments.collect())?);
         }
-        Ok(Self { files, endpoint, processes })
+        Ok(Self { files, endpoint, processes, _lock: lock })
     }
 
     /// Where its configuration is.

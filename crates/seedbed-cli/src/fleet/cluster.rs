@@ -29,6 +29,7 @@ pub enum Command {
         #[arg(default_value = "127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413")]
         coordinators: Vec<String>,
     },
+    Up(super::up::Args),
     /// Show each coordinator, and the leader's workers. Fails if none leads
     Status(StatusArgs),
 }
@@ -43,6 +44,7 @@ impl Command {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         match self {
             Self::Init { directory, coordinators } => init(directory, &coordinators),
+            Self::Up(args) => args.execute(json).await,
             Self::Status(args) => args.execute(json).await,
         }
     }

@@ -6,6 +6,8 @@ mod fetch;
 mod follow;
 mod sweep;
 mod sweeps;
+mod up;
+mod worker;
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
@@ -31,6 +33,7 @@ pub enum Command {
     #[command(subcommand)]
     Cluster(cluster::Command),
     Coordinator(coordinator::Args),
+    Worker(worker::Args),
 }
 
 impl Command {
@@ -51,6 +54,7 @@ impl Command {
                 Self::Delete(args) => args.execute().await,
                 Self::Cluster(command) => command.execute(json).await,
                 Self::Coordinator(args) => args.execute().await,
+                Self::Worker(args) => args.execute().await,
             }
         });
         runtime.shutdown_background();

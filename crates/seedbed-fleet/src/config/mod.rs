@@ -94,7 +94,7 @@ pub struct ConfigError {
 }
 
 impl ConfigError {
-    fn new(path: &Path, problem: impl ToString) -> ConfigError {
+    pub(crate) fn new(path: &Path, problem: impl ToString) -> ConfigError {
         ConfigError { path: path.to_owned(), problem: problem.to_string() }
     }
 }

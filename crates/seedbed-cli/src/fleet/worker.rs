@@ -1,0 +1,45 @@
+//! `seedbed worker`.
+
+use std::num::NonZeroU32;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use seedbed_fleet::config::WorkerConfig;
+use seedbed_fleet::sandbox::Sandbox;
+use seedbed_fleet::worker;
+
+use super::{start_logging, stop_signal};
+
+/// Execute a cluster's runs on this machine
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  seedbed worker worker.toml --data /var/cache/seedbed")]
+pub struct Args {
+    /// The worker.toml that `seedbed cluster init` wrote
+    #[arg(value_name = "FILE")]
+    config: PathBuf,
+    /// Where to cache builds; it may be emptied at any time [default: as in FILE]
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+    /// How many attempts to execute at once [default: as in FILE, or one for each core]
+    #[arg(long, value_name = "N")]
+    slots: Option<NonZeroU32>,
+    /// How much memory they may use together [default: as in FILE, or three quarters of the machine's]
+    #[arg(long, value_name = "MIB")]
+    memory_mib: Option<u64>,
+}
+
+impl Args {
+    pub async fn execute(self) -> anyhow::Result<ExitCode> {
+        let (mut config, endpoint) = WorkerConfig::load(&self.config)?;
+        config.data = self.data.unwrap_or(config.data);
+        config.slots = self.slots.map(NonZeroU32::get).or(config.slots);
+        config.memory_mib = self.memory_mib.or(config.memory_mib);
+        // Unlike this program's path, the link still works after an upgrade has replaced the file.
+        let sandbox = Sandbox::new("/proc/self/exe".as_ref(), &self.config)?;
+        start_logging();
+        tokio::select! {
+            Err(error) = worker::run(&config, &endpoint, &sandbox) => Err(error),
+            () = stop_signal()? => Ok(ExitCode::SUCCESS),
+        }
+    }
+}

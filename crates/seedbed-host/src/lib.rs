@@ -1,1 +1,31 @@
-//! Runs each attempt of a seedbed build in a sealed process.
+//! Runs each attempt of a seedbed build in a sealed process, and hosts nodes that need more than
+//! the simulator gives them.
+//!
+//! Linking this crate makes a test executable a *build*. Started by a runner, it becomes a fork
+//! server in place of running its tests, and plays the [registered](register) scenarios. Inside an
+//! attempt, map order, clocks, entropy, addresses and floating-point functions repeat exactly, and
+//! threads, real sockets, files and blocking are `no-escape` failures.
+//!
+//! [`Tokio`] runs unmodified tokio code as a node. [`Private`] gives a native node statics and a
+//! heap that a crash takes away. All of seedbed's unsafe code is in this crate.
+
+#[cfg(not(all(
+    target_os = "linux",
+    target_arch = "x86_64",
+    target_env = "gnu",
+    not(target_feature = "crt-static")
+)))]
+compile_error!(
+    "seedbed can seal runs only on x86-64 Linux with a dynamically linked glibc. Run these tests in a Linux \
+     container or virtual machine, and list seedbed under \
+     `[target.x86_64-unknown-linux-gnu.dev-dependencies]`. Nodes need only `seedbed-node`, which works everywhere."
+);
+
+mod hosted;
+mod registry;
+mod seal;
+mod server;
+
+pub use hosted::{Classifier, Link, Private, Tokio, TokioNode};
+#[doc(hidden)]
+pub use {linkme, registry::SCENARIOS, seedbed_sim::Scenario};

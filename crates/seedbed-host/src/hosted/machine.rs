@@ -1,0 +1,140 @@
+//! What one boot of a tokio node has in place of an operating system.
+//!
+//! The node's runtime lives on the node's own stack. When it has nothing to do it calls
+//! `epoll_wait`, which switches back to the simulator, and the next input switches in again.
+//!
+//! Invariants: a machine is in its node's private memory and is reached only through that node's
+//! thread-locals. No `RefCell` is borrowed across a switch.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::ptr;
+use std::time::Duration;
+
+use seedbed_format::VirtualTime;
+use seedbed_node::{Clock, TimerId};
+use seedbed_sim::{Input, Port};
+use tokio::sync::Notify;
+
+use super::Classifier;
+use super::descriptors::{self, Descriptors};
+use crate::seal::fault::refuse;
+use crate::seal::stack::Resumption;
+use crate::seal::system::DESCRIPTORS;
+
+/// A runtime that polls this often at one instant is taken to be in a loop.
+const POLLS_MAX: u32 = 1_000_000;
+/// tokio counts in whole milliseconds, so it names one deadline a little differently each time.
+const TIMER_SLACK: Duration = Duration::from_millis(1);
+
+thread_local! {
+    static MACHINE: Cell<Option<&'static Machine>> = const { Cell::new(None) };
+}
+
+#[derive(Default)]
+pub(super) struct Machine {
+    /// A `Port`, while an input is being handled.
+    port: Cell<*mut ()>,
+    runtime: Resumption,
+    simulator: Resumption,
+    timer: Cell<Option<(TimerId, VirtualTime)>>,
+    polls: Cell<u32>,
+    pub(super) descriptors: RefCell<Descriptors>,
+    pub(super) classifier: RefCell<Option<Box<dyn Classifier>>>,
+    pub(super) commands: RefCell<VecDeque<Vec<u8>>>,
+    pub(super) syncs_started: Cell<u64>,
+    pub(super) syncs_finished: Cell<u64>,
+    /// Tells waiting tasks of a command or a finished sync.
+    pub(super) news: Notify,
+}
+
+impl Machine {
+    /// The running node's machine.
+    #[inline]
+    pub(super) fn current() -> &'static Self {
+        MACHINE.get().expect("only a tokio node has a machine")
+    }
+
+    /// Makes the node's machine, and runs `main` until it first waits.
+    ///
+    /// # Safety
+    /// The stack must be unused. `main` must never return, and what it borrows must outlive the node.
+    pub(super) unsafe fn boot(port: &mut Port<'_>, stack_top: usize, main: impl FnOnce() + Copy) {
+        let machine: &Self = Box::leak(Box::default());
+        MACHINE.set(Some(machine));
+        // SAFETY: the caller's promise. `main` is copied to the new stack before the first switch.
+        machine.with_input(port, || unsafe { machine.simulator.call_on(stack_top, &mut || { main }()) });
+    }
+
+    /// Gives the node an input, and runs it until it waits again.
+    #[inline]
+    pub(super) fn handle(&self, input: Input<'_>, port: &mut Port<'_>) {
+        self.with_input(port, || {
+            match input {
+                Input::Boot => unreachable!("the simulator boots only a node that is down"),
+                Input::Datagram { from, to, payload } => {
+                    if let Some(classifier) = &mut *self.classifier.borrow_mut() {
+                        classifier.received(from, payload);
+                    }
+                    // SAFETY: `keep_unread` is called below, while the payload is still there.
+                    unsafe { self.descriptors.borrow_mut().deliver(from, to, payload) };
+                }
+                Input::Timer(_) => self.timer.set(None),
+                Input::Synced(token) => {
+                    self.syncs_finished.set(self.syncs_finished.get().max(token));
+                    self.news.notify_waiters();
+                }
+                Input::Command(bytes) => {
+                    self.commands.borrow_mut().push_back(bytes.to_vec());
+                    self.news.notify_waiters();
+                }
+            }
+            // SAFETY: between inputs, the runtime is suspended in `wait`.
+            unsafe { self.simulator.switch_to(&self.runtime) };
+            self.descriptors.borrow_mut().keep_unread();
+        });
+    }
+
+    #[inline]
+    fn with_input(&self, port: &mut Port<'_>, code: impl FnOnce()) {
+        self.port.set(ptr::from_mut(port).cast());
+        self.polls.set(0);
+        DESCRIPTORS.set(Some(descriptors::call));
+        code();
+        DESCRIPTORS.set(None);
+    }
+
+    /// Lends out the port of the input being handled. `code` must run none of the node's code.
+    #[inline]
+    pub(super) fn with_port<R>(&self, code: impl FnOnce(&mut Port<'_>) -> R) -> R {
+        // SAFETY: node code runs only within `with_input`, which does not use the port meanwhile.
+        code(unsafe { &mut *self.port.get().cast() })
+    }
+
+    /// Notes a poll of the runtime's.
+    #[inline]
+    pub(super) fn count_poll(&self) {
+        if self.polls.replace(self.polls.get() + 1) == POLLS_MAX {
+            refuse("kept its runtime busy without ever waiting", String::new);
+        }
+    }
+
+    /// Suspends the runtime until the next input, which comes by about `timeout` if there is one.
+    ///
+    /// It may come sooner. Most timeouts are cut short by a datagram and then asked for again, so an
+    /// earlier timer is left in place, and the runtime sets a new one if it wakes too soon.
+    #[inline]
+    pub(super) fn wait(&self, timeout: Option<Duration>) {
+        self.with_port(|port| {
+            let Some(deadline) = timeout.map(|timeout| port.now() + timeout) else { return };
+            match self.timer.get() {
+                Some((_, due)) if due < deadline + TIMER_SLACK => return,
+                Some((timer, _)) => port.cancel_timer(timer),
+                None => {}
+            }
+            self.timer.set(Some((port.set_timer(deadline, 0, None), deadline)));
+        });
+        // SAFETY: `boot` or `handle` is waiting in `simulator`.
+        unsafe { self.runtime.switch_to(&self.simulator) };
+    }
+}

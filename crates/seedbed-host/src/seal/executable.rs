@@ -1,0 +1,101 @@
+//! Finding the executable's statics and thread-locals in memory.
+
+use std::ffi::{c_int, c_void};
+use std::fs::File;
+use std::ops::Range;
+
+use elf::ElfBytes;
+use elf::endian::NativeEndian;
+
+/// A path to the build that works even where its directory cannot be read.
+pub(crate) const PATH: &str = "/proc/self/exe";
+
+/// The crates whose large statics are tables of curve points: filled on first use, with the same
+/// bytes and no pointers, and only read afterwards. Nodes can share these without noticing.
+const TABLE_CRATES: [&str; 5] = ["k256", "p224", "p256", "p384", "p521"];
+const TABLE_SIZE_MIN: usize = 4096;
+
+/// The running executable, as the loader describes it to this thread.
+pub(crate) struct Executable(libc::dl_phdr_info);
+
+impl Executable {
+    /// Asks the loader.
+    pub(crate) fn locate() -> Self {
+        unsafe extern "C" fn first(info: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
+            // SAFETY: the loader passes a valid `info`, and `locate` its `Option`.
+            unsafe { *found.cast() = Some(*info) };
+            1
+        }
+        let mut found = None::<libc::dl_phdr_info>;
+        // SAFETY: `first` treats the pointer as what it is.
+        unsafe { libc::dl_iterate_phdr(Some(first), (&raw mut found).cast()) };
+        Self(found.expect("the loader lists the executable first"))
+    }
+
+    /// What was added to the file's addresses. It is zero for a build linked without PIE.
+    pub(crate) fn bias(&self) -> usize {
+        self.0.dlpi_addr as usize
+    }
+
+    fn segments(&self, kind: u32) -> impl Iterator<Item = (u32, Range<usize>)> {
+        // SAFETY: the loader keeps the program headers mapped.
+        let headers = unsafe { std::slice::from_raw_parts(self.0.dlpi_phdr, self.0.dlpi_phnum.into()) };
+        headers.iter().filter(move |header| header.p_type == kind).map(|header| {
+            let start = self.bias() + header.p_vaddr as usize;
+            (header.p_flags, start..start + header.p_memsz as usize)
+        })
+    }
+
+    /// The calling thread's block of the executable's thread-locals.
+    pub(super) fn thread_locals(&self) -> Range<usize> {
+        let start = self.0.dlpi_tls_data.addr();
+        start..start + self.segments(libc::PT_TLS).map(|(_, range)| range.len()).sum::<usize>()
+    }
+
+    /// The segments that hold statics.
+    pub(super) fn writable(&self) -> impl Iterator<Item = Range<usize>> {
+        self.segments(libc::PT_LOAD).filter(|(flags, _)| flags & libc::PF_W != 0).map(|(_, range)| range)
+    }
+
+    /// The parts of those that the loader made read-only.
+    pub(super) fn frozen(&self) -> impl Iterator<Item = Range<usize>> {
+        self.segments(libc::PT_GNU_RELRO).map(|(_, range)| range)
+    }
+
+    /// The large statics of [`TABLE_CRATES`]. Without a symbol table there are none, and each
+    /// private node computes its own, which is slower but changes nothing else.
+    pub(super) fn curve_tables(&self) -> Option<Vec<Range<usize>>> {
+        let is_table = |name: &str| TABLE_CRATES.contains(&crate_of(name));
+        let bytes = map_file()?;
+        let tables = symbols(&ElfBytes::minimal_parse(&bytes).ok()?, |range| range.len() >= TABLE_SIZE_MIN)?
+            .filter(|(name, _)| is_table(name))
+            .map(|(_, range)| self.bias() + range.start..self.bias() + range.end)
+            .filter(|range| self.writable().any(|segment| segment.contains(&range.start)));
+        Some(tables.collect())
+    }
+}
+
+/// The bytes of the executable's file.
+pub(super) fn map_file() -> Option<memmap2::Mmap> {
+    // SAFETY: the kernel lets nobody write to a running executable.
+    unsafe { memmap2::Mmap::map(&File::open(PATH).ok()?) }.ok()
+}
+
+/// The demangled name and file addresses of each symbol whose addresses are `wanted`.
+pub(super) fn symbols<'a, F: Fn(&Range<usize>) -> bool>(
+    file: &ElfBytes<'a, NativeEndian>,
+    wanted: F,
+) -> Option<impl Iterator<Item = (String, Range<usize>)> + use<'a, F>> {
+    let (symbols, names) = file.symbol_table().ok()??;
+    Some(symbols.into_iter().filter_map(move |symbol| {
+        let range =
+            Some(symbol.st_value as usize..(symbol.st_value + symbol.st_size) as usize).filter(&wanted)?;
+        let name = names.get(symbol.st_name as usize).ok()?;
+        Some((addr2line::demangle_auto(name.into(), None).into_owned(), range))
+    }))
+}
+
+/// The crate that a demangled name starts with. It is empty for a C name.
+pub(super) fn crate_of(name: &str) -> &str {
+    name.trim_start_matches('<').split_once("::").map_or("", |(root, _)| root)
+}

@@ -1,0 +1,127 @@
+//! Running node code so that it can be abandoned, and turning the reason into a failure.
+//!
+//! A node that escapes, crashes or panics cannot be unwound: it may be inside C code or a signal
+//! handler. It runs on a stack of its own instead, and a fault just switches back to the simulator.
+//!
+//! Invariant: abandoned frames are never resumed or dropped. The simulator calls no node after a
+//! failure, and the process exits soon after.
+
+use std::cell::Cell;
+use std::panic::PanicHookInfo;
+
+use seedbed_format::{Failure, Location};
+use seedbed_sim::Activation;
+
+use super::heap::Heap;
+use super::layout::Region;
+use super::moment::{ENTROPY, NODE, NOW};
+use super::source::{Backtrace, Source};
+use super::stack::Resumption;
+use super::state::{SEALED, seal_state, unsealed};
+use super::statics::{self, Image};
+use super::{map_keys, output, stop, system};
+
+enum Fault {
+    Escape { deed: &'static str, detail: String, backtrace: Backtrace },
+    Panic { message: String, location: Option<Location> },
+}
+
+seal_state! {
+    static SIMULATOR: Resumption = Resumption::new();
+    static FAULT: Cell<Option<Box<Fault>>> = Cell::new(None);
+    /// Where the scenario's own code last panicked.
+    pub(crate) static SCENARIO_PANIC: Cell<Option<Location>> = Cell::new(None);
+}
+
+/// Runs `code` as the node that `activation` names.
+#[inline]
+pub(crate) fn activate(activation: Activation, code: &mut dyn FnMut()) -> Result<(), Box<Failure>> {
+    let Activation { node, boot, now, entropy } = activation;
+    NODE.set(Some((node, boot)));
+    NOW.set(now);
+    let scenario = (ENTROPY.replace(entropy), map_keys::replace([entropy, !entropy]));
+    Heap::NODES.select();
+    // SAFETY: activations do not nest, so the stack is free, and see the module's invariant.
+    unsafe { SIMULATOR.call_on(Region::NODES.stack().end, &mut || seedbed_node_runs(node.0, now.0, code)) };
+    Heap::SIMULATOR.select();
+    ENTROPY.set(scenario.0);
+    map_keys::replace(scenario.1);
+    NODE.set(None);
+    FAULT.take().map_or(Ok(()), |fault| Err(Box::new(Failure { nodes: vec![node], ..fault.explain() })))
+}
+
+/// A debugger's breakpoint at the start of each activation, with the node and the time in
+/// nanoseconds as its first two arguments.
+#[unsafe(no_mangle)]
+#[inline(never)]
+fn seedbed_node_runs(_node: u32, _now: u64, code: &mut dyn FnMut()) {
+    code();
+}
+
+/// Ends the activation with a `no-escape` failure. `deed` completes "a node …", and `detail` may
+/// add what differs from case to case.
+#[cold]
+pub(crate) fn refuse(deed: &'static str, detail: impl FnOnce() -> String) -> ! {
+    Heap::SIMULATOR.select();
+    let fault = Fault::Escape { deed, detail: detail(), backtrace: unsealed(Backtrace::capture) };
+    if NODE.get().is_none() {
+        let Failure { message, location, .. } = fault.explain();
+        stop::die(&format!(
+            "the scenario {message}{}",
+            location.map_or(String::new(), |at| format!(" at {at}"))
+        ));
+    }
+    seedbed_node_fails(Box::new(fault))
+}
+
+/// The panic hook. It sees a panic in a task before tokio can swallow it.
+pub(super) fn on_panic(panic: &PanicHookInfo<'_>) {
+    Heap::SIMULATOR.select();
+    let location = panic.location().map(Location::from);
+    if NODE.get().is_some() {
+        let message = panic.payload_as_str().unwrap_or("a panic without a message").into();
+        seedbed_node_fails(Box::new(Fault::Panic { message, location }));
+    }
+    output::print(format!("{panic}\n").as_bytes());
+    SCENARIO_PANIC.set(location);
+}
+
+/// Abandons the activation. As a debugger's breakpoint, it still has the node's frames beneath it.
+#[unsafe(no_mangle)]
+#[inline(never)]
+fn seedbed_node_fails(fault: Box<Fault>) -> ! {
+    FAULT.set(Some(fault));
+    system::DESCRIPTORS.set(None);
+    SEALED.set(true);
+    // SAFETY: the node's statics are never used again, and `activate` is waiting in `SIMULATOR`.
+    unsafe {
+        statics::leave(&mut Image::default());
+        Resumption::new().switch_to(&SIMULATOR);
+    }
+    unreachable!("an abandoned activation is never resumed")
+}
+
+impl Fault {
+    #[cold]
+    fn explain(self) -> Failure {
+        let (check, cause, message, location) = match self {
+            Self::Panic { message, location } => {
+                let place = location.as_ref().map_or(String::new(), |at| format!(" at {at}"));
+                ("no-panic", format!("a node panicked{place}"), message, location)
+            }
+            Self::Escape { deed, detail, backtrace } => {
+                let mut message = if detail.is_empty() { deed.into() } else { format!("{deed} ({detail})") };
+                let location = unsealed(|| backtrace.source()).and_then(|source| match source {
+                    Source::Line(location) => Some(location),
+                    Source::Function(name) => {
+                        message +=
+                            &format!(" in `{name}`; build with `debug = \"line-tables-only\"` for the line");
+                        None
+                    }
+                });
+                ("no-escape", format!("a node {deed}"), message, location)
+            }
+        };
+        Failure { check: check.into(), cause, message, nodes: Vec::new(), location }
+    }
+}

@@ -1,0 +1,247 @@
+//! An allocator whose addresses depend only on the order of requests.
+//!
+//! A heap is a bump pointer with a free list for each size class, stored at the start of its own
+//! memory. Each block follows a word that names its heap and class, so freeing or growing a block
+//! keeps it in the heap that it came from, whoever does it.
+//!
+//! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s books outlives a call.
+
+use std::cell::Cell;
+use std::ptr;
+
+use super::layout::{self, Region};
+use super::state::seal_state;
+use super::stop;
+
+const HEADER: usize = size_of::<usize>();
+const ALIGNMENT: usize = 16;
+const CLASSES: usize = 144;
+/// A header holds an address in this many bits, and a class above them.
+const ADDRESS_BITS: u32 = 48;
+/// The class of an over-aligned block. Its header's address is the block that contains it.
+const INTERIOR: usize = 0xffff;
+/// Free blocks of this size go back to the kernel.
+const LARGE: usize = 4 << 20;
+
+seal_state! {
+    static CURRENT: Cell<Option<Heap>> = Cell::new(None);
+    /// The bytes that the attempt may still take.
+    static ALLOWANCE: Cell<usize> = Cell::new(usize::MAX);
+}
+
+struct Books {
+    next: usize,
+    end: usize,
+    charged: usize,
+    free: [usize; CLASSES],
+}
+
+/// A handle to the heap of a [`Region`].
+#[derive(Clone, Copy)]
+pub(crate) struct Heap(ptr::NonNull<Books>);
+
+impl Heap {
+    /// The simulator's and the scenario's.
+    pub(crate) const SIMULATOR: Self = Self::of(Region::SIMULATOR);
+    /// The native nodes'.
+    pub(super) const NODES: Self = Self::of(Region::NODES);
+
+    const fn of(region: Region) -> Self {
+        Self::at(region.heap().start)
+    }
+
+    const fn at(address: usize) -> Self {
+        // SAFETY: no region starts at zero.
+        Self(unsafe { ptr::NonNull::new_unchecked(address as _) })
+    }
+
+    /// Starts an empty heap.
+    ///
+    /// # Safety
+    /// `region` must be freshly mapped, and stay mapped while the heap or its blocks are in use.
+    pub(super) unsafe fn create(region: Region) -> Self {
+        let heap = Self::of(region);
+        let next = (region.heap().start + size_of::<Books>()).next_multiple_of(ALIGNMENT) + HEADER;
+        // SAFETY: the caller's promise.
+        unsafe { heap.0.write(Books { next, end: region.heap().end, charged: 0, free: [0; CLASSES] }) };
+        heap
+    }
+
+    /// The heap that serves `malloc`, if the C library's does not.
+    #[inline]
+    pub(super) fn current() -> Option<Self> {
+        CURRENT.get()
+    }
+
+    /// Serves `malloc` from this heap.
+    #[inline]
+    pub(super) fn select(self) {
+        CURRENT.set(Some(self));
+    }
+
+    /// Serves `malloc` from this heap while `code` runs.
+    #[inline]
+    pub(crate) fn during<R>(self, code: impl FnOnce() -> R) -> R {
+        let before = CURRENT.replace(Some(self));
+        let result = code();
+        CURRENT.set(before);
+        result
+    }
+
+    /// The bytes of this heap that count against the attempt's limit.
+    pub(super) fn charged(self) -> usize {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.charged
+    }
+
+    /// A block of at least `size` bytes, and whether it is known to be zero.
+    #[inline]
+    pub(super) fn allocate(mut self, size: usize) -> (*mut u8, bool) {
+        let class = class_of(size);
+        // SAFETY: see the module's invariants.
+        let books = unsafe { self.0.as_mut() };
+        match books.free.get(class) {
+            None => stop::out_of_memory(),
+            Some(0) => (self.carve(class), true),
+            Some(&block) => {
+                // SAFETY: a free block starts with the address of the next.
+                books.free[class] = unsafe { *(block as *const usize) };
+                if size_of_class(class) >= LARGE {
+                    books.charged += charge(size_of_class(class));
+                }
+                (block as _, false)
+            }
+        }
+    }
+
+    fn carve(mut self, class: usize) -> *mut u8 {
+        let header = self.0.addr().get() | class << ADDRESS_BITS;
+        // SAFETY: see the module's invariants.
+        let books = unsafe { self.0.as_mut() };
+        let (start, size) = (books.next, size_of_class(class));
+        if size > books.end - start {
+            stop::die("a heap is full; a node with private memory has about 500 MiB");
+        }
+        books.next += size;
+        books.charged += charge(size);
+        // SAFETY: `start` is unused memory of this heap.
+        unsafe { *(start as *mut usize) = header };
+        (start + HEADER) as _
+    }
+
+    /// A block of at least `size` bytes at a multiple of `alignment`, which is a power of two.
+    pub(super) fn allocate_aligned(self, size: usize, alignment: usize) -> *mut u8 {
+        if alignment <= ALIGNMENT {
+            return self.allocate(size).0;
+        }
+        let outer = self.allocate(size.saturating_add(alignment)).0.addr();
+        let block = (outer + 1).next_multiple_of(alignment);
+        // SAFETY: `block` is between `ALIGNMENT` and `alignment` bytes into the outer block.
+        unsafe { *((block - HEADER) as *mut usize) = outer | INTERIOR << ADDRESS_BITS };
+        block as _
+    }
+}
+
+/// A live block of some [`Heap`].
+pub(super) struct Block {
+    pub(super) heap: Heap,
+    class: usize,
+    start: usize,
+    /// The bytes from the pointer that was handed out to the end.
+    pub(super) capacity: usize,
+}
+
+impl Block {
+    /// The block behind `pointer`, or `None` if that is null or the C library's.
+    ///
+    /// # Safety
+    /// `pointer` must be null, or have come from `malloc` and not been freed.
+    #[inline]
+    pub(super) unsafe fn of(pointer: *mut u8) -> Option<Self> {
+        let header = |block: usize| {
+            // SAFETY: a header precedes each block.
+            let word = unsafe { *((block - HEADER) as *const usize) };
+            (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS)
+        };
+        layout::ALL.contains(&pointer.addr()).then(|| {
+            let (start, (heap, class)) = match header(pointer.addr()) {
+                (outer, INTERIOR) => (outer, header(outer)),
+                plain => (pointer.addr(), plain),
+            };
+            let capacity = start + size_of_class(class) - HEADER - pointer.addr();
+            Self { heap: Heap::at(heap), class, start, capacity }
+        })
+    }
+
+    /// Whether the block is as good as a new one of `size` bytes.
+    #[inline]
+    pub(super) fn suits(&self, size: usize) -> bool {
+        size <= self.capacity && size >= self.capacity / 4
+    }
+
+    /// Returns the block to its heap.
+    #[inline]
+    pub(super) fn free(mut self) {
+        // SAFETY: see the module's invariants.
+        let books = unsafe { self.heap.0.as_mut() };
+        let size = size_of_class(self.class);
+        if size >= LARGE {
+            books.charged -= refund(size);
+            // SAFETY: the block is dead, and the range excludes both neighbouring headers.
+            unsafe { layout::discard(self.start..self.start + size - HEADER) };
+        }
+        // SAFETY: the block is dead, and has room for an address.
+        unsafe { *(self.start as *mut usize) = books.free[self.class] };
+        books.free[self.class] = self.start;
+    }
+}
+
+/// Sets the attempt's memory limit.
+pub(super) fn allow(bytes: usize) {
+    ALLOWANCE.set(bytes);
+}
+
+/// Counts `bytes` against the limit and returns them, or ends the attempt.
+pub(super) fn charge(bytes: usize) -> usize {
+    ALLOWANCE.set(ALLOWANCE.get().checked_sub(bytes).unwrap_or_else(|| stop::out_of_memory()));
+    bytes
+}
+
+/// Undoes [`charge`].
+pub(super) fn refund(bytes: usize) -> usize {
+    ALLOWANCE.set(ALLOWANCE.get().saturating_add(bytes));
+    bytes
+}
+
+/// Classes step by 16 bytes up to 512, and then four times for each doubling.
+#[inline]
+fn class_of(size: usize) -> usize {
+    let last = size.saturating_add(HEADER - 1);
+    if last < 512 {
+        return last / 16;
+    }
+    let shift = last.ilog2() as usize - 2;
+    shift * 4 + (last >> shift)
+}
+
+/// The size of a class's blocks, with their header.
+#[inline]
+fn size_of_class(class: usize) -> usize {
+    if class < 32 { (class + 1) * 16 } else { (class % 4 + 5) << (class / 4 - 1) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_size_gets_the_smallest_aligned_class_that_holds_it() {
+        let near_powers = (13..36).flat_map(|power| (0..32).map(move |step| (1 << power) - 16 + step));
+        for size in (0..5000).chain(near_powers) {
+            let class = class_of(size);
+            assert!(class < CLASSES && size_of_class(class).is_multiple_of(ALIGNMENT));
+            assert!(size_of_class(class) >= size + HEADER, "{size} overflows its class");
+            assert!(class == 0 || size_of_class(class - 1) < size + HEADER, "{size} fits a smaller class");
+        }
+    }
+}

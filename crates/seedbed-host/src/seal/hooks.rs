@@ -1,0 +1,118 @@
+//! The C library functions that the seal answers itself.
+//!
+//! The kernel's trap (see [`super::traps`]) would catch most of them as system calls. They are
+//! defined here because a trap takes a microsecond, clock reads never reach the kernel, and some
+//! kernels withhold the trap.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_long};
+
+use syscalls::Sysno;
+
+use super::fault::refuse;
+use super::interpose::interpose;
+use super::state::is_sealed;
+use super::system;
+
+/// Makes a system call of the seal's, and reports an error as the C library does.
+///
+/// # Safety
+/// As for [`system::call`].
+#[inline]
+unsafe fn wrap(number: c_long, arguments: [usize; 6]) -> isize {
+    // SAFETY: the caller's promise.
+    match unsafe { system::call(number, arguments) } {
+        Ok(result) => result as isize,
+        Err(errno) => {
+            // SAFETY: the location is this thread's.
+            unsafe { *libc::__errno_location() = errno };
+            -1
+        }
+    }
+}
+
+/// Defines functions that are a system call and nothing more. Unused argument registers are passed
+/// along and ignored, so one signature fits all.
+macro_rules! system_calls {
+    ($($name:ident $(= $number:ident)?),* $(,)?) => { $(system_calls!(@one $name $($number)? $name);)* };
+    (@one $name:ident $number:ident $($unused:ident)?) => {
+        interpose! {
+            fn $name(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
+                wrap(Sysno::$number.id().into(), [a, b, c, d, e, f])
+            }
+        }
+    };
+}
+
+system_calls! {
+    clock_gettime, gettimeofday, time, nanosleep, clock_nanosleep, getrandom, getpid, gettid, sched_getaffinity,
+    open, open64 = open, read, write, writev, close, fcntl, fcntl64 = fcntl, ioctl,
+    epoll_create1, epoll_ctl, epoll_wait, eventfd = eventfd2,
+    socket, socketpair, bind, connect, getsockname, getpeername, getsockopt, setsockopt,
+    sendto, sendmsg, sendmmsg, recvfrom, recvmsg, recvmmsg,
+    fork, exit = exit_group,
+}
+
+/// Keys from here up are the seal's. Lower ones were made before the attempt began.
+const FIRST_KEY: u32 = 1 << 16;
+const KEYS: usize = 32;
+
+// The C library keeps thread-specific data where it would not be swapped with a node's
+// thread-locals, and runs out of keys when each boot makes more.
+thread_local! {
+    static KEYS_MADE: Cell<u32> = const { Cell::new(0) };
+    static SPECIFIC: [Cell<usize>; KEYS] = const { [const { Cell::new(0) }; KEYS] };
+}
+
+fn slot(key: u32) -> Option<usize> {
+    key.checked_sub(FIRST_KEY).filter(|_| is_sealed()).map(|slot| slot as usize)
+}
+
+interpose! {
+    fn syscall(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
+        wrap(number, [a, b, c, d, e, f])
+    }
+
+    fn send(socket: usize, bytes: usize, length: usize, flags: usize) -> isize {
+        wrap(libc::SYS_sendto, [socket, bytes, length, flags, 0, 0])
+    }
+
+    fn recv(socket: usize, bytes: usize, length: usize, flags: usize) -> isize {
+        wrap(libc::SYS_recvfrom, [socket, bytes, length, flags, 0, 0])
+    }
+
+    fn sysconf(name: c_int) -> c_long
+    where true = is_sealed() && matches!(name, libc::_SC_NPROCESSORS_CONF | libc::_SC_NPROCESSORS_ONLN) => {
+        1
+    }
+
+    fn abort() -> () {
+        refuse("aborted the process", String::new)
+    }
+
+    fn pthread_create(thread: usize, attributes: usize, start: usize, argument: usize) -> c_int {
+        refuse("started a thread", String::new)
+    }
+
+    fn pthread_key_create(key: *mut u32, destructor: usize) -> c_int {
+        if KEYS_MADE.get() as usize == KEYS {
+            return libc::EAGAIN;
+        }
+        *key = FIRST_KEY + KEYS_MADE.replace(KEYS_MADE.get() + 1);
+        0
+    }
+
+    fn pthread_getspecific(key: u32) -> usize where Some(slot) = slot(key) => {
+        SPECIFIC.with(|values| values[slot].get())
+    }
+
+    fn pthread_setspecific(key: u32, value: usize) -> c_int where Some(slot) = slot(key) => {
+        SPECIFIC.with(|values| values[slot].set(value));
+        0
+    }
+
+    // No node's thread ever exits, so destructors of thread-locals are never due.
+    fn __cxa_thread_atexit_impl(destructor: usize, object: usize, library: usize) -> c_int {
+        0
+    }
+}

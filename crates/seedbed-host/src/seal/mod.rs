@@ -1,0 +1,87 @@
+//! The seal around an attempt: whatever could differ between two executions is neutralised or refused.
+//!
+//! | Source | Module |
+//! | --- | --- |
+//! | Heap and stack addresses | [`layout`], [`heap`], [`malloc`] |
+//! | Clocks, entropy, map order | [`moment`], [`map_keys`] |
+//! | Threads, sockets, files, blocking | [`hooks`], [`traps`], [`system`], [`fault`], [`source`] |
+//! | Floating-point functions | [`math`] |
+//! | Log level and printing | [`logging`], [`output`] |
+//! | Statics that would survive a crash | [`private`], [`statics`] |
+//!
+//! Until [`close`] is called every hook passes its call to the C library, so the same executable
+//! runs ordinary tests too.
+
+pub(crate) mod executable;
+pub(crate) mod fault;
+mod heap;
+mod hooks;
+pub(crate) mod interpose;
+mod layout;
+mod logging;
+mod malloc;
+mod map_keys;
+mod math;
+mod moment;
+mod output;
+mod private;
+mod source;
+pub(crate) mod stack;
+pub(crate) mod state;
+mod statics;
+pub(crate) mod stop;
+pub(crate) mod system;
+mod traps;
+
+use std::io;
+
+use seedbed_format::protocol::{Guard, Terms};
+
+use executable::Executable;
+use heap::Heap;
+pub(crate) use layout::Region;
+pub(crate) use private::PrivateMemory;
+
+/// Reserves the simulator's and the native nodes' memory, once for all attempts.
+pub(crate) fn map_memory() -> io::Result<()> {
+    [Region::SIMULATOR, Region::NODES].into_iter().try_for_each(|region| {
+        region.map()?;
+        region.prefer_huge_pages();
+        Ok(())
+    })
+}
+
+/// Does in the server what its attempts can inherit. Returns the guards that the kernel withholds.
+pub(crate) fn prepare() -> Vec<Guard> {
+    std::panic::set_hook(Box::new(fault::on_panic));
+    let withheld = traps::prepare();
+    let executable = Executable::locate();
+    map_keys::locate(&executable);
+    statics::snapshot(&executable);
+    withheld
+}
+
+/// Seals this process for good.
+///
+/// # Safety
+/// It must be a fresh fork of a server that has called [`map_memory`] and [`prepare`].
+pub(crate) unsafe fn close(terms: &Terms) {
+    heap::allow(terms.limits.memory as usize);
+    // SAFETY: the server mapped both regions and never touches their heaps.
+    unsafe {
+        Heap::create(Region::NODES);
+        Heap::create(Region::SIMULATOR).select();
+    }
+    traps::set(true);
+    state::SEALED.set(true);
+}
+
+/// Gives the scenario's own code its entropy, and starts listening to `tracing`.
+pub(crate) fn begin(seed: u64, terms: &Terms) {
+    moment::ENTROPY.set(seed);
+    map_keys::initialise();
+    logging::subscribe();
+    if let Some(filter) = &terms.log_filter {
+        logging::set_filter(filter);
+    }
+}

@@ -1,0 +1,60 @@
+//! What a process would have to itself: statics, thread-locals, a heap and a stack.
+
+use seedbed_format::NodeId;
+
+use super::heap::{self, Heap};
+use super::layout::Region;
+use super::statics::{self, Image};
+use super::{logging, moment, stop};
+
+/// The memory of one boot of one node. Dropping it is a crash: nothing in it is dropped.
+pub(crate) struct PrivateMemory {
+    region: Region,
+    heap: Heap,
+    image: Image,
+}
+
+impl PrivateMemory {
+    /// Fresh memory for the node being activated, whose last boot's must have been dropped.
+    pub(crate) fn new() -> Self {
+        let (NodeId(node), _) =
+            moment::NODE.get().expect("private memory needs a `#[seedbed::test]` to run in");
+        let region = Region::private(NodeId(node));
+        if let Err(error) = region.map() {
+            stop::die(&format!("cannot reserve memory for node {node}: {error}"));
+        }
+        // SAFETY: the region stays mapped until `self` is dropped.
+        let mut memory = Self { region, heap: unsafe { Heap::create(region) }, image: Image::default() };
+        // SAFETY: the subscriber stays in the node's thread-locals.
+        unsafe { memory.enter(logging::subscribe) };
+        memory
+    }
+
+    /// The end of the stack.
+    pub(crate) fn stack_top(&self) -> usize {
+        self.region.stack().end
+    }
+
+    /// Runs `code` with this memory's statics, thread-locals and heap.
+    ///
+    /// # Safety
+    /// Nothing that `code` allocates or finds in a static may be used outside calls to this method
+    /// on this memory, and `code` may use no reference into a static that was taken outside them.
+    #[inline]
+    pub(crate) unsafe fn enter<R>(&mut self, code: impl FnOnce() -> R) -> R {
+        // SAFETY: activations do not nest, so the simulator's statics are live.
+        unsafe { statics::enter(&self.image) };
+        let result = self.heap.during(code);
+        // SAFETY: the caller's promise.
+        unsafe { statics::leave(&mut self.image) };
+        result
+    }
+}
+
+impl Drop for PrivateMemory {
+    fn drop(&mut self) {
+        heap::refund(self.heap.charged());
+        // SAFETY: by the contract of `enter`, nothing outside refers to the region.
+        unsafe { self.region.unmap() };
+    }
+}

@@ -1,0 +1,112 @@
+//! Naming the line of the user's code that led to a fault.
+//!
+//! Only the executable's own debug information is read, so the answer is the same on any machine.
+
+use std::ffi::{c_int, c_void};
+
+use addr2line::gimli::{Dwarf, EndianSlice, LittleEndian};
+use elf::ElfBytes;
+use seedbed_format::Location;
+
+use super::executable::{self, Executable};
+
+const DEPTH_MAX: usize = 64;
+
+/// Return addresses, innermost first.
+pub(super) struct Backtrace(Vec<usize>);
+
+/// Where a fault came from.
+pub(super) enum Source {
+    Line(Location),
+    /// All that a build without line tables can tell.
+    Function(String),
+}
+
+impl Backtrace {
+    /// Walks the calling stack.
+    pub(super) fn capture() -> Self {
+        type Step = extern "C" fn(*mut c_void, &mut Vec<usize>) -> c_int;
+        unsafe extern "C" {
+            fn _Unwind_Backtrace(step: Step, addresses: *mut c_void) -> c_int;
+            fn _Unwind_GetIPInfo(frame: *mut c_void, interrupted: &mut c_int) -> usize;
+        }
+        extern "C" fn step(frame: *mut c_void, addresses: &mut Vec<usize>) -> c_int {
+            let mut interrupted = 0;
+            // SAFETY: the unwinder passed this frame.
+            let address = unsafe { _Unwind_GetIPInfo(frame, &mut interrupted) };
+            // A return address may already belong to the next line.
+            addresses.push(address.wrapping_sub(usize::from(interrupted == 0)));
+            c_int::from(addresses.len() == DEPTH_MAX)
+        }
+        let mut addresses = Vec::with_capacity(DEPTH_MAX);
+        // SAFETY: `step` treats the pointer as what it is.
+        unsafe { _Unwind_Backtrace(step, (&raw mut addresses).cast()) };
+        Self(addresses)
+    }
+
+    /// The innermost frame of the user's own code, or else of a dependency.
+    pub(super) fn source(&self) -> Option<Source> {
+        let bytes = executable::map_file()?;
+        let file = ElfBytes::minimal_parse(&bytes).ok()?;
+        let section = |name| match file.section_data(&file.section_header_by_name(name).ok()??) {
+            Ok((uncompressed, None)) => Some(uncompressed),
+            _ => None,
+        };
+        let dwarf =
+            Dwarf::load(|id| Ok::<_, ()>(EndianSlice::new(section(id.name()).unwrap_or(&[]), LittleEndian)));
+        let debug = addr2line::Context::from_dwarf(dwarf.ok()?).ok()?;
+        let bias = Executable::locate().bias();
+        let mut in_dependency = None;
+        for address in self.0.iter().map(|address| address.wrapping_sub(bias)) {
+            let mut sources: Vec<_> = lines_at(&debug, address).map(Source::Line).collect();
+            if sources.is_empty() {
+                let functions = executable::symbols(&file, |range| range.contains(&address));
+                sources.extend(functions.into_iter().flatten().map(|(name, _)| Source::Function(name)));
+            }
+            for source in sources {
+                match source.owner() {
+                    Owner::User => return Some(source),
+                    Owner::Dependency => _ = in_dependency.get_or_insert(source),
+                    Owner::Plumbing => {}
+                }
+            }
+        }
+        in_dependency
+    }
+}
+
+/// The line at `address` in each function inlined there, innermost first.
+fn lines_at(
+    debug: &addr2line::Context<EndianSlice<'_, LittleEndian>>,
+    address: usize,
+) -> impl Iterator<Item = Location> {
+    let mut frames = debug.find_frames(address as u64).skip_all_loads().ok();
+    std::iter::from_fn(move || frames.as_mut()?.next().ok()?).filter_map(|frame| {
+        let at = frame.location?;
+        Some(Location { file: at.file?.into(), line: at.line?, column: at.column.unwrap_or(0).max(1) })
+    })
+}
+
+enum Owner {
+    User,
+    Dependency,
+    /// The standard library, tokio and seedbed.
+    Plumbing,
+}
+
+impl Source {
+    fn owner(&self) -> Owner {
+        const CRATES: [&str; 8] = ["", "std", "core", "alloc", "tokio", "mio", "seedbed_host", "seedbed_sim"];
+        const FOLDERS: [&str; 7] =
+            ["/rustc/", "/rust/deps/", "/rustlib/", "/tokio-1.", "/mio-1.", "/seedbed-host", "/seedbed-sim"];
+        const CARGO_FOLDERS: [&str; 2] = ["/registry/src/", "/git/checkouts/"];
+        match self {
+            Self::Function(name) if CRATES.contains(&executable::crate_of(name)) => Owner::Plumbing,
+            Self::Line(at) if FOLDERS.iter().any(|folder| at.file.contains(folder)) => Owner::Plumbing,
+            Self::Line(at) if CARGO_FOLDERS.iter().any(|folder| at.file.contains(folder)) => {
+                Owner::Dependency
+            }
+            _ => Owner::User,
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! Running code on another stack, and leaving it at any point.
+//!
+//! A suspended computation is its stack pointer; the six callee-saved registers lie on its stack.
+
+use std::arch::naked_asm;
+use std::cell::Cell;
+
+/// Where a suspended computation carries on.
+#[derive(Default)]
+#[repr(transparent)]
+pub(crate) struct Resumption(Cell<usize>);
+
+impl Resumption {
+    /// One that holds nothing yet.
+    pub(crate) const fn new() -> Self {
+        Self(Cell::new(0))
+    }
+
+    /// Suspends the caller into `self` and runs `code` on the stack that ends at `top`. Returns when
+    /// `code` does, or when something switches back to `self`.
+    ///
+    /// # Safety
+    /// The stack must be mapped and unused, and `top` a multiple of 16. If `code` switches away, it
+    /// must never return, and must not use what it borrows after its owner has gone.
+    #[inline]
+    pub(crate) unsafe fn call_on<F: FnMut()>(&self, top: usize, code: &mut F) {
+        extern "C" fn start<F: FnMut()>(code: *mut ()) {
+            // SAFETY: `call_on` passes its `&mut F`.
+            unsafe { (*code.cast::<F>())() }
+        }
+        // SAFETY: the caller's promise.
+        unsafe { call_on(std::ptr::from_mut(code).cast(), start::<F>, self, top) }
+    }
+
+    /// Suspends the caller into `self` and carries on with `other`.
+    ///
+    /// # Safety
+    /// `other` must hold a computation whose stack is intact, and each is resumed at most once.
+    #[inline]
+    pub(crate) unsafe fn switch_to(&self, other: &Self) {
+        // SAFETY: the caller's promise.
+        unsafe { switch(self, other.0.get()) }
+    }
+}
+
+/// `.cfi_undefined` makes this the outermost frame for debuggers and backtraces.
+#[unsafe(naked)]
+unsafe extern "C" fn call_on(data: *mut (), start: extern "C" fn(*mut ()), save: &Resumption, top: usize) {
+    naked_asm!(
+        ".cfi_startproc",
+        ".cfi_undefined rip",
+        "push rbp; push rbx; push r12; push r13; push r14; push r15",
+        "mov [rdx], rsp; mov rbx, rsp; mov rsp, rcx",
+        "call rsi",
+        "mov rsp, rbx",
+        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp; ret",
+        ".cfi_endproc",
+    )
+}
+
+#[unsafe(naked)]
+unsafe extern "C" fn switch(save: &Resumption, to: usize) {
+    naked_asm!(
+        "push rbp; push rbx; push r12; push r13; push r14; push r15",
+        "mov [rdi], rsp; mov rsp, rsi",
+        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp; ret",
+    )
+}

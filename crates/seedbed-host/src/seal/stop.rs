@@ -1,0 +1,33 @@
+//! The ways in which an attempt's process exits. The server reads them from its exit status.
+
+use std::ffi::c_int;
+
+use super::output;
+use super::state::SEALED;
+
+/// The process sent its ending.
+pub(crate) const FINISHED: c_int = 70;
+/// It reached its memory limit.
+pub(crate) const OUT_OF_MEMORY: c_int = 71;
+/// It gave up, for the reason on the last line of its output.
+pub(crate) const EXPLAINED: c_int = 72;
+
+/// Exits at once, running no destructors and no exit handlers.
+pub(crate) fn exit(status: c_int) -> ! {
+    SEALED.set(false);
+    // SAFETY: no preconditions.
+    unsafe { libc::_exit(status) }
+}
+
+/// Exits with [`OUT_OF_MEMORY`].
+#[cold]
+pub(super) fn out_of_memory() -> ! {
+    exit(OUT_OF_MEMORY)
+}
+
+/// Exits with [`EXPLAINED`]. It allocates nothing.
+#[cold]
+pub(crate) fn die(reason: &str) -> ! {
+    output::last_words(reason);
+    exit(EXPLAINED)
+}

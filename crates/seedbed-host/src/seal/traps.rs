@@ -1,0 +1,112 @@
+//! The kernel's nets under the C library hooks: inline system calls, `rdtsc`, and crashes.
+//!
+//! The handlers run synchronously, at a point that the node's own code chose, so they may do
+//! whatever a hook may. They block no signal, so leaving one by a stack switch is harmless.
+
+use std::ffi::{c_int, c_ulong, c_void};
+use std::{mem, ptr};
+
+use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
+use seedbed_format::protocol::Guard;
+
+use super::fault::refuse;
+use super::state::SEALED;
+use super::{moment, system};
+
+const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
+/// The length of the C library's signal return code, which must reach the kernel untrapped.
+const RESTORER_LENGTH: usize = 16;
+const SIGNAL_STACK: usize = 256 << 10;
+/// A fault this close to the stack pointer is an overflow.
+const STACK_SLACK: usize = 64 << 10;
+
+type Handler = unsafe extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
+
+/// Installs the handlers, which attempts inherit, and returns the guards that this kernel withholds.
+pub(super) fn prepare() -> Vec<Guard> {
+    let memory = vec![0u8; SIGNAL_STACK].leak();
+    let stack = libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: SIGNAL_STACK };
+    // SAFETY: the memory is leaked.
+    unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
+    handle(libc::SIGSYS, on_system_call, 0);
+    for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE] {
+        handle(signal, on_crash, libc::SA_ONSTACK);
+    }
+    let withheld = set(true);
+    set(false);
+    withheld
+}
+
+/// Switches both traps on or off, and returns those that could not be. A fork switches one off.
+pub(super) fn set(on: bool) -> Vec<Guard> {
+    // SAFETY: the zeroed action is only written to, and the selector is a static.
+    let (system_calls, cycle_counter) = unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        libc::sigaction(libc::SIGSYS, ptr::null(), &mut action);
+        let restorer = action.sa_restorer.map_or(0, |code| code as usize);
+        let [a, b, c, d] = if on { [1, restorer, RESTORER_LENGTH, SEALED.as_ptr().addr()] } else { [0; 4] };
+        let counter = if on { libc::PR_TSC_SIGSEGV } else { libc::PR_TSC_ENABLE };
+        (
+            libc::prctl(PR_SET_SYSCALL_USER_DISPATCH, a, b, c, d),
+            libc::prctl(libc::PR_SET_TSC, counter as c_ulong),
+        )
+    };
+    [(system_calls, Guard::SystemCalls), (cycle_counter, Guard::CycleCounter)]
+        .into_iter()
+        .filter_map(|(status, guard)| (status != 0).then_some(guard))
+        .collect()
+}
+
+fn handle(signal: c_int, handler: Handler, flags: c_int) {
+    // SAFETY: a zeroed action is valid, and the handler has the signature that `SA_SIGINFO` expects.
+    unsafe {
+        let mut action: libc::sigaction = mem::zeroed();
+        action.sa_sigaction = handler as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_NODEFER | flags;
+        libc::sigaction(signal, &action, ptr::null_mut());
+    }
+}
+
+unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes the interrupted context.
+    let registers = unsafe { &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs };
+    let arguments =
+        [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|r| registers[r as usize] as usize);
+    // SAFETY: the interrupted code prepared these arguments for this call.
+    registers[REG_RAX as usize] = match unsafe { system::call(registers[REG_RAX as usize], arguments) } {
+        Ok(result) => result as i64,
+        Err(errno) => -i64::from(errno),
+    };
+}
+
+unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes the signal's description and the interrupted context.
+    let (info, registers) = unsafe { (&*info, &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs) };
+    if signal == libc::SIGSEGV && info.si_code == libc::SI_KERNEL {
+        // SAFETY: the processor fetched this instruction, and the kernel reports a refusal of it.
+        let length = match unsafe { *(registers[REG_RIP as usize] as *const [u8; 3]) } {
+            [0x0f, 0x31, _] => Some(2),
+            [0x0f, 0x01, 0xf9] => Some(3),
+            _ => None,
+        };
+        // `rdtsc` and `rdtscp` count virtual nanoseconds, on core zero.
+        if let Some(length) = length {
+            let now = moment::monotonic().as_nanos() as i64;
+            (registers[REG_RAX as usize], registers[REG_RDX as usize]) = (now & 0xffff_ffff, now >> 32);
+            if length == 3 {
+                registers[libc::REG_RCX as usize] = 0;
+            }
+            registers[REG_RIP as usize] += length;
+            return;
+        }
+    }
+    // SAFETY: all four signals carry an address.
+    let address = unsafe { info.si_addr() }.addr();
+    let cause = match signal {
+        libc::SIGILL => "ran an illegal instruction",
+        libc::SIGFPE => "raised an arithmetic fault",
+        _ if address.abs_diff(registers[REG_RSP as usize] as usize) < STACK_SLACK => "overflowed its stack",
+        _ => "touched invalid memory",
+    };
+    refuse(cause, String::new)
+}

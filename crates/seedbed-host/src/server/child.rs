@@ -1,0 +1,108 @@
+//! An attempt's process: it seals itself, plays the scenario, and sends back the log and the ending.
+
+use std::cell::RefCell;
+use std::io::{self, PipeReader, PipeWriter, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::rc::Rc;
+
+use seedbed_format::log::Entry;
+use seedbed_format::protocol::{self, Reply, Terms};
+use seedbed_format::{Attempt, Failure, Location};
+use seedbed_sim::{Activation, Host};
+
+use crate::registry;
+use crate::seal::state::unsealed;
+use crate::seal::{self, fault, stop};
+
+/// How many log entries share a frame.
+const BATCH: usize = 512;
+
+/// The server's view of a running attempt.
+pub(super) struct Child {
+    pub(super) pid: libc::pid_t,
+    /// Its replies. Sealed code cannot write to any real descriptor, so only the simulator's are here.
+    pub(super) frames: PipeReader,
+    /// What it prints.
+    pub(super) output: PipeReader,
+}
+
+/// Forks a process for the encoded `attempt`. It keeps none of the server's `connections`.
+pub(super) fn spawn(terms: &Terms, attempt: &[u8], connections: [BorrowedFd<'_>; 2]) -> io::Result<Child> {
+    let ((frames, frames_end), (output, output_end)) = (io::pipe()?, io::pipe()?);
+    // SAFETY: the only other thread is waiting for this one, and holds no lock.
+    match unsafe { libc::fork() } {
+        ..0 => return Err(io::Error::last_os_error()),
+        0 => {}
+        pid => return Ok(Child { pid, frames, output }),
+    }
+    drop((frames, output));
+    super::redirect(libc::STDOUT_FILENO, output_end.as_fd());
+    super::redirect(libc::STDERR_FILENO, output_end.as_fd());
+    // SAFETY: this is the fresh fork, and it never returns to the owners of the connections.
+    unsafe {
+        libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong);
+        for connection in connections {
+            libc::close(connection.as_raw_fd());
+        }
+        seal::close(terms);
+    }
+    match std::panic::catch_unwind(|| play(terms, attempt, frames_end)) {
+        Ok(Ok(())) => stop::exit(stop::FINISHED),
+        Ok(Err(error)) => stop::die(&error.to_string()),
+        Err(_) => stop::die("the simulator panicked"),
+    }
+}
+
+fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
+    let attempt: Attempt = postcard::from_bytes(attempt)?;
+    let scenario = registry::find(&attempt.run.scenario)?;
+    seal::begin(attempt.run.seed, terms);
+    let replies = Rc::new(RefCell::new(Replies { pipe, entries: Vec::new() }));
+    let ending = seedbed_sim::execute(&scenario, &attempt, Box::new(SealedHost(replies.clone())));
+    replies.borrow_mut().flush_entries();
+    replies.borrow_mut().send(&Reply::Ending(Box::new(ending)));
+    // Closing the pipe is a system call, which the seal would refuse.
+    std::mem::forget(replies);
+    Ok(())
+}
+
+struct Replies {
+    pipe: PipeWriter,
+    entries: Vec<Entry>,
+}
+
+impl Replies {
+    fn send(&mut self, reply: &Reply) {
+        let mut frame = Vec::new();
+        let sent =
+            protocol::send(&mut frame, reply).and_then(|()| Ok(unsealed(|| self.pipe.write_all(&frame))?));
+        sent.unwrap_or_else(|error| stop::die(&format!("cannot send a reply: {error}")));
+    }
+
+    fn flush_entries(&mut self) {
+        if !self.entries.is_empty() {
+            let entries = std::mem::take(&mut self.entries);
+            self.send(&Reply::Entries(entries));
+        }
+    }
+}
+
+struct SealedHost(Rc<RefCell<Replies>>);
+
+impl Host for SealedHost {
+    fn activate(&mut self, activation: Activation, code: &mut dyn FnMut()) -> Result<(), Box<Failure>> {
+        fault::activate(activation, code)
+    }
+
+    fn log(&mut self, entry: Entry) {
+        let mut replies = self.0.borrow_mut();
+        replies.entries.push(entry);
+        if replies.entries.len() == BATCH {
+            replies.flush_entries();
+        }
+    }
+
+    fn panic_location(&mut self) -> Option<Location> {
+        fault::SCENARIO_PANIC.take()
+    }
+}

@@ -1,0 +1,55 @@
+//! The fork server that a build becomes when a runner starts it.
+//!
+//! Each attempt is a fork of the server, so nothing survives from one to the next, and a hang or a
+//! crash costs one attempt. The server's own past cannot show through either: it allocates from the
+//! C library's heap, which no sealed code uses, and it decodes no attempt and runs no scenario.
+
+mod child;
+mod start;
+mod watch;
+
+use std::fs::File;
+use std::io::{self, BufReader, Write};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+
+use seedbed_format::protocol::{self, Guard, Hello, ProtocolError, Reply, Terms};
+
+use crate::{registry, seal};
+
+type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+/// Answers the runner until it closes stdin.
+fn serve(mut withheld: Vec<Guard>) -> Result<()> {
+    let (requests, mut replies) =
+        (take_descriptor(libc::STDIN_FILENO)?, take_descriptor(libc::STDOUT_FILENO)?);
+    // From here on, not even a stray print can reach the runner.
+    redirect(libc::STDOUT_FILENO, io::stderr().as_fd());
+    let scenarios = registry::listing()?;
+    withheld.extend(seal::prepare());
+    protocol::send(&mut replies, &Hello { scenarios, withheld })?;
+
+    let mut reader = BufReader::new(&requests);
+    loop {
+        let terms: Terms = match protocol::receive(&mut reader) {
+            Err(ProtocolError::Closed) => return Ok(()),
+            terms => terms?,
+        };
+        let attempt = protocol::receive_body(&mut reader)?;
+        let child = child::spawn(&terms, &attempt, [requests.as_fd(), replies.as_fd()])?;
+        let (mut frames, report) = watch::watch(child, &terms, &mut replies)?;
+        protocol::send(&mut frames, &Reply::Report(report))?;
+        replies.write_all(&frames)?;
+    }
+}
+
+/// A copy of a standard stream. `io::stdin` and `io::stdout` would leave buffers in the statics
+/// that every attempt starts from.
+fn take_descriptor(standard: i32) -> io::Result<File> {
+    // SAFETY: nothing closes the standard streams.
+    Ok(unsafe { BorrowedFd::borrow_raw(standard) }.try_clone_to_owned()?.into())
+}
+
+fn redirect(standard: i32, to: BorrowedFd<'_>) {
+    // SAFETY: no `File` owns a standard stream.
+    unsafe { libc::dup2(to.as_raw_fd(), standard) };
+}

@@ -1,0 +1,173 @@
+//! Following one attempt's process to its end, and ending it at its limits.
+
+use std::io::{self, PipeReader, Read, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitStatus;
+use std::time::{Duration, Instant};
+use std::{fs::File, mem};
+
+use seedbed_format::protocol::{self, Limits, Report, Terms, Unfinished, Usage};
+
+use super::child::Child;
+use crate::seal::stop;
+
+const TICK: Duration = Duration::from_millis(20);
+/// How much of the output a report keeps.
+const OUTPUT_TAIL: usize = 16 << 10;
+const CHUNK: usize = 64 << 10;
+
+/// Passes the child's whole frames on to `replies`. Returns the last few, unsent, and the report.
+pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::Result<(Vec<u8>, Report)> {
+    let (mut frames, mut output) = (Vec::new(), Vec::new());
+    let (mut meter, mut sampled, mut over_limit) = (Meter::default(), Instant::now(), None);
+    // A pipe's closed end shows as a hang-up whatever is asked for, so `replies` asks for nothing.
+    let mut waits = [
+        (child.frames.as_raw_fd(), libc::POLLIN),
+        (child.output.as_raw_fd(), libc::POLLIN),
+        (replies.as_raw_fd(), 0),
+    ]
+    .map(|(fd, events)| libc::pollfd { fd, events, revents: 0 });
+
+    while waits[..2].iter().any(|wait| wait.fd >= 0) {
+        // SAFETY: the pointer and length come from one array.
+        if unsafe { libc::poll(waits.as_mut_ptr(), waits.len() as _, TICK.as_millis() as _) } < 0 {
+            continue;
+        }
+        let [frame_wait, output_wait, runner] = &mut waits;
+        if runner.revents != 0 {
+            // The child dies with this process.
+            return Err(io::Error::other("the runner has gone"));
+        }
+        read_ready(frame_wait, &mut child.frames, &mut frames)?;
+        if frames.len() > CHUNK {
+            replies.write_all(frames.drain(..whole_frames(&frames)).as_slice())?;
+        }
+        let printed = read_ready(output_wait, &mut child.output, &mut output)?;
+        if terms.log_filter.is_some() {
+            io::stderr().write_all(printed)?;
+        }
+        output.drain(..output.len().saturating_sub(OUTPUT_TAIL));
+
+        if over_limit.is_none() && sampled.elapsed() >= TICK {
+            sampled = Instant::now();
+            over_limit = meter.tick(cpu_time(child.pid), &terms.limits);
+            if over_limit.is_some() {
+                // SAFETY: the child has not been waited for, so the id is still its own.
+                unsafe { libc::kill(child.pid, libc::SIGKILL) };
+            }
+        }
+    }
+
+    frames.truncate(whole_frames(&frames));
+    let (status, usage) = wait(child.pid)?;
+    let output = String::from_utf8_lossy(&output).into_owned();
+    let unfinished = match status.code() {
+        Some(stop::FINISHED) => None,
+        Some(stop::OUT_OF_MEMORY) => Some(Unfinished::Memory(terms.limits.memory)),
+        Some(stop::EXPLAINED) => Some(Unfinished::Died(output.lines().last().unwrap_or_default().into())),
+        _ => over_limit.or_else(|| Some(Unfinished::Died(format!("its process ended with {status}")))),
+    };
+    Ok((frames, Report { usage, unfinished, output }))
+}
+
+/// Appends what the pipe has ready to `bytes` and returns it. Stops waiting for a closed pipe.
+fn read_ready<'a>(
+    wait: &mut libc::pollfd,
+    pipe: &mut PipeReader,
+    bytes: &'a mut Vec<u8>,
+) -> io::Result<&'a [u8]> {
+    let start = bytes.len();
+    if wait.revents & libc::POLLIN != 0 {
+        // A page at first, because each one that the server writes after a fork is copied.
+        bytes.resize(start + start.clamp(4096, CHUNK), 0);
+        let length = pipe.read(&mut bytes[start..])?;
+        bytes.truncate(start + length);
+    } else if wait.revents != 0 {
+        wait.fd = -1;
+    }
+    Ok(&bytes[start..])
+}
+
+fn whole_frames(bytes: &[u8]) -> usize {
+    let mut end = 0;
+    while let Some(length) = protocol::whole_frame(&bytes[end..]) {
+        end += length;
+    }
+    end
+}
+
+/// Counts time in ticks of the server, which stop when the machine does. A paused virtual machine
+/// charges the pause to whichever process was running, so no single tick may cost much.
+#[derive(Default)]
+struct Meter {
+    reading: Duration,
+    cpu: Duration,
+    stuck: Duration,
+}
+
+impl Meter {
+    fn tick(&mut self, reading: Duration, limits: &Limits) -> Option<Unfinished> {
+        let used = reading.saturating_sub(mem::replace(&mut self.reading, reading));
+        self.cpu += used.min(2 * TICK);
+        self.stuck = if used.is_zero() { self.stuck + TICK } else { Duration::ZERO };
+        let cpu = (self.cpu > limits.cpu).then_some(Unfinished::Cpu(limits.cpu));
+        cpu.or((self.stuck > limits.stuck).then_some(Unfinished::Stuck(limits.stuck)))
+    }
+}
+
+fn cpu_time(pid: libc::pid_t) -> Duration {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: both calls only write to their second argument.
+    unsafe {
+        if libc::clock_getcpuclockid(pid, &mut clock) == 0 {
+            libc::clock_gettime(clock, &mut time);
+        }
+    }
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+fn wait(pid: libc::pid_t) -> io::Result<(ExitStatus, Usage)> {
+    // SAFETY: zeroes are a valid `rusage`.
+    let (mut status, mut used) = (0, unsafe { mem::zeroed::<libc::rusage>() });
+    // SAFETY: the call only writes to those two.
+    if unsafe { libc::wait4(pid, &mut status, 0, &mut used) } < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    let duration = |time: libc::timeval| Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    let cpu = duration(used.ru_utime) + duration(used.ru_stime);
+    Ok((ExitStatus::from_raw(status), Usage { cpu, peak_memory: (used.ru_maxrss as u64) << 10 }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+    const LIMITS: Limits = Limits { cpu: SECOND, stuck: SECOND, memory: 0 };
+
+    /// Feeds a meter these amounts of processor time, one for each tick.
+    fn outcome(ticks: impl IntoIterator<Item = Duration>) -> Option<Unfinished> {
+        let (mut meter, mut reading) = (Meter::default(), Duration::ZERO);
+        ticks.into_iter().find_map(|used| {
+            reading += used;
+            meter.tick(reading, &LIMITS)
+        })
+    }
+
+    #[test]
+    fn an_hour_in_a_frozen_machine_is_not_held_against_an_attempt() {
+        assert_eq!(outcome([TICK, 3600 * SECOND, TICK]), None);
+    }
+
+    #[test]
+    fn an_attempt_that_gets_a_sliver_of_a_busy_core_is_not_stuck() {
+        assert_eq!(outcome([Duration::ZERO, TICK / 100].repeat(1000)), None);
+    }
+
+    #[test]
+    fn spinning_and_blocking_each_reach_their_limit() {
+        assert_eq!(outcome([TICK; 51]), Some(Unfinished::Cpu(SECOND)));
+        assert_eq!(outcome([Duration::ZERO; 51]), Some(Unfinished::Stuck(SECOND)));
+    }
+}

@@ -1,13 +1,52 @@
-//! Makes a failure's schedule smaller.
+//! Makes a failure's schedule smaller while it still fails the same check in the same way.
+//!
+//! Every candidate is confirmed by an attempt, and what is kept is the schedule that this attempt
+//! really applied, so decisions that lost their event vanish by themselves. The budget is counted
+//! in simulated events: the result is the same on every machine.
+
+mod decisions;
+mod deletion;
+mod latency;
+mod nodes;
+mod trial;
 
 use seedbed_format::{Attempt, Ending, Run, Schedule};
+use trial::{Case, Trials};
 
-/// The smallest schedule found that fails as `failed` did. For now that is the recorded one.
+/// A result this small is easy to read, so no more of the budget goes on looking for another.
+const READABLE_NODES: u32 = 5;
+const READABLE_DECISIONS: usize = 12;
+
+/// The smallest schedule found that fails as `failed` did. `attempt` gives `None` for one that did not finish.
 pub(crate) fn shrink<E>(
-    _run: &Run,
+    run: &Run,
     failed: &Ending,
-    _budget_events: u64,
-    _attempt: &mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
+    budget_events: u64,
+    attempt: &mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
 ) -> Result<Schedule, E> {
-    Ok(failed.schedule.clone().unwrap_or_default())
+    let original = Case::of(failed.clone()).expect("only failures are shrunk");
+    let trials = &mut Trials::new(run, &original, budget_events, attempt);
+    let mut best = nodes::narrow(trials, original).and_then(|case| polish(trials, case))?;
+    let mut search = nodes::Search::default();
+    while best.nodes > READABLE_NODES || best.schedule.decisions.len() > READABLE_DECISIONS {
+        let Some(another) = search.next(trials, &best, u64::MAX)? else { break };
+        let another = polish(trials, another)?;
+        if another.is_simpler_than(&best) {
+            best = another;
+        }
+    }
+    Ok(best.schedule)
+}
+
+fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
+    loop {
+        let before = case.size();
+        case = nodes::delete(trials, case)?;
+        case = decisions::delete(trials, case)?;
+        case = latency::make_constant(trials, case)?;
+        if case.size() == before {
+            break;
+        }
+    }
+    decisions::simplify(trials, case)
 }

@@ -1,0 +1,49 @@
+//! Replacing the seeded latency with a constant, so that no delay or reordering hides in the seed.
+
+use super::decisions;
+use super::trial::{Case, Trials};
+use seedbed_format::Schedule;
+use seedbed_format::schedule::{Arrival, Decision, Fate};
+use std::time::Duration;
+
+/// Listing more latencies than this would cost more than deleting them again could gain.
+const OVERRIDES_MAX: usize = 20_000;
+
+/// Tries a few constants alone, and failing that, lists every latency and deletes what it can.
+pub(super) fn make_constant<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
+    if case.schedule.latency.is_some() {
+        return Ok(case);
+    }
+    let overrides = trials.survey(&case, &case.present())?.latencies;
+    let constants = typical(&overrides);
+    for latency in constants.iter().copied().map(Some) {
+        let schedule = Schedule { latency, ..case.schedule.clone() };
+        if trials.improve(&mut case, schedule)? {
+            return Ok(case);
+        }
+    }
+    if overrides.len() > OVERRIDES_MAX {
+        return Ok(case);
+    }
+    let mut schedule = Schedule { latency: constants.first().copied(), ..case.schedule.clone() };
+    schedule.decisions.extend(overrides);
+    let Some(listed) = trials.replay(&case, schedule)? else { return Ok(case) };
+    let listed = decisions::delete(trials, listed)?;
+    // A budget that ran out part-way would leave a longer list than before.
+    Ok(if trials.is_spent() { case } else { listed })
+}
+
+/// The median, least and greatest latency, in whole milliseconds where that stays within their range.
+fn typical(overrides: &[Decision]) -> Vec<Duration> {
+    let latency = |decision: &Decision| match decision {
+        Decision::Datagram { fate: Fate::Arrive(Arrival::After(latency)), .. } => Some(*latency),
+        _ => None,
+    };
+    let mut seen: Vec<_> = overrides.iter().filter_map(latency).collect();
+    seen.sort_unstable();
+    let (Some(&least), Some(&most)) = (seen.first(), seen.last()) else { return Vec::new() };
+    let round = |latency: Duration| Duration::from_millis(latency.as_millis() as u64).clamp(least, most);
+    let mut constants = [seen[seen.len() / 2], least + Duration::from_millis(1), most].map(round).to_vec();
+    constants.dedup();
+    constants
+}

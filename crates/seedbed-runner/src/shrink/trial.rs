@@ -1,0 +1,124 @@
+//! Trying candidates within the budget.
+
+use seedbed_format::{
+    Attempt, Choices, Conclusion, Ending, Failure, NodeId, Run, Schedule, Strategy, Survey, VirtualTime,
+};
+use std::time::Duration;
+
+/// What starting an attempt costs, in events.
+const ATTEMPT_COST: u64 = 300;
+/// The budget grows by this many replays of the original, so that a long run can be surveyed at all.
+const ORIGINAL_REPLAYS: u64 = 4;
+/// How much later than the original a candidate may fail.
+const SLACK: Duration = Duration::from_secs(10);
+
+/// A schedule that is known to fail.
+#[derive(Clone)]
+pub(super) struct Case {
+    pub schedule: Schedule,
+    pub failure: Failure,
+    pub time: VirtualTime,
+    pub events: u64,
+    /// How many nodes booted.
+    pub nodes: u32,
+    /// The background nodes that are still present.
+    pub removable: Vec<NodeId>,
+    /// The nodes that the scenario always starts.
+    pub fixed: Vec<NodeId>,
+}
+
+impl Case {
+    pub fn of(ending: Ending) -> Option<Self> {
+        let Conclusion::Failed(failure) = ending.conclusion else { return None };
+        let ids = |removable| ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id);
+        Some(Self {
+            removable: ids(true).collect(),
+            fixed: ids(false).collect(),
+            schedule: ending.schedule?,
+            failure,
+            time: ending.time,
+            events: ending.events,
+            nodes: ending.nodes,
+        })
+    }
+
+    pub fn size(&self) -> (usize, bool, usize) {
+        (self.removable.len(), self.schedule.latency.is_none(), self.schedule.decisions.len())
+    }
+
+    /// Compares unrelated cases. A node is about as much to read as four decisions.
+    pub fn is_simpler_than(&self, other: &Self) -> bool {
+        let weight = |case: &Self| 4 * case.nodes as usize + case.schedule.decisions.len();
+        weight(self) < weight(other)
+    }
+
+    /// The participants, the removable ones last.
+    pub fn present(&self) -> Vec<NodeId> {
+        [&self.fixed[..], &self.removable].concat()
+    }
+}
+
+pub(super) struct Trials<'a, E> {
+    run: &'a Run,
+    wanted: Failure,
+    /// What is left of the budget.
+    pub events: u64,
+    attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
+}
+
+impl<'a, E> Trials<'a, E> {
+    pub fn new(
+        run: &'a Run,
+        original: &Case,
+        budget: u64,
+        attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
+    ) -> Self {
+        let events = budget.saturating_add(ORIGINAL_REPLAYS * original.events);
+        Self { run, wanted: original.failure.clone(), events, attempt }
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.events == 0
+    }
+
+    /// The case that `schedule`, a variation of `parent`'s, gives if it fails in the same way.
+    pub fn replay(&mut self, parent: &Case, schedule: Schedule) -> Result<Option<Case>, E> {
+        let mut attempt = Attempt::new(self.run.clone(), Choices::Recorded(schedule));
+        attempt.give_up_at = parent.time + SLACK;
+        self.judge(&attempt)
+    }
+
+    /// Replaces `case` if `schedule` fails in the same way, and says whether it did.
+    pub fn improve(&mut self, case: &mut Case, schedule: Schedule) -> Result<bool, E> {
+        Ok(self.replay(case, schedule)?.map(|better| *case = better).is_some())
+    }
+
+    /// Lets the best strategy loose on a small network.
+    pub fn search(&mut self, network: Schedule, salt: u64) -> Result<Option<Case>, E> {
+        let run = Run { strategy: Strategy::Guided, ..self.run.clone() };
+        self.judge(&Attempt::new(run, Choices::Search { network, salt }))
+    }
+
+    pub fn survey(&mut self, case: &Case, nodes: &[NodeId]) -> Result<Survey, E> {
+        let mut attempt = Attempt::new(self.run.clone(), Choices::Recorded(case.schedule.clone()));
+        attempt.survey = Some(nodes.into());
+        Ok(self.execute(&attempt)?.and_then(|ending| ending.survey).unwrap_or_default())
+    }
+
+    fn judge(&mut self, attempt: &Attempt) -> Result<Option<Case>, E> {
+        let case = self.execute(attempt)?.and_then(Case::of);
+        let wanted = (&self.wanted.check, &self.wanted.cause, &self.wanted.location);
+        Ok(case.filter(|Case { failure, .. }| (&failure.check, &failure.cause, &failure.location) == wanted))
+    }
+
+    fn execute(&mut self, attempt: &Attempt) -> Result<Option<Ending>, E> {
+        if self.is_spent() {
+            return Ok(None);
+        }
+        let ending = (self.attempt)(attempt)?;
+        // An attempt that hung took a whole time limit; a few of those must use up the budget.
+        let cost = ending.as_ref().map_or(self.events / 2 + 1_000_000, |ending| ending.events);
+        self.events = self.events.saturating_sub(cost + ATTEMPT_COST);
+        Ok(ending)
+    }
+}

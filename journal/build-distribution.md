@@ -1,0 +1,60 @@
+# Getting a build to a thousand machines
+
+## The problem
+
+No run starts until its build has arrived, and every sweep has a new build. The target for a sweep allows 10 s of
+overhead in all. A 50 MB build sent to 1,000 workers is 50 GB, which takes 400 s on one gigabit link.
+
+## Compress once, in chunks
+
+A 46.2 MB Rust executable with line tables packs to 10.5 MB with zstd at level 1, in independent chunks of 512 KiB. Packing
+took 31 to 37 ms on four cores. Unpacking, hashing and writing it took 47 to 108 ms on one. The submitter packs, so the
+replicated log also carries a quarter of the bytes.
+
+The manifest names each *compressed* chunk. A worker can then check a chunk and pass it on without decompressing it. With
+only the executable's digest to check against, one bad source would spoil its whole subtree before anyone noticed.
+
+## The shape
+
+Measured with [`experiments/build-distribution`](../experiments/build-distribution): real depots and TLS in one process on
+four cores, with throttled uplinks and no added latency. The unit is the time to send one copy over one link, which is
+84 ms for this pack at 1 Gbit/s.
+
+| Design | 100 workers, 100 Mbit/s (three runs) | 1,000 workers, 10 Mbit/s (one run) |
+| --- | --- | --- |
+| All from three coordinators | 34.2 | not run; 333 by arithmetic |
+| Binary tree, serving only whole packs | 10.1 | not run |
+| Four children each, pipelined | 4.4 | 4.7 |
+| Three chains, pipelined | **1.9 to 2.2** | 10.1 |
+| Binary tree, pipelined (chosen) | 2.4 | **2.5** |
+| The same, a tenth of the sources freezing part-way | 4.1 to 7.8 (3.5 to 6.5 s) | 6.1 |
+
+Pipelining matters more than the tree: without it each level costs a whole transfer, and with it only a chunk. Chains win
+in a small fleet, where no link is shared, but each worker adds a hop, and one slow machine holds up all behind it. The
+binary tree's time barely moves between 100 and 1,000 workers.
+
+These are shapes, not a fleet's figures. At a gigabit they predict about 0.2 s of transfer, so handshakes, latency and
+each worker's own core will dominate on real machines.
+
+We did not try a swarm in which workers trade different chunks. It could at best halve the tree's time, and needs many
+connections per worker and a record of who has which chunk.
+
+## The leader keeps almost nothing
+
+The first design had workers announce each finished build, so that the leader could balance loads over complete sources.
+It needed a rule against two unfinished workers waiting for each other, and state to rebuild after a failover. Neither is
+needed if places in the tree follow the order of asking, and a worker whose source fails moves to that source's parent.
+Every source is then earlier than those it serves. A new leader starts a new tree, while transfers in progress carry on.
+
+The price is that survivors near a failure serve more than two, which is part of the last row above. The rest of that row
+is waiting: 1.5 s for each frozen source in a worker's line of ancestors.
+
+A tree takes newcomers for a minute, and workers keep the pack in memory for as long. Their disks hold only executables.
+A machine that joins later fetches from a coordinator, as the root of a new tree.
+
+## A paused source
+
+A stalled machine starves its whole subtree. If all of them timed out together, hundreds would ask for new sources at
+once and crowd the top of the tree. So a source with nothing to send sends heartbeats, and only the two workers directly
+beneath the stall hear silence. They resume from the chunk that they had reached. A source that sends nothing but
+heartbeats is left after 20 s.

@@ -7,6 +7,7 @@ mod args;
 mod build;
 mod exit;
 mod fleet;
+mod init;
 mod keep;
 mod list;
 mod log;
@@ -46,6 +47,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Init(init::Args),
     Build(build::Args),
     List(list::Args),
     Run(run::Args),
@@ -68,6 +70,7 @@ enum Command {
 fn main() -> ExitCode {
     let Cli { command, json } = Cli::parse();
     let result = match command {
+        Command::Init(args) => args.execute(),
         Command::Build(args) => args.execute(json),
         Command::List(args) => args.execute(json),
         Command::Run(args) => args.execute(json),

@@ -1,1 +1,114 @@
-//! The test attribute of seedbed.
+//! The attributes that turn a function into a scenario. Use them through the `seedbed` crate,
+//! which documents them.
+
+mod options;
+
+use proc_macro::TokenStream;
+use proc_macro2::TokenStream as Tokens;
+use quote::{format_ident, quote, quote_spanned};
+use syn::ext::IdentExt;
+use syn::spanned::Spanned;
+use syn::{Error, ItemFn, Result};
+
+use options::Options;
+
+/// Registers a scenario, and makes it a test.
+#[proc_macro_attribute]
+pub fn test(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options.into(), item.into(), as_test).into()
+}
+
+/// Registers a scenario, without making it a test.
+#[proc_macro_attribute]
+pub fn scenario(options: TokenStream, item: TokenStream) -> TokenStream {
+    expand(options.into(), item.into(), as_scenario).into()
+}
+
+fn expand(options: Tokens, item: Tokens, form: fn(Options, ItemFn) -> Result<Tokens>) -> Tokens {
+    let expanded = syn::parse2(item.clone()).and_then(|function| {
+        check_signature(&function)?;
+        form(Options::parse(options, &function.sig.ident)?, function)
+    });
+    expanded.unwrap_or_else(|error| {
+        // Keeping the function spares the user a second error for each of its imports.
+        let error = error.into_compile_error();
+        quote!(#error #[allow(dead_code)] #item)
+    })
+}
+
+fn check_signature(ItemFn { sig, .. }: &ItemFn) -> Result<()> {
+    if let Some(keyword) = sig.asyncness {
+        return Err(Error::new(keyword.span, "a scenario is not async: its waits let virtual time pass"));
+    }
+    if sig.inputs.len() != 1 || sig.generics.type_params().next().is_some() {
+        return Err(Error::new(sig.span(), "a scenario looks like `fn name(sim: &mut Sim<MyNode>) -> Outcome`"));
+    }
+    Ok(())
+}
+
+/// The function moves inside a test of the same name, which takes its attributes, such as `#[ignore]`.
+fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
+    let attributes = std::mem::take(&mut function.attrs);
+    let ident = &function.sig.ident;
+    let registration = register(&options, &function);
+    let (test, path) = (describe(&options), ident.to_string());
+    let seeds = options.seeds.map_or(quote!(::seedbed::harness::SEEDS_DEFAULT), |seeds| quote!(#seeds));
+    let strategy = match options.strategy {
+        Some(name) => quote!(::seedbed::Strategy::#name),
+        None => quote!(::core::default::Default::default()),
+    };
+    let fails = options.fails.map_or(quote!(::core::option::Option::None), |check| quote!(::core::option::Option::Some(#check)));
+    Ok(quote! {
+        #[::core::prelude::v1::test]
+        #(#attributes)*
+        fn #ident() {
+            #function
+            #registration
+            #test.run(::core::concat!(::core::module_path!(), "::", #path), #seeds, #strategy, #fails);
+        }
+    })
+}
+
+/// The function stays as it is. Its only test tries its kept regressions.
+fn as_scenario(options: Options, function: ItemFn) -> Result<Tokens> {
+    if let Some(span) = options.only_for_tests {
+        return Err(Error::new(span, "this applies to `#[seedbed::test]`; commands and suites choose it for a scenario"));
+    }
+    let (registration, test) = (register(&options, &function), describe(&options));
+    let regressions = format_ident!("kept_regressions_of_{}", function.sig.ident.unraw());
+    Ok(quote! {
+        #function
+        #registration
+        #[::core::prelude::v1::test]
+        fn #regressions() {
+            #test.run_regressions();
+        }
+    })
+}
+
+fn describe(Options { name, .. }: &Options) -> Tokens {
+    quote! {
+        ::seedbed::harness::Test {
+            scenario: #name,
+            package: ::core::option_env!("CARGO_PKG_NAME"),
+            release: !::core::cfg!(debug_assertions),
+        }
+    }
+}
+
+fn register(Options { name, faults, parameters, inherited, .. }: &Options, function: &ItemFn) -> Tokens {
+    let ident = &function.sig.ident;
+    let body = quote_spanned!(function.sig.span()=> |stage| stage.play(#ident));
+    let (names, defaults): (Vec<_>, Vec<_>) = parameters.iter().map(|(name, default)| (name, default)).unzip();
+    quote! {
+        ::seedbed::harness::register!(::seedbed::Scenario {
+            name: #name,
+            parameters: || ::seedbed::harness::parameters(
+                [#(::core::iter::Iterator::collect(::core::iter::IntoIterator::into_iter(#inherited)),)*
+                 ::std::vec![#(::seedbed::Parameter::new(#names, #defaults)),*]],
+            ),
+            faults: ::seedbed::Faults::empty() #(.union(::seedbed::Faults::#faults))*,
+            body: #body,
+        });
+    }
+}

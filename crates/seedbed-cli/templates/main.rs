@@ -1,0 +1,25 @@
+//! Scenarios. Run them with `cargo test`, `seedbed run` or `seedbed sweep suites/smoke.toml`.
+
+mod node;
+
+use node::{Command, Event, Pinger};
+use seedbed::prelude::*;
+
+#[seedbed::test(seeds = 200, faults = [drop, duplicate, reorder, delay], params(rough = "1s"))]
+fn a_ping_is_answered_once(sim: &mut Sim<Pinger>) -> Outcome {
+    let rough = sim.duration_param("rough")?;
+    let ada = sim.start("ada", ());
+    let bob = sim.start("bob", ());
+
+    let answered = || event!(Event::Answered { id: 1 });
+    let first_answer = sim.watch(answered());
+    sim.never("a ping is answered twice", answered()).after(answered(), secs(10));
+
+    sim.command(ada, Command::Ping { id: 1, peer: sim.view().address(bob) });
+    sim.run_for(rough)?;
+
+    // No node can promise an answer while every datagram may be lost.
+    sim.calm();
+    sim.wait(first_answer).within(secs(5))?;
+    Ok(())
+}

@@ -1,0 +1,139 @@
+//! What may stand between an attribute's parentheses.
+//!
+//! Faults and strategies are only respelt here, as constants that keep the user's span. The compiler
+//! then checks them against the real types, and suggests the right name for a misspelt one.
+
+use proc_macro2::{Span, TokenStream};
+use quote::quote;
+use syn::ext::IdentExt;
+use syn::meta::ParseNestedMeta;
+use syn::parse::{ParseStream, Parser};
+use syn::spanned::Spanned;
+use syn::{Error, Expr, Ident, LitStr, Result, Token, bracketed, parenthesized};
+
+const KEYS: &str = "`seeds`, `faults`, `strategy`, `params`, `name` or `fails`";
+
+#[derive(Default)]
+pub(crate) struct Options {
+    pub name: String,
+    /// An expression of type `Range<u64>`.
+    pub seeds: Option<TokenStream>,
+    /// Associated items of `Faults`.
+    pub faults: Vec<TokenStream>,
+    /// A variant of `Strategy`.
+    pub strategy: Option<Ident>,
+    /// Names and defaults.
+    pub parameters: Vec<(String, Expr)>,
+    /// Lists of parameters that are declared elsewhere.
+    pub inherited: Vec<Expr>,
+    pub fails: Option<Expr>,
+    /// An option that means nothing without a test.
+    pub only_for_tests: Option<Span>,
+}
+
+impl Options {
+    pub fn parse(tokens: TokenStream, function: &Ident) -> Result<Self> {
+        let mut options = Self { name: function.unraw().to_string(), ..Self::default() };
+        let mut given = Vec::new();
+        let parser = syn::meta::parser(|meta| {
+            let key = meta.path.require_ident()?.to_string();
+            if given.contains(&key) {
+                return Err(meta.error(format!("`{key}` is given twice")));
+            }
+            options.set(&key, &meta)?;
+            given.push(key);
+            Ok(())
+        });
+        parser.parse2(tokens)?;
+        Ok(options)
+    }
+
+    fn set(&mut self, key: &str, meta: &ParseNestedMeta<'_>) -> Result<()> {
+        match key {
+            "name" => self.name = meta.value()?.parse::<LitStr>()?.value(),
+            "faults" => self.faults = faults(meta.value()?)?,
+            "params" => self.parse_parameters(meta.input)?,
+            "seeds" => {
+                self.seeds = Some(match meta.value()?.parse()? {
+                    Expr::Range(range) => quote!(#range),
+                    count => quote!(0..#count),
+                });
+            }
+            "strategy" => {
+                let name: Ident = meta.value()?.parse()?;
+                let mut variant = name.unraw().to_string();
+                variant.get_mut(..1).into_iter().for_each(str::make_ascii_uppercase);
+                self.strategy = Some(Ident::new(&variant, name.span()));
+            }
+            "fails" => self.fails = Some(meta.value()?.parse()?),
+            _ => return Err(meta.error(format!("unknown option `{key}`; expected {KEYS}"))),
+        }
+        if matches!(key, "seeds" | "strategy" | "fails") {
+            self.only_for_tests = Some(meta.path.span());
+        }
+        Ok(())
+    }
+
+    /// `(nodes = 50, duration = "60s", ..more())`
+    fn parse_parameters(&mut self, input: ParseStream<'_>) -> Result<()> {
+        let list;
+        parenthesized!(list in input);
+        while !list.is_empty() {
+            if list.parse::<Option<Token![..]>>()?.is_some() {
+                self.inherited.push(list.parse()?);
+            } else {
+                let ident = Ident::parse_any(&list)?;
+                let name = ident.unraw().to_string();
+                if self.parameters.iter().any(|(earlier, _)| *earlier == name) {
+                    return Err(Error::new(ident.span(), format!("`{name}` is declared twice")));
+                }
+                list.parse::<Token![=]>()?;
+                self.parameters.push((name, list.parse()?));
+            }
+            if !list.is_empty() {
+                list.parse::<Token![,]>()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// `[drop, reorder]`, or `all`.
+fn faults(input: ParseStream<'_>) -> Result<Vec<TokenStream>> {
+    let names = if input.peek(syn::token::Bracket) {
+        let list;
+        bracketed!(list in input);
+        list.parse_terminated(Ident::parse_any, Token![,])?.into_iter().collect()
+    } else {
+        vec![Ident::parse_any(input)?]
+    };
+    let item = |name: Ident| {
+        let constant = Ident::new(&name.unraw().to_string().to_uppercase(), name.span());
+        if name == "all" { quote!(all()) } else { quote!(#constant) }
+    };
+    Ok(names.into_iter().map(item).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(tokens: TokenStream) -> Result<Options> {
+        Options::parse(tokens, &Ident::new("race", Span::call_site()))
+    }
+
+    #[test]
+    fn options_are_respelt_as_the_items_that_they_name() {
+        let options = parse(quote!(seeds = 200, faults = [reorder, move], strategy = pct)).unwrap();
+        let (seeds, faults, strategy) = (options.seeds, options.faults, options.strategy);
+        assert_eq!(quote!(#seeds #(#faults)* #strategy).to_string(), "0 .. 200 REORDER MOVE Pct");
+    }
+
+    #[test]
+    fn a_mistake_is_named() {
+        let error = |tokens| parse(tokens).err().unwrap().to_string();
+        assert!(error(quote!(seed = 3)).starts_with("unknown option `seed`; expected `seeds`"));
+        assert_eq!(error(quote!(seeds = 3, seeds = 4)), "`seeds` is given twice");
+        assert_eq!(error(quote!(params(nodes = 1, nodes = 2))), "`nodes` is declared twice");
+    }
+}

@@ -1,7 +1,7 @@
 //! What a discovery node says and is told, so that the discovery kit can drive it and judge it.
 //!
-//! A node takes [`Command`]s, emits [`Event`]s, labels its datagrams with a [`kind`], and implements
-//! [`Discovery`]. The kit never reads a packet or a node's memory. A node that cannot emit an event says so in
+//! A node takes [`Command`]s, emits [`Event`]s, labels its datagrams with a [`kind`], and has a
+//! [`DiscoveryConfig`]. The kit never reads a packet or a node's memory. A node that cannot emit an event says so in
 //! its [`Profile`], and the checks that need the event are listed as not exercised.
 //!
 //! A storm emits millions of events, so they carry short tags in place of ids and records.
@@ -18,7 +18,7 @@ pub use record::{Digest, PeerId, PeerTag, Record, RecordTag, RecordTags};
 
 use std::net::SocketAddr;
 
-use crate::Node;
+use serde::{Deserialize, Serialize};
 
 /// The kinds of datagram in a discovery protocol, for labels.
 pub mod kind {
@@ -53,7 +53,7 @@ pub const DATAGRAM_LIMIT: usize = 1280;
 pub const PAYLOAD_LIMIT: usize = 140;
 
 /// Who a node is. It stays the same across restarts, even those that lose the disk.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// Uniformly random bytes from which the node derives its key.
     pub secret: [u8; 32],
@@ -61,10 +61,13 @@ pub struct Identity {
     pub payload: Vec<u8>,
 }
 
-/// A node that the discovery kit can run.
-pub trait Discovery: Node<Command = Command, Event = Event> {
+/// The configuration of a node that the discovery kit can run.
+///
+/// It is implemented on the configuration, which is always the user's own type, because the node may be wrapped in one
+/// of seedbed's.
+pub trait DiscoveryConfig {
     /// The timeouts that a node with this configuration keeps to, and the events that it emits.
-    fn profile(config: &Self::Config) -> Profile;
+    fn profile(&self) -> Profile;
 
     /// The record that a node with this identity publishes when it first boots at `addr`.
     ///

@@ -2,10 +2,11 @@
 
 use super::checks::{Check, CheckSet, Checks};
 use super::findings::Findings;
+use super::observation::Observation;
 use super::races::Races;
-use super::seen::Seen;
 use super::world::World;
 use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Event;
 
 /// The stock checks of one run. It knows nothing of the simulator, so tests can tell it any story.
@@ -25,7 +26,7 @@ impl Judge {
 
     /// Inlined so that each caller, which knows the variant, keeps only the code that cares about it.
     #[inline(always)]
-    pub fn see(&mut self, seen: Seen<'_>) {
+    pub fn see(&mut self, seen: Observation<'_>) {
         self.checks.see(self.enabled, seen, &self.world, &mut self.findings);
         self.races.see(seen, &self.world);
         self.world.take_in(seen);
@@ -33,24 +34,29 @@ impl Judge {
 
     /// Shows a node's event, and then the end of a request or lookup that it announces.
     pub fn hear(&mut self, node: NodeId, event: &Event) {
-        self.see(Seen::Emitted { node, event });
+        self.see(Observation::Emitted { node, event });
         match event {
             Event::RequestEnded { request, reply } => {
                 if let Some(request) = &self.world[node].close_request(*request) {
-                    self.see(Seen::RequestOver { node, request, reply });
+                    self.see(Observation::RequestOver { node, request, reply });
                 }
             }
             Event::LookupEnded { lookup, found } => {
                 if let Some(lookup) = &self.world[node].close_lookup(*lookup) {
-                    self.see(Seen::LookupOver { node, lookup, found });
+                    self.see(Observation::LookupOver { node, lookup, found });
                 }
             }
             _ => {}
         }
     }
 
+    /// The latest deadline of a duty that a run should not end without seeing done.
+    pub fn undecided_until(&self) -> VirtualTime {
+        self.checks.undecided_until()
+    }
+
     /// Lets one check look at a node again, as it asked to.
     pub fn wake(&mut self, check: Check, node: NodeId) {
-        self.checks.see(CheckSet::only(check), Seen::Woken { node }, &self.world, &mut self.findings);
+        self.checks.see(CheckSet::only(check), Observation::Woken { node }, &self.world, &mut self.findings);
     }
 }

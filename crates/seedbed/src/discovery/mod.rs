@@ -1,11 +1,28 @@
-//! The discovery kit.
-#![allow(dead_code)]
+//! The discovery kit: a stock scenario, stock checks and scripting helpers for any discovery node.
+//!
+//! A node qualifies by taking the kit's [`Command`]s and emitting its [`Event`]s, and by having a configuration that
+//! is a [`DiscoveryConfig`]. [`Network`] is the stock scenario. [`Kit`] puts the same checks under a script of your
+//! own. `docs/discovery.md` is the manual.
+
 mod checks;
 mod findings;
 mod judge;
+mod kit;
+mod network;
+mod observation;
+mod observer;
+mod parameters;
+mod pending;
+mod prompts;
 mod races;
-mod seen;
+mod roster;
 #[cfg(test)]
 mod story;
+mod workload;
 mod world;
+
 pub use checks::{Check, CheckSet};
+pub use kit::{DiscoveryNode, Kit, NodeType};
+pub use parameters::Network;
+pub use pending::PendingRequest;
+pub use seedbed_node::discovery::*;

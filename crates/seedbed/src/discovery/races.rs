@@ -3,7 +3,7 @@
 //! The counts rest on labels. A restart is matched against the restarted node's own exchanges and the last peer that
 //! it answered, so the counts of restarts inside something are lower bounds.
 
-use super::seen::{Datagram, Seen};
+use super::observation::{Datagram, Observation};
 use super::world::{PerNode, World};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -68,12 +68,12 @@ impl Races {
     }
 
     #[inline(always)]
-    pub fn see(&mut self, seen: Seen<'_>, world: &World) {
+    pub fn see(&mut self, seen: Observation<'_>, world: &World) {
         match seen {
-            Seen::Sent(datagram) => self.sent(datagram, world),
-            Seen::Delivered { datagram, again } => self.delivered(datagram, again, world),
-            Seen::Booted { node, .. } => self.count(Race::Restart, world[node].boots > 0),
-            Seen::Crashed { node, .. } => self.crashed(node, world),
+            Observation::Sent(datagram) => self.sent(datagram, world),
+            Observation::Delivered { datagram, again } => self.delivered(datagram, again, world),
+            Observation::Booted { node, .. } => self.count(Race::Restart, world[node].boots > 0),
+            Observation::Crashed { node, .. } => self.crashed(node, world),
             _ => {}
         }
     }

@@ -2,7 +2,7 @@
 
 use super::checks::{Check, CheckSet};
 use super::judge::Judge;
-use super::seen::{Datagram, Seen};
+use super::observation::{Datagram, Observation};
 pub(super) use seedbed_format::NodeId;
 pub(super) use seedbed_node::discovery::*;
 use seedbed_node::{Label, VirtualTime};
@@ -122,7 +122,7 @@ impl Story {
         self.serial
     }
 
-    fn see(&mut self, seen: Seen<'_>) -> &mut Story {
+    fn see(&mut self, seen: Observation<'_>) -> &mut Story {
         self.judge.see(seen);
         self
     }
@@ -153,11 +153,12 @@ impl Story {
     }
 
     pub fn boot(&mut self, node: NodeId) -> &mut Story {
-        self.see(Seen::Booted { node, addr: addr(node) })
+        self.see(Observation::Booted { node, addr: addr(node) })
     }
 
     pub fn crash(&mut self, node: NodeId, wiped: bool) -> &mut Story {
-        self.see(Seen::Crashed { node, wiped })
+        self.see(Observation::Crashed { node });
+        if wiped { self.see(Observation::Wiped { node }) } else { self }
     }
 
     pub fn restart(&mut self, node: NodeId) -> &mut Story {
@@ -166,11 +167,13 @@ impl Story {
 
     /// Restarts a node at an address that its peers do not know.
     pub fn relocate(&mut self, node: NodeId) -> &mut Story {
-        self.crash(node, false).see(Seen::Booted { node, addr: addr(NodeId(99)) }).publish(node, 2, "moved")
+        self.crash(node, false)
+            .see(Observation::Booted { node, addr: addr(NodeId(99)) })
+            .publish(node, 2, "moved")
     }
 
     pub fn pause(&mut self, node: NodeId, time: Duration) -> &mut Story {
-        self.see(Seen::Paused { node }).wait(time).see(Seen::Resumed { node })
+        self.see(Observation::Paused { node }).wait(time).see(Observation::Resumed { node })
     }
 
     pub fn publish(&mut self, node: NodeId, seq: u64, content: &str) -> &mut Story {
@@ -187,17 +190,17 @@ impl Story {
 
     pub fn send(&mut self, from: NodeId, to: NodeId, label: impl Into<Label>, payload: Vec<u8>) -> Packet {
         let packet = Packet { from, to, label: label.into(), payload, sent_at: self.judge.world.now };
-        self.see(Seen::Transmitted { node: from, bytes: packet.payload.len() })
-            .see(Seen::Sent(packet.seen()));
+        self.see(Observation::Transmitted { node: from, bytes: packet.payload.len() })
+            .see(Observation::Sent(packet.seen()));
         packet
     }
 
     pub fn deliver(&mut self, packet: &Packet) -> &mut Story {
-        self.see(Seen::Delivered { datagram: packet.seen(), again: false })
+        self.see(Observation::Delivered { datagram: packet.seen(), again: false })
     }
 
     pub fn duplicate(&mut self, packet: &Packet) -> &mut Story {
-        self.see(Seen::Delivered { datagram: packet.seen(), again: true })
+        self.see(Observation::Delivered { datagram: packet.seen(), again: true })
     }
 
     pub fn chat(&mut self, from: NodeId, to: NodeId) -> &mut Story {
@@ -206,11 +209,11 @@ impl Story {
     }
 
     pub fn lose(&mut self, from: NodeId, to: NodeId) -> &mut Story {
-        self.chat(from, to).see(Seen::Disturbed { from, to, lost: true })
+        self.chat(from, to).see(Observation::Disturbed { from, to, lost: true })
     }
 
     pub fn delay(&mut self, from: NodeId, to: NodeId) -> &mut Story {
-        self.chat(from, to).see(Seen::Disturbed { from, to, lost: false })
+        self.chat(from, to).see(Observation::Disturbed { from, to, lost: false })
     }
 
     /// `to` challenges `from`, whose answer is left in flight.

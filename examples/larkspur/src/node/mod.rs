@@ -10,7 +10,7 @@ mod upkeep;
 
 use std::net::SocketAddr;
 
-use seedbed_node::discovery::{self, Command, Discovery, Event, Identity, Origin, Profile, Reports};
+use seedbed_node::discovery::{self, Command, DiscoveryConfig, Event, Identity, Origin, Profile, Reports};
 use seedbed_node::{Node, VirtualTime};
 
 use self::lookups::LOOKUP_DEADLINE;
@@ -138,15 +138,15 @@ impl Node for Larkspur {
     }
 }
 
-impl Discovery for Larkspur {
-    fn profile(config: &Config) -> Profile {
+impl DiscoveryConfig for Config {
+    fn profile(&self) -> Profile {
         Profile {
             request_deadline: REQUEST_DEADLINE,
             lookup_deadline: LOOKUP_DEADLINE,
             challenge_lifetime: CHALLENGE_LIFETIME,
             settling: REQUEST_DEADLINE + CHALLENGE_LIFETIME,
             survives_one_loss: true,
-            rejoins_within: config.ping_interval.map(|interval| interval * 3 / 2 + LOOKUP_DEADLINE),
+            rejoins_within: self.ping_interval.map(|interval| interval * 3 / 2 + LOOKUP_DEADLINE),
             refreshes_records: true,
             lookup_size: LOOKUP_SIZE,
             reports: Reports::ALL,

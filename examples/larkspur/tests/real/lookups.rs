@@ -1,7 +1,7 @@
 //! Copies of the node find each other.
 
 use larkspur::Larkspur;
-use seedbed_node::discovery::{Command, Discovery, Event};
+use seedbed_node::discovery::{Command, DiscoveryConfig, Event};
 
 use crate::running::{Running, identity, wait};
 
@@ -32,6 +32,6 @@ fn a_restart_continues_from_the_stored_record() {
     let dir = tempfile::tempdir().unwrap();
     let before = Running::start(dir.path(), 1, &[]).record;
     let after = Running::start(dir.path(), 1, &[]).record;
-    assert_eq!(after.id, Larkspur::first_record(&identity(1), after.addr).id);
+    assert_eq!(after.id, larkspur::Config::first_record(&identity(1), after.addr).id);
     assert_eq!(after.seq, before.seq + u64::from(after.addr != before.addr));
 }

@@ -1,6 +1,6 @@
 //! `datagram-fits`: no datagram exceeds 1,280 bytes.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use seedbed_node::discovery::DATAGRAM_LIMIT;
 
 const CHECK: Check = Check::DatagramFits;
@@ -10,8 +10,8 @@ pub(super) struct DatagramFits;
 
 impl Rule for DatagramFits {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
-        let Seen::Transmitted { node, bytes } = seen else { return };
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+        let Observation::Transmitted { node, bytes } = seen else { return };
         findings.exercise(CHECK);
         if bytes > DATAGRAM_LIMIT {
             let asker = world.handled_by(node).map(|handling| handling.from);

@@ -3,7 +3,7 @@
 //! The closest nodes in the whole network would be too much to ask, since tables need not hold them. A named node that
 //! the lookup asked in vain is excused: its record may be stale, and `recovers` judges the request itself.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::world::Lookup;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{PeerTag, RecordTags};
@@ -15,8 +15,8 @@ pub(super) struct LookupFindsClosest;
 
 impl Rule for LookupFindsClosest {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
-        if let Seen::LookupOver { node, lookup, found } = seen
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+        if let Observation::LookupOver { node, lookup, found } = seen
             && !lookup.named.is_empty()
             && world[node].profile.reports.lookup_requests
         {

@@ -16,14 +16,20 @@ mod undisturbed_request_succeeds;
 mod valid_handshake_accepted;
 
 use super::findings::Findings;
-use super::seen::Seen;
+use super::observation::Observation;
 use super::world::World;
+use seedbed_node::VirtualTime;
 use std::fmt;
 use std::str::FromStr;
 
 /// The state and logic of one check.
 trait Rule: Default {
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings);
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings);
+
+    /// The latest deadline of a duty that a run should not end without seeing done.
+    fn undecided_until(&self) -> VirtualTime {
+        VirtualTime::ZERO
+    }
 }
 
 macro_rules! checks {
@@ -51,8 +57,12 @@ macro_rules! checks {
         }
 
         impl Checks {
+            pub fn undecided_until(&self) -> VirtualTime {
+                VirtualTime::ZERO$(.max(self.$module.undecided_until()))*
+            }
+
             #[inline(always)]
-            pub fn see(&mut self, enabled: CheckSet, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+            pub fn see(&mut self, enabled: CheckSet, seen: Observation<'_>, world: &World, findings: &mut Findings) {
                 $(if enabled.contains(Check::$check) {
                     self.$module.see(seen, world, findings);
                 })*

@@ -3,7 +3,7 @@
 //! A set of every nonce would cost a cache miss for each datagram of a storm. But while each key's nonces only rise,
 //! none can repeat, so uses are just appended to a list. The first nonce that does not rise turns the list into a set.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event};
@@ -26,8 +26,8 @@ impl Default for NonceUnique {
 
 impl Rule for NonceUnique {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
-        if let Seen::Emitted { node, event: &Event::Encrypted { key, nonce, tag } } = seen {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+        if let Observation::Emitted { node, event: &Event::Encrypted { key, nonce, tag } } = seen {
             findings.exercise(CHECK);
             if self.record(key, nonce, tag).is_some_and(|earlier| earlier != tag) {
                 report(node, key, nonce, world, findings);

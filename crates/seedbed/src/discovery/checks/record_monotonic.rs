@@ -2,7 +2,7 @@
 //!
 //! This binds a node's own record across boots that kept the disk, and a peer's record while it stays in the table.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event, PeerTag, Record};
 
@@ -13,12 +13,12 @@ pub(super) struct RecordMonotonic;
 
 impl Rule for RecordMonotonic {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
-            Seen::Emitted { node, event: Event::Published(record) } => {
+            Observation::Emitted { node, event: Event::Published(record) } => {
                 published(node, record, world, findings)
             }
-            Seen::Emitted { node, event: &Event::Stored { peer, seq, content } } => {
+            Observation::Emitted { node, event: &Event::Stored { peer, seq, content } } => {
                 stored(node, peer, (seq, content), world, findings);
             }
             _ => {}

@@ -8,7 +8,7 @@
 //! Each clause asks only what the node has the means to do, so none depends on the network being connected.
 
 use super::undisturbed_request_succeeds::must_succeed;
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::world::{Lookup, Member, PerNode, Request};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -37,25 +37,31 @@ pub(super) struct Recovers {
 }
 
 impl Rule for Recovers {
+    fn undecided_until(&self) -> VirtualTime {
+        self.duties.values().filter_map(|duties| duties.rejoin_by).max().unwrap_or_default()
+    }
+
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
-            Seen::RequestOver { node, request, reply } if request.started >= world.calm() => {
+            Observation::RequestOver { node, request, reply } if request.started >= world.calm() => {
                 must_succeed(CHECK, node, request, reply, world, findings);
                 if request.origin == Origin::Liveness && reply.is_complete() {
                     self.pinged(node, request, world, findings);
                 }
             }
-            Seen::LookupOver { node, lookup, found } if lookup.calm && found.is_empty() => {
+            Observation::LookupOver { node, lookup, found } if lookup.calm && found.is_empty() => {
                 found_nobody(node, lookup, world, findings);
             }
-            Seen::Booted { node, .. } => self.emptied(node, world, findings),
-            Seen::Emitted { node, event: Event::Evicted { .. } } if world[node].table.len() == 1 => {
+            Observation::Booted { node, .. } => self.emptied(node, world, findings),
+            Observation::Emitted { node, event: Event::Evicted { .. } } if world[node].table.len() == 1 => {
                 self.emptied(node, world, findings);
             }
-            Seen::Emitted { node, event: Event::Stored { .. } } => self.duties.get_mut(node).rejoin_by = None,
-            Seen::Crashed { node, .. } => *self.duties.get_mut(node) = Duties::default(),
-            Seen::Woken { node } => {
+            Observation::Emitted { node, event: Event::Stored { .. } } => {
+                self.duties.get_mut(node).rejoin_by = None
+            }
+            Observation::Crashed { node, .. } => *self.duties.get_mut(node) = Duties::default(),
+            Observation::Woken { node } => {
                 let duties = self.duties.get_mut(node);
                 if duties.rejoin_by.take_if(|due| *due <= world.now).is_some() {
                     still_alone(node, world, findings);
@@ -71,9 +77,10 @@ impl Rule for Recovers {
 
 impl Recovers {
     fn emptied(&mut self, node: NodeId, world: &World, findings: &mut Findings) {
-        let profile = &world[node].profile;
-        if let Some(wait) =
-            profile.rejoins_within.filter(|_| profile.reports.table && world.calm() < VirtualTime::NEVER)
+        let Member { profile, bootnodes, .. } = &world[node];
+        if let Some(wait) = profile
+            .rejoins_within
+            .filter(|_| profile.reports.table && !bootnodes.is_empty() && world.calm() < VirtualTime::NEVER)
         {
             // An attempt under way may have to fail first, and the bootnode may be pinged before it is stored.
             let due = world.now.max(world.calm()) + wait + 3 * profile.request_deadline;

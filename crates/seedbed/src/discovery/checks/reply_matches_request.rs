@@ -3,7 +3,7 @@
 //! The peer must have answered this very request before the datagram that ended it left, and every record in the reply
 //! must come from such an answer. A stray reply that says just what the true one has already said cannot be told from it.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::world::Request;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{RecordTags, Reply};
@@ -15,8 +15,8 @@ pub(super) struct ReplyMatchesRequest;
 
 impl Rule for ReplyMatchesRequest {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
-        if let Seen::RequestOver {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+        if let Observation::RequestOver {
             node,
             request,
             reply: Reply::Complete(records) | Reply::Partial(records),

@@ -3,7 +3,7 @@
 //! Parts have no index, so a node cannot tell apart two different answers that one boot gave to one request, and that
 //! case is excused. Answers from different boots come under different keys, and must not be mixed.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::world::{Answer, Request};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{RecordTags, Reply};
@@ -15,8 +15,8 @@ pub(super) struct ReplyWhole;
 
 impl Rule for ReplyWhole {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
-        if let Seen::RequestOver { node, request, reply: Reply::Complete(records) } = seen {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+        if let Observation::RequestOver { node, request, reply: Reply::Complete(records) } = seen {
             judge(node, request, records, world, findings);
         }
     }

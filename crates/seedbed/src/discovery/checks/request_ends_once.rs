@@ -3,7 +3,7 @@
 //! A lookup is held to the same rule. Deadlines are checked as they pass, because a later restart would erase a hang.
 //! Each node has one alarm, for whatever falls due first.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::world::{Member, PerNode};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -22,11 +22,13 @@ pub(super) struct RequestEndsOnce {
 
 impl Rule for RequestEndsOnce {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
-            Seen::Emitted { node, event } => self.emitted(node, event, world, findings),
-            Seen::Resumed { node } => self.wake_after(node, Duration::ZERO, world, findings),
-            Seen::Woken { node } if self.alarms.get_mut(node).take_if(|at| *at <= world.now).is_some() => {
+            Observation::Emitted { node, event } => self.emitted(node, event, world, findings),
+            Observation::Resumed { node } => self.wake_after(node, Duration::ZERO, world, findings),
+            Observation::Woken { node }
+                if self.alarms.get_mut(node).take_if(|at| *at <= world.now).is_some() =>
+            {
                 self.look_for_overdue(node, world, findings);
             }
             _ => {}

@@ -5,7 +5,7 @@
 //! to judge: a restart counts only if the link was busy at the time, and one lost datagram does not count between
 //! nodes that promise to survive it.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::world::Request;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::Reply;
@@ -17,8 +17,8 @@ pub(super) struct UndisturbedRequestSucceeds;
 
 impl Rule for UndisturbedRequestSucceeds {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
-        if let Seen::RequestOver { node, request, reply } = seen {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+        if let Observation::RequestOver { node, request, reply } = seen {
             must_succeed(CHECK, node, request, reply, world, findings);
         }
     }

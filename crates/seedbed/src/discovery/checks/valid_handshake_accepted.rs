@@ -2,7 +2,7 @@
 //!
 //! No fault excuses a refusal. Accepting any handshake from a peer answers every challenge sent to it until then.
 
-use super::{Check, Findings, Rule, Seen, World};
+use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::world::Member;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -24,18 +24,18 @@ pub(super) struct ValidHandshakeAccepted {
 
 impl Rule for ValidHandshakeAccepted {
     #[inline(always)]
-    fn see(&mut self, seen: Seen<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
-            Seen::Delivered { datagram, .. } => {
+            Observation::Delivered { datagram, .. } => {
                 self.settle(world, findings);
                 if datagram.label.kind == kind::Handshake {
                     self.arrived(datagram.to, Digest::of(datagram.payload), world, findings);
                 }
             }
-            Seen::Emitted { node, event: Event::HandshakeAccepted { .. } } => {
+            Observation::Emitted { node, event: Event::HandshakeAccepted { .. } } => {
                 self.owed.take_if(|owed| owed.challenger == node);
             }
-            Seen::Woken { .. } => self.settle(world, findings),
+            Observation::Woken { .. } => self.settle(world, findings),
             _ => {}
         }
     }

@@ -18,6 +18,10 @@ impl<T> Default for PerNode<T> {
 }
 
 impl<T: Default> PerNode<T> {
+    pub fn values(&self) -> impl Iterator<Item = &T> {
+        self.0.iter()
+    }
+
     #[inline]
     pub fn get(&self, node: NodeId) -> Option<&T> {
         self.0.get(node.index())
@@ -141,10 +145,9 @@ impl Member {
         self.boots += 1;
     }
 
-    pub(super) fn crash(&mut self, wiped: bool) {
+    pub(super) fn crash(&mut self) {
         self.addr = None;
         self.ready_at = VirtualTime::NEVER;
-        self.wiped |= wiped;
         self.requests.clear();
         self.lookups.clear();
         self.table.clear();

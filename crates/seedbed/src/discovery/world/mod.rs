@@ -11,7 +11,7 @@ pub(super) use challenges::Challenges;
 pub(super) use member::{Member, PerNode};
 pub(super) use requests::{Answer, Lookup, Request};
 
-use super::seen::{Datagram, Seen};
+use super::observation::{Datagram, Observation};
 use links::Links;
 use member::Entry;
 use rustc_hash::FxHashMap;
@@ -131,22 +131,23 @@ impl World {
 
     /// Takes in an observation that the checks have seen.
     #[inline(always)]
-    pub fn take_in(&mut self, seen: Seen<'_>) {
+    pub fn take_in(&mut self, seen: Observation<'_>) {
         let now = self.now;
         match seen {
-            Seen::Booted { node, addr } => self[node].boot(addr, now),
-            Seen::Crashed { node, wiped } => {
-                self[node].crash(wiped);
+            Observation::Booted { node, addr } => self[node].boot(addr, now),
+            Observation::Crashed { node } => {
+                self[node].crash();
                 self.challenges.forget(node);
             }
-            Seen::Paused { node } => self[node].pause(now),
-            Seen::Resumed { node } => self[node].resume(now),
-            Seen::Sent(datagram) => self.sent(datagram),
-            Seen::Delivered { datagram, .. } => self.delivered(datagram),
-            Seen::Disturbed { from, to, lost } => self.links.disturb(from, to, lost, now),
-            Seen::Emitted { node, event } => self.emitted(node, event),
-            Seen::RequestOver { node, request, reply } => self[node].credit_lookup(request, reply),
-            Seen::Transmitted { .. } | Seen::LookupOver { .. } | Seen::Woken { .. } => {}
+            Observation::Wiped { node } => self[node].wiped = true,
+            Observation::Paused { node } => self[node].pause(now),
+            Observation::Resumed { node } => self[node].resume(now),
+            Observation::Sent(datagram) => self.sent(datagram),
+            Observation::Delivered { datagram, .. } => self.delivered(datagram),
+            Observation::Disturbed { from, to, lost } => self.links.disturb(from, to, lost, now),
+            Observation::Emitted { node, event } => self.emitted(node, event),
+            Observation::RequestOver { node, request, reply } => self[node].credit_lookup(request, reply),
+            Observation::Transmitted { .. } | Observation::LookupOver { .. } | Observation::Woken { .. } => {}
         }
     }
 

@@ -18,14 +18,17 @@ pub(super) struct Datagram<'a> {
 
 /// One observation. Checks see it before the [`World`](super::world::World) takes it in.
 #[derive(Clone, Copy)]
-pub(super) enum Seen<'a> {
+pub(super) enum Observation<'a> {
     Booted {
         node: NodeId,
         addr: SocketAddr,
     },
     Crashed {
         node: NodeId,
-        wiped: bool,
+    },
+    /// The node, which is down, lost its disk.
+    Wiped {
+        node: NodeId,
     },
     Paused {
         node: NodeId,

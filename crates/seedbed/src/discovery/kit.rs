@@ -1,0 +1,237 @@
+//! A simulation with the stock checks in place, and the means to start discovery nodes and talk to them.
+
+use super::checks::CheckSet;
+use super::judge::Judge;
+use super::observer::Observer;
+use super::pending::{PendingRequest, Ticketed};
+use super::prompts::Prompts;
+use super::roster::{self, Roster, Signer};
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{
+    Command, DiscoveryConfig, Event, Identity, LookupId, PeerId, PeerTag, Query, Record, RecordTags,
+    RequestId, Ticket,
+};
+use seedbed_sim::{Group, Launch, NodeId, Sim, Watch};
+use std::cell::RefCell;
+use std::net::SocketAddr;
+use std::ops::{Deref, DerefMut};
+use std::rc::Rc;
+
+/// A type of node that the kit can run. It is implemented for every type that qualifies.
+pub trait DiscoveryNode: Launch<Command = Command, Event = Event, Config: DiscoveryConfig> {}
+
+impl<L: Launch<Command = Command, Event = Event, Config: DiscoveryConfig>> DiscoveryNode for L {}
+
+/// What the script, the checks and the prompts all need.
+pub(super) struct State {
+    pub judge: Judge,
+    pub roster: Roster,
+}
+
+pub(super) type Shared = Rc<RefCell<State>>;
+
+impl State {
+    /// The node's latest record, or the one that it will start with.
+    pub fn record(&mut self, node: NodeId) -> Option<Record> {
+        let published = self.judge.world.member(node).and_then(|member| member.record.clone());
+        published.or_else(|| self.roster.first_record(node))
+    }
+
+    pub fn owner(&self, peer: PeerTag) -> Option<NodeId> {
+        self.judge.world.node_of(peer).or_else(|| self.roster.owner(peer))
+    }
+}
+
+type Declare<L> = dyn Fn(&mut Kit<'_, L>, &[Record], VirtualTime) -> Option<NodeId>;
+
+/// One type of node and how to configure it, for a network whose simulation is a `Sim<L>`.
+pub struct NodeType<L: DiscoveryNode>(Box<Declare<L>>);
+
+impl<L: DiscoveryNode> NodeType<L> {
+    /// Nodes of type `M`, each configured from its identity and its bootnodes.
+    pub fn of<M: DiscoveryNode>(configure: impl Fn(Identity, Vec<Record>) -> M::Config + 'static) -> Self {
+        NodeType(Box::new(move |kit, bootnodes, start| kit.background::<M>(&configure, bootnodes, start)))
+    }
+
+    pub(super) fn declare(
+        &self,
+        kit: &mut Kit<'_, L>,
+        bootnodes: &[Record],
+        start: VirtualTime,
+    ) -> Option<NodeId> {
+        self.0(kit, bootnodes, start)
+    }
+}
+
+/// A [`Sim`] whose discovery nodes are under the stock checks. It dereferences to the `Sim`.
+///
+/// Start discovery nodes through the kit's own methods; the checks ignore any other node.
+pub struct Kit<'a, L: DiscoveryNode> {
+    sim: &'a mut Sim<L>,
+    pub(super) shared: Shared,
+    tickets: u32,
+    strangers: u16,
+}
+
+impl<'a, L: DiscoveryNode> Kit<'a, L> {
+    /// Adds every stock check, and gives prompts their meaning.
+    pub fn new(sim: &'a mut Sim<L>) -> Self {
+        Kit::with_checks(sim, CheckSet::ALL)
+    }
+
+    /// [`new`](Self::new) with only these checks.
+    pub fn with_checks(sim: &'a mut Sim<L>, checks: CheckSet) -> Self {
+        let state = State { judge: Judge::new(checks), roster: Roster::new(sim.dice("identities")) };
+        let shared = Rc::new(RefCell::new(state));
+        sim.monitor(Observer::new(Rc::clone(&shared)));
+        sim.prompter(Prompts(Rc::clone(&shared)));
+        Kit { sim, shared, tickets: 0, strangers: 0 }
+    }
+
+    /// Says when the last fault will be over. The calm tail begins once nodes have settled after that; without
+    /// this call there is none. Call it before starting nodes.
+    pub fn faults_end_at(&mut self, time: VirtualTime) {
+        self.shared.borrow_mut().judge.world.faults_end = time;
+    }
+
+    /// Boots a node now, configured from the identity that the seed gives it, and no bootnodes.
+    pub fn start(
+        &mut self,
+        name: &str,
+        configure: impl FnOnce(Identity, Vec<Record>) -> L::Config,
+    ) -> NodeId {
+        self.start_as::<L>(name, configure)
+    }
+
+    /// [`start`](Self::start) for another type of node.
+    pub fn start_as<M: DiscoveryNode>(
+        &mut self,
+        name: &str,
+        configure: impl FnOnce(Identity, Vec<Record>) -> M::Config,
+    ) -> NodeId {
+        let config = configured(&self.shared, self.sim.next_node(), name, configure, &[]);
+        let node = self.sim.start_as::<M>(name, config);
+        self.seat(node, M::Config::first_record);
+        node
+    }
+
+    /// Declares `count` nodes that boot as soon as time passes and that shrinking may remove. The first is the
+    /// others' bootnode.
+    pub fn start_many(
+        &mut self,
+        count: usize,
+        configure: impl Fn(Identity, Vec<Record>) -> L::Config,
+    ) -> Group {
+        let (mut bootnodes, now) = (Vec::new(), self.now());
+        let mut declare = |index| {
+            let node = self.background::<L>(&configure, &bootnodes, now);
+            bootnodes.extend(node.filter(|_| index == 0).map(|node| self.record(node)));
+            node
+        };
+        (0..count).map(&mut declare).collect()
+    }
+
+    fn background<M: DiscoveryNode>(
+        &mut self,
+        configure: impl FnOnce(Identity, Vec<Record>) -> M::Config,
+        bootnodes: &[Record],
+        start: VirtualTime,
+    ) -> Option<NodeId> {
+        let node = self.sim.next_node();
+        let name = format_args!("n{}", node.0);
+        let config = || configured(&self.shared, node, &name.to_string(), configure, bootnodes);
+        let present = self.sim.background_as::<M>(name, config, start);
+        self.seat(node, M::Config::first_record);
+        present
+    }
+
+    fn seat(&mut self, node: NodeId, signer: Signer) {
+        self.shared.borrow_mut().roster.seat(node, self.sim.view().address(node), signer);
+    }
+
+    /// A node's latest record.
+    ///
+    /// # Panics
+    /// If the kit did not start the node.
+    pub fn record(&self, node: NodeId) -> Record {
+        self.shared.borrow_mut().record(node).expect("the node must have been started through the kit")
+    }
+
+    /// The tags by which events name these nodes.
+    pub fn tags(&self, nodes: &[NodeId]) -> Vec<PeerTag> {
+        nodes.iter().map(|&node| self.record(node).id.tag()).collect()
+    }
+
+    /// Valid records of `count` more nodes that do not exist, to fill a table with.
+    pub fn strangers(&mut self, count: u16) -> Vec<Record> {
+        let numbers = self.strangers..self.strangers + count;
+        self.strangers = numbers.end;
+        let stranger = |number: u16| {
+            let [high, low] = number.to_be_bytes();
+            let identity = roster::identity(self.dice("strangers").fork(number.into()));
+            L::Config::first_record(&identity, SocketAddr::from(([127, 254, high, low], 9000)))
+        };
+        numbers.map(stranger).collect()
+    }
+
+    /// Has `node` send one request to `peer`.
+    pub fn request(&mut self, node: NodeId, peer: NodeId, query: Query) -> PendingRequest {
+        let (ticket, to, view) = (self.ticket(), self.record(peer), self.view());
+        let description = format!("the end of {}'s request to {}", view.name(node), view.name(peer));
+        let pending = self.watch(Ticketed::<RequestId>::new(description, node, ticket));
+        self.command(node, Command::Request { ticket, to, query });
+        PendingRequest(pending)
+    }
+
+    /// Has `node` ping `peer`.
+    pub fn ping(&mut self, node: NodeId, peer: NodeId) -> PendingRequest {
+        self.request(node, peer, Query::Ping)
+    }
+
+    /// Has `node` ask `peer` for records at the 32 greatest distances, which in practice hold its whole table.
+    pub fn find_nodes(&mut self, node: NodeId, peer: NodeId) -> PendingRequest {
+        self.request(node, peer, Query::FindNodes((225..=256).rev().collect()))
+    }
+
+    /// Has `node` start a lookup. The result is a condition that gives what it found.
+    pub fn look_up(&mut self, node: NodeId, target: PeerId) -> Watch<Event, RecordTags> {
+        let ticket = self.ticket();
+        let description = format!("the end of {}'s lookup", self.view().name(node));
+        let pending = self.watch(Ticketed::<LookupId>::new(description, node, ticket));
+        self.command(node, Command::Lookup { ticket, target });
+        pending
+    }
+
+    fn ticket(&mut self) -> Ticket {
+        self.tickets += 1;
+        Ticket(self.tickets)
+    }
+}
+
+/// Makes a node's configuration, and puts the node under the checks.
+fn configured<C: DiscoveryConfig>(
+    shared: &Shared,
+    node: NodeId,
+    name: &str,
+    configure: impl FnOnce(Identity, Vec<Record>) -> C,
+    bootnodes: &[Record],
+) -> C {
+    let identity = shared.borrow().roster.identity(node);
+    let config = configure(identity, bootnodes.into());
+    shared.borrow_mut().judge.world.enrol(node, name.into(), config.profile(), bootnodes.into());
+    config
+}
+
+impl<L: DiscoveryNode> Deref for Kit<'_, L> {
+    type Target = Sim<L>;
+
+    fn deref(&self) -> &Sim<L> {
+        self.sim
+    }
+}
+
+impl<L: DiscoveryNode> DerefMut for Kit<'_, L> {
+    fn deref_mut(&mut self) -> &mut Sim<L> {
+        self.sim
+    }
+}

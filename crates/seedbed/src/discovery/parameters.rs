@@ -1,0 +1,209 @@
+//! The stock scenario's parameters: their defaults, and reading them from a run.
+
+use super::checks::CheckSet;
+use seedbed_node::{millis, secs};
+use seedbed_sim::{Faults, Launch, Outcome, Parameter, Sim};
+use std::time::Duration;
+
+/// The most nodes that the simulator has addresses for.
+const NODES_MAX: u32 = 1 << 16;
+
+/// The most prompts that a workload may declare. They are all queued at the start.
+const PROMPTS_MAX: u128 = 10_000_000;
+
+/// The stock scenario. Each field is a parameter of the same name.
+///
+/// Nodes join through bootnodes, then make lookups and requests and change their records to the end. Churn, a rolling
+/// restart, partitions and the strategy's faults all stop before the calm tail. An interval is the mean for one node,
+/// and zero switches that activity off.
+#[derive(Clone, Debug)]
+pub struct Network {
+    /// How many nodes there are.
+    pub nodes: u32,
+    /// How many of them are bootnodes.
+    pub bootnodes: u32,
+    /// The length of the run.
+    pub duration: Duration,
+    /// The percentage of it, at the end, in which no fault begins.
+    pub calm: u32,
+    /// The time over which the nodes first boot.
+    pub joining: Duration,
+    /// Between lookups. Their targets follow Zipf's law.
+    pub lookup_interval: Duration,
+    /// Between direct requests. Each node has a few favourite peers.
+    pub request_interval: Duration,
+    /// Between changes to a record.
+    pub update_interval: Duration,
+    /// The percentage of nodes that join late, leave, or come back without their disk or at another address.
+    pub churn: u32,
+    /// The percentage of nodes that restart one after another.
+    pub rolling: u32,
+    /// How many times the network splits in two.
+    pub partitions: u32,
+    /// The faults that the strategy may add: `all`, `none`, or names such as `drop,restart`.
+    pub faults: Faults,
+    /// The stock checks that are on.
+    pub checks: CheckSet,
+    /// Whether nodes share the results of pure functions. The event log is the same either way.
+    pub sharing: bool,
+}
+
+impl Network {
+    /// Fifty nodes for a minute, with every kind of fault.
+    pub const STOCK: Network = Network {
+        nodes: 50,
+        bootnodes: 2,
+        duration: secs(60),
+        calm: 30,
+        joining: secs(3),
+        lookup_interval: secs(30),
+        request_interval: secs(1),
+        update_interval: secs(15),
+        churn: 20,
+        rolling: 20,
+        partitions: 1,
+        faults: Faults::all(),
+        checks: CheckSet::ALL,
+        sharing: true,
+    };
+
+    /// Five hundred nodes that join under faults and then do little but look up.
+    pub const STORM: Network = Network {
+        nodes: 500,
+        calm: 95,
+        lookup_interval: millis(500),
+        request_interval: Duration::ZERO,
+        update_interval: Duration::ZERO,
+        churn: 0,
+        rolling: 0,
+        partitions: 0,
+        faults: Faults::DROP.union(Faults::DUPLICATE).union(Faults::REORDER),
+        ..Network::STOCK
+    };
+
+    /// The parameters to declare for a scenario that has these values as its defaults.
+    pub fn parameters(&self) -> Vec<Parameter> {
+        let time = humantime::format_duration;
+        vec![
+            Parameter::new("nodes", self.nodes),
+            Parameter::new("bootnodes", self.bootnodes),
+            Parameter::new("duration", time(self.duration)),
+            Parameter::new("calm", self.calm),
+            Parameter::new("joining", time(self.joining)),
+            Parameter::new("lookup_interval", time(self.lookup_interval)),
+            Parameter::new("request_interval", time(self.request_interval)),
+            Parameter::new("update_interval", time(self.update_interval)),
+            Parameter::new("churn", self.churn),
+            Parameter::new("rolling", self.rolling),
+            Parameter::new("partitions", self.partitions),
+            Parameter::new("faults", FaultList(self.faults)),
+            Parameter::new("checks", self.checks),
+            Parameter::new("sharing", self.sharing),
+        ]
+    }
+
+    /// The values in a run of a scenario that declares [`parameters`](Self::parameters).
+    ///
+    /// # Errors
+    /// Rejects the run if one makes no sense.
+    pub fn read<L: Launch>(sim: &mut Sim<L>) -> Outcome<Network> {
+        let network = Network {
+            nodes: sim.param("nodes")?,
+            bootnodes: sim.param("bootnodes")?,
+            duration: sim.duration_param("duration")?,
+            calm: sim.param("calm")?,
+            joining: sim.duration_param("joining")?,
+            lookup_interval: sim.duration_param("lookup_interval")?,
+            request_interval: sim.duration_param("request_interval")?,
+            update_interval: sim.duration_param("update_interval")?,
+            churn: sim.param("churn")?,
+            rolling: sim.param("rolling")?,
+            partitions: sim.param("partitions")?,
+            faults: sim.param::<FaultList>("faults")?.0,
+            checks: sim.param("checks")?,
+            sharing: sim.param("sharing")?,
+        };
+        Ok(network)
+    }
+
+    /// Why these values cannot be run, if they cannot.
+    pub(super) fn objection(&self) -> Option<String> {
+        let percentages = [("calm", self.calm), ("churn", self.churn), ("rolling", self.rolling)];
+        let intervals = [self.lookup_interval, self.request_interval, self.update_interval];
+        let each =
+            intervals.iter().filter_map(|interval| self.duration.as_nanos().checked_div(interval.as_nanos()));
+        let prompts = (each.sum::<u128>() + u128::from(self.partitions)).saturating_mul(self.nodes.into());
+        if !(2..=NODES_MAX).contains(&self.nodes) {
+            Some(format!("`nodes` must be from 2 to {NODES_MAX}, not {}", self.nodes))
+        } else if !(secs(1)..=secs(86_400)).contains(&self.duration) {
+            Some("`duration` must be from 1s to 24h".into())
+        } else if let Some((name, value)) = percentages.into_iter().find(|&(_, value)| value > 100) {
+            Some(format!("`{name}` is a percentage, and cannot be {value}"))
+        } else if prompts > PROMPTS_MAX {
+            Some(format!(
+                "the workload would have {prompts} steps, and the limit is {PROMPTS_MAX}; \
+                 use fewer nodes, a shorter `duration` or longer intervals"
+            ))
+        } else {
+            None
+        }
+    }
+}
+
+/// Faults as a parameter.
+struct FaultList(Faults);
+
+fn names(faults: Faults) -> String {
+    faults.iter_names().map(|(name, _)| name.to_lowercase()).collect::<Vec<_>>().join(",")
+}
+
+impl std::fmt::Display for FaultList {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self.0 {
+            faults if faults.is_all() => f.pad("all"),
+            faults if faults.is_empty() => f.pad("none"),
+            faults => f.pad(&names(faults)),
+        }
+    }
+}
+
+impl std::str::FromStr for FaultList {
+    type Err = String;
+
+    fn from_str(list: &str) -> Result<FaultList, String> {
+        let named = |name| match name {
+            "all" => Ok(Faults::all()),
+            "none" => Ok(Faults::empty()),
+            _ => Faults::from_name(&name.to_uppercase()).ok_or_else(|| {
+                format!("there is no fault `{name}`; choose `all`, `none`, or from {}", names(Faults::all()))
+            }),
+        };
+        list.split(',').map(str::trim).map(named).collect::<Result<_, _>>().map(FaultList)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_set_of_faults_reads_back() {
+        for faults in (0..=Faults::all().bits()).map(Faults::from_bits_truncate) {
+            assert_eq!(FaultList(faults).to_string().parse::<FaultList>().unwrap().0, faults);
+        }
+        assert!("drop,restrat".parse::<FaultList>().is_err_and(|error| error.contains("`restrat`")));
+    }
+
+    #[test]
+    fn senseless_values_are_refused_by_name() {
+        let objection = |network: Network| network.objection().unwrap_or_default();
+        assert_eq!([Network::STOCK, Network::STORM].map(objection), ["", ""]);
+        assert!(objection(Network { nodes: 1, ..Network::STOCK }).contains("`nodes`"));
+        assert!(objection(Network { duration: Duration::MAX, ..Network::STOCK }).contains("`duration`"));
+        assert!(objection(Network { churn: 101, ..Network::STOCK }).contains("`churn`"));
+        assert!(
+            objection(Network { request_interval: Duration::from_nanos(1), ..Network::STOCK })
+                .contains("limit")
+        );
+    }
+}

@@ -1,0 +1,116 @@
+//! What the prompts in a schedule mean to a discovery node.
+//!
+//! A prompt names nodes, never their records, and becomes a command only when it fires. It therefore keeps its meaning
+//! when the shrinker removes the restarts and updates before it, or the nodes that it mentions.
+
+use super::kit::{DiscoveryNode, Shared};
+use seedbed_node::discovery::{Command, Event, PAYLOAD_LIMIT, PeerId, Query, Ticket};
+use seedbed_sim::{Dice, NodeId, Prompt, Prompter, StandIn, View};
+use serde::{Deserialize, Serialize};
+
+/// The ticket of every prompted command. A script's tickets count up from 1.
+const PROMPTED: Ticket = Ticket(0);
+
+/// The request in a prompt. Artifacts store its encoding, so new variants go at the end.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Errand {
+    /// Ask this of the prompt's peer.
+    Ask(Query),
+    /// Look up the point that this number stands for.
+    LookUpKey(u32),
+    LookUpNode(NodeId),
+    /// Publish a record with `length` bytes of `fill`.
+    Update {
+        length: u8,
+        fill: u8,
+    },
+    /// Store the peer's present record.
+    LearnPeer,
+    /// Store the first records of these nodes, which need not take part. It is one decision however long the list is.
+    Learn(Vec<NodeId>),
+}
+
+impl Errand {
+    pub fn prompt(&self, node: NodeId, peer: Option<NodeId>) -> Prompt {
+        Prompt { node, peer, request: postcard::to_stdvec(self).expect("an errand can be encoded") }
+    }
+
+    /// A request of any kind: mostly for the far buckets, which are the fullest and give split replies.
+    pub fn any_request(dice: &mut Dice) -> Errand {
+        Errand::Ask(match dice.below(16) {
+            0..3 => Query::Ping,
+            3 => Query::Talk,
+            4 => Query::FindNodes(vec![dice.below(257) as u16]),
+            _ => {
+                // A different order gives a different answer, so a reply that goes astray shows.
+                let mut distances = vec![256, 255, 254];
+                dice.shuffle(&mut distances);
+                Query::FindNodes(distances)
+            }
+        })
+    }
+
+    pub fn any_update(dice: &mut Dice) -> Errand {
+        let longest = if dice.chance(1, 4) { PAYLOAD_LIMIT as u64 } else { 4 };
+        Errand::Update { length: 1 + dice.below(longest) as u8, fill: dice.bits() as u8 }
+    }
+}
+
+pub(super) struct Prompts(pub Shared);
+
+impl<L: DiscoveryNode> Prompter<L> for Prompts {
+    fn command(&self, prompt: &Prompt, _: View<'_>) -> Option<Command> {
+        let state = &mut *self.0.borrow_mut();
+        let peer = prompt.peer.filter(|&peer| peer != prompt.node);
+        Some(match postcard::from_bytes(&prompt.request).ok()? {
+            Errand::Ask(query) => Command::Request { ticket: PROMPTED, to: state.record(peer?)?, query },
+            Errand::LookUpKey(key) => {
+                Command::Lookup { ticket: PROMPTED, target: PeerId(Dice::new(key.into(), "key").bytes()) }
+            }
+            Errand::LookUpNode(node) => Command::Lookup { ticket: PROMPTED, target: state.record(node)?.id },
+            Errand::Update { length, fill } => {
+                Command::UpdateRecord(vec![fill; PAYLOAD_LIMIT.min(length.into())])
+            }
+            Errand::LearnPeer => Command::Learn(vec![state.record(peer?)?]),
+            Errand::Learn(nodes) => {
+                Command::Learn(nodes.into_iter().filter_map(|node| state.roster.first_record(node)).collect())
+            }
+        })
+    }
+
+    fn invent(&self, node: NodeId, peer: Option<NodeId>, draw: u64, _: View<'_>) -> Option<Vec<u8>> {
+        let dice = &mut Dice::new(draw, "errand");
+        let errand = match peer {
+            Some(_) => Errand::any_request(dice),
+            // A lookup costs as much as twenty requests.
+            None if dice.chance(1, 8) => Errand::LookUpKey(dice.bits() as u32),
+            None => Errand::any_update(dice),
+        };
+        Some(errand.prompt(node, peer).request)
+    }
+
+    fn stand_in(&self, node: NodeId, event: &Event, _: View<'_>) -> Option<StandIn> {
+        let state = self.0.borrow();
+        let world = &state.judge.world;
+        match event {
+            Event::RequestStarted { peer, query, .. } => {
+                Some(StandIn::Request(Errand::Ask(query.clone()).prompt(node, Some(state.owner(*peer)?))))
+            }
+            Event::Answered { peer: asker, records, .. } => {
+                let others = records.iter().map(|record| record.peer()).filter(|peer| peer != asker);
+                let nodes: Vec<_> =
+                    others.filter_map(|peer| state.owner(peer)).filter(|&peer| peer != node).collect();
+                (!nodes.is_empty()).then(|| StandIn::Setup(Errand::Learn(nodes).prompt(node, None)))
+            }
+            // What a node hears from the peer itself, their conversation brings back anyway.
+            Event::Stored { peer, seq, .. } => {
+                let peer = world
+                    .node_of(*peer)
+                    .filter(|&peer| world.handled_by(node).is_none_or(|h| h.from != peer))?;
+                (world[peer].record.as_ref()?.seq == *seq)
+                    .then(|| StandIn::Setup(Errand::LearnPeer.prompt(node, Some(peer))))
+            }
+            _ => None,
+        }
+    }
+}

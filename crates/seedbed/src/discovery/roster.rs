@@ -1,0 +1,62 @@
+//! Who each declared node is, whether or not the schedule leaves it out.
+//!
+//! An identity depends only on the seed and the node's id, so it survives shrinking. Keys and records cost real
+//! cryptography, and are made only when something asks for them.
+
+use super::world::PerNode;
+use rustc_hash::FxHashMap;
+use seedbed_node::discovery::{Identity, PAYLOAD_LIMIT, PeerTag, Record};
+use seedbed_sim::{Dice, NodeId};
+use std::net::SocketAddr;
+
+/// Makes a node's first record; see `DiscoveryConfig::first_record`.
+pub(super) type Signer = fn(&Identity, SocketAddr) -> Record;
+
+struct Seat {
+    signer: Signer,
+    first_addr: SocketAddr,
+    first_record: Option<Record>,
+}
+
+pub(super) struct Roster {
+    dice: Dice,
+    seats: PerNode<Option<Seat>>,
+    /// The owners of the records made so far.
+    owners: FxHashMap<PeerTag, NodeId>,
+}
+
+/// A random identity. One in four has a padded record, so that replies split in different places.
+pub(super) fn identity(mut dice: Dice) -> Identity {
+    let secret = dice.bytes();
+    let padding = if dice.chance(1, 4) { dice.below(PAYLOAD_LIMIT as u64 + 1) } else { 0 };
+    Identity { secret, payload: vec![0; padding as usize] }
+}
+
+impl Roster {
+    pub fn new(dice: Dice) -> Roster {
+        Roster { dice, seats: PerNode::default(), owners: FxHashMap::default() }
+    }
+
+    pub fn seat(&mut self, node: NodeId, first_addr: SocketAddr, signer: Signer) {
+        *self.seats.get_mut(node) = Some(Seat { signer, first_addr, first_record: None });
+    }
+
+    pub fn identity(&self, node: NodeId) -> Identity {
+        identity(self.dice.fork(node.0.into()))
+    }
+
+    /// The oldest record that the node can have, or `None` if it is not a discovery node.
+    pub fn first_record(&mut self, node: NodeId) -> Option<Record> {
+        self.seats.get(node)?.as_ref()?;
+        let identity = self.identity(node);
+        let seat = self.seats.get_mut(node).as_mut()?;
+        let record = seat.first_record.get_or_insert_with(|| (seat.signer)(&identity, seat.first_addr));
+        self.owners.insert(record.id.tag(), node);
+        Some(record.clone())
+    }
+
+    /// The node whose first record, already made, has this id.
+    pub fn owner(&self, peer: PeerTag) -> Option<NodeId> {
+        self.owners.get(&peer).copied()
+    }
+}

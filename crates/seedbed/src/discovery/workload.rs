@@ -1,0 +1,173 @@
+//! What the stock scenario declares: lookups, requests, record updates, churn, a rolling restart and partitions.
+//!
+//! This is ordinary life, and aims at no race; aiming is the strategy's job.
+
+use super::parameters::Network;
+use super::prompts::Errand;
+use seedbed_node::{VirtualTime, millis, secs};
+use seedbed_sim::{Action, Dice, NodeId};
+use std::ops::Range;
+use std::time::Duration;
+
+/// How many different keys are looked up.
+const KEYS: usize = 1000;
+const CHURN_DOWNTIME: Range<Duration> = millis(100)..secs(10);
+const ROLLING_DOWNTIME: Range<Duration> = millis(10)..millis(500);
+const PARTITION_LENGTH: Range<Duration> = secs(1)..secs(20);
+
+type Declare<'a> = dyn FnMut(VirtualTime, Action) + 'a;
+
+/// Ranks from 0, each as likely as 1 / (rank + 1).
+struct Zipf {
+    cumulative: Vec<u64>,
+}
+
+impl Zipf {
+    fn new(ranks: usize) -> Zipf {
+        let sums = (1..=ranks as u64).scan(0, |sum, rank| {
+            *sum += (1 << 40) / rank;
+            Some(*sum)
+        });
+        Zipf { cumulative: sums.collect() }
+    }
+
+    fn draw(&self, dice: &mut Dice) -> usize {
+        let point = dice.below(self.cumulative[self.cumulative.len() - 1]);
+        self.cumulative.partition_point(|&sum| sum <= point)
+    }
+}
+
+pub(super) struct Workload<'a> {
+    pub network: &'a Network,
+    /// The nodes that take part, and when each first boots.
+    pub nodes: &'a [(NodeId, VirtualTime)],
+    pub begin: VirtualTime,
+    /// Every fault declared here is over by then.
+    pub last_fault: VirtualTime,
+    pub dice: Dice,
+}
+
+impl Workload<'_> {
+    pub fn declare(mut self, declare: &mut Declare<'_>) {
+        if self.nodes.is_empty() {
+            return;
+        }
+        self.errands(declare);
+        if self.begin < self.last_fault {
+            self.churn(declare);
+            self.rolling_restart(declare);
+            (0..self.network.partitions).for_each(|_| self.partition(declare));
+        }
+    }
+
+    fn errands(&mut self, declare: &mut Declare<'_>) {
+        let (keys, neighbours) = (Zipf::new(KEYS), Zipf::new(self.nodes.len().div_ceil(2)));
+        let (network, count) = (self.network, self.nodes.len());
+        for (place, &(node, start)) in self.nodes.iter().enumerate() {
+            for at in self.moments(start, network.lookup_interval) {
+                let errand = match self.dice.below(8) {
+                    0 => Errand::LookUpNode(node),
+                    1 => Errand::LookUpNode(self.nodes[self.dice.below(count as u64) as usize].0),
+                    _ => Errand::LookUpKey(keys.draw(&mut self.dice) as u32),
+                };
+                declare(at, Action::Prompt(errand.prompt(node, None)));
+            }
+            for at in self.moments(start, network.request_interval) {
+                // Favourites are neighbours on a ring, so that liking is mutual and some links stay busy.
+                let step = 1 + neighbours.draw(&mut self.dice);
+                let peer =
+                    self.nodes[(place + if self.dice.chance(1, 2) { step } else { count - step }) % count].0;
+                declare(at, Action::Prompt(Errand::any_request(&mut self.dice).prompt(node, Some(peer))));
+            }
+            for at in self.moments(start, network.update_interval) {
+                declare(at, Action::Prompt(Errand::any_update(&mut self.dice).prompt(node, None)));
+            }
+        }
+    }
+
+    /// Times from `start` to the end of the run, `interval` apart on average.
+    fn moments(&mut self, start: VirtualTime, interval: Duration) -> Vec<VirtualTime> {
+        let (end, gap) = (self.begin + self.network.duration, Duration::ZERO..interval.saturating_mul(2));
+        let times = std::iter::successors(Some(start), |&at| Some(at + self.dice.duration(gap.clone())));
+        times.skip(1).take_while(|&at| at < end && !interval.is_zero()).collect()
+    }
+
+    /// The start and length of a fault, which comes after `earliest`.
+    fn outage(&mut self, earliest: VirtualTime, length: Range<Duration>) -> (VirtualTime, Duration) {
+        let at = earliest + self.dice.duration(Duration::ZERO..self.last_fault - earliest);
+        (at, self.dice.spread(length).min(self.last_fault - at))
+    }
+
+    /// The three quarters of the churn that are not late joins: leaving, losing the disk and moving.
+    fn churn(&mut self, declare: &mut Declare<'_>) {
+        for &(node, start) in self.nodes {
+            if start < self.last_fault && self.dice.chance(3 * u64::from(self.network.churn), 400) {
+                let ((at, downtime), way) = (self.outage(start, CHURN_DOWNTIME), self.dice.below(3));
+                let downtime = (way != 0).then_some(downtime);
+                declare(at, Action::Restart { node, downtime, wiped: way == 1, moved: way == 2 });
+            }
+        }
+    }
+
+    /// One wave, which takes at most a quarter of the time in which faults occur.
+    fn rolling_restart(&mut self, declare: &mut Declare<'_>) {
+        let mut wave = self.shuffled();
+        wave.truncate(wave.len() * self.network.rolling as usize / 100);
+        let quarter = (self.last_fault - self.begin) / 4;
+        let gap = ROLLING_DOWNTIME.end.min(quarter / (wave.len() as u32 + 1));
+        let first = self.begin + self.dice.duration(quarter..3 * quarter);
+        for (place, node) in (0..).zip(wave) {
+            let at = first + place * gap;
+            let downtime = Some(self.dice.spread(ROLLING_DOWNTIME).min(self.last_fault - at));
+            declare(at, Action::Restart { node, downtime, wiped: false, moved: false });
+        }
+    }
+
+    fn partition(&mut self, declare: &mut Declare<'_>) {
+        let mut from = self.shuffled();
+        let to = from.split_off(1 + self.dice.below(from.len().div_ceil(2) as u64) as usize);
+        let (at, duration) = self.outage(self.begin, PARTITION_LENGTH);
+        declare(at, Action::Partition { from, to, one_way: self.dice.chance(1, 4), duration });
+    }
+
+    fn shuffled(&mut self) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.nodes.iter().map(|&(node, _)| node).collect();
+        self.dice.shuffle(&mut nodes);
+        nodes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_rank_is_ten_times_as_likely_as_the_tenth() {
+        let (zipf, mut dice, mut counts) = (Zipf::new(10), Dice::new(1, "test"), [0; 10]);
+        (0..100_000).for_each(|_| counts[zipf.draw(&mut dice)] += 1);
+        assert!((9 * counts[9]..11 * counts[9]).contains(&counts[0]), "{counts:?}");
+    }
+
+    #[test]
+    fn every_declared_fault_is_over_before_the_calm_whoever_takes_part() {
+        let network = &Network { churn: 100, rolling: 100, partitions: 5, ..Network::STOCK };
+        let (begin, last_fault) = (VirtualTime::ZERO, VirtualTime::ZERO + secs(5));
+        let mut faults = 0;
+        for count in 0..40 {
+            let nodes: Vec<_> =
+                (0..count).map(|index| (NodeId(3 * index), begin + millis(200) * index)).collect();
+            let workload =
+                Workload { network, nodes: &nodes, begin, last_fault, dice: Dice::new(count.into(), "test") };
+            workload.declare(&mut |at, action| {
+                let length = match action {
+                    Action::Prompt(_) => return assert!(at < begin + network.duration),
+                    Action::Restart { downtime, .. } => downtime.unwrap_or_default(),
+                    Action::Pause { duration, .. } | Action::Partition { duration, .. } => duration,
+                };
+                assert!(at + length <= last_fault);
+                faults += 1;
+            });
+        }
+        assert!(faults > 1000);
+    }
+}

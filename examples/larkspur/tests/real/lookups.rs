@@ -1,6 +1,5 @@
 //! Copies of the node find each other.
 
-use larkspur::Larkspur;
 use seedbed_node::discovery::{Command, DiscoveryConfig, Event};
 
 use crate::running::{Running, identity, wait};

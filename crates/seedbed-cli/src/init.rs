@@ -49,8 +49,13 @@ impl Args {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
         let package = Package::find(self.package.as_deref())?;
         let root = package.directory();
-        if let Some(taken) = FILES.iter().map(|(name, _)| *name).chain([RIVAL]).find(|name| root.join(name).exists()) {
-            return Err(BadInput(format!("{taken} exists already, so nothing was changed; move it to start afresh")).into());
+        if let Some(taken) =
+            FILES.iter().map(|(name, _)| *name).chain([RIVAL]).find(|name| root.join(name).exists())
+        {
+            return Err(BadInput(format!(
+                "{taken} exists already, so nothing was changed; move it to start afresh"
+            ))
+            .into());
         }
         let source = match (self.git, self.path) {
             (Some(url), _) => vec!["seedbed".into(), "--git".into(), url.into()],
@@ -76,7 +81,8 @@ fn add_dev_dependency(package: &Package, arguments: &[OsString]) -> anyhow::Resu
     if cargo.status().context("cannot start cargo")?.success() {
         return Ok(());
     }
-    Err(BadInput("cargo could not add the dependency; say where seedbed is with --git or --path".into()).into())
+    Err(BadInput("cargo could not add the dependency; say where seedbed is with --git or --path".into())
+        .into())
 }
 
 /// The arguments of `cargo add` for the source of this executable.
@@ -91,7 +97,8 @@ fn installed_from() -> Result<Vec<OsString>, BadInput> {
 /// What `cargo install` noted about this executable, such as `seedbed-cli 0.1.0 (git+URL#COMMIT)`.
 fn installation_record() -> Option<String> {
     let root = env::current_exe().ok()?.parent()?.parent()?.to_owned();
-    let records: serde_json::Value = serde_json::from_slice(&fs::read(root.join(".crates2.json")).ok()?).ok()?;
+    let records: serde_json::Value =
+        serde_json::from_slice(&fs::read(root.join(".crates2.json")).ok()?).ok()?;
     let ours = concat!(env!("CARGO_PKG_NAME"), " ");
     records["installs"].as_object()?.keys().find(|record| record.starts_with(ours)).cloned()
 }

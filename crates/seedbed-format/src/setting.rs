@@ -45,6 +45,9 @@ impl Seeds {
 
     /// Reads one seed: `17`, `40_000` or `0x2a`.
     pub fn parse_one(text: &str) -> Result<u64, SettingError> {
+        if split_range(text).is_some() {
+            return Err(SettingError(format!("`{text}` is several seeds; use --seeds or SEEDBED_SEEDS")));
+        }
         whole_number(text).ok_or_else(|| {
             SettingError(format!("`{text}` is not a seed; write a whole number from 0 to {}", u64::MAX))
         })

@@ -41,7 +41,10 @@ fn check_signature(ItemFn { sig, .. }: &ItemFn) -> Result<()> {
         return Err(Error::new(keyword.span, "a scenario is not async: its waits let virtual time pass"));
     }
     if sig.inputs.len() != 1 || sig.generics.type_params().next().is_some() {
-        return Err(Error::new(sig.span(), "a scenario looks like `fn name(sim: &mut Sim<MyNode>) -> Outcome`"));
+        return Err(Error::new(
+            sig.span(),
+            "a scenario looks like `fn name(sim: &mut Sim<MyNode>) -> Outcome`",
+        ));
     }
     Ok(())
 }
@@ -57,7 +60,9 @@ fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
         Some(name) => quote!(::seedbed::Strategy::#name),
         None => quote!(::core::default::Default::default()),
     };
-    let fails = options.fails.map_or(quote!(::core::option::Option::None), |check| quote!(::core::option::Option::Some(#check)));
+    let fails = options
+        .fails
+        .map_or(quote!(::core::option::Option::None), |check| quote!(::core::option::Option::Some(#check)));
     Ok(quote! {
         #[::core::prelude::v1::test]
         #(#attributes)*
@@ -72,7 +77,10 @@ fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
 /// The function stays as it is. Its only test tries its kept regressions.
 fn as_scenario(options: Options, function: ItemFn) -> Result<Tokens> {
     if let Some(span) = options.only_for_tests {
-        return Err(Error::new(span, "this applies to `#[seedbed::test]`; commands and suites choose it for a scenario"));
+        return Err(Error::new(
+            span,
+            "this applies to `#[seedbed::test]`; commands and suites choose it for a scenario",
+        ));
     }
     let (registration, test) = (register(&options, &function), describe(&options));
     let regressions = format_ident!("kept_regressions_of_{}", function.sig.ident.unraw());
@@ -99,7 +107,8 @@ fn describe(Options { name, .. }: &Options) -> Tokens {
 fn register(Options { name, faults, parameters, inherited, .. }: &Options, function: &ItemFn) -> Tokens {
     let ident = &function.sig.ident;
     let body = quote_spanned!(function.sig.span()=> |stage| stage.play(#ident));
-    let (names, defaults): (Vec<_>, Vec<_>) = parameters.iter().map(|(name, default)| (name, default)).unzip();
+    let (names, defaults): (Vec<_>, Vec<_>) =
+        parameters.iter().map(|(name, default)| (name, default)).unzip();
     quote! {
         ::seedbed::harness::register!(::seedbed::Scenario {
             name: #name,

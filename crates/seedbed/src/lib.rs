@@ -1,3 +1,94 @@
 //! Deterministic simulation tests for peer-to-peer nodes.
+//!
+//! A [`Node`] is a state machine that reaches the world through its [`Context`]. A scenario starts
+//! nodes in a [`Sim`], acts, waits and checks, while a seeded scheduler decides what becomes of every
+//! datagram. A failure is replayed, shrunk, and printed with the commands that show it again.
+//!
+//! ```
+//! use seedbed::prelude::*;
+//! use std::net::SocketAddr;
+//!
+//! /// Greets the address that it is given, and reports each greeting that it hears.
+//! struct Greeter;
+//!
+//! impl Node for Greeter {
+//!     type Config = ();
+//!     type Command = SocketAddr;
+//!     type Event = String;
+//!
+//!     fn boot(_: &(), _: &mut Context<String>) -> Self {
+//!         Greeter
+//!     }
+//!
+//!     fn on_command(&mut self, cx: &mut Context<String>, peer: SocketAddr) {
+//!         cx.send(peer, b"hello", Label::NONE);
+//!     }
+//!
+//!     fn on_datagram(&mut self, cx: &mut Context<String>, _: SocketAddr, payload: &[u8]) {
+//!         cx.emit(&String::from_utf8_lossy(payload).into_owned());
+//!     }
+//! }
+//!
+//! #[seedbed::scenario(faults = [delay, duplicate])]
+//! fn a_greeting_arrives(sim: &mut Sim<Greeter>) -> Outcome {
+//!     let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+//!     sim.command(ada, sim.view().address(bob));
+//!     sim.wait(event!(text if text == "hello").on(bob)).within(secs(3))?;
+//!     Ok(())
+//! }
+//! # fn main() {}
+//! ```
+//!
+//! With [`#[seedbed::test]`](macro@test) in place of [`#[seedbed::scenario]`](macro@scenario),
+//! `cargo test` runs it. [`discovery`] has a stock scenario and checks for discovery protocols, and
+//! [`Tokio`] hosts unmodified tokio code.
 
 pub mod discovery;
+#[doc(hidden)]
+pub mod harness;
+
+pub use seedbed_format::Strategy;
+pub use seedbed_host::{Classifier, Link, Private, Tokio, TokioNode};
+pub use seedbed_node::{Context, Kind, Message, Node, TimerId, VirtualTime, kinds, micros, millis, secs};
+pub use seedbed_sim::*;
+
+/// Registers a scenario for `seedbed run` and suites, but not for `cargo test`: a storm, say.
+///
+/// It takes the `faults`, `params` and `name` of [`#[seedbed::test]`](macro@test). The function stays
+/// callable. `cargo test` tries only the scenario's kept regressions, as `kept_regressions_of_NAME`.
+pub use seedbed_macros::scenario;
+
+/// Makes `fn name(sim: &mut Sim<MyNode>) -> Outcome` a test, for `cargo test` and nextest, and a
+/// scenario, for `seedbed run` and suites.
+///
+/// The test tries the scenario's kept regressions, and then its seeds in order, up to the first that
+/// does not pass. It is red if a run fails, diverges or never finishes, or if a `sometimes` holds
+/// for no seed. Artifacts go to `target/seedbed/`.
+///
+/// | Option | Meaning | Default |
+/// | --- | --- | --- |
+/// | `seeds = 200`, `seeds = 50..60` | How many seeds, or which | 100 |
+/// | `faults = [drop, reorder]`, `faults = all` | The [`Faults`] that the strategy may use | None |
+/// | `strategy = pct` | The [`Strategy`] | `guided` |
+/// | `params(nodes = 50, duration = "60s")` | Parameters and their defaults, for [`Sim::param`] | None |
+/// | `params(nodes = 8, ..list())` | Also those of a `Vec<Parameter>`; a named default wins | |
+/// | `name = "joins"` | What commands and suites call it | The function's name |
+/// | `fails = "reply-whole"` | Green only if a seed fails this check, which shows that it can | |
+///
+/// | Variable | Meaning |
+/// | --- | --- |
+/// | `SEEDBED_SEED=137` | Only this seed, without regressions and `sometimes` |
+/// | `SEEDBED_SEEDS=5000`, `SEEDBED_SEEDS=100..200` | These seeds in place of the declared ones |
+/// | `SEEDBED_JOBS=16` | How many seeds of one test run at once; by default up to 4 |
+/// | `RUST_LOG=debug` | Print the nodes' `tracing` events |
+pub use seedbed_macros::test;
+
+/// What a node and its scenarios usually need.
+///
+/// Import this, not `seedbed::*`, whose `test` would clash with the language's own.
+pub mod prelude {
+    pub use crate::{
+        Condition, Context, Faults, Label, Node, NodeId, Outcome, Packets, Sim, VirtualTime, delivered,
+        event, kinds, micros, millis, packet, published, secs, sent,
+    };
+}

@@ -1,0 +1,67 @@
+//! What the tests of one process have in common: the executable, and the `SEEDBED_` variables.
+
+use std::env;
+use std::fmt::Display;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::thread;
+
+use seedbed_format::{Seeds, suggest};
+use seedbed_runner::{Build, Options, Runner};
+
+use super::warn;
+
+const SEED: &str = "SEEDBED_SEED";
+const SEEDS: &str = "SEEDBED_SEEDS";
+const JOBS: &str = "SEEDBED_JOBS";
+
+/// The test runner already runs a test per core, so one test does not take them all.
+const JOBS_DEFAULT_MAX: NonZeroUsize = NonZeroUsize::new(4).unwrap();
+
+pub(super) struct Environment {
+    pub build: Build,
+    pub package_directory: PathBuf,
+    /// Where artifacts go.
+    pub out: PathBuf,
+    pub seed: Option<u64>,
+    pub seeds: Option<Seeds>,
+    pub jobs: NonZeroUsize,
+}
+
+impl Environment {
+    /// Reads it once, so that the executable is hashed once and each warning is given once.
+    pub fn get() -> Result<&'static Self, &'static String> {
+        static ENVIRONMENT: OnceLock<Result<Environment, String>> = OnceLock::new();
+        ENVIRONMENT.get_or_init(|| Self::read().map_err(|error| error.to_string())).as_ref()
+    }
+
+    fn read() -> Result<Self, Box<dyn std::error::Error>> {
+        for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
+            if name.starts_with("SEEDBED_") && ![SEED, SEEDS, JOBS].contains(&name.as_str()) {
+                warn(&format!("warning: tests do not read {name}; {}", suggest(&name, [SEED, SEEDS, JOBS])));
+            }
+        }
+        let executable = env::current_exe()?;
+        let build = Build::open(&executable)?;
+        Runner::start(&build, Options::default())?.warnings().for_each(|warning| warn(&warning));
+        // Cargo marks its target directory as a cache.
+        let target = executable.ancestors().find(|directory| directory.join("CACHEDIR.TAG").exists());
+        let cores = thread::available_parallelism()?;
+        Ok(Self {
+            out: target.unwrap_or(Path::new("target")).join("seedbed"),
+            build,
+            package_directory: env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default().into(),
+            seed: variable(SEED, Seeds::parse_one)?,
+            seeds: variable(SEEDS, str::parse)?,
+            jobs: variable(JOBS, str::parse)?.unwrap_or(cores.min(JOBS_DEFAULT_MAX)),
+        })
+    }
+}
+
+/// An empty variable counts as unset, since that is how CI systems pass an input that was left out.
+fn variable<T, E: Display>(name: &str, parse: fn(&str) -> Result<T, E>) -> Result<Option<T>, String> {
+    let text = env::var_os(name).filter(|text| !text.is_empty());
+    text.map(|text| parse(text.to_string_lossy().trim()).map_err(|error| format!("{name}: {error}")))
+        .transpose()
+}

@@ -1,0 +1,191 @@
+//! What the attributes expand to. This is not part of the stable interface.
+//!
+//! A test never simulates anything in its own process. It starts its own executable again as a
+//! build, and drives that just as `seedbed run` would. Tests therefore share no state, under
+//! `cargo test`'s threads or nextest's processes.
+
+mod environment;
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::ops::Range;
+
+use seedbed_format::{Outcome, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
+use seedbed_report::{Saved, Tally, shell_word, story};
+use seedbed_runner::{Adapted, Error, Jobs, Judged, Options, Regressions, Runner};
+
+use environment::Environment;
+pub use seedbed_host::register;
+
+/// The seeds of a test that names none.
+pub const SEEDS_DEFAULT: Range<u64> = 0..100;
+
+/// Joins lists of parameters. A later one of the same name replaces the default of the earlier.
+pub fn parameters<const N: usize>(lists: [Vec<Parameter>; N]) -> Vec<Parameter> {
+    let mut joined: Vec<Parameter> = Vec::new();
+    for parameter in lists.into_iter().flatten() {
+        match joined.iter_mut().find(|earlier| earlier.name == parameter.name) {
+            Some(earlier) => *earlier = parameter,
+            None => joined.push(parameter),
+        }
+    }
+    joined
+}
+
+/// A registered scenario, seen from `cargo test`.
+#[derive(Clone, Copy, Debug)]
+pub struct Test {
+    /// The scenario's name.
+    pub scenario: &'static str,
+    /// The package that holds it.
+    pub package: Option<&'static str>,
+    /// Whether it was compiled without debug assertions.
+    pub release: bool,
+}
+
+/// Why a test is red, as it is shown.
+struct Red(String);
+
+impl<E: std::error::Error> From<E> for Red {
+    fn from(error: E) -> Self {
+        Self(format!("error: {error}"))
+    }
+}
+
+impl Test {
+    /// Tries the kept regressions and then the seeds. With `fails`, expects a seed to fail that check.
+    /// `path` is the test function's, starting with its crate.
+    pub fn run(self, path: &str, seeds: Range<u64>, strategy: Strategy, fails: Option<&str>) {
+        conclude(|environment| {
+            let declared =
+                Seeds::new(seeds).ok_or_else(|| Red("error: a test needs at least one seed".into()))?;
+            let seeds = environment.seed.map(Seeds::only).or(environment.seeds).unwrap_or(declared);
+            match fails {
+                // The declared seeds are the claim being tested, so the environment cannot change them.
+                Some(check) => self.expect(check, self.explore(environment, declared, strategy)?.1),
+                None => {
+                    if environment.seed.is_none() {
+                        self.try_regressions(environment)?;
+                    }
+                    let (tally, stopped_at) = self.explore(environment, seeds, strategy)?;
+                    self.judge(environment, path, &tally, stopped_at)
+                }
+            }
+        });
+    }
+
+    /// Tries the kept regressions only.
+    pub fn run_regressions(self) {
+        conclude(|environment| self.try_regressions(environment));
+    }
+
+    fn try_regressions(self, environment: &Environment) -> Result<(), Red> {
+        let mut kept = Regressions::of(&environment.package_directory).load()?;
+        kept.retain(|(_, trace)| trace.run.scenario == self.scenario);
+        for (file, trace) in kept {
+            let mut runner = Runner::start(&environment.build, Options::from_environment())?;
+            let name = file.display();
+            let why_stale = match runner.adapt(&trace, Which::Shrunk, &BTreeMap::new()) {
+                Ok(Adapted::Pass(_)) => continue,
+                Ok(Adapted::Stale(ending)) => format!("{} of its decisions found no event", ending.unmatched),
+                Err(Error::Input(reason)) => reason,
+                Ok(Adapted::Fail(_, again)) => {
+                    let story = self.tell(environment, &again)?;
+                    return Err(Red(format!("The kept regression {name} is back.\n\n{story}")));
+                }
+                Err(error) => return Err(Red(format!("error: the kept regression {name}: {error}"))),
+            };
+            warn(&format!(
+                "warning: the kept regression {name} is stale: {why_stale}, so it may no longer force its \
+                 race. Keep a fresh failure in its place, or delete it."
+            ));
+        }
+        Ok(())
+    }
+
+    /// Runs seeds in order, up to the first that does not pass.
+    fn explore(
+        self,
+        environment: &Environment,
+        seeds: Seeds,
+        strategy: Strategy,
+    ) -> Result<(Tally, Option<Judged>), Red> {
+        let plan = Plan::new(vec![Series { strategy, ..Series::new(self.scenario, seeds) }])?;
+        let (mut tally, mut stopped_at) = (Tally::new(plan.len()), None);
+        let jobs = Jobs { count: environment.jobs, fail_fast: true };
+        jobs.execute(&environment.build, &Options::from_environment(), &plan, |number, judged| {
+            tally.record(Saved { number, run: &judged.trace.run, verdict: &judged.verdict, artifact: None });
+            stopped_at = Some(judged).filter(|judged| judged.verdict.outcome != Outcome::Pass);
+            Ok::<_, Error>(())
+        })?;
+        Ok((tally, stopped_at))
+    }
+
+    fn judge(
+        self,
+        environment: &Environment,
+        path: &str,
+        tally: &Tally,
+        stopped_at: Option<Judged>,
+    ) -> Result<(), Red> {
+        if let Some(Judged { trace, .. }) = stopped_at {
+            let (story, rerun) = (self.tell(environment, &trace)?, self.rerun(path, trace.run.seed));
+            return Err(Red(format!(
+                "{story}  rerun     {rerun}\n\nEarlier seeds that passed: {}",
+                tally.totals().pass
+            )));
+        }
+        // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
+        let unmet = tally.unmet().into_iter().filter(|_| environment.seed.is_none());
+        let unmet: Vec<_> =
+            unmet.map(|(_, name)| format!("FAIL sometimes {name:?} held in no run")).collect();
+        if unmet.is_empty() {
+            Ok(())
+        } else {
+            Err(Red(format!("{}\n{}", unmet.join("\n"), tally.headline())))
+        }
+    }
+
+    fn expect(self, check: &str, stopped_at: Option<Judged>) -> Result<(), Red> {
+        let instead = match stopped_at {
+            Some(judged) if judged.verdict.failure.as_ref().is_some_and(|failure| failure.check == check) => {
+                return Ok(());
+            }
+            Some(judged) => format!("this happened:\n\n{}", story(&judged.trace, None)),
+            None => "every seed passed".into(),
+        };
+        Err(Red(format!("FAIL `{}` should fail the check `{check}`, but {instead}", self.scenario)))
+    }
+
+    /// Saves a trace with this build, and returns its story.
+    fn tell(self, environment: &Environment, trace: &Trace) -> Result<String, Red> {
+        match environment.build.save_with(trace, &environment.out) {
+            Ok(file) => Ok(story(trace, Some(&file))),
+            Err(error) => {
+                Err(Red(format!("{}\nerror: the artifact was not saved: {error}", story(trace, None))))
+            }
+        }
+    }
+
+    fn rerun(self, path: &str, seed: u64) -> String {
+        let release = if self.release { " --release" } else { "" };
+        let package = self.package.map(|name| format!(" --package {name}")).unwrap_or_default();
+        let test = path.split_once("::").map_or(path, |(_crate, test)| test);
+        format!("SEEDBED_SEED={seed} cargo test{release}{package} -- --exact {}", shell_word(test))
+    }
+}
+
+/// Fails the test if `body` does. The panic hook is skipped, since its backtrace would be of this file.
+fn conclude(body: impl FnOnce(&Environment) -> Result<(), Red>) {
+    let result = Environment::get().map_err(|error| Red(format!("error: {error}"))).and_then(body);
+    if let Err(Red(text)) = result {
+        eprintln!("{text}");
+        std::panic::resume_unwind(Box::new(text));
+    }
+}
+
+/// Writes past libtest's capture, which hides everything that a passing test prints.
+fn warn(text: &str) {
+    // There is nowhere left to report a failure to write to stderr.
+    let _ = writeln!(io::stderr(), "{text}");
+}

@@ -67,6 +67,8 @@ pub struct Datagram {
     pub label: Label,
     /// The payload's length.
     pub length: u32,
+    /// When it was sent; for a duplicate, when the original was.
+    pub sent: VirtualTime,
 }
 
 /// Why a datagram was lost.

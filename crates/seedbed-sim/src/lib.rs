@@ -46,6 +46,6 @@ pub use prompter::{Prompter, StandIn};
 pub use scenario::{Scenario, Stage, execute};
 pub use seedbed_format::log::{Datagram, Loss};
 pub use seedbed_format::schedule::{Action, Prompt};
-pub use seedbed_format::{Coverage, EventId, Label, NodeId, Parameter};
+pub use seedbed_format::{Coverage, EventId, Failure, Label, NodeId, Parameter};
 pub use sim::{Gate, Outcome, Sim, Stopped, Wait, Watch, Window};
 pub use view::View;

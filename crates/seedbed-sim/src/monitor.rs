@@ -155,13 +155,18 @@ impl Review<'_> {
     /// are grouped by it and shrinking preserves it. `nodes` are those that shrinking starts from.
     #[track_caller]
     pub fn fail(&mut self, check: &str, cause: &str, message: impl Into<String>, nodes: &[NodeId]) {
-        self.effects.push(Effect::Fail(Failure {
+        self.fail_with(Failure {
             check: check.into(),
             cause: cause.into(),
             message: message.into(),
             nodes: nodes.into(),
             location: Some(std::panic::Location::caller().into()),
-        }));
+        });
+    }
+
+    /// Fails the run with a failure made elsewhere, so that it points at its own check.
+    pub fn fail_with(&mut self, failure: Failure) {
+        self.effects.push(Effect::Fail(failure));
     }
 
     pub(crate) fn retire(&mut self) {

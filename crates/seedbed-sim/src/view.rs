@@ -19,6 +19,11 @@ impl<'a> View<'a> {
         self.0.now
     }
 
+    /// The base latency and the time that a sync takes.
+    pub fn links(self) -> &'a crate::Links {
+        &self.0.links
+    }
+
     /// Every node that the schedule has not left out, up or not.
     pub fn nodes(self) -> impl Iterator<Item = NodeId> + 'a {
         (0..self.0.nodes.len() as u32).map(NodeId).filter(move |&node| self.is_present(node))

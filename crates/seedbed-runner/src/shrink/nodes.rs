@@ -16,7 +16,8 @@ const FEW: usize = 4;
 /// How many of the failing nodes' latest contacts are kept with them, in successive tries.
 const CONTACTS: [usize; 4] = [1, 3, 8, 24];
 /// How far before the failure a conversation is taken from, in successive tries.
-const LOOKBACKS: [Duration; 4] = [Duration::MAX, Duration::from_secs(12), Duration::from_secs(5), Duration::from_secs(2)];
+const LOOKBACKS: [Duration; 4] =
+    [Duration::MAX, Duration::from_secs(12), Duration::from_secs(5), Duration::from_secs(2)];
 
 /// Gets from a large network to a small one in a few attempts, or returns the case as it is.
 pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
@@ -36,7 +37,8 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
     if let Some(small) = search.next(trials, &case, case.events.max(50_000))? {
         return Ok(small);
     }
-    let with_contacts = |count: usize| [&suspects[..], &survey.contacts[..count.min(survey.contacts.len())]].concat();
+    let with_contacts =
+        |count: usize| [&suspects[..], &survey.contacts[..count.min(survey.contacts.len())]].concat();
     let stand_ins = trials.survey(&case, &with_contacts(CONTACTS[CONTACTS.len() - 1]))?.stand_ins;
     for count in CONTACTS {
         if let Some(small) = extract(trials, &case, &with_contacts(count), &stand_ins)? {
@@ -61,7 +63,12 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
 }
 
 /// Tries the kept nodes alone, with stand-ins for what the others led them to do.
-fn extract<E>(trials: &mut Trials<'_, E>, case: &Case, kept: &[NodeId], stand_ins: &[Step]) -> Result<Option<Case>, E> {
+fn extract<E>(
+    trials: &mut Trials<'_, E>,
+    case: &Case,
+    kept: &[NodeId],
+    stand_ins: &[Step],
+) -> Result<Option<Case>, E> {
     let mut whole = keeping(case, kept);
     let absent = whole.absent.clone();
     // Among few nodes, a lookup would send them requests that it never did among many.
@@ -103,15 +110,25 @@ pub(super) struct Search {
 
 impl Search {
     /// The next case that it finds within `events`.
-    pub fn next<E>(&mut self, trials: &mut Trials<'_, E>, case: &Case, events: u64) -> Result<Option<Case>, E> {
+    pub fn next<E>(
+        &mut self,
+        trials: &mut Trials<'_, E>,
+        case: &Case,
+        events: u64,
+    ) -> Result<Option<Case>, E> {
         let floor = trials.events.saturating_sub(events);
         while trials.events > floor {
             self.salt += 1;
             // The first nodes declared are the likeliest to be those that the others start from.
             let others = case.removable.iter().filter(|node| !case.failure.nodes.contains(node));
-            let others = others.take(self.salt as usize % 4 + 2usize.saturating_sub(case.failure.nodes.len()));
+            let others =
+                others.take(self.salt as usize % 4 + 2usize.saturating_sub(case.failure.nodes.len()));
             let kept: Vec<_> = case.failure.nodes.iter().chain(others).copied().collect();
-            let network = Schedule { latency: case.schedule.latency, absent: absent_but(case, &kept), decisions: Vec::new() };
+            let network = Schedule {
+                latency: case.schedule.latency,
+                absent: absent_but(case, &kept),
+                decisions: Vec::new(),
+            };
             if let Some(found) = trials.search(network, self.salt)? {
                 return Ok(Some(found));
             }
@@ -130,7 +147,8 @@ fn absent_but(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {
 /// The case's schedule with every other background node left out.
 fn keeping(case: &Case, kept: &[NodeId]) -> Schedule {
     let absent = absent_but(case, kept);
-    let decisions = case.schedule.decisions.iter().filter_map(|decision| confined(decision.clone(), &absent)).collect();
+    let decisions =
+        case.schedule.decisions.iter().filter_map(|decision| confined(decision.clone(), &absent)).collect();
     Schedule { latency: case.schedule.latency, absent, decisions }
 }
 

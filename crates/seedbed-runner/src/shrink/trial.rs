@@ -30,7 +30,9 @@ pub(super) struct Case {
 impl Case {
     pub fn of(ending: Ending) -> Option<Self> {
         let Conclusion::Failed(failure) = ending.conclusion else { return None };
-        let ids = |removable| ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id);
+        let ids = |removable| {
+            ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
+        };
         Some(Self {
             removable: ids(true).collect(),
             fixed: ids(false).collect(),

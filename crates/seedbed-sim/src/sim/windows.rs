@@ -112,18 +112,15 @@ impl<L: Launch> Window<'_, L> {
     /// If this or another check fails meanwhile.
     pub fn during(self, length: Duration) -> Outcome {
         let Self { sim, guard } = self;
-        let (start, end) = (sim.now(), sim.now() + length);
-        Window { sim: &mut *sim, guard }.over(start..end);
-        sim.run_until(end)
+        Window { sim: &mut *sim, guard }.over(Duration::ZERO..length);
+        sim.run_for(length)
     }
 
-    /// Checks over this stretch of time while the scenario carries on. The run lasts at least that long.
-    pub fn over(mut self, times: Range<VirtualTime>) {
-        // What has passed cannot be checked, so such a window never opens.
-        if times.start >= self.sim.now() {
-            self.guard.phase.set(Phase::Before(times.start));
-        }
-        self.guard.length = times.end - times.start;
+    /// Checks over this stretch, counted from now, while the scenario carries on. The run lasts at
+    /// least that long.
+    pub fn over(mut self, stretch: Range<Duration>) {
+        self.guard.phase.set(Phase::Before(self.sim.now() + stretch.start));
+        self.guard.length = stretch.end.saturating_sub(stretch.start);
         self.install();
     }
 
@@ -208,7 +205,7 @@ impl<E: Message> Guard<E> {
 
     fn fail(&self, cause: &str, message: String, nodes: Vec<NodeId>, review: &mut Review<'_>) {
         let (check, location) = (self.name.clone(), Some(self.location.clone()));
-        review.effects.push(Effect::Fail(Failure { check, cause: cause.into(), message, nodes, location }));
+        review.fail_with(Failure { check, cause: cause.into(), message, nodes, location });
     }
 }
 

@@ -123,6 +123,7 @@ impl World {
                     destination,
                     label,
                     length: payload.len() as u32,
+                    sent: self.now,
                 };
                 let slot = self.network.launch(id, datagram, payload);
                 self.send(slot, cause);

@@ -205,7 +205,9 @@ impl World {
     /// Ends the run with this failure, unless it has ended already.
     pub fn fail(&mut self, failure: Failure) {
         if self.conclusion.is_none() {
-            self.record_check(&failure.check, Deed::CheckFailed);
+            let name = self.outbox.store(failure.check.as_bytes());
+            let cause = self.facts.last().map(|latest| latest.cause.unwrap_or(latest.id));
+            self.record(self.root, cause, NOBODY, false, Deed::CheckFailed(name));
             self.conclusion = Some(Conclusion::Failed(failure));
         }
     }

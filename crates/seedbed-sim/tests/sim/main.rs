@@ -1,0 +1,8 @@
+//! The simulator, driven as a scenario drives it.
+
+mod fixture;
+mod gates;
+mod lives;
+mod replay;
+mod waits;
+mod windows;

@@ -26,6 +26,8 @@ mod serve;
 mod snapshot;
 mod status;
 mod store;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 pub use command::{

@@ -1,1 +1,310 @@
-//! Tests.
+//! The state machine on rows in memory.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seedbed_format::{Digest, Outcome};
+
+use super::Machine;
+use super::rows::{Rows, Scan};
+use super::schema::tag;
+use crate::ledger::Applied::{Listed, New, Repeat};
+use crate::ledger::tests::{BUILD, SWEEP, begin, noise, pass, save, spec, submit, trace_of, verdict};
+use crate::ledger::*;
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Memory {
+    rows: BTreeMap<Vec<u8>, Bytes>,
+    writes: u64,
+}
+
+impl Rows for Memory {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.rows.get(key).cloned())
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
+        Box::new(self.rows.range(keys).map(|(key, value)| Ok((key.clone().into(), value.clone()))))
+    }
+}
+
+impl Memory {
+    fn with_sweep(spec: SweepSpec, runs: u64) -> Memory {
+        let mut memory = Memory::default();
+        memory.apply_all(Command::upload(BUILD.into()).chain([submit(SWEEP, spec, runs)]));
+        memory
+    }
+
+    /// Applies each command as a write of its own, and stores them all as one batch.
+    fn apply_all(&mut self, commands: impl IntoIterator<Item = Command>) -> Vec<Answer> {
+        let mut machine = Machine::new(self).unwrap();
+        let answers: Vec<_> = (self.writes + 1..)
+            .zip(commands)
+            .flat_map(|(index, command)| machine.apply(Position { index, tenure: 1 }, vec![command]).unwrap())
+            .collect();
+        for (key, value) in machine.finish() {
+            match value {
+                Some(value) => self.rows.insert(key, value),
+                None => self.rows.remove(&key),
+            };
+        }
+        self.writes += answers.len() as u64;
+        answers
+    }
+
+    /// Also checks that anything but a change leaves the sweeps as they were.
+    fn apply(&mut self, command: Command) -> Answer {
+        let before = self.rows.clone().split_off(&vec![tag::SWEEP]);
+        let answer = self.apply_all([command]).remove(0);
+        assert!(answer.is_ok() || before == self.rows.clone().split_off(&vec![tag::SWEEP]), "{answer:?}");
+        answer
+    }
+
+    fn view(&self) -> View<'_> {
+        View::new(self)
+    }
+
+    fn sweep(&self) -> Sweep {
+        self.view().sweep(SWEEP).unwrap()
+    }
+
+    /// Tidies until nothing is left, and returns how many writes that took.
+    fn tidy(&mut self, elapsed: Duration) -> usize {
+        let spans = [elapsed].into_iter().chain(std::iter::repeat(Duration::ZERO));
+        1 + spans.take_while(|&elapsed| self.apply(tidy(elapsed)) == Ok(New)).count()
+    }
+}
+
+fn tidy(elapsed: Duration) -> Command {
+    Command::Tidy { elapsed, keep_for: 24 * HOUR, keep_sweeps: 2 }
+}
+
+fn unfinished(run: u64, id: u64, uses_try: bool) -> Command {
+    let attempt = Unfinished { run, id, worker: "w".into(), reason: format!("reason {id}"), uses_try };
+    Command::Unfinished { sweep: SWEEP, attempt }
+}
+
+fn audit(run: u64, finding: Finding) -> Command {
+    Command::Audit { sweep: SWEEP, audit: Audit { run, worker: "auditor".into(), finding } }
+}
+
+fn mismatch() -> Finding {
+    Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "event 3".into() }
+}
+
+fn save_as_file(run: u64, trace: &[u8]) -> Command {
+    Command::Save { sweep: SWEEP, run, verdict: verdict(Outcome::Fail, trace), worker: "w".into(), trace: None }
+}
+
+#[test]
+fn a_retried_submission_is_one_sweep() {
+    let mut ledger = Memory::default();
+    assert_eq!(ledger.apply(submit(SWEEP, spec(), 10)), Err(Refusal::NoSuchFile(spec().build_file)));
+    assert_eq!(ledger.apply_all(begin(10)), [Ok(New), Ok(New), Ok(New)]);
+    ledger.apply(pass(3)).unwrap();
+
+    assert_eq!(ledger.apply_all(begin(10)), [Ok(Repeat), Ok(Repeat), Ok(Repeat)]);
+    assert_eq!(ledger.apply(submit(SWEEP, spec(), 11)), Err(Refusal::IdTaken(SWEEP)));
+    assert_eq!(ledger.view().sweeps().unwrap().len(), 1);
+    assert_eq!(ledger.sweep().totals.pass, 1);
+}
+
+#[test]
+fn the_first_verdict_stands_and_a_different_second_is_kept_as_a_mismatch() {
+    let mut ledger = Memory::with_sweep(spec(), 10);
+    assert_eq!(ledger.apply_all([pass(3), pass(3)]), [Ok(New), Ok(Repeat)]);
+    assert_eq!(ledger.sweep().totals.audit_mismatches, 0);
+
+    assert_eq!(ledger.apply(save(SWEEP, 3, Outcome::Fail, noise(99, 50))), Ok(Repeat));
+
+    assert_eq!(ledger.view().verdict(SWEEP, 3).unwrap().unwrap().verdict.outcome, Outcome::Pass);
+    assert_eq!(ledger.view().trace(SWEEP, 3).unwrap(), trace_of(3));
+    let Totals { pass, fail, audit_mismatches, .. } = ledger.sweep().totals;
+    assert_eq!((pass, fail, audit_mismatches), (1, 0, 1));
+}
+
+#[test]
+fn a_verdict_is_refused_without_its_own_trace() {
+    let mut ledger = Memory::with_sweep(spec(), 10);
+    let with_trace = |trace| Command::Save {
+        sweep: SWEEP,
+        run: 1,
+        verdict: verdict(Outcome::Pass, &trace_of(1)),
+        worker: "w".into(),
+        trace,
+    };
+    assert_eq!(ledger.apply(with_trace(None)), Err(Refusal::NoSuchFile(Digest::of(&trace_of(1)))));
+    assert_eq!(ledger.apply(with_trace(Some(trace_of(2)))), Err(Refusal::WrongChecksum(1)));
+    assert_eq!(ledger.apply(with_trace(Some(trace_of(1).slice(..699)))), Err(Refusal::WrongChecksum(1)));
+    assert_eq!(ledger.apply(pass(10)), Err(Refusal::NoSuchRun(10)));
+    assert_eq!(ledger.sweep().totals.saved(), 0);
+}
+
+#[test]
+fn a_large_trace_counts_only_once_every_chunk_is_right() {
+    let mut ledger = Memory::with_sweep(spec(), 10);
+    let trace = noise(1, 2 * CHUNK_BYTES + 5);
+    let file = Digest::of(&trace);
+    let [first, second, third, seal] = Vec::from_iter(Command::upload(trace.clone())).try_into().unwrap();
+
+    ledger.apply_all([third, first]);
+    assert_eq!(ledger.apply(seal.clone()), Err(Refusal::MissingChunk { file, index: 1 }));
+    let wrong = Command::PutChunk { file, index: 1, bytes: noise(2, CHUNK_BYTES) };
+    ledger.apply(wrong.clone()).unwrap();
+    assert_eq!(ledger.apply(seal.clone()), Err(Refusal::WrongContents(file)));
+    assert_eq!(ledger.apply(save_as_file(0, &trace)), Err(Refusal::NoSuchFile(file)));
+
+    assert_eq!(ledger.apply_all([second, seal, save_as_file(0, &trace)]), [Ok(New), Ok(New), Ok(New)]);
+    assert_eq!(ledger.apply(wrong), Ok(Repeat));
+    assert_eq!(ledger.view().trace(SWEEP, 0).unwrap(), trace);
+}
+
+#[test]
+fn only_a_runs_own_failures_use_its_tries_and_each_counts_once() {
+    let mut ledger = Memory::with_sweep(spec(), 10);
+    let answers = ledger.apply_all([unfinished(4, 9, false), unfinished(4, 2, true), unfinished(4, 2, true)]);
+    assert_eq!(answers, [0, 1, 1].map(|tries| Ok(Listed { tries })));
+    assert_eq!(ledger.view().pending(SWEEP).unwrap().tries, [(4, 1)]);
+
+    assert_eq!(ledger.apply_all([pass(4), unfinished(4, 3, true)]), [Ok(New), Ok(Repeat)]);
+
+    let listed = ledger.view().unfinished(SWEEP, 0..10, 10).unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|attempt| &attempt.reason)), ["reason 9", "reason 2"]);
+    assert_eq!(ledger.view().verdict(SWEEP, 4).unwrap().unwrap().unfinished_attempts, 2);
+}
+
+#[test]
+fn a_reader_resumes_from_its_cursor_without_gaps_or_repeats() {
+    let mut ledger = Memory::with_sweep(spec(), 10);
+    let page = |ledger: &Memory, cursor| {
+        Vec::from_iter(ledger.view().verdicts(SWEEP, cursor, 2).unwrap().iter().map(|saved| saved.run))
+    };
+    ledger.apply_all([pass(7), pass(2), pass(5)]);
+    assert_eq!(page(&ledger, 0), [7, 2]);
+    ledger.apply_all([pass(2), pass(0)]);
+    assert_eq!(page(&ledger, 2), [5, 0]);
+    assert_eq!(page(&ledger, 4), []);
+    assert_eq!(ledger.view().pending(SWEEP).unwrap().runs, [1..2, 3..5, 6..7, 8..10]);
+}
+
+#[test]
+fn a_sweep_finishes_only_after_its_audits_and_a_mismatch_is_never_hidden() {
+    let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 3);
+    assert_eq!(ledger.apply(audit(0, Finding::Match)), Err(Refusal::NoVerdict(0)));
+    ledger.apply_all([pass(0), pass(1), save(SWEEP, 2, Outcome::Inconclusive, trace_of(2))]);
+    assert_eq!(ledger.view().pending(SWEEP).unwrap().audits, [0, 1]);
+
+    let answers = ledger.apply_all([Finding::Match, mismatch(), Finding::Match].map(|found| audit(0, found)));
+    assert_eq!(answers, [Ok(New), Ok(New), Ok(Repeat)]);
+    assert_eq!(ledger.sweep().state, SweepState::Open);
+    ledger.apply(audit(1, Finding::Match)).unwrap();
+
+    let Sweep { state, totals, .. } = ledger.sweep();
+    assert_eq!((state, totals.pass), (SweepState::Finished, 2));
+    assert_eq!((totals.audit_matches, totals.audit_mismatches), (1, 1));
+    assert_eq!(ledger.view().mismatches(SWEEP, 10).unwrap()[0].finding, mismatch());
+}
+
+#[test]
+fn the_share_of_audits_is_the_one_asked_for() {
+    for (share, expected) in [(0, 0..=0), (50, 98..=102), (1000, 2000..=2000)] {
+        let sweep = Memory::with_sweep(SweepSpec { audits_per_thousand: share, ..spec() }, 2000).sweep();
+        assert!(expected.contains(&(0..2000).filter(|&run| sweep.audits(run)).count()));
+    }
+}
+
+#[test]
+fn a_sweep_that_is_cut_short_takes_nothing_more() {
+    let fail = |run| save(SWEEP, run, Outcome::Fail, trace_of(run));
+    for (last, state) in [(fail(2), SweepState::Stopped), (Command::Cancel(SWEEP), SweepState::Cancelled)] {
+        let mut ledger = Memory::with_sweep(SweepSpec { stop_after_failures: Some(2), ..spec() }, 10);
+        assert_eq!(ledger.apply_all([pass(0), fail(1), last]), [Ok(New), Ok(New), Ok(New)]);
+
+        assert_eq!(ledger.apply(pass(3)), Err(Refusal::Ended(SWEEP)));
+        assert_eq!(ledger.apply(unfinished(3, 1, true)), Err(Refusal::Ended(SWEEP)));
+        assert_eq!(ledger.apply(pass(0)), Ok(Repeat));
+        assert_eq!(ledger.sweep().state, state);
+    }
+}
+
+#[test]
+fn a_deleted_sweep_leaves_only_its_tombstone() {
+    let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 5000);
+    let artifact = noise(1, 3 * CHUNK_BYTES);
+    ledger.apply_all((2..5000).map(pass).chain(Command::upload(artifact.clone())));
+    ledger.apply_all([unfinished(1, 1, true), save_as_file(0, &artifact), audit(2, Finding::Match)]);
+
+    assert_eq!(ledger.apply_all([Command::Delete(SWEEP), Command::Delete(SWEEP)]), [Ok(New), Ok(Repeat)]);
+    assert_eq!(ledger.apply(pass(1)), Err(Refusal::Deleted(SWEEP)));
+    assert_eq!(ledger.apply(submit(SWEEP, spec(), 5000)), Err(Refusal::Deleted(SWEEP)));
+    assert!(ledger.tidy(Duration::ZERO) > 1, "so many rows must go in slices");
+    assert_eq!(ledger.view().file_len(Digest::of(&artifact)).unwrap(), None);
+    ledger.tidy(HOUR);
+
+    assert_eq!(Vec::from_iter(ledger.rows.keys().map(|key| key[0])), [tag::GLOBALS, tag::TENURE, tag::TOMBSTONE]);
+}
+
+#[test]
+fn retention_spares_open_sweeps_and_the_builds_that_they_hold() {
+    let mut ledger = Memory::with_sweep(spec(), 10);
+    let ids = |ledger: &Memory| Vec::from_iter(ledger.view().sweeps().unwrap().iter().map(|sweep| sweep.id.0));
+    for id in [3, 2, 1].map(SweepId) {
+        ledger.apply_all([submit(id, spec(), 1), Command::Cancel(id)]);
+    }
+    ledger.apply_all(Command::upload(noise(1, 10)));
+
+    ledger.tidy(HOUR);
+    assert_eq!(ids(&ledger), [SWEEP.0, 2, 1]);
+    assert_eq!(ledger.view().file_len(Digest::of(&noise(1, 10))).unwrap(), None);
+
+    ledger.tidy(24 * HOUR);
+    ledger.tidy(24 * HOUR);
+    assert_eq!(ids(&ledger), [SWEEP.0]);
+    assert_eq!(ledger.view().file(Digest::of(BUILD)).unwrap(), BUILD);
+}
+
+fn random_command(random: &mut fastrand::Rng) -> Command {
+    let (run, variant) = (random.u64(0..21), random.u64(0..3));
+    let outcome = random.choice([Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive]).unwrap();
+    match random.u32(0..200) {
+        0 => Command::Cancel(SWEEP),
+        1 => Command::Delete(SWEEP),
+        2..10 => tidy(HOUR / 2),
+        10..30 => Command::upload(noise(variant, 10)).nth(random.usize(0..2)).unwrap(),
+        30..40 => save_as_file(run, &noise(variant, 10)),
+        40..80 => unfinished(run, variant, random.bool()),
+        80..120 => audit(run, if variant == 0 { mismatch() } else { Finding::Match }),
+        _ => save(SWEEP, run, outcome, noise(variant, 20)),
+    }
+}
+
+#[test]
+fn verdicts_only_accumulate_and_batching_changes_nothing() {
+    for seed in 0..300 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let commands: Vec<_> = (0..150).map(|_| random_command(&mut random)).collect();
+        let mut singly = Memory::with_sweep(SweepSpec { audits_per_thousand: 500, ..spec() }, 20);
+        let mut batched = singly.clone();
+        let (mut answers, mut earlier) = (Vec::new(), Vec::new());
+        for command in &commands {
+            answers.push(singly.apply(command.clone()));
+            let Ok(verdicts) = singly.view().verdicts(SWEEP, 0, 100) else { continue };
+            assert!(verdicts.starts_with(&earlier), "seed {seed}");
+            let (totals, pending) = (singly.sweep().totals, singly.view().pending(SWEEP).unwrap());
+            let mut runs: Vec<_> = pending.runs.into_iter().flatten().collect();
+            runs.extend(verdicts.iter().map(|saved| saved.run));
+            runs.sort_unstable();
+            assert_eq!(runs, Vec::from_iter(0..20), "seed {seed}");
+            assert_eq!((totals.saved(), totals.audits_pending), (verdicts.len() as u64, pending.audits.len() as u64));
+            assert!(verdicts.iter().all(|saved| singly.view().trace(SWEEP, saved.run).is_ok()), "seed {seed}");
+            earlier = verdicts;
+        }
+        let batches = commands.chunks(random.usize(2..150));
+        assert_eq!(Vec::from_iter(batches.flat_map(|batch| batched.apply_all(batch.to_vec()))), answers);
+        assert_eq!(batched, singly, "seed {seed}");
+    }
+}

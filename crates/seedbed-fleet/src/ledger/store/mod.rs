@@ -13,8 +13,6 @@
 mod database;
 mod log;
 mod state;
-#[cfg(test)]
-mod tests;
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};

@@ -1,0 +1,239 @@
+//! The fixture: coordinators that can be stopped, cut off and given other disks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::future::select_all;
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::{SWEEP, begin, pass, trace_of};
+use crate::config::{self, CoordinatorConfig, Layout};
+use crate::ledger::*;
+use crate::wire::{CoordinatorId, Endpoint, Listener, Role};
+
+/// Turns a hang into a failure. No test is meant to come near it.
+const HANG: Duration = Duration::from_secs(120);
+
+pub async fn soon<T>(what: &str, work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(HANG, work).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+}
+
+type Running = Arc<Mutex<BTreeMap<CoordinatorId, Ledger>>>;
+
+pub struct Cluster {
+    pub settings: LedgerSettings,
+    endpoints: Vec<Endpoint>,
+    running: Running,
+    cut_off: watch::Sender<BTreeSet<CoordinatorId>>,
+    _listeners: JoinSet<()>,
+    directory: TempDir,
+}
+
+impl Cluster {
+    /// A running cluster with an open sweep of 100,000 runs.
+    pub async fn new(coordinators: u64) -> Cluster {
+        Cluster::with_log_kib(coordinators, LedgerSettings::default().log_kib).await
+    }
+
+    pub async fn with_log_kib(coordinators: u64, log_kib: u64) -> Cluster {
+        let directory = TempDir::new().unwrap();
+        let layout = Layout { coordinators: (0..coordinators).map(|_| "127.0.0.1:0".into()).collect() };
+        let files = config::init(&directory.path().join("config"), &layout).unwrap();
+        let configs: Vec<_> =
+            (1..=coordinators).map(|id| CoordinatorConfig::load(&files.coordinator(id)).unwrap()).collect();
+        let sockets: Vec<_> =
+            configs.iter().map(|(config, endpoint)| endpoint.listen(config.listen).unwrap()).collect();
+        let endpoints = configs.into_iter().map(|(mut config, _)| {
+            config.cluster.coordinators = sockets.iter().map(|socket| socket.address().to_string()).collect();
+            Endpoint::new(&config.cluster).unwrap()
+        });
+        let endpoints = endpoints.collect();
+
+        let (running, cut_off) = (Running::default(), watch::Sender::default());
+        let listeners = (1..).zip(sockets).map(|(id, socket)| accept(id, socket, running.clone(), cut_off.clone()));
+        let _listeners = listeners.collect();
+        let settings = LedgerSettings { log_kib, ..LedgerSettings::default() };
+        let cluster = Cluster { settings, endpoints, running, cut_off, _listeners, directory };
+        for id in cluster.ids() {
+            Ledger::init(&cluster.data(id), "test").unwrap();
+            cluster.start(id);
+        }
+        cluster.write(begin(100_000)).await;
+        for id in cluster.ids() {
+            cluster.until(id, Phase::has_rejoined).await;
+        }
+        cluster
+    }
+
+    pub fn ids(&self) -> Range<CoordinatorId> {
+        1..self.endpoints.len() as u64 + 1
+    }
+
+    /// The leader, then the other two of three.
+    pub async fn roles(&self) -> [CoordinatorId; 3] {
+        let leader = self.leader().await.status().id;
+        [leader, leader % 3 + 1, (leader + 1) % 3 + 1]
+    }
+
+    pub fn data(&self, id: CoordinatorId) -> PathBuf {
+        self.directory.path().join(id.to_string())
+    }
+
+    pub fn ledger(&self, id: CoordinatorId) -> Ledger {
+        self.running.lock().unwrap()[&id].clone()
+    }
+
+    pub fn start(&self, id: CoordinatorId) -> Ledger {
+        self.start_on(id, self.data(id))
+    }
+
+    /// Starts a coordinator that takes over `id`'s address, whether or not another is running.
+    pub fn start_on(&self, id: CoordinatorId, data: PathBuf) -> Ledger {
+        let config = LedgerConfig { cluster: "test".into(), id, data, settings: self.settings.clone() };
+        let ledger = Ledger::start(config, self.endpoints[id as usize - 1].clone());
+        self.running.lock().unwrap().insert(id, ledger.clone());
+        ledger
+    }
+
+    pub async fn stop(&self, id: CoordinatorId) {
+        let ledger = self.running.lock().unwrap().remove(&id).unwrap();
+        soon("a shutdown", ledger.shut_down()).await;
+    }
+
+    pub fn empty_disk(&self, id: CoordinatorId) {
+        fs::remove_dir_all(self.data(id)).unwrap();
+    }
+
+    /// Restarts `id`, keeping a copy of its disk for [`roll_back`](Self::roll_back).
+    pub async fn back_up(&self, id: CoordinatorId) {
+        self.stop(id).await;
+        let copied = std::process::Command::new("cp").arg("-r").arg(self.data(id)).arg(self.backup(id)).status();
+        assert!(copied.unwrap().success());
+        self.start(id);
+        self.until(id, Phase::has_rejoined).await;
+    }
+
+    pub fn roll_back(&self, id: CoordinatorId) {
+        self.empty_disk(id);
+        fs::rename(self.backup(id), self.data(id)).unwrap();
+    }
+
+    fn backup(&self, id: CoordinatorId) -> PathBuf {
+        self.data(id).with_extension("backup")
+    }
+
+    /// Cuts each of `ids` off from every peer, and heals all others.
+    pub fn cut_off(&self, ids: &[CoordinatorId]) {
+        self.cut_off.send_replace(ids.iter().copied().collect());
+    }
+
+    pub async fn until(&self, id: CoordinatorId, reached: impl FnMut(&Phase) -> bool) -> Phase {
+        let mut phase = self.ledger(id).phase();
+        let Ok(reached) = tokio::time::timeout(HANG, phase.wait_for(reached)).await else {
+            panic!("coordinator {id} is still {}", self.ledger(id).status().phase);
+        };
+        reached.unwrap().clone()
+    }
+
+    /// A coordinator that leads and is not cut off.
+    pub async fn leader(&self) -> Ledger {
+        let mut candidates = self.running.lock().unwrap().clone();
+        candidates.retain(|id, _| !self.cut_off.borrow().contains(id));
+        let leading = candidates.into_values().map(|ledger| {
+            Box::pin(async move {
+                ledger.phase().wait_for(|phase| matches!(phase, Phase::Leading { .. })).await.unwrap();
+                ledger
+            })
+        });
+        soon("a leader", select_all(leading)).await.0
+    }
+
+    /// Sends `request` to whoever leads, as a client would, until one of them answers.
+    pub async fn ask<T>(&self, request: impl AsyncFn(Ledger) -> Result<T, LedgerError>) -> Result<T, LedgerError> {
+        let retry = async {
+            loop {
+                match request(self.leader().await).await {
+                    Err(LedgerError::NotLeader) => tokio::task::yield_now().await,
+                    answer => return answer,
+                }
+            }
+        };
+        soon("an answer", retry).await
+    }
+
+    pub async fn write(&self, commands: Vec<Command>) -> (Vec<Answer>, Position) {
+        self.ask(async |leader| leader.write(commands.clone()).await).await.unwrap()
+    }
+
+    /// Saves a pass for each of `runs`.
+    pub async fn save(&self, runs: Range<u64>) -> Position {
+        let (answers, position) = self.write(runs.map(pass).collect()).await;
+        assert!(answers.iter().all(Result::is_ok), "{answers:?}");
+        position
+    }
+
+    /// Saves verdicts from run `first` on, until every running coordinator has purged entries that it had not
+    /// applied before. Returns the next run.
+    pub async fn save_until_purged(&self, mut first: u64) -> u64 {
+        let start = self.leader().await.status().applied;
+        while self.running.lock().unwrap().values().any(|ledger| ledger.status().purged <= start + 1) {
+            self.save(first..first + 2).await;
+            first += 2;
+        }
+        first
+    }
+
+    /// Asserts that runs `0..count` and no others are saved, once each, and that `id` comes to hold them too.
+    pub async fn assert_saved(&self, id: CoordinatorId, count: u64) {
+        let read = self.ask(async |leader| leader.read(Position::default(), saved_runs).await);
+        let (runs, position) = read.await.unwrap();
+        assert_eq!(runs, Vec::from_iter(0..count));
+        self.until(id, Phase::has_rejoined).await;
+        let ledger = self.ledger(id);
+        soon("a follower to apply", ledger.changes().wait_for(|applied| *applied >= position)).await.unwrap();
+        assert_eq!(ledger.read_local(saved_runs).await.unwrap(), runs);
+    }
+}
+
+/// The runs that have a verdict, after checking each one's trace.
+pub fn saved_runs(view: &View) -> Result<Vec<u64>, ReadError> {
+    let mut runs: Vec<_> = view.verdicts(SWEEP, 0, usize::MAX)?.iter().map(|saved| saved.run).collect();
+    for &run in &runs {
+        assert_eq!(view.trace(SWEEP, run)?, trace_of(run));
+    }
+    runs.sort_unstable();
+    Ok(runs)
+}
+
+/// Every file under `directory`, in order.
+pub fn files_under(directory: &Path) -> Vec<PathBuf> {
+    let paths: BTreeSet<_> = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.into_iter().flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+async fn accept(
+    id: CoordinatorId,
+    mut socket: Listener,
+    running: Running,
+    cut_off: watch::Sender<BTreeSet<CoordinatorId>>,
+) {
+    loop {
+        let accepted = socket.accept().await;
+        let Role::Coordinator(from) = accepted.role else { continue };
+        let Some(ledger) = running.lock().unwrap().get(&id).cloned() else { continue };
+        let mut cut_off = cut_off.subscribe();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = cut_off.wait_for(|ids| ids.contains(&id) || ids.contains(&from)) => {}
+                () = ledger.serve_peer(from, accepted.connection) => {}
+            }
+        });
+    }
+}

@@ -1,0 +1,218 @@
+//! Coordinators come back with empty, old, damaged, full and foreign disks.
+
+use std::fs::{self, OpenOptions};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::cluster::{Cluster, files_under, saved_runs, soon};
+use super::pass;
+use crate::ledger::*;
+
+/// Only A and B hold some verdicts. Both stop, and B loses them. Plain Raft would now let B and C elect a
+/// leader without those verdicts.
+async fn a_bad_disk_waits_for_the_only_other_copy(spoil: fn(&Cluster, u64)) {
+    let cluster = Cluster::new(3).await;
+    let [_, b, _] = cluster.roles().await;
+    cluster.back_up(b).await;
+    let (a, c) = (b % 3 + 1, (b + 1) % 3 + 1);
+    cluster.cut_off(&[c]);
+    cluster.save(0..100).await;
+    cluster.stop(a).await;
+    cluster.stop(b).await;
+    spoil(&cluster, b);
+
+    cluster.cut_off(&[]);
+    cluster.start(b);
+
+    let waiting = Phase::Surveying { waiting_for: vec![a] };
+    assert_eq!(cluster.until(b, |phase| *phase == waiting || phase.has_rejoined()).await, waiting);
+    assert!(waiting.to_string().contains(&format!("waiting for coordinator {a}")));
+    cluster.start(a);
+    cluster.until(b, Phase::has_rejoined).await;
+    // B must have caught up by itself, and not count on A to lead it.
+    cluster.stop(a).await;
+    cluster.assert_saved(c, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_disk_waits_for_the_only_other_copy() {
+    a_bad_disk_waits_for_the_only_other_copy(Cluster::empty_disk).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_waits_for_the_only_other_copy() {
+    a_bad_disk_waits_for_the_only_other_copy(Cluster::roll_back).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_disk_in_turn_is_replaced_from_a_snapshot() {
+    for coordinators in [3, 5] {
+        let cluster = Cluster::with_log_kib(coordinators, 8).await;
+        let mut saved = cluster.save_until_purged(0).await;
+        for id in cluster.ids() {
+            cluster.stop(id).await;
+            cluster.empty_disk(id);
+            cluster.start(id);
+            cluster.save(saved..saved + 10).await;
+            saved += 10;
+            cluster.assert_saved(id, saved).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn empty_disks_never_serve_an_empty_history() {
+    let cluster = Cluster::new(3).await;
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+        cluster.empty_disk(id);
+    }
+    for id in cluster.ids() {
+        cluster.start(id);
+    }
+    for id in cluster.ids() {
+        cluster.until(id, |phase| *phase == Phase::NoHistory).await;
+        assert_eq!(cluster.ledger(id).write(vec![pass(0)]).await, Err(LedgerError::NotLeader));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_empty_disks_stall_until_the_operator_accepts_the_loss() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    cluster.assert_saved(3, 10).await;
+    for id in [1, 2] {
+        cluster.stop(id).await;
+        cluster.empty_disk(id);
+    }
+    cluster.start(1);
+    cluster.start(2);
+    cluster.until(1, |phase| *phase == Phase::TooManyBlank { blank: vec![2] }).await;
+    cluster.until(2, |phase| *phase == Phase::TooManyBlank { blank: vec![1] }).await;
+
+    cluster.stop(1).await;
+    cluster.settings.accept_loss = true;
+    cluster.start(1);
+
+    cluster.assert_saved(2, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_finds_out_that_every_disk_was_rolled_back() {
+    let cluster = Cluster::new(1).await;
+    let before = cluster.save(0..10).await;
+    cluster.back_up(1).await;
+    let lost = cluster.save(10..20).await;
+    cluster.stop(1).await;
+    cluster.roll_back(1);
+    cluster.start(1);
+    let read = async |seen| cluster.ask(async |leader| leader.read(seen, saved_runs).await).await.map(drop);
+
+    assert_eq!(read(lost).await, Err(LedgerError::HistoryLost));
+    // The new history grows past the lost write's index, in the same term and under the same leader.
+    while cluster.save(20..30).await <= lost {}
+    assert_eq!(read(lost).await, Err(LedgerError::HistoryLost));
+    assert_eq!(read(before).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn another_clusters_disk_is_refused() {
+    let cluster = Cluster::new(3).await;
+    cluster.stop(2).await;
+    cluster.empty_disk(2);
+    Ledger::init(&cluster.data(2), "other").unwrap();
+
+    let stopped = soon("the refusal", cluster.start(2).stopped()).await;
+
+    assert!(stopped.to_string().contains("belongs to cluster other"), "{stopped}");
+}
+
+/// Inverts a byte at `share` of the way through the part of a file that is in use.
+fn flip_byte(path: &Path, share: f64) {
+    let contents = fs::read(path).unwrap();
+    let Some(used) = contents.iter().rposition(|&byte| byte != 0) else { return };
+    let offset = (used as f64 * share) as usize;
+    let file = OpenOptions::new().write(true).open(path).unwrap();
+    file.write_all_at(&[!contents[offset]], offset as u64).unwrap();
+}
+
+/// A cluster in which coordinator 3 has data in tables, which came from a snapshot, and in journals.
+async fn cluster_with_tables() -> (Cluster, u64) {
+    let cluster = Cluster::with_log_kib(3, 8).await;
+    cluster.save(0..500).await;
+    let saved = cluster.save_until_purged(500).await;
+    cluster.stop(3).await;
+    cluster.empty_disk(3);
+    cluster.start(3);
+    cluster.until(3, Phase::has_rejoined).await;
+    cluster.save(saved..saved + 10).await;
+    (cluster, saved + 10)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_any_file_is_repaired_from_a_peer() {
+    let (cluster, mut saved) = cluster_with_tables().await;
+    let mut random = fastrand::Rng::with_seed(1);
+    for round in 0..30 {
+        cluster.stop(3).await;
+        let files = files_under(&cluster.data(3));
+        let file = random.choice(&files).unwrap();
+        println!("round {round} damages {}", file.display());
+        match round % 3 {
+            0 => flip_byte(file, random.f64()),
+            1 => fs::write(file, &fs::read(file).unwrap().get(..100).unwrap_or_default()).unwrap(),
+            _ => fs::remove_file(file).unwrap(),
+        }
+        cluster.start(3);
+        cluster.save(saved..saved + 5).await;
+        saved += 5;
+        cluster.assert_saved(3, saved).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_found_by_a_read_is_never_shown_and_is_repaired() {
+    let (cluster, saved) = cluster_with_tables().await;
+    let tables = files_under(&cluster.data(3)).into_iter().filter(|path| path.parent().unwrap().ends_with("tables"));
+    flip_byte(&tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap(), 0.5);
+    let mut phase = cluster.ledger(3).phase();
+    let left = tokio::spawn(async move { phase.wait_for(|phase| !phase.has_rejoined()).await.map(drop) });
+
+    assert_eq!(cluster.ledger(3).read_local(saved_runs).await, Err(LedgerError::NotLeader));
+
+    soon("the repair to begin", left).await.unwrap().unwrap();
+    cluster.assert_saved(3, saved).await;
+}
+
+/// The limit on file sizes applies to a whole process, so the story runs in one of its own.
+#[test]
+fn a_full_disk_acknowledges_nothing() {
+    let story = "ledger::tests::disks::fill_every_disk";
+    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+    let output = command.args(["--ignored", "--exact", story]).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "`a_full_disk_acknowledges_nothing` runs it, in a process of its own"]
+async fn fill_every_disk() {
+    let _survive = signal(SignalKind::from_raw(libc::SIGXFSZ)).unwrap();
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..100).await;
+    let leader = cluster.leader().await;
+    let roomy = getrlimit(Resource::Fsize);
+
+    setrlimit(Resource::Fsize, Rlimit { current: Some(0), ..roomy }).unwrap();
+    assert_eq!(leader.write(vec![pass(500)]).await, Err(LedgerError::NotLeader));
+    cluster.until(leader.status().id, |phase| matches!(phase, Phase::DiskFailed { .. })).await;
+
+    setrlimit(Resource::Fsize, roomy).unwrap();
+    cluster.save(100..110).await;
+    for id in cluster.ids() {
+        cluster.assert_saved(id, 110).await;
+    }
+}

@@ -1,0 +1,141 @@
+//! Coordinators stop, are cut off and are replaced, and their disks stay sound.
+
+use std::num::NonZeroUsize;
+
+use seedbed_format::{Digest, Outcome};
+
+use super::cluster::{Cluster, saved_runs, soon};
+use super::{SWEEP, noise, pass, save, spec, submit};
+use crate::ledger::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_leader_has_every_verdict_and_takes_no_second_one() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..100).await;
+    let [leader, follower, _] = cluster.roles().await;
+
+    cluster.stop(leader).await;
+
+    let (answers, _) = cluster.write(vec![save(SWEEP, 5, Outcome::Fail, noise(99, 50))]).await;
+    assert_eq!(answers, [Ok(Applied::Repeat)]);
+    cluster.assert_saved(follower, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_is_cut_off_confirms_nothing_and_shows_nothing() {
+    let cluster = Cluster::new(3).await;
+    let [old, _, _] = cluster.roles().await;
+    cluster.cut_off(&[old]);
+    let ledger = cluster.ledger(old);
+
+    let (written, read, _) = tokio::join!(
+        ledger.write(vec![pass(500)]),
+        ledger.read(Position::default(), saved_runs),
+        cluster.save(0..10)
+    );
+
+    assert_eq!(written, Err(LedgerError::NotLeader));
+    assert_eq!(read, Err(LedgerError::NotLeader));
+    cluster.cut_off(&[]);
+    cluster.assert_saved(old, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn five_coordinators_outlive_two() {
+    let cluster = Cluster::new(5).await;
+    for round in 0..2 {
+        cluster.save(round * 10..round * 10 + 10).await;
+        cluster.stop(cluster.leader().await.status().id).await;
+    }
+    cluster.save(20..30).await;
+    cluster.assert_saved(cluster.leader().await.status().id, 30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn all_coordinators_restart_together() {
+    for coordinators in [1, 3] {
+        let cluster = Cluster::new(coordinators).await;
+        cluster.save(0..50).await;
+        for id in cluster.ids() {
+            cluster.stop(id).await;
+        }
+        for id in cluster.ids() {
+            cluster.start(id);
+        }
+        cluster.assert_saved(1, 50).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_missed_purged_entries_is_sent_the_state() {
+    let cluster = Cluster::with_log_kib(3, 8).await;
+    let [leader, _, behind] = cluster.roles().await;
+    cluster.cut_off(&[behind]);
+    let missed = cluster.ledger(leader).status().applied + 1;
+    let mut saved = 0;
+    while cluster.ledger(leader).status().purged <= missed {
+        cluster.save(saved..saved + 2).await;
+        saved += 2;
+    }
+
+    cluster.cut_off(&[]);
+
+    cluster.assert_saved(behind, saved).await;
+    cluster.stop(behind).await;
+    cluster.start(behind);
+    cluster.assert_saved(behind, saved).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_leader_is_fenced() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    let [id, _, _] = cluster.roles().await;
+    let replaced = cluster.ledger(id);
+
+    cluster.start_on(id, cluster.data(id).with_extension("replacement"));
+
+    assert!(matches!(soon("the fence", replaced.stopped()).await, Stopped::Fenced { .. }));
+    cluster.save(10..20).await;
+    cluster.assert_saved(id, 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_file_reaches_every_coordinator() {
+    let cluster = Cluster::new(3).await;
+    let contents = noise(1, 20 * CHUNK_BYTES + 17);
+    let file = Digest::of(&contents);
+    let mut position = Position::default();
+    for command in Command::upload(contents.clone()) {
+        position = cluster.write(vec![command]).await.1;
+    }
+    for ledger in cluster.ids().map(|id| cluster.ledger(id)) {
+        soon("the file", ledger.changes().wait_for(|applied| *applied >= position)).await.unwrap();
+        assert_eq!(ledger.read_local(move |view| view.file(file)).await.unwrap(), contents);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_oversized_write_is_refused() {
+    let cluster = Cluster::new(1).await;
+    let commands = Command::upload(noise(1, WRITE_BYTES_MAX + 1)).collect();
+    let refused = cluster.leader().await.write(commands).await;
+    assert!(matches!(refused, Err(LedgerError::Refused(Refusal::TooLarge { .. }))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_leader_deletes_sweeps_beyond_the_number_kept() {
+    let mut cluster = Cluster::new(1).await;
+    cluster.stop(1).await;
+    cluster.settings.keep_sweeps = NonZeroUsize::MIN;
+    let ledger = cluster.start(1);
+    let mut changes = ledger.changes();
+
+    let newer = SweepId(8);
+    cluster.write(vec![Command::Cancel(SWEEP), submit(newer, spec(), 1), Command::Cancel(newer)]).await;
+
+    while ledger.read_local(|view| view.sweep(SWEEP)).await.is_ok() {
+        soon("the tidying", changes.changed()).await.unwrap();
+    }
+    assert!(ledger.read_local(move |view| view.sweep(newer)).await.is_ok());
+}

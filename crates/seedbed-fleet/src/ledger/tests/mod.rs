@@ -1,0 +1,64 @@
+//! Whole ledgers on real disks and sockets, in one process; and the sample commands that all tests share.
+
+mod cluster;
+mod disks;
+mod faults;
+
+use bytes::Bytes;
+use seedbed_format::{Coverage, Digest, Outcome, Plan, Seeds, Series, Verdict};
+
+use super::{Command, SweepId, SweepSpec};
+
+pub const SWEEP: SweepId = SweepId(7);
+pub const BUILD: &[u8] = b"a build";
+
+/// Bytes that depend on `seed` and do not compress.
+pub fn noise(seed: u64, length: usize) -> Bytes {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes.into()
+}
+
+pub fn spec() -> SweepSpec {
+    SweepSpec { build: Digest::of(BUILD), build_file: Digest::of(BUILD), ..SweepSpec::default() }
+}
+
+pub fn submit(sweep: SweepId, spec: SweepSpec, runs: u64) -> Command {
+    let plan = Plan::new(vec![Series::new("network", Seeds::new(0..runs).unwrap())]).unwrap();
+    Command::Submit { sweep, spec, plan }
+}
+
+/// Uploads the build and submits [`SWEEP`].
+pub fn begin(runs: u64) -> Vec<Command> {
+    Command::upload(BUILD.into()).chain([submit(SWEEP, spec(), runs)]).collect()
+}
+
+/// A verdict whose log hash and checksum follow from `trace`.
+pub fn verdict(outcome: Outcome, trace: &[u8]) -> Verdict {
+    Verdict {
+        outcome,
+        log_hash: (outcome != Outcome::Inconclusive).then(|| Digest::of(&trace[1..])),
+        checksum: Digest::of(trace),
+        nodes: 50,
+        datagrams: 1000,
+        cpu: Default::default(),
+        shrink_cpu: Default::default(),
+        memory: 0,
+        attempts: 1,
+        failure: None,
+        coverage: Coverage::default(),
+    }
+}
+
+pub fn save(sweep: SweepId, run: u64, outcome: Outcome, trace: Bytes) -> Command {
+    Command::Save { sweep, run, verdict: verdict(outcome, &trace), worker: "w".into(), trace: Some(trace) }
+}
+
+/// The trace that [`pass`] gives to `run`.
+pub fn trace_of(run: u64) -> Bytes {
+    noise(run, 700)
+}
+
+pub fn pass(run: u64) -> Command {
+    save(SWEEP, run, Outcome::Pass, trace_of(run))
+}

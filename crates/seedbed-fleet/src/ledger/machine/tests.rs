@@ -97,7 +97,13 @@ fn mismatch() -> Finding {
 }
 
 fn save_as_file(run: u64, trace: &[u8]) -> Command {
-    Command::Save { sweep: SWEEP, run, verdict: verdict(Outcome::Fail, trace), worker: "w".into(), trace: None }
+    Command::Save {
+        sweep: SWEEP,
+        run,
+        verdict: verdict(Outcome::Fail, trace),
+        worker: "w".into(),
+        trace: None,
+    }
 }
 
 #[test]
@@ -245,13 +251,17 @@ fn a_deleted_sweep_leaves_only_its_tombstone() {
     assert_eq!(ledger.view().file_len(Digest::of(&artifact)).unwrap(), None);
     ledger.tidy(HOUR);
 
-    assert_eq!(Vec::from_iter(ledger.rows.keys().map(|key| key[0])), [tag::GLOBALS, tag::TENURE, tag::TOMBSTONE]);
+    assert_eq!(
+        Vec::from_iter(ledger.rows.keys().map(|key| key[0])),
+        [tag::GLOBALS, tag::TENURE, tag::TOMBSTONE]
+    );
 }
 
 #[test]
 fn retention_spares_open_sweeps_and_the_builds_that_they_hold() {
     let mut ledger = Memory::with_sweep(spec(), 10);
-    let ids = |ledger: &Memory| Vec::from_iter(ledger.view().sweeps().unwrap().iter().map(|sweep| sweep.id.0));
+    let ids =
+        |ledger: &Memory| Vec::from_iter(ledger.view().sweeps().unwrap().iter().map(|sweep| sweep.id.0));
     for id in [3, 2, 1].map(SweepId) {
         ledger.apply_all([submit(id, spec(), 1), Command::Cancel(id)]);
     }
@@ -269,7 +279,8 @@ fn retention_spares_open_sweeps_and_the_builds_that_they_hold() {
 
 fn random_command(random: &mut fastrand::Rng) -> Command {
     let (run, variant) = (random.u64(0..21), random.u64(0..3));
-    let outcome = random.choice([Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive]).unwrap();
+    let outcome =
+        random.choice([Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive]).unwrap();
     match random.u32(0..200) {
         0 => Command::Cancel(SWEEP),
         1 => Command::Delete(SWEEP),
@@ -299,8 +310,14 @@ fn verdicts_only_accumulate_and_batching_changes_nothing() {
             runs.extend(verdicts.iter().map(|saved| saved.run));
             runs.sort_unstable();
             assert_eq!(runs, Vec::from_iter(0..20), "seed {seed}");
-            assert_eq!((totals.saved(), totals.audits_pending), (verdicts.len() as u64, pending.audits.len() as u64));
-            assert!(verdicts.iter().all(|saved| singly.view().trace(SWEEP, saved.run).is_ok()), "seed {seed}");
+            assert_eq!(
+                (totals.saved(), totals.audits_pending),
+                (verdicts.len() as u64, pending.audits.len() as u64)
+            );
+            assert!(
+                verdicts.iter().all(|saved| singly.view().trace(SWEEP, saved.run).is_ok()),
+                "seed {seed}"
+            );
             earlier = verdicts;
         }
         let batches = commands.chunks(random.usize(2..150));

@@ -105,6 +105,7 @@ impl Store {
             changes,
         };
         store.begin_history_if_founder(identity)?;
+        store.announce()?;
         Ok(store)
     }
 

@@ -56,7 +56,8 @@ impl Cluster {
         let endpoints = endpoints.collect();
 
         let (running, cut_off) = (Running::default(), watch::Sender::default());
-        let listeners = (1..).zip(sockets).map(|(id, socket)| accept(id, socket, running.clone(), cut_off.clone()));
+        let listeners =
+            (1..).zip(sockets).map(|(id, socket)| accept(id, socket, running.clone(), cut_off.clone()));
         let _listeners = listeners.collect();
         let settings = LedgerSettings { log_kib, ..LedgerSettings::default() };
         let cluster = Cluster { settings, endpoints, running, cut_off, _listeners, directory };
@@ -113,7 +114,8 @@ impl Cluster {
     /// Restarts `id`, keeping a copy of its disk for [`roll_back`](Self::roll_back).
     pub async fn back_up(&self, id: CoordinatorId) {
         self.stop(id).await;
-        let copied = std::process::Command::new("cp").arg("-r").arg(self.data(id)).arg(self.backup(id)).status();
+        let copied =
+            std::process::Command::new("cp").arg("-r").arg(self.data(id)).arg(self.backup(id)).status();
         assert!(copied.unwrap().success());
         self.start(id);
         self.until(id, Phase::has_rejoined).await;
@@ -155,7 +157,10 @@ impl Cluster {
     }
 
     /// Sends `request` to whoever leads, as a client would, until one of them answers.
-    pub async fn ask<T>(&self, request: impl AsyncFn(Ledger) -> Result<T, LedgerError>) -> Result<T, LedgerError> {
+    pub async fn ask<T>(
+        &self,
+        request: impl AsyncFn(Ledger) -> Result<T, LedgerError>,
+    ) -> Result<T, LedgerError> {
         let retry = async {
             loop {
                 match request(self.leader().await).await {

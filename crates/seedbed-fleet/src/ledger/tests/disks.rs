@@ -176,7 +176,8 @@ async fn damage_to_any_file_is_repaired_from_a_peer() {
 #[tokio::test(flavor = "multi_thread")]
 async fn damage_found_by_a_read_is_never_shown_and_is_repaired() {
     let (cluster, saved) = cluster_with_tables().await;
-    let tables = files_under(&cluster.data(3)).into_iter().filter(|path| path.parent().unwrap().ends_with("tables"));
+    let tables =
+        files_under(&cluster.data(3)).into_iter().filter(|path| path.parent().unwrap().ends_with("tables"));
     flip_byte(&tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap(), 0.5);
     let mut phase = cluster.ledger(3).phase();
     let left = tokio::spawn(async move { phase.wait_for(|phase| !phase.has_rejoined()).await.map(drop) });
@@ -207,10 +208,11 @@ async fn fill_every_disk() {
     let roomy = getrlimit(Resource::Fsize);
 
     setrlimit(Resource::Fsize, Rlimit { current: Some(0), ..roomy }).unwrap();
-    assert_eq!(leader.write(vec![pass(500)]).await, Err(LedgerError::NotLeader));
+    assert_eq!(leader.write(vec![pass(100)]).await, Err(LedgerError::NotLeader));
     cluster.until(leader.status().id, |phase| matches!(phase, Phase::DiskFailed { .. })).await;
 
     setrlimit(Resource::Fsize, roomy).unwrap();
+    // The unconfirmed write may yet be applied, so its sender must send it again.
     cluster.save(100..110).await;
     for id in cluster.ids() {
         cluster.assert_saved(id, 110).await;

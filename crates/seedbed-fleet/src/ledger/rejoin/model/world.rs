@@ -1,0 +1,381 @@
+//! An abstract Raft cluster whose coordinators rejoin through the real [`Gate`].
+//!
+//! Each action is atomic, and stands for one message handled or one durable write. Requests can outlive their
+//! sender, and a copy can lose its source or crash between any two writes. Time is not modelled.
+
+use super::Shortcut;
+use crate::ledger::raft::{Ballot, LogId};
+use crate::ledger::rejoin::gate::{Gate, Report, Step};
+
+/// Two entries can share a ballot and an index, yet differ, only if one ballot won two elections.
+#[derive(Clone, Copy, Debug, PartialEq)]
+struct Entry {
+    ballot: Ballot,
+    election: u32,
+}
+
+const FOUNDING: Entry = Entry { ballot: Ballot { term: 0, node_id: 0 }, election: 0 };
+
+fn last_id(log: &[Entry]) -> Option<LogId> {
+    log.last().map(|entry| LogId::new(entry.ballot, log.len() as u64 - 1))
+}
+
+/// The length of the prefix in which two logs have the same ids.
+fn shared(a: &[Entry], b: &[Entry]) -> usize {
+    a.iter().zip(b).take_while(|(a, b)| a.ballot == b.ballot).count()
+}
+
+#[derive(Clone, Debug, Default)]
+struct Disk {
+    vote: Option<Ballot>,
+    /// The first `applied` entries stand for the state, and the first `purged` exist only as that.
+    log: Vec<Entry>,
+    applied: usize,
+    purged: usize,
+    blank: bool,
+}
+
+impl Disk {
+    fn report(&self) -> Report {
+        Report { vote: self.vote, last: last_id(&self.log), blank: self.blank }
+    }
+
+    /// Takes over `prefix`, keeping what follows it unless there is a conflict.
+    fn merge(&mut self, prefix: &[Entry]) {
+        let known = shared(&self.log, prefix);
+        if known < prefix.len() {
+            self.log.splice(known.., prefix[known..].iter().copied());
+        }
+    }
+}
+
+/// History read from a peer and not yet stored.
+struct Piece {
+    source: Report,
+    /// From the first entry on, for simplicity.
+    prefix: Vec<Entry>,
+    is_snapshot: bool,
+}
+
+enum Role {
+    Rejoining { gate: Gate, agreed: Vec<Entry>, piece: Option<Piece> },
+    Follower,
+    Candidate { election: u32, granted: Vec<bool> },
+    Leader { election: u32, acknowledged: Vec<usize> },
+}
+
+struct Coordinator {
+    disk: Disk,
+    role: Role,
+    /// Entries at the end of the log that a crash would take. Only [`Shortcut::BackgroundSync`] has any.
+    unsynced: usize,
+    backup: Disk,
+    /// Its disk lost data, and it has not yet caught up.
+    bad: bool,
+}
+
+/// A candidate's or leader's request, with its log.
+struct Request {
+    to: usize,
+    ballot: Ballot,
+    log: Vec<Entry>,
+    is_append: bool,
+}
+
+/// The disk with which a coordinator restarts.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Boot {
+    Intact,
+    Empty,
+    Old,
+}
+
+/// One step. `to` is a peer, and `length` a number of entries, which is cut to fit.
+#[derive(Clone, Copy, Debug)]
+pub enum Action {
+    Campaign,
+    /// Asks for a vote or appends, as the role requires.
+    Send {
+        to: usize,
+        length: usize,
+    },
+    /// Like `Send`, but the request stays in flight until `Deliver`, and gets no reply.
+    SendSlowly {
+        to: usize,
+    },
+    Deliver,
+    Propose,
+    Sync,
+    ApplyAndPurge {
+        length: usize,
+    },
+    /// Takes the next step of rejoining that involves `to` or nobody.
+    Rejoin {
+        to: usize,
+        length: usize,
+    },
+    BackUp,
+    Restart(Boot),
+}
+
+/// A broken promise.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Violation {
+    ConflictingCommits,
+    /// A coordinator that lacks a committed entry could win an election.
+    StaleElectable,
+    /// openraft refuses to start on such a disk.
+    VoteBehindLog,
+    /// Faults have stopped, yet nothing more can be committed.
+    Stuck,
+}
+
+pub struct World {
+    coordinators: Vec<Coordinator>,
+    committed: Vec<Entry>,
+    in_flight: Option<Request>,
+    elections: u32,
+    shortcut: Option<Shortcut>,
+    pub snapshots_installed: u32,
+}
+
+impl World {
+    pub fn new(size: usize, shortcut: Option<Shortcut>) -> World {
+        let disk = Disk { log: vec![FOUNDING], ..Disk::default() };
+        let founder = |_| Coordinator {
+            disk: disk.clone(),
+            role: Role::Follower,
+            unsynced: 0,
+            backup: disk.clone(),
+            bad: false,
+        };
+        let coordinators = (0..size).map(founder).collect();
+        World {
+            coordinators,
+            committed: vec![FOUNDING],
+            in_flight: None,
+            elections: 0,
+            shortcut,
+            snapshots_installed: 0,
+        }
+    }
+
+    pub fn commits(&self) -> usize {
+        self.committed.len()
+    }
+
+    pub fn is_running(&self, id: usize) -> bool {
+        !matches!(self.coordinators[id].role, Role::Rejoining { .. })
+    }
+
+    pub fn last(&self, id: usize) -> Option<LogId> {
+        last_id(&self.coordinators[id].disk.log)
+    }
+
+    /// Lets coordinator `id` take `action`, if its role allows that, and checks the result.
+    pub fn step(&mut self, id: usize, action: Action) -> Result<(), Violation> {
+        let (size, running) = (self.coordinators.len(), self.is_running(id));
+        let own = &mut self.coordinators[id];
+        match action {
+            Action::Campaign if running => {
+                self.elections += 1;
+                let term = own.disk.vote.map_or(0, |vote| vote.term) + 1;
+                own.follow(Ballot { term, node_id: id as u64 });
+                own.role = Role::Candidate {
+                    election: self.elections,
+                    granted: (0..size).map(|i| i == id).collect(),
+                };
+            }
+            Action::Send { to, length } => self.send(id, to, length),
+            Action::SendSlowly { to } => {
+                self.in_flight = own.request(to, usize::MAX).or(self.in_flight.take())
+            }
+            Action::Deliver => {
+                drop(self.in_flight.take().map(|late| self.coordinators[late.to].handle(&late)))
+            }
+            Action::Propose => {
+                if let (Role::Leader { election, .. }, Some(ballot)) = (&own.role, own.disk.vote) {
+                    own.disk.log.push(Entry { ballot, election: *election });
+                    own.unsynced += usize::from(self.shortcut == Some(Shortcut::BackgroundSync));
+                }
+            }
+            Action::Sync => own.unsynced = 0,
+            Action::ApplyAndPurge { length } if running && own.unsynced == 0 => {
+                own.disk.applied = own.disk.applied.max(shared(&own.disk.log, &self.committed).min(length));
+                own.disk.purged = own.disk.applied;
+            }
+            Action::Rejoin { to, length } => self.rejoin(id, to, length),
+            Action::BackUp => own.backup = own.durable(),
+            Action::Restart(boot) => self.restart(id, boot),
+            Action::Campaign | Action::ApplyAndPurge { .. } => {}
+        }
+        self.commit(id)?;
+        self.check()
+    }
+
+    fn send(&mut self, id: usize, to: usize, length: usize) {
+        let Some(request) = self.coordinators[id].request(to, length).filter(|_| self.is_running(to)) else {
+            return;
+        };
+        let accepted = self.coordinators[to].handle(&request);
+        let (size, their_vote) = (self.coordinators.len(), self.coordinators[to].disk.vote);
+        let own = &mut self.coordinators[id];
+        match &mut own.role {
+            Role::Candidate { election, granted } if accepted => {
+                granted[to] = true;
+                if granted.iter().filter(|&&granted| granted).count() > size / 2 {
+                    own.role = Role::Leader { election: *election, acknowledged: vec![0; size] };
+                }
+            }
+            Role::Leader { acknowledged, .. } if accepted => {
+                acknowledged[to] = acknowledged[to].max(request.log.len());
+            }
+            _ => {
+                if let Some(higher) = their_vote.filter(|&vote| vote > request.ballot) {
+                    own.follow(higher);
+                }
+            }
+        }
+    }
+
+    /// A leader commits the entries of its own ballot that a majority has acknowledged, and those before.
+    fn commit(&mut self, id: usize) -> Result<(), Violation> {
+        let Coordinator { role: Role::Leader { acknowledged, .. }, disk, unsynced, .. } =
+            &self.coordinators[id]
+        else {
+            return Ok(());
+        };
+        let mut lengths = acknowledged.clone();
+        lengths[id] = disk.log.len() - unsynced;
+        lengths.sort_unstable();
+        let prefix = &disk.log[..lengths[lengths.len() / 2]];
+        if prefix.last().map(|entry| entry.ballot) != disk.vote || self.committed.starts_with(prefix) {
+            return Ok(());
+        }
+        if !prefix.starts_with(&self.committed) {
+            return Err(Violation::ConflictingCommits);
+        }
+        self.committed = prefix.to_vec();
+        Ok(())
+    }
+
+    fn check(&self) -> Result<(), Violation> {
+        let size = self.coordinators.len();
+        let voters = || (0..size).filter(|&id| self.is_running(id));
+        for (id, Coordinator { disk, .. }) in self.coordinators.iter().enumerate() {
+            if disk.log.last().is_some_and(|last| *last != FOUNDING && Some(last.ballot) > disk.vote) {
+                return Err(Violation::VoteBehindLog);
+            }
+            if self.is_running(id)
+                && !disk.log.starts_with(&self.committed)
+                && voters().filter(|&voter| self.last(voter) <= self.last(id)).count() > size / 2
+            {
+                return Err(Violation::StaleElectable);
+            }
+        }
+        Ok(())
+    }
+
+    fn restart(&mut self, id: usize, boot: Boot) {
+        let another_is_bad =
+            self.coordinators.iter().enumerate().any(|(other, peer)| other != id && peer.bad);
+        if boot != Boot::Intact && another_is_bad && self.shortcut != Some(Shortcut::TwoBadDisks) {
+            return;
+        }
+        let size = self.coordinators.len();
+        let skipped = (self.shortcut == Some(Shortcut::SkipOnePeer)).then_some((id + 1) % size);
+        let peers = (0..size).filter(|&peer| peer != id && Some(peer) != skipped).map(|peer| peer as u64);
+        let own = &mut self.coordinators[id];
+        own.disk = match boot {
+            Boot::Intact => own.durable(),
+            Boot::Empty => Disk { blank: true, ..Disk::default() },
+            Boot::Old => own.backup.clone(),
+        };
+        (own.unsynced, own.bad) = (0, own.bad || boot != Boot::Intact);
+        let agreed = own.disk.log[..own.disk.applied].to_vec();
+        own.role = Role::Rejoining { gate: Gate::new(peers, false), agreed, piece: None };
+    }
+
+    /// The counterpart of `rejoin::Attempt` and `serve::Caller::copy`, one write at a time.
+    fn rejoin(&mut self, id: usize, to: usize, length: usize) {
+        let takes = |shortcut| self.shortcut == Some(shortcut);
+        let [own, peer] =
+            self.coordinators.get_disjoint_mut([id, to]).expect("a peer is another coordinator");
+        let Role::Rejoining { gate, agreed, piece } = &mut own.role else { return };
+        if let Some(Piece { source, prefix, is_snapshot }) = piece {
+            let any_source = takes(Shortcut::AnySource).then_some(source.vote.max(own.disk.vote));
+            match any_source.or(gate.handle_source(*source, own.disk.report())) {
+                None => return self.restart(id, Boot::Intact),
+                Some(vote) if vote > own.disk.vote && !takes(Shortcut::NoSourceVote) => own.disk.vote = vote,
+                Some(_) => {
+                    if takes(Shortcut::ReplaceLog) {
+                        own.disk.log.truncate(prefix.len());
+                    }
+                    own.disk.merge(prefix);
+                    if *is_snapshot {
+                        (own.disk.applied, own.disk.purged) = (prefix.len(), prefix.len());
+                        self.snapshots_installed += 1;
+                    }
+                    *agreed = std::mem::take(prefix);
+                    *piece = None;
+                }
+            }
+            return;
+        }
+        let mut report = peer.disk.report();
+        match gate.poll_step(own.disk.report()) {
+            Step::Survey(silent) if silent.contains(&(to as u64)) => {
+                report.vote = report.vote.filter(|_| !takes(Shortcut::NoVoteRestore));
+                report.last = if takes(Shortcut::NoFloor) { last_id(&[FOUNDING]) } else { report.last };
+                gate.handle_report(to as u64, report);
+            }
+            Step::RestoreVote(vote) => own.disk.vote = Some(vote),
+            Step::Copy(from) if from == to as u64 => {
+                let Disk { log, applied, purged, .. } = &peer.disk;
+                let is_snapshot = agreed.len() < *purged;
+                if !is_snapshot && (shared(agreed, log) < agreed.len() || log.len() == agreed.len()) {
+                    return self.restart(id, Boot::Intact);
+                }
+                let end = if is_snapshot { *applied } else { length.clamp(agreed.len() + 1, log.len()) };
+                *piece = Some(Piece { source: report, prefix: log[..end].to_vec(), is_snapshot });
+            }
+            Step::Survey(_) | Step::Copy(_) => {}
+            Step::Stall(_) | Step::NoHistory => self.restart(id, Boot::Intact),
+            Step::Open => (own.role, own.disk.blank, own.bad) = (Role::Follower, false, false),
+        }
+    }
+}
+
+impl Coordinator {
+    fn durable(&self) -> Disk {
+        Disk { log: self.disk.log[..self.disk.log.len() - self.unsynced].to_vec(), ..self.disk }
+    }
+
+    fn follow(&mut self, ballot: Ballot) {
+        (self.disk.vote, self.role, self.unsynced) = (Some(ballot), Role::Follower, 0);
+    }
+
+    fn request(&self, to: usize, length: usize) -> Option<Request> {
+        let log = &self.disk.log;
+        let (log, is_append) = match self.role {
+            Role::Candidate { .. } => (log.clone(), false),
+            Role::Leader { .. } => (log[..length.clamp(self.disk.purged, log.len())].to_vec(), true),
+            _ => return None,
+        };
+        Some(Request { to, ballot: self.disk.vote?, log, is_append })
+    }
+
+    /// Whether it grants the vote or acknowledges the entries.
+    fn handle(&mut self, request: &Request) -> bool {
+        let accepted = !matches!(self.role, Role::Rejoining { .. })
+            && Some(request.ballot) >= self.disk.vote
+            && (request.is_append || last_id(&request.log) >= last_id(&self.disk.log));
+        if accepted {
+            self.follow(request.ballot);
+            if request.is_append {
+                self.disk.merge(&request.log);
+            }
+        }
+        accepted
+    }
+}

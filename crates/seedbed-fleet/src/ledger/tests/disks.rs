@@ -163,7 +163,7 @@ async fn damage_to_any_file_is_repaired_from_a_peer() {
         println!("round {round} damages {}", file.display());
         match round % 3 {
             0 => flip_byte(file, random.f64()),
-            1 => fs::write(file, &fs::read(file).unwrap().get(..100).unwrap_or_default()).unwrap(),
+            1 => fs::write(file, fs::read(file).unwrap().get(..100).unwrap_or_default()).unwrap(),
             _ => fs::remove_file(file).unwrap(),
         }
         cluster.start(3);

@@ -181,7 +181,7 @@ fn a_leader_must_sync_an_entry_before_sending_it() {
             (B, &[Restart(Boot::Empty), rejoin(C)]),
             (A, &[send(C), Restart(Boot::Intact)]),
             // B has caught up with all that it was shown, so C's disk may now fail.
-            (B, &[rejoin(A), rejoin(A), rejoin(C), rejoin(C), rejoin(A), rejoin(A), rejoin(A)]),
+            (B, &[rejoin(A), rejoin(A), Rejoin { to: C, length: 1 }, rejoin(A), rejoin(A)]),
             (C, &[Restart(Boot::Empty)]),
         ],
     );

@@ -191,7 +191,9 @@ impl World {
                 self.in_flight = own.request(to, usize::MAX).or(self.in_flight.take())
             }
             Action::Deliver => {
-                drop(self.in_flight.take().map(|late| self.coordinators[late.to].handle(&late)))
+                if let Some(late) = self.in_flight.take() {
+                    self.coordinators[late.to].handle(&late);
+                }
             }
             Action::Propose => {
                 if let (Role::Leader { election, .. }, Some(ballot)) = (&own.role, own.disk.vote) {

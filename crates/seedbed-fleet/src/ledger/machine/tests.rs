@@ -193,7 +193,7 @@ fn a_reader_resumes_from_its_cursor_without_gaps_or_repeats() {
     assert_eq!(page(&ledger, 0), [7, 2]);
     ledger.apply_all([pass(2), pass(0)]);
     assert_eq!(page(&ledger, 2), [5, 0]);
-    assert_eq!(page(&ledger, 4), []);
+    assert!(page(&ledger, 4).is_empty());
     assert_eq!(ledger.view().pending(SWEEP).unwrap().runs, [1..2, 3..5, 6..7, 8..10]);
 }
 

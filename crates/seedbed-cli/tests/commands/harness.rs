@@ -1,0 +1,81 @@
+//! `#[seedbed::test]`, as `cargo test` runs it.
+
+use std::fs;
+
+use seedbed_format::Trace;
+use seedbed_runner::Regressions;
+
+use crate::fixture::Project;
+
+/// libtest's status when a test fails.
+const RED: i32 = 101;
+
+#[test]
+fn a_red_test_prints_commands_that_show_its_failure_again() {
+    let project = Project::new();
+    let said = project.test("", "red").exits(RED).says("error[answered-once]").says("planted.rs:");
+    project.sh(said.offered("replay")).exits(100).says("Reproduced");
+
+    let (seed, cargo) = said.offered("rerun").split_once(' ').unwrap();
+    assert!(
+        cargo.starts_with("cargo test") && cargo.ends_with("--package seedbed-cli -- --exact planted::red")
+    );
+    assert_eq!(project.test(seed, "red").exits(RED).offered("replay"), said.offered("replay"));
+}
+
+#[test]
+fn a_test_that_never_finishes_is_red() {
+    Project::new().test("", "dies").exits(RED).says("INCONCLUSIVE");
+}
+
+#[test]
+fn a_test_that_should_fail_is_red_when_it_passes() {
+    Project::new().test("", "never_caught").exits(RED).says("every seed passed");
+}
+
+#[test]
+fn sometimes_must_hold_for_a_seed_of_the_range_but_not_for_one_chosen_seed() {
+    let project = Project::new();
+    let is_unlucky = |seed: &u64| project.run(&format!("lucky --seeds {seed}..={seed}")).status == 100;
+    let seed = (0..20).find(is_unlucky).unwrap();
+    project.test(&format!("SEEDBED_SEEDS={seed}..={seed}"), "lucky").exits(RED).says("luck strikes");
+    project.test(&format!("SEEDBED_SEED={seed}"), "lucky").exits(0);
+    project.run(&format!("lucky --seed {seed}")).exits(0);
+}
+
+#[test]
+fn a_bad_variable_is_red_and_a_misspelt_one_draws_a_warning() {
+    let project = Project::new();
+    project.test("SEEDBED_SEED=twelve", "lucky").exits(RED).says("SEEDBED_SEED: `twelve` is not a seed");
+    project.test("SEEDBED_JOB=2", "lucky").exits(0).says("did you mean `SEEDBED_JOBS`?");
+}
+
+#[test]
+fn a_kept_failure_runs_before_any_seed() {
+    let project = Project::new();
+    let said = project.test("", "red");
+    project.sh(said.offered("keep")).exits(0);
+    project.test("", "red").exits(RED).says("The kept regression");
+}
+
+#[test]
+fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
+    let project = Project::new();
+    let caught = Trace::read(&project.path(project.catch("").1)).unwrap();
+    // Changing a parameter of the kept run stands in for changing the code.
+    let after_setting = |name: &str, value: &str| {
+        let mut trace = caught.clone();
+        trace.run.parameters.insert(name.into(), value.into());
+        let kept = Regressions::of(&project.path("")).keep(&trace).unwrap();
+        let said = project.test("", "kept_regressions_of_duplicate");
+        fs::remove_file(kept).unwrap();
+        said
+    };
+    after_setting("fixed", "false").exits(RED).says("is back");
+    assert!(!after_setting("fixed", "true").exits(0).stderr.contains("stale"));
+    after_setting("asks", "false").exits(0).says("is stale: 1 of its decisions found no event");
+    after_setting("retired", "1").exits(0).says("is stale: `duplicate` has no parameter `retired`");
+
+    fs::write(project.path("seedbed-regressions/cut.seedbed"), "seed").unwrap();
+    project.test("", "kept_regressions_of_duplicate").exits(RED).says("truncated");
+}

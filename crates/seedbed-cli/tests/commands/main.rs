@@ -1,0 +1,11 @@
+//! The commands that need no cluster, and `cargo test`, driven as a user drives them.
+//!
+//! This executable is also the build under test: `planted` registers its scenarios.
+
+mod fixture;
+mod harness;
+mod mistakes;
+mod planted;
+mod replay;
+mod run;
+mod samples;

@@ -1,0 +1,54 @@
+//! Each mistake gets its exit status, and a message that says what to do.
+
+use std::fs;
+
+use crate::fixture::Project;
+
+#[test]
+fn a_misspelt_name_is_answered_with_the_right_one() {
+    let project = Project::new();
+    project.run("duplicat").exits(4).says("did you mean `duplicate`?");
+    project.run("duplicate --set fixd=true").exits(2).says("did you mean `fixed`?");
+    project.run("duplicate --strategy dence").exits(2).says("similar value exists: 'dense'");
+    project.run("duplicate --sead 3").exits(2).says("similar argument exists: '--seed'");
+    project.sh("seedbed list --package scrach").exits(2).says("did you mean `scratch`?");
+}
+
+#[test]
+fn a_bad_value_is_bad_input_and_not_a_verdict() {
+    let project = Project::new();
+    assert!(
+        project.run("duplicate --set size=big").exits(2).says("`size` cannot be `big`").stdout.is_empty()
+    );
+    project.run("duplicate --set size").exits(2).says("KEY=VALUE");
+    project.run("duplicate --seed 0..9").exits(2).says("--seeds");
+    project.run("duplicate --seeds 9..3").exits(2).says("is empty");
+    project.run("duplicate --seeds 0..99999999999").exits(2).says("at most");
+}
+
+#[test]
+fn a_file_that_is_not_a_build_says_so() {
+    let project = Project::new();
+    project.sh("seedbed list --build /bin/true").exits(2).says("did not answer as a seedbed build");
+    project.sh("seedbed list --build Cargo.toml").exits(2).says("cannot use the build");
+    project.sh("seedbed list").exits(2).says("`seedbed init` adds one");
+}
+
+#[test]
+fn code_that_does_not_compile_exits_101() {
+    let project = Project::new();
+    fs::write(project.path("lib.rs"), "not rust").unwrap();
+    project.sh("seedbed build").exits(101).says("lib.rs:1");
+}
+
+#[test]
+fn init_overwrites_nothing() {
+    let project = Project::new();
+    let manifest = fs::read(project.path("Cargo.toml")).unwrap();
+    project
+        .sh("mkdir suites && echo mine > suites/smoke.toml && seedbed init")
+        .exits(2)
+        .says("exists already");
+    assert_eq!(fs::read_to_string(project.path("suites/smoke.toml")).unwrap(), "mine\n");
+    assert_eq!(fs::read(project.path("Cargo.toml")).unwrap(), manifest);
+}

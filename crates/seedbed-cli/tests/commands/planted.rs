@@ -1,0 +1,118 @@
+//! Scenarios with a planted race, leak or death.
+
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+
+kinds! { Question, Answer }
+
+#[derive(Clone, Copy, PartialEq)]
+enum Flaw {
+    None,
+    /// Reports an answer each time that it arrives.
+    CountsDuplicates,
+    /// Puts the processor's own random bits, which no seal can intercept, in its answer.
+    Leaks,
+    /// Needs more memory than any limit allows.
+    Hoards,
+}
+
+/// Asks the address that it is given one question, and reports how many answers it has counted.
+struct Asker {
+    flaw: Flaw,
+    answers: u32,
+}
+
+impl Node for Asker {
+    type Config = Flaw;
+    type Command = SocketAddr;
+    type Event = u32;
+
+    fn boot(&flaw: &Flaw, _: &mut Context<u32>) -> Self {
+        Self { flaw, answers: 0 }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<u32>, peer: SocketAddr) {
+        cx.send(peer, b"?", Question);
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<u32>, from: SocketAddr, payload: &[u8]) {
+        match (payload, self.flaw) {
+            (b"?", Flaw::Hoards) => drop(std::hint::black_box(vec![1u8; 1 << 40])),
+            (b"?", Flaw::Leaks) => cx.send(from, &hardware_random().to_le_bytes(), Answer),
+            (b"?", _) => cx.send(from, b"!", Answer),
+            _ if self.answers == 0 || self.flaw == Flaw::CountsDuplicates => {
+                self.answers += 1;
+                cx.emit(&self.answers);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn hardware_random() -> u64 {
+    let mut bits = 0;
+    // SAFETY: every x86-64 processor made since 2015 has RDRAND.
+    while unsafe { std::arch::x86_64::_rdrand64_step(&mut bits) } == 0 {}
+    bits
+}
+
+/// Ada asks Bob once, if `asks`, and must not count more than `answers_max` answers.
+fn ask(sim: &mut Sim<Asker>, flaw: Flaw, asks: bool, answers_max: u32) -> Outcome {
+    let (ada, bob) = (sim.start("ada", flaw), sim.start("bob", flaw));
+    sim.start_many(4, flaw);
+    if asks {
+        sim.command(ada, sim.view().address(bob));
+    }
+    sim.never("answered-once", event!(answers if *answers > answers_max)).during(secs(5))
+}
+
+#[seedbed::scenario(faults = [duplicate, delay], params(fixed = false, asks = true, size = 1))]
+fn duplicate(sim: &mut Sim<Asker>) -> Outcome {
+    let flaw = if sim.param("fixed")? { Flaw::None } else { Flaw::CountsDuplicates };
+    let asks = sim.param("asks")?;
+    sim.param::<u32>("size")?;
+    ask(sim, flaw, asks, 1)
+}
+
+#[seedbed::scenario(params(fails = true))]
+fn leak(sim: &mut Sim<Asker>) -> Outcome {
+    let fails: bool = sim.param("fails")?;
+    ask(sim, Flaw::Leaks, true, u32::from(!fails))
+}
+
+#[seedbed::scenario]
+fn hoard(sim: &mut Sim<Asker>) -> Outcome {
+    ask(sim, Flaw::Hoards, true, 1)
+}
+
+#[seedbed::test(seeds = 300, faults = [duplicate], strategy = dense, fails = "answered-once")]
+fn the_planted_race_is_caught(sim: &mut Sim<Asker>) -> Outcome {
+    ask(sim, Flaw::CountsDuplicates, true, 1)
+}
+
+#[seedbed::test(seeds = 300, faults = [duplicate], strategy = dense)]
+#[ignore = "red on purpose; `harness` runs it"]
+fn red(sim: &mut Sim<Asker>) -> Outcome {
+    ask(sim, Flaw::CountsDuplicates, true, 1)
+}
+
+#[seedbed::test(seeds = 5, fails = "answered-once")]
+#[ignore = "red on purpose; `harness` runs it"]
+fn never_caught(sim: &mut Sim<Asker>) -> Outcome {
+    ask(sim, Flaw::None, true, 1)
+}
+
+#[seedbed::test(seeds = 3)]
+#[ignore = "red on purpose; `harness` runs it"]
+fn dies(sim: &mut Sim<Asker>) -> Outcome {
+    hoard(sim)
+}
+
+/// Its `sometimes` holds in about one seed of eight.
+#[seedbed::test(seeds = 100)]
+fn lucky(sim: &mut Sim<Asker>) -> Outcome {
+    let lucky = sim.dice("luck").bits().is_multiple_of(8);
+    sim.sometimes("luck strikes", lucky);
+    Ok(())
+}

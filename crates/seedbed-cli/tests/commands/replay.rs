@@ -1,0 +1,67 @@
+//! What can be done with an artifact.
+
+use std::fs;
+
+use seedbed_format::{Digest, End, Trace};
+
+use crate::fixture::Project;
+
+#[test]
+fn the_printed_command_replays_a_failure_after_its_build_is_gone() {
+    let project = Project::new();
+    let (said, _) = project.catch("--out \"it's here\"");
+    fs::remove_file(project.path("build")).unwrap();
+    project.sh(said.offered("replay")).exits(100).says("Reproduced: the shrunk schedule fails again");
+}
+
+#[test]
+fn the_original_schedule_replays_to_the_hash_of_the_verdict() {
+    let project = Project::new();
+    let (said, artifact) = project.catch("");
+    let replay = project.sh(&format!("seedbed replay {artifact} --json")).exits(100).last("replay");
+    assert_eq!(replay["log_hash"], said.last("verdict")["log_hash"]);
+    assert_eq!((&replay["check"], &replay["reproduced"]), (&"answered-once".into(), &true.into()));
+}
+
+#[test]
+fn a_file_with_another_hash_is_never_reproduced() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    let End::Failed(artifact) = &mut trace.end else { panic!("{trace:?}") };
+    artifact.original.log.hash = Digest::of(b"another log");
+    fs::write(project.path("doctored"), trace.encode()).unwrap();
+
+    let replay = project.sh("seedbed replay doctored --build ./build --json").exits(107).last("replay");
+    assert_eq!(replay["reproduced"], false);
+    project.sh("seedbed log doctored --build ./build").exits(107).says("the trace says");
+}
+
+#[test]
+fn adapting_tells_a_fix_from_a_race_that_no_longer_forms() {
+    let project = Project::new();
+    let (_, artifact) = project.catch("");
+    let adapt = |set: &str| {
+        project.sh(&format!("seedbed replay {artifact} --adapt --shrunk --build ./build --json {set}"))
+    };
+    assert_eq!(adapt("").exits(100).last("replay")["outcome"], "fail");
+    assert_eq!(adapt("--set fixed=true").exits(0).last("replay")["outcome"], "pass");
+    assert_eq!(adapt("--set asks=false").exits(106).last("replay")["outcome"], "stale");
+}
+
+#[test]
+fn a_damaged_file_or_the_wrong_build_says_so() {
+    let project = Project::new();
+    let (_, artifact) = project.catch("");
+    let mut bytes = fs::read(project.path(&artifact)).unwrap();
+    fs::write(project.path("short"), &bytes[..bytes.len() / 2]).unwrap();
+    bytes[40] ^= 1;
+    fs::write(project.path("flipped"), &bytes).unwrap();
+
+    project.sh("seedbed replay short").exits(2).says("truncated");
+    project.sh("seedbed replay flipped").exits(2).says("damaged");
+    project.sh("seedbed replay Cargo.toml").exits(2).says("not a seedbed trace");
+    project.sh("seedbed replay nowhere").exits(2).says("cannot read nowhere");
+    let other = format!("cp build other && echo >> other && seedbed replay {artifact} --build other");
+    project.sh(&other).exits(2).says("wrong build");
+    project.sh(&format!("cp {artifact} alone && seedbed replay alone")).exits(2).says("is not in `builds/`");
+}

@@ -1,0 +1,124 @@
+//! `seedbed list` and `seedbed run`.
+
+use std::fs;
+
+use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
+use seedbed_format::{Digest, End, Trace};
+use seedbed_runner::{Build, Error, Options, Runner};
+
+use crate::fixture::Project;
+
+#[test]
+fn scenarios_are_listed_with_their_defaults() {
+    let said = Project::new().sh("seedbed list --build ./build --json").exits(0);
+    let listed = said.all("scenario");
+    let duplicate = listed.iter().find(|scenario| scenario["name"] == "duplicate").unwrap();
+    assert_eq!(duplicate["parameters"], serde_json::json!({"fixed": "false", "asks": "true", "size": "1"}));
+}
+
+#[test]
+fn every_seed_gets_one_verdict_and_the_same_one_whatever_the_jobs() {
+    let project = Project::new();
+    let verdicts = |jobs: u32| {
+        let said =
+            project.run(&format!("duplicate --strategy dense --seeds 10..70 --set size=1..9 --jobs {jobs}"));
+        let mut verdicts: Vec<_> = (said.all("verdict").iter())
+            .map(|line| (line["run"].as_u64(), line["seed"].to_string(), line["checksum"].to_string()))
+            .collect();
+        verdicts.sort();
+        verdicts
+    };
+    let alone = verdicts(1);
+    assert!(alone.iter().map(|verdict| verdict.0).eq((0..60).map(Some)));
+    assert_eq!(alone, verdicts(4));
+}
+
+#[test]
+fn the_fixed_node_passes_and_its_trace_is_small() {
+    let project = Project::new();
+    project.run("duplicate --strategy dense --seeds 0..300 --set fixed=true").exits(0);
+
+    let verdict = project.run("duplicate --seed 7 --set fixed=true --traces").exits(0).last("verdict");
+    let file = fs::read(project.path(verdict["artifact"].as_str().unwrap())).unwrap();
+    assert_eq!(verdict["checksum"], Digest::of(&file).to_string());
+    assert!(file.len() < 200, "{} bytes", file.len());
+}
+
+#[test]
+fn a_failure_is_shrunk_to_its_two_nodes_and_one_duplicate() {
+    let (said, _) = Project::new().catch("");
+    let verdict = said.last("verdict");
+    assert_eq!((&verdict["check"], &verdict["nodes"]), (&"answered-once".into(), &6.into()));
+    assert_eq!(verdict["shrunk"], serde_json::json!({"nodes": 2, "decisions": 1}));
+}
+
+#[test]
+fn failing_fast_finds_the_lowest_failing_seed_whatever_the_jobs() {
+    let project = Project::new();
+    assert_eq!(project.catch("--jobs 1").1, project.catch("--jobs 8").1);
+}
+
+#[test]
+fn a_run_that_dies_is_tried_three_times_and_is_inconclusive() {
+    let project = Project::new();
+    let verdict = project.run("hoard --seed 1").exits(106).last("verdict");
+    assert_eq!((&verdict["outcome"], &verdict["attempts"]), (&"inconclusive".into(), &3.into()));
+    assert!(verdict["log_hash"].is_null());
+    project.sh(&format!("seedbed replay {}", verdict["artifact"])).exits(106).says("inconclusive again");
+}
+
+#[test]
+fn a_failure_that_does_not_replay_is_a_divergence_with_its_first_difference() {
+    let project = Project::new();
+    let verdict = project.run("leak --seed 1").exits(107).says("bob").last("verdict");
+
+    let trace = Trace::read(&project.path(verdict["artifact"].as_str().unwrap())).unwrap();
+    let End::Diverged(divergence) = trace.end else { panic!("{trace:?}") };
+    let [one, other] = [divergence.first, divergence.second]
+        .map(|side| side.entries.into_iter().find(|entry| Some(entry.index) == divergence.at).unwrap());
+    assert_eq!(one.what.datagram().unwrap().label.kind.name(), "Answer");
+    assert_ne!(one.what, other.what);
+    project.sh(&format!("seedbed replay {}", verdict["artifact"])).exits(107);
+}
+
+#[test]
+fn an_audit_catches_a_leak_in_a_run_that_passed_and_clears_a_sound_one() {
+    let project = Project::new();
+    let build = Build::open(&project.path("build")).unwrap();
+    let mut runner = Runner::start(&build, Options::default()).unwrap();
+    let mut audit = |arguments: &str| {
+        let verdict = project.run(&format!("{arguments} --seed 1 --traces")).last("verdict");
+        runner.audit(&Trace::read(&project.path(verdict["artifact"].as_str().unwrap())).unwrap()).unwrap()
+    };
+    assert!(audit("duplicate --set fixed=true").is_none());
+    assert!(
+        matches!(audit("leak --set fails=false").unwrap().end, End::Diverged(found) if found.at.is_some())
+    );
+}
+
+#[test]
+fn a_kernel_that_withholds_a_guard_is_named_and_every_pass_is_repeated() {
+    // As some containers do. The filter binds this thread and what it starts, and nothing else.
+    let in_a_container = || {
+        let (calls, refuse) =
+            ([(libc::SYS_personality, Vec::new())], SeccompAction::Errno(libc::EPERM as u32));
+        let filter =
+            SeccompFilter::new(calls.into(), SeccompAction::Allow, refuse, TargetArch::x86_64).unwrap();
+        seccompiler::apply_filter(&BpfProgram::try_from(filter).unwrap()).unwrap();
+        let project = Project::new();
+        project.run("leak --set fails=false --seed 1").exits(107).says("address randomisation");
+        project.run("duplicate --set fixed=true --seeds 0..20").exits(0);
+    };
+    std::thread::spawn(in_a_container).join().unwrap();
+}
+
+#[test]
+fn a_cancelled_runner_gives_no_verdict() {
+    let options = Options::default();
+    let mut runner =
+        Runner::start(&Build::open(&std::env::current_exe().unwrap()).unwrap(), options.clone()).unwrap();
+    let run = seedbed_format::Series::new("lucky", "1".parse().unwrap()).run(0);
+    assert!(runner.run(&run).is_ok());
+    options.cancel.cancel();
+    assert!(matches!(runner.run(&run), Err(Error::Cancelled)));
+}

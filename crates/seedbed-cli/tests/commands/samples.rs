@@ -1,0 +1,24 @@
+//! Writes the sample files that `seedbed-format` keeps, from real runs.
+
+use std::fs;
+use std::path::Path;
+
+use crate::fixture::Project;
+
+#[test]
+#[ignore = "rewrites checked-in files; only for a change of format version"]
+fn regenerate() {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../seedbed-format/tests/samples");
+    let project = Project::new();
+    for (outcome, arguments) in [
+        ("pass", "duplicate --seed 7 --set fixed=true --traces"),
+        ("fail", "duplicate --strategy dense --seeds 0..300 --fail-fast"),
+        ("diverged", "leak --seed 7"),
+        ("inconclusive", "hoard --seed 7"),
+    ] {
+        let verdict = project.run(arguments).last("verdict");
+        assert_eq!(verdict["outcome"], outcome);
+        let file = project.path(verdict["artifact"].as_str().unwrap());
+        fs::copy(file, samples.join(format!("{outcome}.seedbed"))).unwrap();
+    }
+}

@@ -1,0 +1,133 @@
+//! Trace and artifact files: old ones stay readable, and no damage goes unnoticed.
+//!
+//! The samples come from real runs. A change that breaks them breaks every stored file, and needs a
+//! new format version. `docs/formats.md` says how to write new ones.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use proptest::test_runner::RngSeed;
+use seedbed_format::log::What;
+use seedbed_format::schedule::{Decision, Fate};
+use seedbed_format::{DecodeError, Digest, End, NodeId, Outcome, Plan, Shrunk, Strategy, Suite, Trace};
+
+const PASS: &[u8] = include_bytes!("samples/pass.seedbed");
+const FAIL: &[u8] = include_bytes!("samples/fail.seedbed");
+const DIVERGED: &[u8] = include_bytes!("samples/diverged.seedbed");
+const INCONCLUSIVE: &[u8] = include_bytes!("samples/inconclusive.seedbed");
+const SAMPLES: [&[u8]; 4] = [PASS, FAIL, DIVERGED, INCONCLUSIVE];
+
+/// `file` after `edit`, with its checksum made right again.
+fn resealed(file: &[u8], edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+    let mut file = file[..file.len() - 32].to_vec();
+    edit(&mut file);
+    file.extend(Digest::of(&file).0);
+    file
+}
+
+#[test]
+fn each_sample_is_written_back_byte_for_byte_and_supports_only_its_own_verdict() {
+    let traces = SAMPLES.map(|file| Trace::decode(file).unwrap());
+    let outcomes = [Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive];
+    for ((trace, file), outcome) in traces.iter().zip(SAMPLES).zip(outcomes) {
+        let (verdict, written) = trace.verdict();
+        assert_eq!((verdict.outcome, verdict.checksum, &*written), (outcome, Digest::of(file), file));
+        assert!(traces.iter().all(|other| other.supports(&verdict) == (other == trace)));
+    }
+}
+
+#[test]
+fn the_samples_still_mean_what_they_meant() {
+    let [pass, fail, diverged, inconclusive] = SAMPLES.map(|file| Trace::decode(file).unwrap());
+
+    let (run, log) = (&pass.run, pass.log().unwrap());
+    assert_eq!((&*run.scenario, run.seed, run.strategy), ("duplicate", 7, Strategy::Guided));
+    assert_eq!((log.nodes, log.time.elapsed()), (6, Duration::from_secs(5)));
+    assert!((2..log.events).contains(&log.datagrams));
+
+    let summary = fail.verdict().0.failure.unwrap();
+    assert_eq!((&*summary.check, summary.shrunk), ("answered-once", Shrunk { nodes: 2, decisions: 1 }));
+    let artifact = fail.artifact().unwrap();
+    assert_eq!(artifact.shrunk.schedule.absent, [2, 3, 4, 5].map(NodeId));
+    assert!(matches!(
+        artifact.shrunk.schedule.decisions[0],
+        Decision::Datagram { fate: Fate::Duplicate(_), .. }
+    ));
+    assert_eq!(artifact.last_events.last().unwrap().what, What::CheckFailed("answered-once".into()));
+
+    assert!(
+        matches!(diverged.end, End::Diverged(found) if found.at.is_some() && found.first.description == "the run")
+    );
+    assert!(matches!(inconclusive.end, End::Inconclusive(reasons) if reasons.len() == 3));
+}
+
+/// Ledgers store plans in this encoding.
+#[test]
+fn a_stored_plan_still_lists_the_same_runs() {
+    let stored = b"\x01\x07network\x00\xcf\x0f\x02\x02\x08duration\x00\x0360s\x05nodes\x01\x32\x28\x00";
+    let suite = r#"runs = [{ scenario = "network", seeds = 2000, strategy = "pct", set = { nodes = "50..91", duration = "60s" } }]"#;
+    assert_eq!(&postcard::from_bytes::<Plan>(stored).unwrap(), Suite::parse("sample", suite).unwrap().plan());
+}
+
+#[test]
+fn a_file_cut_short_anywhere_is_truncated() {
+    for file in SAMPLES {
+        for found in 0..file.len() {
+            assert_eq!(Trace::decode(&file[..found]), Err(DecodeError::Truncated { found }));
+        }
+    }
+}
+
+#[test]
+fn every_flipped_bit_is_noticed() {
+    for file in SAMPLES {
+        for bit in 0..file.len() * 8 {
+            let mut damaged = file.to_vec();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Trace::decode(&damaged).is_err(), "bit {bit}");
+        }
+    }
+}
+
+#[test]
+fn a_newer_an_extended_and_an_oversized_file_are_told_apart() {
+    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 2)), Err(DecodeError::Version(2)));
+    assert_eq!(Trace::decode(&[PASS, b"\n"].concat()), Err(DecodeError::Damaged));
+    let mut huge = vec![0; Trace::BYTES_MAX + 1];
+    huge[..PASS.len()].copy_from_slice(PASS);
+    assert_eq!(Trace::decode(&huge), Err(DecodeError::Oversized));
+}
+
+#[test]
+fn a_scenario_cannot_choose_where_its_file_goes() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut trace = Trace::decode(PASS).unwrap();
+    trace.run.scenario = format!("../$(x)/{}", "é".repeat(500));
+    let path = trace.save_in(directory.path()).unwrap();
+    assert_eq!((path.parent().unwrap(), Trace::read(&path).unwrap()), (directory.path(), trace));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 50_000, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    /// Anyone can compute a checksum, so the decoder behind it must stand any body too.
+    #[test]
+    fn a_forged_body_is_refused_or_is_a_trace_like_any_other(
+        file in select(&SAMPLES[..]),
+        edits in prop::collection::vec((any::<Index>(), 0..4usize, prop::collection::vec(prop_oneof![Just(0xff), any::<u8>()], 0..10)), 1..4),
+    ) {
+        let forged = resealed(file, |file| {
+            for (at, removed, inserted) in edits {
+                let at = 16 + at.index(file.len() - 16);
+                file.splice(at..file.len().min(at + removed), inserted);
+            }
+            let length = file.len() as u32 - 16;
+            file[12..16].copy_from_slice(&length.to_le_bytes());
+        });
+        match Trace::decode(&forged) {
+            Ok(trace) => prop_assert_eq!(Trace::decode(&trace.verdict().1), Ok(trace)),
+            Err(error) => prop_assert_eq!(error, DecodeError::Malformed),
+        }
+    }
+}

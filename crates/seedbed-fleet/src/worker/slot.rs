@@ -121,7 +121,9 @@ fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString]) -> Job
         Ok(Err(Error::Unfinished(reason))) => unfinished(reason, true),
         Ok(Err(error @ (Error::NoScenario(_) | Error::Input(_)))) => unfinished(error, true),
         // Not starting is most likely the build's fault, and must end in a verdict rather than loop for ever.
-        Ok(Err(Error::Protocol(_, error))) => unfinished(error, true),
+        Ok(Err(Error::Protocol(_, error))) => {
+            unfinished(format!("the build did not start, and the worker's log may say why: {error}"), true)
+        }
         Ok(Err(error)) => unfinished(error, false),
         Err(_) => unfinished("the runner panicked; the worker's log has the message", true),
     }

@@ -1,0 +1,279 @@
+//! A real worker process, running the canaries for a leader that the test plays.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use seedbed_fleet::builds::{Pack, Source, serve_pack};
+use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
+use seedbed_fleet::ledger::{Finding, SweepId};
+use seedbed_fleet::protocol::work::{FromWorker, Job, JobResult, Lease, Report, ToWorker};
+use seedbed_fleet::wire::{Connection, Service, Standing};
+use seedbed_format::{Digest, End, Outcome, Seeds, Series, Trace};
+use seedbed_runner::{Build, Options, Runner, Target};
+use tokio::process::{Child, Command};
+use tokio::sync::mpsc;
+
+/// Only a hang takes this long.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+static BUILD: LazyLock<Build> = LazyLock::new(|| Target::package("canaries").compile().unwrap());
+static CANARIES: LazyLock<Arc<Pack>> =
+    LazyLock::new(|| Pack::new(&fs::read(BUILD.path()).unwrap()).unwrap().into());
+
+fn job(run: u64) -> Job {
+    Job { sweep: SweepId(1), run, audit: false }
+}
+
+/// A lease for one canary. `map-order` passes, `spin` never ends and `memory` never stops allocating.
+fn canary(run: u64, case: &str) -> Lease {
+    let mut canary = Series::new("canary", Seeds::only(run)).run(run);
+    canary.parameters.insert("case".into(), case.into());
+    Lease {
+        job: job(run),
+        build: CANARIES.manifest().digest,
+        build_file: Digest::of(b"the pack"),
+        run: canary,
+        wall_limit: 10 * PATIENCE,
+        memory_limit: 64 << 20,
+        memory: 1,
+        audited: None,
+    }
+}
+
+/// A worker with one slot, and the three coordinators that it calls.
+struct Fleet {
+    directory: tempfile::TempDir,
+    /// Each coordinator's sessions with the worker.
+    calls: Vec<mpsc::UnboundedReceiver<Connection>>,
+    term: u64,
+    _worker: Child,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let pack = CANARIES.clone();
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        // Under a root worker, builds then cannot reach their own path.
+        fs::set_permissions(&directory, fs::Permissions::from_mode(0o700)).unwrap();
+        let files =
+            config::init(directory.path(), &Layout { coordinators: vec!["127.0.0.1:0".into(); 3] }).unwrap();
+        let mut worker_config = fs::read_to_string(files.worker()).unwrap();
+        let mut calls = Vec::new();
+        for id in 1..=3 {
+            let (config, endpoint) = CoordinatorConfig::load(&files.coordinator(id)).unwrap();
+            let mut listener = endpoint.listen(config.listen).unwrap();
+            worker_config =
+                worker_config.replacen("\"127.0.0.1:0\",", &format!("\"{}\",", listener.address()), 1);
+            let ((call, called), pack) = (mpsc::unbounded_channel(), pack.clone());
+            calls.push(called);
+            tokio::spawn(async move {
+                loop {
+                    let (caller, pack) = (listener.accept().await, pack.clone());
+                    match caller.service {
+                        Service::Builds => {
+                            drop(tokio::spawn(serve_pack(caller.connection, async |_| Some(pack))))
+                        }
+                        _ => drop(call.send(caller.connection)),
+                    }
+                }
+            });
+        }
+        fs::write(files.worker(), worker_config).unwrap();
+        let mut worker = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+        worker
+            .arg("worker")
+            .arg(files.worker())
+            .arg("--slots=1")
+            .env("SEEDBED_LOG", "off")
+            .kill_on_drop(true);
+        Self { directory, calls, term: 0, _worker: worker.spawn().unwrap() }
+    }
+
+    /// Lets the next coordinator win an election.
+    async fn elect(&mut self) -> Leader {
+        self.term += 1;
+        loop {
+            let call = tokio::time::timeout(PATIENCE, self.calls[self.term as usize % 3].recv());
+            let mut connection = call.await.unwrap().unwrap();
+            connection.receiver.limit_silence(PATIENCE);
+            // The worker hangs up on a coordinator that has long been silent, and calls again.
+            if connection.send(&Standing::Leading { term: self.term }).await.is_ok()
+                && let Ok(FromWorker::Join(join)) = connection.recv().await
+            {
+                return Leader { connection, held: join.held, reports: Vec::new(), downloads: 0 };
+            }
+        }
+    }
+
+    fn cache(&self) -> PathBuf {
+        self.directory.path().join("worker/builds")
+    }
+}
+
+struct Leader {
+    connection: Connection,
+    /// What the worker said that it held when it joined.
+    held: Vec<Job>,
+    reports: Vec<Report>,
+    downloads: u32,
+}
+
+impl Leader {
+    async fn tell(&mut self, message: ToWorker) {
+        self.connection.send(&message).await.unwrap();
+    }
+
+    /// The next report. Meanwhile it sends heartbeats and answers questions about the build.
+    async fn report(&mut self) -> Report {
+        for _ in 0..PATIENCE.as_secs() {
+            if !self.reports.is_empty() {
+                break;
+            }
+            match tokio::time::timeout(Duration::from_secs(1), self.connection.recv())
+                .await
+                .map(Result::unwrap)
+            {
+                Ok(FromWorker::Reports(reports)) => self.reports = reports,
+                Ok(FromWorker::WantBuild { build_file, last_source_failed }) => {
+                    self.downloads += u32::from(!last_source_failed);
+                    let (manifest, source) = (CANARIES.manifest().clone(), Source::Coordinator(1));
+                    self.tell(ToWorker::BuildSource { build_file, manifest, source }).await;
+                }
+                Ok(FromWorker::Join(_)) => panic!("the worker joined twice"),
+                Err(_) => self.connection.sender.beat().await.unwrap(),
+            }
+        }
+        assert!(!self.reports.is_empty(), "no report came");
+        self.reports.remove(0)
+    }
+
+    /// Leases one job, and confirms its result.
+    async fn have_done(&mut self, lease: Lease) -> JobResult {
+        self.tell(ToWorker::Leases(vec![lease.clone()])).await;
+        let report = self.report().await;
+        assert_eq!(report.job, lease.job);
+        self.tell(ToWorker::Confirmed(vec![lease.job])).await;
+        report.result
+    }
+}
+
+/// The trace of a result that must be a pass.
+#[track_caller]
+fn passed(result: JobResult) -> Trace {
+    let JobResult::Verdict { verdict, trace } = result else { panic!("not a verdict: {result:?}") };
+    assert_eq!((verdict.outcome, verdict.checksum), (Outcome::Pass, Digest::of(&trace)));
+    Trace::decode(&trace).unwrap()
+}
+
+/// The reason of a result that must be unfinished, and whether it uses a try.
+#[track_caller]
+fn unfinished(result: JobResult) -> (String, bool) {
+    let JobResult::Unfinished { reason, uses_try, .. } = result else { panic!("not unfinished: {result:?}") };
+    (reason, uses_try)
+}
+
+#[tokio::test]
+async fn the_successor_of_a_paused_leader_gets_what_was_not_confirmed() {
+    let mut fleet = Fleet::new();
+    let mut paused = fleet.elect().await;
+    passed(paused.have_done(canary(0, "map-order")).await);
+    paused
+        .tell(ToWorker::Leases(vec![canary(1, "map-order"), canary(2, "spin"), canary(3, "map-order")]))
+        .await;
+    let unconfirmed = passed(paused.report().await.result);
+
+    let mut successor = fleet.elect().await;
+    assert_eq!(successor.held, [job(1), job(2), job(3)]);
+    assert_eq!(passed(successor.report().await.result), unconfirmed);
+}
+
+#[tokio::test]
+async fn cancelled_jobs_free_the_slot_and_are_never_reported() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    leader.tell(ToWorker::Leases(vec![canary(0, "map-order"), canary(1, "spin"), canary(2, "spin")])).await;
+    passed(leader.report().await.result);
+    leader.tell(ToWorker::Cancel(vec![job(1), job(2)])).await;
+    passed(leader.have_done(canary(3, "map-order")).await);
+}
+
+#[tokio::test]
+async fn a_run_that_exceeds_a_limit_uses_a_try_and_the_slot_carries_on() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    let (reason, uses_try) = unfinished(leader.have_done(canary(0, "memory")).await);
+    assert!(uses_try && reason.contains("more than 64 MiB"), "{reason}");
+
+    let impatient = Lease { wall_limit: Duration::from_millis(100), ..canary(1, "spin") };
+    let (reason, uses_try) = unfinished(leader.have_done(impatient).await);
+    assert!(uses_try && reason.contains("still running"), "{reason}");
+
+    passed(leader.have_done(canary(2, "map-order")).await);
+    assert_eq!(leader.downloads, 1);
+}
+
+#[tokio::test]
+async fn an_audit_tells_a_true_trace_from_a_false_one() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    let mut trace = passed(leader.have_done(canary(0, "map-order")).await);
+    let audit = |trace: &Trace| Lease {
+        job: Job { audit: true, ..job(0) },
+        audited: Some(trace.encode().into()),
+        ..canary(0, "map-order")
+    };
+    assert!(matches!(leader.have_done(audit(&trace)).await, JobResult::Audited(Finding::Match)));
+
+    let End::Passed(log) = &mut trace.end else { unreachable!() };
+    let true_hash = std::mem::take(&mut log.hash);
+    let result = leader.have_done(audit(&trace)).await;
+    assert!(
+        matches!(result, JobResult::Audited(Finding::Mismatch { log_hash, .. }) if log_hash == true_hash)
+    );
+}
+
+#[tokio::test]
+async fn a_disk_emptied_under_a_worker_costs_a_download_and_no_try() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    passed(leader.have_done(canary(0, "map-order")).await);
+    fs::remove_dir_all(fleet.cache()).unwrap();
+
+    // Other limits make the slot start the build again.
+    let lease = Lease { wall_limit: PATIENCE, ..canary(1, "map-order") };
+    let (reason, uses_try) = unfinished(leader.have_done(lease.clone()).await);
+    assert!(!uses_try, "{reason}");
+    passed(leader.have_done(lease).await);
+    assert_eq!(leader.downloads, 2);
+}
+
+#[tokio::test]
+async fn a_worker_that_cannot_store_the_build_uses_no_try() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    fs::remove_dir(fleet.cache()).unwrap();
+    fs::write(fleet.cache(), "not a directory").unwrap();
+    let (reason, uses_try) = unfinished(leader.have_done(canary(0, "map-order")).await);
+    assert!(!uses_try && reason.starts_with("cannot obtain build"), "{reason}");
+}
+
+#[tokio::test]
+async fn the_sandbox_changes_no_byte_of_a_trace_or_an_artifact() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    let mut unconfined = Runner::start(&BUILD, Options::default()).unwrap();
+    let cases = ["heap-address", "os-random", "wall-clock", "thread", "real-socket", "real-file", "abort"];
+    for (run, case) in (0..).zip(cases) {
+        let lease = canary(run, case);
+        let expected = unconfined.try_run(&lease.run).unwrap().trace;
+        match leader.have_done(lease).await {
+            JobResult::Verdict { trace, .. } => {
+                assert_eq!(Trace::decode(&trace).unwrap(), expected, "{case}")
+            }
+            other => panic!("{case}: {other:?}"),
+        }
+    }
+}

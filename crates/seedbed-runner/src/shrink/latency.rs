@@ -6,12 +6,12 @@ use seedbed_format::Schedule;
 use seedbed_format::schedule::{Arrival, Decision, Fate};
 use std::time::Duration;
 
-/// Listing more latencies than this would cost more than deleting them again could gain.
-const OVERRIDES_MAX: usize = 20_000;
+/// Listing the latencies of a longer run would cost more than deleting them again could gain.
+const EVENTS_MAX: u64 = 100_000;
 
 /// Tries a few constants alone, and failing that, lists every latency and deletes what it can.
 pub(super) fn make_constant<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
-    if case.schedule.latency.is_some() {
+    if case.schedule.latency.is_some() || case.events > EVENTS_MAX {
         return Ok(case);
     }
     let overrides = trials.survey(&case, &case.present())?.latencies;
@@ -21,9 +21,6 @@ pub(super) fn make_constant<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Re
         if trials.improve(&mut case, schedule)? {
             return Ok(case);
         }
-    }
-    if overrides.len() > OVERRIDES_MAX {
-        return Ok(case);
     }
     let mut schedule = Schedule { latency: constants.first().copied(), ..case.schedule.clone() };
     schedule.decisions.extend(overrides);

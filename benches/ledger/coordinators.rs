@@ -1,0 +1,99 @@
+//! Coordinator processes on loopback, with their data in a temporary directory.
+
+use std::fs;
+use std::net::TcpListener;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use seedbed_fleet::client;
+use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout};
+use seedbed_fleet::ledger::{Phase, Status};
+use seedbed_fleet::wire::{CoordinatorId, Endpoint};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+pub struct Coordinators {
+    pub files: ClusterFiles,
+    endpoint: Endpoint,
+    processes: Vec<Child>,
+    _directory: TempDir,
+}
+
+impl Coordinators {
+    pub async fn start(count: usize) -> Result<Coordinators> {
+        let directory = TempDir::new()?;
+        let ports = (0..count).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
+        let addresses = ports.into_iter().map(|port| Ok(port.local_addr()?.to_string()));
+        let files =
+            config::init(directory.path(), &Layout { coordinators: addresses.collect::<Result<_>>()? })?;
+        let endpoint = ClientConfig::load(&files.client())?;
+        let processes = endpoint.coordinators().map(|id| spawn(&files, id)).collect::<Result<_>>()?;
+        let cluster = Coordinators { files, endpoint, processes, _directory: directory };
+        for id in cluster.endpoint.coordinators() {
+            cluster.until(|status| status.id == id && status.phase.has_rejoined()).await;
+        }
+        Ok(cluster)
+    }
+
+    pub async fn leader(&self) -> Status {
+        self.until(|status| matches!(status.phase, Phase::Leading { .. })).await
+    }
+
+    pub fn signal(&self, id: CoordinatorId, signal: Signal) -> Result<()> {
+        let pid = self.processes[id as usize - 1].id().and_then(|pid| Pid::from_raw(pid as i32));
+        Ok(kill_process(pid.context("the coordinator has ended")?, signal)?)
+    }
+
+    /// Kills and restarts a coordinator, and returns how long it takes to vote again.
+    pub async fn restart(&mut self, id: CoordinatorId, empty_its_disk: bool) -> Result<Duration> {
+        self.processes[id as usize - 1].kill().await?;
+        if empty_its_disk {
+            fs::remove_dir_all(CoordinatorConfig::load(&self.files.coordinator(id))?.0.data)?;
+        }
+        let start = Instant::now();
+        self.processes[id as usize - 1] = spawn(&self.files, id)?;
+        self.until(|status| status.id == id && status.phase.has_rejoined()).await;
+        Ok(start.elapsed())
+    }
+
+    /// Each coordinator's greatest resident size so far.
+    pub fn memory(&self) -> String {
+        let peak = |status: &str| {
+            let kib = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
+            Some(kib.parse::<u64>().ok()? >> 10)
+        };
+        format!("peak memory {} MiB", self.each("status", peak))
+    }
+
+    pub fn processor_time(&self) -> String {
+        // User and system time, in hundredths of a second, are the 14th and 15th fields.
+        let seconds = |stat: &str| {
+            let ticks = stat.split_whitespace().skip(13).take(2).map(|field| field.parse::<u64>().ok());
+            Some(ticks.sum::<Option<u64>>()? / 100)
+        };
+        format!("processor time {} s", self.each("stat", seconds))
+    }
+
+    fn each(&self, file: &str, figure: impl Fn(&str) -> Option<u64>) -> String {
+        let of =
+            |process: &Child| figure(&fs::read_to_string(format!("/proc/{}/{file}", process.id()?)).ok()?);
+        let figures = self.processes.iter().map(|process| of(process).map_or("-".into(), |n| n.to_string()));
+        figures.collect::<Vec<_>>().join(", ")
+    }
+
+    async fn until(&self, wanted: impl Fn(&Status) -> bool) -> Status {
+        loop {
+            let answers = client::status(&self.endpoint).await.into_iter();
+            if let Some(status) = answers.filter_map(|(_, answer)| Some(answer.ok()?.ledger)).find(&wanted) {
+                return status;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+}
+
+fn spawn(files: &ClusterFiles, id: CoordinatorId) -> Result<Child> {
+    let mut command = Command::new(std::env::current_exe()?);
+    Ok(command.arg("--serve").arg(files.coordinator(id)).kill_on_drop(true).spawn()?)
+}

@@ -35,6 +35,7 @@ fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
             Error::LogMismatch { .. } => Status::Diverged.code(),
             Error::Input(_)
             | Error::Unusable(..)
+            | Error::Unstartable(..)
             | Error::Protocol(..)
             | Error::WrongBuild { .. }
             | Error::Read(_) => BAD_INPUT,

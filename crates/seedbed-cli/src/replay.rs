@@ -17,6 +17,10 @@ Examples:
   seedbed replay FILE --shrunk --adapt             Did my change fix it?
   seedbed replay FILE --adapt --set defect=none    Does it depend on this parameter?";
 
+const OPTIMISED: &str = "\
+note: optimised builds skip `debug_assert!` and overflow checks. If plain `cargo test` found this panic,
+      confirm the fix there, with `seedbed keep`.";
+
 /// Replay a trace or artifact, with the build that made it
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -107,6 +111,9 @@ impl Args {
         let adapted =
             limits.start(&self.changed_build(&trace)?)?.adapt(&trace, self.stored.which(), &changes)?;
 
+        let recorded =
+            trace.artifact().map(|artifact| artifact.get(self.stored.which()).failure.check.as_str());
+
         let (outcome, status, ending) = match &adapted {
             Adapted::Fail(ending, failing) => {
                 say(&story(failing, None));
@@ -114,6 +121,9 @@ impl Args {
             }
             Adapted::Pass(ending) => {
                 say("PASS every decision of the schedule took effect, and every check held.");
+                if recorded == Some("no-panic") {
+                    say(OPTIMISED);
+                }
                 ("pass".into(), Status::Passed, ending)
             }
             Adapted::Stale(ending) => {
@@ -126,8 +136,6 @@ impl Args {
             }
         };
         if json {
-            let recorded =
-                trace.artifact().map(|artifact| artifact.get(self.stored.which()).failure.check.as_str());
             print_line(&outcome, ending, failed_check(ending) == recorded)?;
         }
         Ok(status.into())

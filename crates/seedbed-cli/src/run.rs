@@ -27,7 +27,7 @@ pub struct Args {
     /// Run this one seed
     #[arg(long, value_name = "N", value_parser = Seeds::parse_one, conflicts_with = "seeds")]
     seed: Option<u64>,
-    /// Run the seeds from A up to, but not including, B
+    /// Run the seeds from A up to, but not including, B. A count N means 0..N
     #[arg(long, value_name = "A..B", default_value = "0..100")]
     seeds: Seeds,
     #[command(flatten)]

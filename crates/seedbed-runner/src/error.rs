@@ -24,9 +24,12 @@ pub enum Error {
     /// Cargo failed, and has printed why.
     #[error("cargo could not build `{0}`")]
     Compile(String),
-    /// The executable could not be read or started.
+    /// The executable could not be read.
     #[error("cannot use the build {}: {}", .0.display(), .1)]
     Unusable(PathBuf, io::Error),
+    /// The file could not be executed.
+    #[error("cannot start the build {}: {}; a build is an executable, as printed by `seedbed build`", .0.display(), .1)]
+    Unstartable(PathBuf, io::Error),
     /// The executable does not speak this release's protocol.
     #[error("cannot use the build {}: {}", .0.display(), .1)]
     Protocol(PathBuf, ProtocolError),

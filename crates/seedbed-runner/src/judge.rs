@@ -4,6 +4,8 @@
 //! shrunk schedule replayed too, all in fresh processes. A replay with another event log makes the
 //! verdict `diverged`. An attempt that does not finish decides nothing.
 
+use std::time::Duration;
+
 use seedbed_format::log::Filter;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
@@ -45,7 +47,7 @@ impl Runner {
     /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`] tries finishes.
     pub fn run(&mut self, run: &Run) -> Result<Judged, Error> {
         let mut unfinished = Vec::new();
-        let mut cpu = std::time::Duration::ZERO;
+        let mut cpu = Duration::ZERO;
         for tries in 1..=TRIES {
             match self.try_run(run) {
                 Ok(Judged { verdict, trace, file, .. }) => {
@@ -115,14 +117,12 @@ impl Runner {
             return Ok(End::Diverged(divergence));
         }
 
-        let schedule = shrink(run, failed, self.options.shrink_budget, &mut |candidate| match self.execute(
-            On::First,
-            candidate,
-            &mut drop,
-        ) {
+        let budget = self.options.shrink_budget;
+        let mut try_candidate = |candidate: &Attempt| match self.execute(On::First, candidate, &mut drop) {
             Err(Error::Unfinished(_)) => Ok(None),
             other => other.map(Some),
-        })?;
+        };
+        let schedule = shrink(run, failed, budget, &mut try_candidate)?;
 
         let (_, end) = self.twice(run, schedule, "the shrunk schedule")?;
         match end {

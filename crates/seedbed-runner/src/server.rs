@@ -60,7 +60,7 @@ impl Server {
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()
-            .map_err(|error| Error::Unusable(build.path().into(), error))?;
+            .map_err(|error| Error::Unstartable(build.path().into(), error))?;
         let mut server = Self {
             requests: process.stdin.take().expect("stdin is piped"),
             replies: BufReader::with_capacity(1 << 16, process.stdout.take().expect("stdout is piped")),

@@ -30,7 +30,7 @@ fn a_bad_value_is_bad_input_and_not_a_verdict() {
 fn a_file_that_is_not_a_build_says_so() {
     let project = Project::new();
     project.sh("seedbed list --build /bin/true").exits(2).says("did not answer as a seedbed build");
-    project.sh("seedbed list --build Cargo.toml").exits(2).says("cannot use the build");
+    project.sh("seedbed list --build Cargo.toml").exits(2).says("a build is an executable");
     project.sh("seedbed list").exits(2).says("`seedbed init` adds one");
 }
 

@@ -8,29 +8,30 @@ use super::findings::Violation;
 use super::judge::Judge;
 use super::kit::Shared;
 use super::observation::{Datagram, Observation};
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 use seedbed_format::Failure;
 use seedbed_node::discovery::Event;
-use seedbed_node::{VirtualTime, micros};
+use seedbed_node::micros;
 use seedbed_sim::{Coverage, EventId, Happening, Loss, Monitor, NodeId, Review, Seen};
 use std::time::Duration;
 
 /// A link that keeps order may add a few nanoseconds to a base latency.
 const QUEUEING: Duration = micros(1);
 
-struct Flight {
-    sent_at: VirtualTime,
-    is_copy: bool,
-}
-
 pub(super) struct Observer {
     shared: Shared,
-    flights: FxHashMap<EventId, Flight>,
+    /// The duplicates in flight.
+    copies: FxHashSet<EventId>,
 }
 
 impl Observer {
     pub fn new(shared: Shared) -> Observer {
-        Observer { shared, flights: FxHashMap::default() }
+        Observer { shared, copies: FxHashSet::default() }
+    }
+
+    /// Whether a datagram whose flight has ended was a duplicate.
+    fn landed(copies: &mut FxHashSet<EventId>, id: EventId) -> bool {
+        !copies.is_empty() && copies.remove(&id)
     }
 }
 
@@ -38,20 +39,11 @@ impl Monitor<Event> for Observer {
     fn observe(&mut self, seen: &Seen<'_, Event>, review: &mut Review<'_>) {
         let judge = &mut self.shared.borrow_mut().judge;
         let (node, now) = (seen.node, seen.time);
-        let is_slow = |latency| latency > seedbed_sim::Links::default().latency.end + QUEUEING;
-        let ends = |judge: &Judge, datagram: &seedbed_sim::Datagram| {
-            let to = datagram.to.filter(|&to| judge.world.member(to).is_some())?;
-            judge.world.member(datagram.from).map(|_| (datagram.from, to))
-        };
-        let disturb = |judge: &mut Judge, datagram, lost| {
-            if let Some((from, to)) = ends(judge, datagram) {
-                judge.see(Observation::Disturbed { from, to, lost });
-            }
-        };
+        let is_slow = |latency| latency > review.view.links().latency.end + QUEUEING;
         judge.world.now = now;
         match seen.what {
             Happening::Lost(datagram, loss) => {
-                self.flights.remove(&seen.id);
+                Observer::landed(&mut self.copies, seen.id);
                 // A datagram for an address that its node has left never was on the link.
                 if loss != Loss::Unreachable {
                     disturb(judge, datagram, true);
@@ -61,29 +53,21 @@ impl Monitor<Event> for Observer {
             Happening::Event(event) => judge.hear(node, event),
             Happening::Sent(datagram, payload) => {
                 judge.see(Observation::Transmitted { node, bytes: payload.len() });
-                if let Some((from, to)) = ends(judge, datagram) {
-                    self.flights.insert(seen.id, Flight { sent_at: now, is_copy: false });
-                    judge.see(Observation::Sent(Datagram {
-                        from,
-                        to,
-                        label: &datagram.label,
-                        payload,
-                        sent_at: now,
-                    }));
+                if let Some(datagram) = between_members(judge, datagram, payload) {
+                    judge.see(Observation::Sent(datagram));
                 }
             }
-            Happening::Delivered(sent, payload) => {
+            Happening::Delivered(datagram, payload) => {
+                let again = Observer::landed(&mut self.copies, seen.id);
+                if again || is_slow(now - datagram.sent) {
+                    disturb(judge, datagram, false);
+                }
                 judge.world.handling = None;
-                let Some(Flight { sent_at, is_copy }) = self.flights.remove(&seen.id) else { return };
-                if is_copy || is_slow(now - sent_at) {
-                    disturb(judge, sent, false);
+                if let Some(datagram) = between_members(judge, datagram, payload) {
+                    judge.see(Observation::Delivered { datagram, again });
                 }
-                let datagram = Datagram { from: sent.from, to: node, label: &sent.label, payload, sent_at };
-                judge.see(Observation::Delivered { datagram, again: is_copy });
             }
-            Happening::Duplicated(datagram) if ends(judge, datagram).is_some() => {
-                self.flights.insert(seen.id, Flight { sent_at: now, is_copy: true });
-            }
+            Happening::Duplicated(_) => _ = self.copies.insert(seen.id),
             Happening::Held(datagram) => disturb(judge, datagram, false),
             Happening::Delayed(datagram, latency) if is_slow(latency) => disturb(judge, datagram, false),
             Happening::Timer(_) | Happening::Synced | Happening::Commanded => judge.world.handling = None,
@@ -95,10 +79,7 @@ impl Monitor<Event> for Observer {
             Happening::Wiped => judge.see(Observation::Wiped { node }),
             Happening::Paused => judge.see(Observation::Paused { node }),
             Happening::Resumed => judge.see(Observation::Resumed { node }),
-            Happening::Duplicated(_)
-            | Happening::Delayed(..)
-            | Happening::Published(..)
-            | Happening::Partition { .. } => {}
+            Happening::Delayed(..) | Happening::Published(..) | Happening::Partition { .. } => {}
         }
         pass_on(judge, review);
     }
@@ -120,6 +101,23 @@ impl Monitor<Event> for Observer {
 }
 
 #[inline]
+fn between_members<'a>(
+    judge: &Judge,
+    datagram: &'a seedbed_sim::Datagram,
+    payload: &'a [u8],
+) -> Option<Datagram<'a>> {
+    let (from, to, label) = (datagram.from, datagram.to?, &datagram.label);
+    judge.world.member(from).and(judge.world.member(to))?;
+    Some(Datagram { from, to, label, payload, sent_at: datagram.sent })
+}
+
+fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, lost: bool) {
+    if let Some(Datagram { from, to, .. }) = between_members(judge, datagram, &[]) {
+        judge.see(Observation::Disturbed { from, to, lost });
+    }
+}
+
+#[inline]
 fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
     while let Some(wake) = judge.findings.wakes.pop() {
         review.set_alarm(wake.at, (wake.check as u64) << 32 | u64::from(wake.node.0));
@@ -128,7 +126,6 @@ fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
         && let Some(Violation { check, cause, message, nodes, location }) = judge.findings.violation.take()
     {
         let (check, cause, location) = (check.name().into(), cause.into(), Some(location.into()));
-        let failure = Failure { check, cause, message, nodes, location };
-        review.fail(&failure.check, &failure.cause, failure.message, &failure.nodes);
+        review.fail_with(Failure { check, cause, message, nodes, location });
     }
 }

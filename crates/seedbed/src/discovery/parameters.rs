@@ -71,7 +71,7 @@ impl Network {
     pub const STORM: Network = Network {
         nodes: 500,
         calm: 95,
-        lookup_interval: millis(500),
+        lookup_interval: millis(460),
         request_interval: Duration::ZERO,
         update_interval: Duration::ZERO,
         churn: 0,

@@ -1,0 +1,48 @@
+//! Races between handshakes, forced on every seed.
+
+use crate::{quiet, race};
+use larkspur::Larkspur;
+use seedbed::discovery::Kit;
+use seedbed::discovery::kind::{Challenge, Handshake};
+use seedbed::prelude::*;
+
+fn crossed_handshakes(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", node), sim.start("bob", node));
+    let gate = sim.hold(packet!(Handshake).between(ada, bob));
+
+    let ada_ping = sim.ping(ada, bob);
+    let bob_ping = sim.ping(bob, ada);
+
+    // Each side has answered a challenge and not yet seen the other's answer.
+    sim.wait(gate.holds_from([ada, bob])).within(secs(1))?;
+    sim.release_in_any_order(gate);
+
+    let renegotiation = sim.watch(sent!(Challenge));
+    sim.never("the session is renegotiated", renegotiation).over(secs(0)..secs(5));
+    sim.wait(ada_ping.ok().and(bob_ping.ok())).within(secs(2))?;
+    Ok(())
+}
+
+race!(crossed_handshakes, [], crossed_handshakes_answer_both_pings, crossed_handshakes_expose_forgotten_keys,
+    "crossed-handshake-keys" => "the session is renegotiated");
+
+fn retry_overtakes_handshake(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", node), sim.start("bob", node));
+    let gate = sim.hold(packet!(Handshake).from(ada).first(1));
+
+    let ping = sim.ping(ada, bob);
+    sim.wait(gate.caught(1)).within(secs(1))?;
+    // Bob cannot read Ada's retry, and challenges her again while her first answer is still good.
+    sim.wait(sent!(Challenge).from(bob)).within(secs(1))?;
+    sim.release(gate);
+
+    sim.wait(ping.ok()).within(secs(2))?;
+    Ok(())
+}
+
+race!(retry_overtakes_handshake, [], a_slow_handshake_is_still_accepted, a_slow_handshake_exposes_an_overwritten_challenge,
+    "challenge-overwritten" => "valid-handshake-accepted");

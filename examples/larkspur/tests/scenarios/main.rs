@@ -1,0 +1,51 @@
+//! Larkspur under the simulator: the stock scenarios, and scripts that force particular races.
+
+mod handshakes;
+mod replies;
+mod restarts;
+
+use larkspur::{Config, Defects, Larkspur};
+use seedbed::discovery::{Identity, Network, NodeType, Record};
+use seedbed::prelude::*;
+
+/// Nodes join, look each other up, come and go, and suffer every kind of fault.
+#[seedbed::test(seeds = 8, params(defect = "none", ..Network::STOCK.parameters()))]
+fn network(sim: &mut Sim<Larkspur>) -> Outcome {
+    stock(sim)
+}
+
+/// At least five million datagrams among 500 nodes, most of them parts of split replies.
+#[seedbed::scenario(params(defect = "none", ..Network::STORM.parameters()))]
+fn storm(sim: &mut Sim<Larkspur>) -> Outcome {
+    stock(sim)
+}
+
+fn stock(sim: &mut Sim<Larkspur>) -> Outcome {
+    let defects: Defects = sim.param("defect")?;
+    let larkspur = NodeType::of::<Larkspur>(move |identity, bootnodes| {
+        Config::new(identity, bootnodes).with_defects(defects)
+    });
+    Network::read(sim)?.run(sim, &[larkspur])
+}
+
+/// Configures nodes that have the run's defects, and do only what the script asks.
+fn quiet(sim: &mut Sim<Larkspur>) -> Outcome<impl Fn(Identity, Vec<Record>) -> Config + Copy + use<>> {
+    let defects: Defects = sim.param("defect")?;
+    Ok(move |identity, bootnodes| Config::new(identity, bootnodes).quiet().with_defects(defects))
+}
+
+/// Makes two tests of a script: the correct node passes it on every seed, and it catches a defect with this check.
+macro_rules! race {
+    ($script:ident, [$($fault:ident),*], $holds:ident, $catches:ident, $defect:literal => $check:literal) => {
+        #[seedbed::test(seeds = 200, faults = [$($fault),*], params(defect = "none"))]
+        fn $holds(sim: &mut Sim<Larkspur>) -> Outcome {
+            $script(sim)
+        }
+
+        #[seedbed::test(seeds = 20, faults = [$($fault),*], params(defect = $defect), fails = $check)]
+        fn $catches(sim: &mut Sim<Larkspur>) -> Outcome {
+            $script(sim)
+        }
+    };
+}
+use race;

@@ -1,0 +1,67 @@
+//! Races with restarts, forced on every seed.
+
+use crate::{quiet, race};
+use larkspur::{Config, Larkspur};
+use seedbed::discovery::kind::{Challenge, FindNodes, Handshake};
+use seedbed::discovery::{Command, Event, Kit, Origin, Query};
+use seedbed::prelude::*;
+
+fn restart_mid_handshake(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", node), sim.start("bob", node));
+    let gate = sim.hold(packet!(Handshake).from(ada).first(1));
+
+    let ping = sim.ping(ada, bob);
+    sim.wait(gate.caught(1)).within(secs(1))?;
+    sim.restart(bob);
+    // The answer to the first boot's challenge arrives while the second boot waits for its own.
+    sim.wait(sent!(Challenge).from(bob)).within(secs(1))?;
+    sim.release(gate);
+
+    sim.wait(ping.ok()).within(secs(2))?;
+    Ok(())
+}
+
+race!(restart_mid_handshake, [], a_handshake_for_an_earlier_boot_spoils_nothing, a_stale_handshake_exposes_a_burnt_challenge,
+    "bad-handshake-burns-challenge" => "valid-handshake-accepted");
+
+fn request_outlives_its_boot(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", node), sim.start("bob", node));
+    let records = sim.strangers(12);
+    sim.command(bob, Command::Learn(records));
+    let gate = sim.hold(packet!(FindNodes).from(ada));
+
+    // In each boot Ada opens a session, and then asks something that does not arrive.
+    let mut ask = |distance| {
+        sim.restart(ada);
+        let ping = sim.ping(ada, bob);
+        sim.wait(ping.ok()).within(secs(2))?;
+        Ok(sim.request(ada, bob, Query::FindNodes(vec![distance])))
+    };
+    let (_, query) = (ask(256)?, ask(255)?);
+    sim.release(gate);
+
+    sim.wait(query.ok()).within(secs(2))?;
+    Ok(())
+}
+
+race!(request_outlives_its_boot, [], a_reply_to_an_earlier_boot_is_ignored, a_late_request_exposes_reused_ids,
+    "request-id-reused" => "reply-matches-request");
+
+#[seedbed::test(seeds = 8)]
+fn steady_peers_survive_their_neighbours_restarting(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let swarm = sim.start_many(50, Config::new);
+    sim.wait(swarm.each(event!(Event::Bootstrapped))).within(secs(60))?;
+
+    let (steady, restless) = swarm.split_at(40);
+    let steady = sim.tags(&steady);
+    sim.keep_restarting(&restless, secs(1)..secs(4), secs(30));
+
+    sim.never("a steady peer is evicted", event!(Event::Evicted { peer } if steady.contains(peer)))
+        .witnessed_by(event!(Event::RequestStarted { origin: Origin::Liveness, .. }))
+        .during(secs(30))
+}

@@ -64,7 +64,7 @@ impl Names {
             What::Timer(token, Some(peer)) => format!("timer {token}, waiting for {}", self.of(*peer)),
             What::Synced => "synced its disk".into(),
             What::Command(command) => format!("asked: {command}"),
-            What::Event(event) => event.clone(),
+            What::Event(event) => format!("emitted {event}"),
             What::Publish(name, _) => format!("published {name}"),
             What::Boot(address) => format!("booted at {address}"),
             What::Crash => "crashed".into(),

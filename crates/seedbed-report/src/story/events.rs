@@ -28,7 +28,7 @@ enum Weight {
 /// The end of the shrunk schedule's log, cut down to a screenful.
 pub(super) fn tell(artifact: &Artifact) -> String {
     let (entries, shrunk) = (&artifact.last_events, &artifact.shrunk);
-    let (names, links) = (Names::new(&shrunk.participants), causes::link(entries, &shrunk.failure.nodes));
+    let (names, links) = (Names::new(&shrunk.participants), causes::link(entries));
     let shown = choose(entries, &links, &shrunk.failure);
     let who = |at: usize| clipped(&names.who(&entries[at], links[at].map(|send| &entries[send])), 40);
     let width = shown.iter().map(|&at| who(at).chars().count()).max().unwrap_or(0);

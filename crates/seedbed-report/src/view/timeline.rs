@@ -123,7 +123,7 @@ impl Timeline {
             summary,
             nodes: nodes.iter().map(|&node| names.of(node)).collect(),
             concerned: concerned.iter().map(|node| lanes[node]).collect(),
-            events: entries.iter().zip(causes::link(&entries, concerned)).map(event).collect(),
+            events: entries.iter().zip(causes::link(&entries)).map(event).collect(),
             windows: excerpt.windows,
         }
     }

@@ -71,7 +71,8 @@ impl Log {
 
     pub fn send(&mut self, from: NodeId, to: NodeId, label: Label) -> usize {
         let (source, destination) = (address(from), address(to));
-        let datagram = Datagram { from, to: Some(to), source, destination, label, length: 3, sent: Default::default() };
+        let datagram =
+            Datagram { from, to: Some(to), source, destination, label, length: 3, sent: Default::default() };
         self.add(from, What::Send(datagram, vec![1, 2, 3]))
     }
 
@@ -129,7 +130,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
         log.at(time).then(part, What::Deliver);
     }
     log.add(ADA, What::Event(format!("Finished {word}")));
-    log.at(32).add(None, What::CheckFailed(word.into()));
+    log.add(None, What::CheckFailed(word.into()));
 
     let decision = Decision::Datagram { id: EventId(0), from: BOB, to: ADA, fate: Fate::Drop };
     let reproduction = Reproduction {

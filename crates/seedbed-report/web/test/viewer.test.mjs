@@ -30,9 +30,8 @@ test("arrows, faults and the check's window are drawn", async (t) => {
 test("keys step through events and back along causes", async (t) => {
   const page = await open(t, "plain/failure.html");
   for (const [key, text] of [
-    ["ArrowUp", "Finished reply-whole"],
+    ["ArrowUp", "emitted Finished reply-whole"],
     ["ArrowDown", "check failed: reply-whole"],
-    ["ArrowLeft", "Finished reply-whole"],
     ["ArrowLeft", "Nodes req=7 part 1/3 delivered"],
     ["ArrowLeft", "Nodes req=7 part 1/3 duplicated"],
     ["ArrowRight", "Nodes req=7 part 1/3 delivered"],

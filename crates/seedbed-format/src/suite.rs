@@ -78,7 +78,15 @@ impl Suite {
     pub fn parse(name: &str, text: &str) -> Result<Self, SuiteError> {
         let source = Source { name: name.into(), text: text.trim_start_matches('\u{feff}').into() };
         let root = DeTable::parse(&source.text).map_err(|error| {
-            source.error(error.span().unwrap_or_default(), "the suite is not valid TOML", error.message())
+            let span = error.span().unwrap_or_default();
+            // Text pasted from a web page looks right, so the parser's own complaint would baffle.
+            let pasted = source.text.get(span.start..).is_some_and(|rest| {
+                let line_start = source.text[..span.start].rsplit('\n').take(1);
+                line_start.chain(rest.lines().take(1)).any(|part| part.contains('\u{a0}'))
+            });
+            let label =
+                if pasted { "this line has a no-break space; retype its spaces" } else { error.message() };
+            source.error(span, "the suite is not valid TOML", label)
         })?;
         let root = root.get_ref();
         source.only_keys(root, &["package", "test", "runs"])?;

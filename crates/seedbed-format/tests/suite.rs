@@ -81,6 +81,7 @@ fn each_mistake_names_its_line_and_its_cure() {
     let cases = [
         ("package", "pakage", 1, "did you mean `package`?"),
         ("seeds", "seed", 5, "did you mean `seeds`?"),
+        ("strategy = ", "strategy =\u{a0}", 6, "no-break space"),
         ("pct", "ptc", 6, "did you mean `pct`?"),
         ("duration", "duraton", 7, "did you mean `duration`?"),
         ("50..91", "91..50", 7, "is empty"),

@@ -18,7 +18,7 @@ use rustix::process::Signal;
 use seedbed_fleet::client::{Client, Follower, Until};
 use seedbed_fleet::config::{ClientConfig, CoordinatorConfig, WorkerConfig};
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
-use seedbed_format::{Plan, Seeds, Series};
+use seedbed_format::{Outcome, Plan, Seeds, Series};
 use tokio::task::JoinSet;
 
 use coordinators::Coordinators;
@@ -130,7 +130,10 @@ async fn read_back(client: &mut Client, runs: u64) -> Result<()> {
     let (mut follower, start) = (Follower::new(SWEEP, Until::CaughtUp), Instant::now());
     let mut counts = vec![0; runs as usize];
     while let Some(news) = follower.next(client).await? {
-        news.verdicts.iter().for_each(|saved| counts[saved.run as usize] += 1);
+        for saved in news.verdicts {
+            ensure!(saved.verdict.unpack()?.outcome == Outcome::Pass, "a verdict changed");
+            counts[saved.run as usize] += 1;
+        }
     }
     ensure!(counts.iter().all(|&count| count == 1), "some run lacks its one verdict");
     println!("reading back one verdict for each run: {:.2?}", start.elapsed());

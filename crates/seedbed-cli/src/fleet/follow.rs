@@ -71,23 +71,24 @@ pub async fn follow(
         Reporter::start(Tally::new(plan.len()), Output { sweep: Some(id.to_string()), json, folder });
     let mut follower = Follower::new(id, until);
     let mut last = None;
-    while let Some(mut news) = follower.next(&mut client).await? {
+    while let Some(news) = follower.next(&mut client).await? {
         let run_of = |saved: &SavedVerdict| plan.run(saved.run).expect("the ledger saves only planned runs");
         let mut artifacts = HashMap::new();
         if let Some(files) = &files {
             artifacts = files.save_artifacts(&mut client, &news).await?;
         }
         news.unfinished.iter().for_each(|attempt| reporter.unfinished(attempt.run, &attempt.reason));
-        for saved in &mut news.verdicts {
+        for saved in &news.verdicts {
+            let mut verdict = saved.verdict.unpack()?;
             // An inconclusive verdict counts its attempts itself.
-            if saved.verdict.outcome != Outcome::Inconclusive {
-                saved.verdict.attempts += saved.unfinished_attempts;
+            if verdict.outcome != Outcome::Inconclusive {
+                verdict.attempts += saved.unfinished_attempts;
             }
             let artifact = artifacts.get(&saved.run).map(PathBuf::as_path);
             reporter.verdict(Saved {
                 number: saved.run,
                 run: &run_of(saved),
-                verdict: &saved.verdict,
+                verdict: &verdict,
                 artifact,
             })?;
         }

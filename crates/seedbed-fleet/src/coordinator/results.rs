@@ -171,7 +171,8 @@ impl Recorder<'_> {
             None
         };
         let outcome = verdict.outcome;
-        let save = Command::Save { sweep, run, verdict, worker: worker.name.to_string(), trace };
+        let save =
+            Command::Save { sweep, run, verdict: verdict.into(), worker: worker.name.to_string(), trace };
         let applied = term.commits.commit(save).await?;
         if applied == Applied::New {
             counter!("seedbed_verdicts_total", "outcome" => outcome.to_string()).increment(1);

@@ -194,7 +194,10 @@ impl Term {
                 for cursor in (0..saved).step_by(saved.div_ceil(RECALLED_VERDICTS).max(1) as usize) {
                     let verdicts = view.verdicts(sweep.id, cursor, 1)?.into_iter();
                     let finished = verdicts.filter(|saved| saved.verdict.outcome != Outcome::Inconclusive);
-                    samples.extend(finished.filter_map(|saved| Some((plan.run(saved.run)?, saved.verdict))));
+                    samples.extend(
+                        finished
+                            .filter_map(|saved| Some((plan.run(saved.run)?, saved.verdict.unpack().ok()?))),
+                    );
                 }
             }
             Ok(samples)

@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Plan, Verdict};
+use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Audit, SweepId, SweepSpec, Unfinished};
+use super::record::{Audit, PackedVerdict, SweepId, SweepSpec, Unfinished};
 
 /// The size of every chunk of a file but its last.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -54,7 +54,7 @@ pub enum Command {
         /// The run's place in the plan.
         run: u64,
         /// Its checksum must be the trace's.
-        verdict: Verdict,
+        verdict: PackedVerdict,
         /// The worker that ran it.
         worker: String,
         /// The trace or artifact; `None` if it is the sealed file named by the verdict's checksum.

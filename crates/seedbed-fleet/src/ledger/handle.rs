@@ -20,8 +20,8 @@ use super::{
 };
 use crate::wire::{Connection, CoordinatorId, Endpoint};
 
-/// New work is refused when less than this much of the disk, or a twentieth of a small one, is free. What is
-/// left lets running sweeps end, and deletions, which are writes too, be made.
+/// Sweeps are refused when less than this much of the disk, or a twentieth of a small one, is free, and files
+/// at a quarter of that. What is left lets running sweeps end, and deletions, which are writes too, be made.
 const RESERVE_BYTES: u64 = 1 << 30;
 
 /// Which coordinator this is, and where its copy lives.
@@ -127,8 +127,10 @@ impl Ledger {
     pub async fn write(&self, commands: Vec<Command>) -> Result<(Vec<Answer>, Position), LedgerError> {
         let any = |test: fn(&Command) -> bool| commands.iter().any(test);
         let life = self.life()?;
-        if any(|command| matches!(command, Command::Submit { .. } | Command::PutChunk { .. })) {
-            require_room(&self.0.config.data)?;
+        if any(|command| matches!(command, Command::Submit { .. })) {
+            require_room(&self.0.config.data, 1)?;
+        } else if any(|command| matches!(command, Command::PutChunk { .. })) {
+            require_room(&self.0.config.data, 4)?;
         }
         let written = propose(&self.0, &life, &commands).await?;
         if any(|command| matches!(command, Command::Submit { .. } | Command::Delete(_))) {
@@ -248,11 +250,12 @@ async fn ask<T: Send + 'static>(
     Ok(answer.await.map_err(|_| LedgerError::NotLeader)??)
 }
 
-fn require_room(data: &Path) -> Result<(), LedgerError> {
+/// Fails unless the reserve, divided by `divisor`, is free.
+fn require_room(data: &Path, divisor: u64) -> Result<(), LedgerError> {
     // If the disk cannot even be asked, the write will find out why.
     let Ok(disk) = rustix::fs::statvfs(data) else { return Ok(()) };
     let (free_bytes, total_bytes) = (disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize);
-    if free_bytes < RESERVE_BYTES.min(total_bytes / 20) {
+    if free_bytes < RESERVE_BYTES.min(total_bytes / 20) / divisor {
         return Err(LedgerError::DiskFull { free_bytes });
     }
     Ok(())

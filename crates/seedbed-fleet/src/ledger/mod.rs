@@ -37,7 +37,7 @@ pub use handle::{Ledger, LedgerConfig, LedgerError, LedgerSettings};
 pub use machine::rows::StoreError;
 pub use machine::{ReadError, View};
 pub use record::{
-    Audit, Finding, Pending, Position, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState, Totals,
-    Unfinished,
+    Audit, Finding, PackedVerdict, Pending, Position, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState,
+    Totals, Unfinished,
 };
 pub use status::{Leadership, Phase, Status, Stopped};

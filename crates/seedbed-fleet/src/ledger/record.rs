@@ -5,8 +5,11 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 use std::time::Duration;
 
-use seedbed_format::{Digest, Verdict};
+use bytes::Bytes;
+use seedbed_format::{Digest, Outcome, Verdict};
 use serde::{Deserialize, Serialize};
+
+use super::machine::rows::{StoreError, decode, encode};
 
 /// Names a sweep, as 16 hex digits. The client draws it, so that a retried submission is one sweep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -125,13 +128,40 @@ impl Totals {
     }
 }
 
+/// A [`Verdict`] that stays encoded, beside the few fields that the ledger acts on. Its coverage is dozens of
+/// small strings, and rebuilding those at every hop would be most of a coordinator's work.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PackedVerdict {
+    /// As in the verdict.
+    pub outcome: Outcome,
+    /// As in the verdict.
+    pub log_hash: Option<Digest>,
+    /// As in the verdict.
+    pub checksum: Digest,
+    encoded: Bytes,
+}
+
+impl PackedVerdict {
+    /// The whole verdict. This fails only if another version of seedbed packed it.
+    pub fn unpack(&self) -> Result<Verdict, StoreError> {
+        decode(&self.encoded)
+    }
+}
+
+impl From<Verdict> for PackedVerdict {
+    fn from(verdict: Verdict) -> PackedVerdict {
+        let Verdict { outcome, log_hash, checksum, .. } = verdict;
+        PackedVerdict { outcome, log_hash, checksum, encoded: encode(&verdict) }
+    }
+}
+
 /// A verdict as the ledger keeps it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedVerdict {
     /// The run's place in the plan.
     pub run: u64,
     /// As reported.
-    pub verdict: Verdict,
+    pub verdict: PackedVerdict,
     /// The worker that ran it.
     pub worker: String,
     /// How many attempts at the run were listed as unfinished before this one.

@@ -98,7 +98,9 @@ impl dyn Rows + '_ {
 
 /// The stored form of `value`.
 pub fn encode<T: Serialize>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("the ledger's types all serialise").into()
+    let encoded = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
+    encoded.expect("the ledger's types all serialise").into()
 }
 
 /// Bytes get here only past their checksum, so a failure is never damage, and must not cause a repair.

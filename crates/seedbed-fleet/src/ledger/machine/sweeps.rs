@@ -1,14 +1,14 @@
 //! The commands that create a sweep, fill it with results and end it.
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Outcome, Plan, Verdict};
+use seedbed_format::{Digest, Outcome, Plan};
 
 use super::rows::encode;
 use super::schema::{self, TraceRow};
 use super::{Machine, ReadError};
 use crate::ledger::{
-    Applied, Audit, Finding, INLINE_BYTES_MAX, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState,
-    Totals, Unfinished,
+    Applied, Audit, Finding, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId,
+    SweepSpec, SweepState, Totals, Unfinished,
 };
 
 impl Machine<'_> {
@@ -34,7 +34,7 @@ impl Machine<'_> {
         &mut self,
         id: SweepId,
         run: u64,
-        verdict: Verdict,
+        verdict: PackedVerdict,
         worker: String,
         trace: Option<Bytes>,
     ) -> Result<Applied, ReadError> {
@@ -87,7 +87,7 @@ impl Machine<'_> {
         &mut self,
         sweep: &Sweep,
         cursor: u64,
-        second: &Verdict,
+        second: &PackedVerdict,
         worker: String,
     ) -> Result<Applied, ReadError> {
         let SavedVerdict { run, verdict: first, .. } =

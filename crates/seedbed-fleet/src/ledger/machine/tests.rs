@@ -127,7 +127,8 @@ fn the_first_verdict_stands_and_a_different_second_is_kept_as_a_mismatch() {
 
     assert_eq!(ledger.apply(save(SWEEP, 3, Outcome::Fail, noise(99, 50))), Ok(Repeat));
 
-    assert_eq!(ledger.view().verdict(SWEEP, 3).unwrap().unwrap().verdict.outcome, Outcome::Pass);
+    let saved = ledger.view().verdict(SWEEP, 3).unwrap().unwrap().verdict.unpack().unwrap();
+    assert_eq!((saved.outcome, saved.checksum), (Outcome::Pass, Digest::of(&trace_of(3))));
     assert_eq!(ledger.view().trace(SWEEP, 3).unwrap(), trace_of(3));
     let Totals { pass, fail, audit_mismatches, .. } = ledger.sweep().totals;
     assert_eq!((pass, fail, audit_mismatches), (1, 0, 1));

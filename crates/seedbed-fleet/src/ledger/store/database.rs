@@ -10,6 +10,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use fjall::config::{BlockSizePolicy, CompressionPolicy};
 use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -18,6 +19,7 @@ use crate::ledger::machine::rows::{Rows, Scan, StoreError, Writes};
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const MEMTABLE_BYTES: u64 = 16 << 20;
+const COMPRESSED_BLOCK_BYTES: u32 = 16 << 10;
 const CACHE_BYTES: u64 = 16 << 20;
 /// fjall's least. It bounds what an opening replays.
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -26,8 +28,18 @@ const JOURNAL_BYTES: u64 = 64 << 20;
 pub struct Tree {
     /// The first byte of its least key. It holds all keys up to the next tree's.
     pub first_tag: u8,
-    /// Whether its values are large enough to be kept out of the tree, and so out of compactions.
-    pub large_values: bool,
+    pub values: Values,
+}
+
+/// What a tree's values are like, which decides how they are stored.
+#[derive(Clone, Copy)]
+pub enum Values {
+    /// Read one at a time: small blocks, as they are.
+    Small,
+    /// Much alike, and read in order: large blocks, compressed.
+    Repetitive,
+    /// Kept out of the tree, and so out of its compactions.
+    Large,
 }
 
 /// When a batch reaches the disk.
@@ -71,10 +83,16 @@ impl Database {
             .journal_compression(CompressionType::None)
             .open()?;
         let trees = trees.iter().map(|tree| {
-            let separation = KvSeparationOptions::default().compression(CompressionType::None);
-            let options = KeyspaceCreateOptions::default()
-                .max_memtable_size(MEMTABLE_BYTES)
-                .with_kv_separation(tree.large_values.then_some(separation));
+            let options = KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+            let options = match tree.values {
+                Values::Small => options.data_block_compression_policy(CompressionPolicy::disabled()),
+                Values::Repetitive => options
+                    .data_block_size_policy(BlockSizePolicy::all(COMPRESSED_BLOCK_BYTES))
+                    .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4)),
+                Values::Large => options.with_kv_separation(Some(
+                    KvSeparationOptions::default().compression(CompressionType::None),
+                )),
+            };
             Ok((tree.first_tag, database.keyspace(&tree.first_tag.to_string(), || options)?))
         });
         let trees = trees.collect::<Result<_, StoreError>>()?;

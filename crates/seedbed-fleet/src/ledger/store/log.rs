@@ -12,11 +12,11 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::database::{Database, DatabaseView, Durability, Tree};
+use super::database::{Database, DatabaseView, Durability, Tree, Values};
 use crate::ledger::machine::rows::{Changes, Key, Rows, StoreError, decode};
 use crate::ledger::raft::{Entry, LogId, Vote};
 
-const TREES: [Tree; 1] = [Tree { first_tag: 0, large_values: true }];
+const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];
 
 /// The vote and the log's bounds.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]

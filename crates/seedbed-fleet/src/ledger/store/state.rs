@@ -16,7 +16,7 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::database::{Database, DatabaseView, Durability, Tree, checksum};
+use super::database::{Database, DatabaseView, Durability, Tree, Values, checksum};
 use crate::ledger::machine::Machine;
 use crate::ledger::machine::rows::{Key, Rows, StoreError, decode, encode};
 use crate::ledger::machine::schema::tag;
@@ -24,10 +24,10 @@ use crate::ledger::raft::{Entry, SnapshotMeta, StoredMembership};
 use crate::ledger::{Answer, Position};
 
 const TREES: [Tree; 4] = [
-    Tree { first_tag: 0, large_values: false },
-    Tree { first_tag: tag::VERDICT, large_values: false },
-    Tree { first_tag: tag::TRACE, large_values: false },
-    Tree { first_tag: tag::CHUNK, large_values: true },
+    Tree { first_tag: 0, values: Values::Small },
+    Tree { first_tag: tag::VERDICT, values: Values::Repetitive },
+    Tree { first_tag: tag::TRACE, values: Values::Repetitive },
+    Tree { first_tag: tag::CHUNK, values: Values::Large },
 ];
 
 /// Written with every batch.

@@ -7,7 +7,7 @@ mod faults;
 use bytes::Bytes;
 use seedbed_format::{Coverage, Digest, Outcome, Plan, Seeds, Series, Verdict};
 
-use super::{Command, SweepId, SweepSpec};
+use super::{Command, PackedVerdict, SweepId, SweepSpec};
 
 pub const SWEEP: SweepId = SweepId(7);
 pub const BUILD: &[u8] = b"a build";
@@ -34,8 +34,8 @@ pub fn begin(runs: u64) -> Vec<Command> {
 }
 
 /// A verdict whose log hash and checksum follow from `trace`.
-pub fn verdict(outcome: Outcome, trace: &[u8]) -> Verdict {
-    Verdict {
+pub fn verdict(outcome: Outcome, trace: &[u8]) -> PackedVerdict {
+    PackedVerdict::from(Verdict {
         outcome,
         log_hash: (outcome != Outcome::Inconclusive).then(|| Digest::of(&trace[1..])),
         checksum: Digest::of(trace),
@@ -47,7 +47,7 @@ pub fn verdict(outcome: Outcome, trace: &[u8]) -> Verdict {
         attempts: 1,
         failure: None,
         coverage: Coverage::default(),
-    }
+    })
 }
 
 pub fn save(sweep: SweepId, run: u64, outcome: Outcome, trace: Bytes) -> Command {

@@ -109,7 +109,8 @@ impl World {
         let flight = self.network.flight(slot);
         let (id, from, to) = (flight.id, flight.datagram.from, flight.datagram.to);
         self.record(id, Some(cause), from, false, Deed::Send(slot));
-        let Some(to) = to else { return self.lose(slot, Loss::Unreachable, false) };
+        // Its address may have an owner by the time that it arrives.
+        let Some(to) = to else { return self.fly(slot) };
         if !self.rules.is_empty() && self.apply_rules(slot) {
             return;
         }
@@ -264,7 +265,11 @@ impl World {
 
     #[inline]
     pub(super) fn arrive(&mut self, slot: u32) {
-        let (from, to) = self.link(slot);
+        let Datagram { from, to, destination, .. } = self.network.flight(slot).datagram;
+        let Some(to) = to.or_else(|| self.node_at(destination)) else {
+            return self.lose(slot, Loss::Unreachable, false);
+        };
+        self.network.flights[slot as usize].datagram.to = Some(to);
         if self.network.is_cut(from, to) {
             self.lose(slot, Loss::Partitioned, false)
         } else {

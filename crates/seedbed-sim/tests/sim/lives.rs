@@ -36,6 +36,16 @@ fn a_crash_takes_timers_and_leaves_datagrams_in_flight() {
 }
 
 #[test]
+fn a_datagram_reaches_a_node_that_started_while_it_was_in_flight() {
+    passes(|sim| {
+        let ada = sim.start("ada", ());
+        sim.command(ada, Command::Ask(([127, 1, 0, 1], 9000).into()));
+        sim.start("bob", ());
+        sim.wait(event!(Event::Got(3))).within(secs(1)).map(drop)
+    });
+}
+
+#[test]
 fn a_moved_node_misses_what_was_sent_to_its_old_address() {
     passes(|sim| {
         let (ada, bob) = pair(sim);

@@ -58,3 +58,15 @@ A stalled machine starves its whole subtree. If all of them timed out together, 
 once and crowd the top of the tree. So a source with nothing to send sends heartbeats, and only the two workers directly
 beneath the stall hear silence. They resume from the chunk that they had reached. A source that sends nothing but
 heartbeats is left after 20 s.
+
+## With real processes
+
+`seedbed cluster up --workers N` on four cores of a busy machine, sweeping 20,000 short runs from cold caches:
+
+| Workers | Build | Ready | Whole sweep | Sources given up |
+| --- | --- | --- | --- | --- |
+| 200 | 24 MB | not timed | 9.8 s | 0 |
+| 1,000 | 2.7 MB (stripped) | 6.2 s | 15.7 s | 2, both for silence |
+
+Every worker got the build. The times measure four cores shared by all, not a network. What they show is that a starved
+machine rarely trips the 1.5 s limit, and that tripping it costs only a move up the tree.

@@ -47,7 +47,7 @@ pub(super) enum Observation<'a> {
         datagram: Datagram<'a>,
         again: bool,
     },
-    /// A fault touched a datagram, either as it left or as it arrived.
+    /// A fault touched a datagram, either as it left or as it arrived. `lost` marks a loss in the network.
     Disturbed {
         from: NodeId,
         to: NodeId,

@@ -46,7 +46,7 @@ impl Monitor<Event> for Observer {
                 Observer::landed(&mut self.copies, seen.id);
                 // A datagram for an address that its node has left never was on the link.
                 if loss != Loss::Unreachable {
-                    disturb(judge, datagram, true);
+                    disturb(judge, datagram, loss != Loss::Down);
                 }
             }
             _ if judge.world.member(node).is_none() => {}

@@ -5,6 +5,7 @@ use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply, RequestId};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -59,8 +60,8 @@ pub(crate) struct Member {
     pub wiped: bool,
     /// When this boot published its first record; never, until it has.
     pub ready_at: VirtualTime,
-    /// Orders that moment against the traffic on links, which may share its instant.
-    pub(super) ready_turn: u32,
+    /// When it sent to whom, for as far back as a disturbance can matter.
+    pub(super) recent_sends: VecDeque<(VirtualTime, NodeId)>,
     pub(super) resumed_at: Option<VirtualTime>,
     paused_at: Option<VirtualTime>,
     paused_for: Duration,
@@ -83,7 +84,7 @@ impl Member {
             published_at: VirtualTime::NEVER,
             wiped: false,
             ready_at: VirtualTime::NEVER,
-            ready_turn: 0,
+            recent_sends: VecDeque::new(),
             resumed_at: None,
             paused_at: None,
             paused_for: Duration::ZERO,
@@ -130,10 +131,8 @@ impl Member {
         }
     }
 
-    pub(super) fn publish(&mut self, record: &Record, now: VirtualTime, turn: u32) {
-        if self.ready_at == VirtualTime::NEVER {
-            (self.ready_at, self.ready_turn) = (now, turn);
-        }
+    pub(super) fn publish(&mut self, record: &Record, now: VirtualTime) {
+        self.ready_at = self.ready_at.min(now);
         self.record = Some(record.clone());
         self.published_at = now;
         self.wiped = false;

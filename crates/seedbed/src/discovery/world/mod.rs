@@ -112,21 +112,15 @@ impl World {
     /// Whether nothing has disturbed two nodes, or their link, since shortly before `start`.
     pub fn undisturbed(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
         let ends = [&self[one], &self[other]];
-        let link = self.links.get(one, other);
         let window = start - ends[0].profile.settling.max(ends[1].profile.settling);
         let losses_survived = ends.iter().all(|end| end.profile.survives_one_loss).into();
-        // A restart while the link was quiet leaves only a lost session, as one long ago would.
-        let spoils = |end: &Member| {
-            !end.is_steady_since(start)
-                || end.resumed_at.is_some_and(|resumed| resumed >= window)
-                || end.ready_at >= window && link.was_busy_before(end.ready_turn)
-        };
-        !link.faulted_since(window, losses_survived) && !ends.into_iter().any(spoils)
+        ends.iter().all(|end| end.is_steady_since(start) && end.resumed_at < Some(window))
+            && !self.links.faulted_since(one, other, window, losses_survived)
     }
 
     /// Whether a datagram between two nodes has been lost since shortly before `start`.
     pub fn lost_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
-        self.links.get(one, other).faulted_since(start - self.settling, 0)
+        self.links.faulted_since(one, other, start - self.settling, 0)
     }
 
     /// Takes in an observation that the checks have seen.
@@ -135,10 +129,7 @@ impl World {
         let now = self.now;
         match seen {
             Observation::Booted { node, addr } => self[node].boot(addr, now),
-            Observation::Crashed { node } => {
-                self[node].crash();
-                self.challenges.forget(node);
-            }
+            Observation::Crashed { node } => self.crashed(node),
             Observation::Wiped { node } => self[node].wiped = true,
             Observation::Paused { node } => self[node].pause(now),
             Observation::Resumed { node } => self[node].resume(now),
@@ -151,12 +142,28 @@ impl World {
         }
     }
 
+    /// A crash disturbs only the links that were busy. On a quiet one it leaves just a lost session, as a crash
+    /// long ago would.
+    fn crashed(&mut self, node: NodeId) {
+        let busy_since = self.now - self.settling;
+        for (sent_at, peer) in std::mem::take(&mut self[node].recent_sends) {
+            if sent_at >= busy_since {
+                self.links.disturb(node, peer, false, self.now);
+            }
+        }
+        self[node].crash();
+        self.challenges.forget(node);
+    }
+
     fn sent(&mut self, datagram: Datagram<'_>) {
         let Datagram { from, to, label, payload, .. } = datagram;
         if label.part > 1 {
             return; // The first part has said all that there is to say.
         }
-        self.links.carry(from, to, self.now, self.settling);
+        let (now, settling) = (self.now, self.settling);
+        let recent = &mut self[from].recent_sends;
+        while recent.pop_front_if(|(sent_at, _)| *sent_at + settling < now).is_some() {}
+        recent.push_back((now, to));
         if label.kind == kind::Challenge {
             let challenger = self.members.get(from).and_then(Option::as_deref).expect("senders are members");
             self.challenges.issue(from, challenger, to, Digest::of(payload), self.now);
@@ -171,6 +178,9 @@ impl World {
     fn delivered(&mut self, Datagram { from, to, label, payload, sent_at }: Datagram<'_>) {
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
         self.handling = Some(Handling { from, to, sent_at, challenge });
+        if self[to].ready_at == VirtualTime::NEVER {
+            self.links.disturb(from, to, false, self.now);
+        }
         if label.kind == kind::Handshake {
             self.challenges.receive(to, Digest::of(payload));
         }
@@ -181,8 +191,7 @@ impl World {
         match *event {
             Event::Published(ref record) => {
                 self.by_tag.insert(record.id.tag(), node);
-                let turn = self.links.next_turn();
-                self[node].publish(record, now, turn);
+                self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
                 let member = &mut self[node];

@@ -48,7 +48,6 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
                 JobResult::Unfinished { reason, uses_try, .. } => {
                     // The ledger counts a run's tries. An audit's are not worth a write.
                     if desk.dispatcher.unfinished(key, *job, *uses_try, now) >= TRIES as usize && job.audit {
-                        desk.dispatcher.give_up(*job, now);
                         *result = JobResult::Audited(Finding::Abandoned { reason: std::mem::take(reason) });
                     }
                 }
@@ -62,14 +61,16 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
         let jobs: Vec<Job> = reports.iter().map(|report| report.job).collect();
         let (term, worker) = (&*leader, &worker);
         let records = reports.into_iter().zip(sweeps).map(|(Report { job, result }, open)| async move {
-            Recorder { term, worker, open: &*open?, job }.record(result).await
+            let Some(open) = &open else { return false };
+            Recorder { term, worker, open, job }.record(result).await
         });
         let again = join_all(records).await;
         drop(room);
-        // In this order, since a worker ignores a lease for a job whose report it still holds.
-        term.at_desk(|desk, _| {
+        term.at_desk(|desk, now| {
+            for (&job, again) in jobs.iter().zip(again) {
+                if again { desk.dispatcher.requeue(job) } else { desk.dispatcher.retire(job, now) }
+            }
             desk.sessions.tell(key, ToWorker::Confirmed(jobs));
-            again.into_iter().flatten().for_each(|job| desk.dispatcher.requeue(job));
         });
     });
 }
@@ -133,30 +134,27 @@ struct Recorder<'a> {
 }
 
 impl Recorder<'_> {
-    /// Returns the job if it must be attempted again.
-    async fn record(self, result: JobResult) -> Option<Job> {
+    /// Returns whether the job must be attempted again.
+    async fn record(self, result: JobResult) -> bool {
         let Self { term, worker, job, .. } = self;
         let answer = match result {
             JobResult::Verdict { verdict, trace } => self.save(*verdict, trace).await,
             JobResult::Audited(finding) => self.save_audit(finding).await,
-            JobResult::Unfinished { .. } if job.audit => return Some(job),
+            JobResult::Unfinished { .. } if job.audit => return true,
             JobResult::Unfinished { id, reason, uses_try } => {
                 match list(term, worker, job, id, reason, uses_try).await {
-                    Ok(Applied::Listed { tries: ..TRIES }) => return Some(job),
+                    Ok(Applied::Listed { tries: ..TRIES }) => return true,
                     Ok(Applied::Listed { .. }) => self.close_as_inconclusive().await,
-                    other => other.inspect(|_| term.at_desk(|desk, now| desk.dispatcher.give_up(job, now))),
+                    other => other,
                 }
             }
         };
         match answer {
             Ok(_) => {}
             Err(Refusal::Ended(_) | Refusal::Deleted(_)) => term.sweeps_changed.notify_one(),
-            Err(refusal) => {
-                tracing::warn!("the ledger refused a result from {}: {refusal}", worker.name);
-                term.at_desk(|desk, now| desk.dispatcher.give_up(job, now));
-            }
+            Err(refusal) => tracing::warn!("the ledger refused a result from {}: {refusal}", worker.name),
         }
-        None
+        false
     }
 
     async fn save(&self, verdict: Verdict, file: Bytes) -> Answer {
@@ -196,7 +194,7 @@ impl Recorder<'_> {
 
     async fn close_as_inconclusive(&self) -> Answer {
         let Self { term, open, job, .. } = *self;
-        term.at_desk(|desk, now| desk.dispatcher.give_up(job, now));
+
         let read =
             term.ledger.read_local(move |view| view.unfinished(job.sweep, job.run..job.run + 1, REASONS_MAX));
         let attempts = read.await.map_err(|_| Refusal::NoSuchRun(job.run))?;

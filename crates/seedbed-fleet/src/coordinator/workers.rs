@@ -172,7 +172,7 @@ async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<OpenSweep>)>) -> Vec<Le
         };
         let Ok(audited) = audited else {
             // The sweep was deleted, or this copy is being repaired. Either way the ledger is asked again.
-            term.at_desk(|desk, now| desk.dispatcher.give_up(job, now));
+            term.at_desk(|desk, now| desk.dispatcher.retire(job, now));
             continue;
         };
         let run = open.plan.run(job.run).expect("only planned runs are leased");

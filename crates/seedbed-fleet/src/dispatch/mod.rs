@@ -146,7 +146,7 @@ impl Dispatcher {
     }
 
     /// A worker could not finish a job. The job waits for [`requeue`](Self::requeue) or
-    /// [`give_up`](Self::give_up). Returns how many tries it has used under this leader.
+    /// [`retire`](Self::retire). Returns how many tries it has used under this leader.
     pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) -> usize {
         self.release(worker, job, now);
         let Some(holder) = self.holders.get_mut(&worker) else { return 0 };
@@ -165,8 +165,8 @@ impl Dispatcher {
         }
     }
 
-    /// Stops trying a job.
-    pub fn give_up(&mut self, job: Job, now: Instant) {
+    /// Stops trying a job, and cancels any lease on it.
+    pub fn retire(&mut self, job: Job, now: Instant) {
         self.settle(job, now);
     }
 

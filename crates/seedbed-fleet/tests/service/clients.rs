@@ -1,0 +1,102 @@
+use seedbed_fleet::client::{ClientError, Follower, Until};
+use seedbed_fleet::ledger::{Refusal, SweepId, SweepSpec, SweepState};
+use seedbed_fleet::protocol::sweeps::Rejection;
+
+use crate::fixture::{BUILD, Cluster, passed, plan, story};
+
+fn refusal<T: std::fmt::Debug>(result: Result<T, ClientError>) -> Refusal {
+    match result {
+        Err(ClientError::Rejected(Rejection::Refused(refusal))) => refusal,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_retried_submission_is_one_sweep() {
+    story(async {
+        let (cluster, id) = (Cluster::start(1), SweepId(7));
+        for _ in 0..2 {
+            cluster.client().submit(id, SweepSpec::default(), plan(3), BUILD).await.unwrap();
+        }
+        assert_eq!(cluster.client().sweeps().await.unwrap().len(), 1);
+        let other_plan = cluster.client().submit(id, SweepSpec::default(), plan(4), BUILD).await;
+        assert_eq!(refusal(other_plan), Refusal::IdTaken(id));
+    });
+}
+
+#[test]
+fn a_build_of_many_messages_comes_back_whole() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let mut build = vec![0; 9 << 20];
+        fastrand::Rng::with_seed(1).fill(&mut build);
+        let mut client = cluster.client();
+        client.submit(SweepId(1), SweepSpec::default(), plan(1), &build).await.unwrap();
+        let (sweep, _) = client.open(SweepId(1)).await.unwrap();
+        assert!(client.build(&sweep.spec).await.unwrap() == build);
+    });
+}
+
+#[test]
+fn a_follower_sees_each_verdict_once_through_a_failover() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        let sweep = cluster.submit(60).await;
+        let (mut client, mut follower) = (cluster.client(), Follower::new(sweep, Until::Ended));
+        let mut worker = cluster.worker("a").await;
+        worker.pass(20).await;
+        let mut seen = follower.next(&mut client).await.unwrap().unwrap().verdicts;
+        assert_eq!(seen.len(), 20, "what a worker was told is saved, a reader sees");
+
+        cluster.stop_leader().await;
+        let follow = async {
+            while let Some(news) = follower.next(&mut client).await.unwrap() {
+                seen.extend(news.verdicts);
+            }
+        };
+        worker.pass_during(follow).await;
+
+        assert_eq!(seen, cluster.read(sweep, Until::Ended).await.verdicts);
+        seen.sort_by_key(|saved| saved.run);
+        assert!(seen.iter().map(|saved| saved.run).eq(0..60));
+    });
+}
+
+#[test]
+fn cancelling_stops_the_workers_and_keeps_the_verdicts() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(10).await;
+        let mut worker = cluster.worker("a").await;
+        worker.pass(2).await;
+        let lease = worker.lease().await;
+        cluster.client().cancel(sweep).await.unwrap();
+        worker.is_told_to_drop(&lease).await;
+        worker.report(&lease, passed(&lease, "log")).await;
+
+        let news = cluster.read(sweep, Until::Ended).await;
+        assert_eq!(
+            (news.sweep.state, news.verdicts.len(), news.sweep.totals.pending()),
+            (SweepState::Cancelled, 2, 8)
+        );
+    });
+}
+
+#[test]
+fn a_deleted_sweep_is_revived_by_nothing() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        let (mut worker, mut client) = (cluster.worker("a").await, cluster.client());
+        let lease = worker.lease().await;
+        client.delete(sweep).await.unwrap();
+        worker.report(&lease, passed(&lease, "log")).await;
+
+        assert_eq!(
+            refusal(client.submit(sweep, SweepSpec::default(), plan(1), BUILD).await),
+            Refusal::Deleted(sweep)
+        );
+        assert_eq!(refusal(client.open(sweep).await), Refusal::Deleted(sweep));
+        assert!(client.sweeps().await.unwrap().is_empty());
+    });
+}

@@ -1,0 +1,228 @@
+//! A cluster inside the test's process, and scripted workers.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use seedbed_fleet::client::{self, Client, Follower, News, Until};
+use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout, WorkerConfig};
+use seedbed_fleet::coordinator;
+use seedbed_fleet::ledger::{SweepId, SweepSpec};
+use seedbed_fleet::protocol::work::{FromWorker, Job, JobResult, Join, Lease, Report, ToWorker};
+use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
+use seedbed_format::{Digest, End, LogSummary, Plan, Series, Trace, VirtualTime};
+use tempfile::TempDir;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+pub const BUILD: &[u8] = b"an executable";
+
+/// Runs a test, turning a hang into a failure.
+pub fn story(test: impl Future<Output = ()>) {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    runtime.block_on(async {
+        tokio::time::timeout(Duration::from_secs(120), test).await.expect("the test hangs")
+    });
+}
+
+pub struct Cluster {
+    running: BTreeMap<CoordinatorId, (oneshot::Sender<()>, JoinHandle<anyhow::Result<()>>)>,
+    pub files: ClusterFiles,
+    _directory: TempDir,
+}
+
+impl Cluster {
+    /// Writes a cluster's files. Each cluster has a loopback address to itself, so ports never clash.
+    pub fn configure(coordinators: u64) -> Cluster {
+        let directory = tempfile::tempdir().unwrap();
+        let host = format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+        let layout = Layout {
+            coordinators: (0..coordinators).map(|index| format!("{host}:{}", 17411 + index)).collect(),
+        };
+        Cluster {
+            running: BTreeMap::new(),
+            files: config::init(directory.path(), &layout).unwrap(),
+            _directory: directory,
+        }
+    }
+
+    pub fn start(coordinators: u64) -> Cluster {
+        let mut cluster = Cluster::configure(coordinators);
+        for id in 1..=coordinators {
+            let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
+            let (stop, stopped) = oneshot::channel();
+            let task =
+                tokio::spawn(coordinator::run(config, endpoint, async { stopped.await.unwrap_or(()) }));
+            cluster.running.insert(id, (stop, task));
+        }
+        cluster
+    }
+
+    pub async fn stop_leader(&mut self) {
+        let leader = loop {
+            self.client().sweeps().await.unwrap();
+            let statuses = client::status(&self.submitter()).await;
+            if let Some((id, _)) =
+                statuses.iter().find(|(_, status)| status.as_ref().is_ok_and(|it| it.load.is_some()))
+            {
+                break *id;
+            }
+        };
+        let (stop, task) = self.running.remove(&leader).unwrap();
+        drop(stop);
+        task.await.unwrap().unwrap();
+    }
+
+    pub fn submitter(&self) -> Endpoint {
+        ClientConfig::load(&self.files.client()).unwrap()
+    }
+
+    pub fn worker_endpoint(&self) -> Endpoint {
+        WorkerConfig::load(&self.files.worker()).unwrap().1
+    }
+
+    pub fn client(&self) -> Client {
+        let mut client = Client::new(&self.submitter());
+        client.never_give_up(drop);
+        client
+    }
+
+    pub async fn submit(&self, runs: u64) -> SweepId {
+        self.submit_with(runs, SweepSpec::default()).await
+    }
+
+    pub async fn submit_with(&self, runs: u64, spec: SweepSpec) -> SweepId {
+        let id = SweepId(fastrand::u64(..));
+        self.client().submit(id, spec, plan(runs), BUILD).await.unwrap();
+        id
+    }
+
+    /// All the news of a sweep, as one.
+    pub async fn read(&self, sweep: SweepId, until: Until) -> News {
+        let (mut client, mut follower) = (self.client(), Follower::new(sweep, until));
+        let mut all = follower.next(&mut client).await.unwrap().unwrap();
+        while let Some(news) = follower.next(&mut client).await.unwrap() {
+            all.verdicts.extend(news.verdicts);
+            all.unfinished.extend(news.unfinished);
+            (all.sweep, all.mismatches) = (news.sweep, news.mismatches);
+        }
+        all
+    }
+
+    /// A worker with one slot, which has joined the leader.
+    pub async fn worker(&self, machine: &str) -> Worker {
+        let join = Join {
+            machine: machine.into(),
+            process: fastrand::u32(..),
+            port: 0,
+            slots: 1,
+            memory: 1 << 40,
+            held: vec![],
+        };
+        let link = LeaderLink::new(&self.worker_endpoint(), Service::Work);
+        let mut worker =
+            Worker { join, link, leases: VecDeque::new(), unconfirmed: BTreeMap::new(), cancelled: vec![] };
+        while !worker.link.is_connected() {
+            worker.hear().await;
+        }
+        worker
+    }
+}
+
+pub fn plan(runs: u64) -> Plan {
+    Plan::new(vec![Series::new("scenario", format!("0..{runs}").parse().unwrap())]).unwrap()
+}
+
+pub struct Worker {
+    join: Join,
+    link: LeaderLink<ToWorker, FromWorker>,
+    leases: VecDeque<Lease>,
+    unconfirmed: BTreeMap<Job, Report>,
+    cancelled: Vec<Job>,
+}
+
+impl Worker {
+    async fn hear(&mut self) {
+        match self.link.next().await {
+            LeaderEvent::Connected(_) => {
+                let held = self
+                    .unconfirmed
+                    .keys()
+                    .copied()
+                    .chain(self.leases.iter().map(|lease| lease.job))
+                    .collect();
+                self.link.send(FromWorker::Join(Join { held, ..self.join.clone() }));
+                self.link.send(FromWorker::Reports(self.unconfirmed.values().cloned().collect()));
+            }
+            LeaderEvent::Message(ToWorker::Leases(leases)) => self.leases.extend(leases),
+            LeaderEvent::Message(ToWorker::Confirmed(jobs)) => {
+                self.unconfirmed.retain(|job, _| !jobs.contains(job))
+            }
+            LeaderEvent::Message(ToWorker::Cancel(jobs)) => {
+                self.leases.retain(|lease| !jobs.contains(&lease.job));
+                self.cancelled.extend(jobs);
+            }
+            LeaderEvent::Message(ToWorker::BuildSource { .. }) | LeaderEvent::Lost => {}
+        }
+    }
+
+    pub async fn lease(&mut self) -> Lease {
+        loop {
+            match self.leases.pop_front() {
+                Some(lease) => return lease,
+                None => self.hear().await,
+            }
+        }
+    }
+
+    /// Reports, and waits for the confirmation.
+    pub async fn report(&mut self, lease: &Lease, result: JobResult) {
+        let report = Report { job: lease.job, result };
+        self.unconfirmed.insert(lease.job, report.clone());
+        self.link.send(FromWorker::Reports(vec![report]));
+        while !self.unconfirmed.is_empty() {
+            self.hear().await;
+        }
+    }
+
+    /// Passes the next `count` runs that it is given.
+    pub async fn pass(&mut self, count: usize) {
+        for _ in 0..count {
+            let lease = self.lease().await;
+            self.report(&lease, passed(&lease, "log")).await;
+        }
+    }
+
+    /// Passes whatever it is given while `work` lasts.
+    pub async fn pass_during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        tokio::select! {
+            () = self.pass(usize::MAX) => unreachable!(),
+            result = work => result,
+        }
+    }
+
+    pub async fn is_told_to_drop(&mut self, lease: &Lease) {
+        while !self.cancelled.contains(&lease.job) {
+            self.hear().await;
+        }
+    }
+}
+
+/// A pass whose event log is `log`.
+pub fn passed(lease: &Lease, log: &str) -> JobResult {
+    let hash = Digest::of(log.as_bytes());
+    let log = LogSummary {
+        hash,
+        checkpoints: vec![],
+        events: 1,
+        datagrams: 1,
+        nodes: 1,
+        time: VirtualTime::default(),
+    };
+    let (verdict, file) =
+        Trace { build: lease.build, run: lease.run.clone(), end: End::Passed(log) }.verdict();
+    JobResult::Verdict { verdict: verdict.into(), trace: file.into() }
+}
+
+pub fn unfinished(id: u64, uses_try: bool) -> JobResult {
+    JobResult::Unfinished { id, reason: format!("reason {id}"), uses_try }
+}

@@ -1,0 +1,6 @@
+//! Real coordinators, sockets and disks, with workers that do exactly what each test tells them.
+
+mod clients;
+mod fixture;
+mod trust;
+mod workers;

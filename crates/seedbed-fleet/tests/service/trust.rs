@@ -1,0 +1,118 @@
+use std::os::unix::fs::PermissionsExt;
+
+use seedbed_fleet::config::{self, ClientConfig, CoordinatorConfig, Layout, Membership, WorkerConfig};
+use seedbed_fleet::wire::{Endpoint, FRAME_BYTES_MAX, Service, WireError};
+
+use crate::fixture::{Cluster, story};
+
+const SERVICES: [Service; 5] =
+    [Service::Peer, Service::Work, Service::Builds, Service::Sweeps, Service::Status];
+
+fn worker_membership(cluster: &Cluster) -> Membership {
+    WorkerConfig::load(&cluster.files.worker()).unwrap().0.cluster
+}
+
+/// The services for which `caller` gets as far as the code behind coordinator 1's listener.
+async fn admitted(cluster: &Cluster, caller: &Endpoint) -> Vec<Service> {
+    let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
+    let mut listener = endpoint.listen(config.listen).unwrap();
+    let greet = async {
+        loop {
+            listener.accept().await.connection.send(&"welcome").await.unwrap();
+        }
+    };
+    let call = async {
+        let mut admitted = Vec::new();
+        for service in SERVICES {
+            let greeting = async { caller.connect(1, service).await?.recv::<String>().await };
+            admitted.extend(greeting.await.is_ok().then_some(service));
+        }
+        admitted
+    };
+    tokio::select! {
+        admitted = call => admitted,
+        () = greet => unreachable!(),
+    }
+}
+
+#[test]
+fn each_role_gets_its_own_services_and_no_others() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let (_, peer) = CoordinatorConfig::load(&cluster.files.coordinator(2)).unwrap();
+        assert_eq!(admitted(&cluster, &peer).await, [Service::Peer]);
+        assert_eq!(admitted(&cluster, &cluster.worker_endpoint()).await, [Service::Work, Service::Builds]);
+        assert_eq!(admitted(&cluster, &cluster.submitter()).await, [Service::Sweeps, Service::Status]);
+    });
+}
+
+#[test]
+fn another_clusters_certificate_gets_nothing() {
+    story(async {
+        let (ours, theirs) = (Cluster::configure(1), Cluster::configure(1));
+        // It trusts our authority, so only the listener's own check can keep it out.
+        let mut stranger = worker_membership(&ours);
+        let their_tls = worker_membership(&theirs).tls;
+        (stranger.tls.certificate, stranger.tls.key) = (their_tls.certificate, their_tls.key);
+        assert_eq!(admitted(&ours, &Endpoint::new(&stranger).unwrap()).await, []);
+    });
+}
+
+#[test]
+fn a_worker_cannot_pose_as_a_coordinator() {
+    story(async {
+        let cluster = Cluster::configure(1);
+        let client = cluster.submitter();
+        let mut listener =
+            cluster.worker_endpoint().listen(client.address_of(1).unwrap().parse().unwrap()).unwrap();
+        tokio::select! {
+            _ = listener.accept() => panic!("the client completed a handshake"),
+            refused = client.connect(1, Service::Sweeps) => {
+                assert!(refused.err().unwrap().to_string().contains("not valid for name"));
+            }
+        }
+    });
+}
+
+#[test]
+fn an_oversized_message_is_refused_and_the_next_one_arrives() {
+    story(async {
+        let cluster = Cluster::configure(1);
+        let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap();
+        let (mut listener, client) = (endpoint.listen(config.listen).unwrap(), cluster.submitter());
+        let (mut accepted, connection) = tokio::join!(listener.accept(), client.connect(1, Service::Sweeps));
+        let mut connection = connection.unwrap();
+
+        assert!(matches!(connection.send(&"x".repeat(FRAME_BYTES_MAX)).await, Err(WireError::TooLarge(_))));
+        connection.sender.beat().await.unwrap();
+        connection.send(&"small").await.unwrap();
+        assert_eq!(accepted.connection.recv::<String>().await.unwrap(), "small");
+    });
+}
+
+#[test]
+fn a_new_cluster_is_private_and_is_never_overwritten() {
+    let cluster = Cluster::configure(3);
+    for file in [cluster.files.coordinator(3), cluster.files.worker(), cluster.files.client()] {
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    assert!(CoordinatorConfig::load(&cluster.files.coordinator(1)).unwrap().0.listen.ip().is_loopback());
+    assert!(WorkerConfig::load(&cluster.files.worker()).unwrap().0.listen.ip().is_loopback());
+
+    let again = config::init(&cluster.files.0, &Layout { coordinators: vec!["127.0.0.1:1".into()] });
+    assert!(again.unwrap_err().to_string().contains("already holds a cluster"));
+}
+
+#[test]
+fn a_file_reads_the_same_after_a_windows_editor_and_errors_never_quote_it() {
+    let cluster = Cluster::configure(1);
+    let (path, text) = (cluster.files.client(), std::fs::read_to_string(cluster.files.client()).unwrap());
+    std::fs::write(&path, format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    assert!(ClientConfig::load(&path).is_ok());
+
+    std::fs::write(&path, text.replace("key = \"\"\"", "key = ")).unwrap();
+    let error = ClientConfig::load(&path).err().unwrap().to_string();
+    assert!(error.contains("line ") && !error.contains("PRIVATE"), "{error}");
+    let error = ClientConfig::load(&cluster.files.worker()).err().unwrap().to_string();
+    assert!(error.contains("should be the client.toml"), "{error}");
+}

@@ -1,0 +1,144 @@
+use seedbed_fleet::client::Until;
+use seedbed_fleet::ledger::{Finding, SweepSpec, SweepState};
+use seedbed_fleet::protocol::work::{JobResult, Lease};
+use seedbed_format::{Digest, End, Outcome, Trace};
+
+use crate::fixture::{Cluster, passed, story, unfinished};
+
+#[test]
+fn a_lost_workers_attempt_is_listed_and_uses_no_try() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        for _ in 0..4 {
+            cluster.worker("doomed").await.lease().await;
+        }
+        while cluster.read(sweep, Until::CaughtUp).await.unfinished.len() < 4 {}
+        cluster.worker("sound").await.pass(1).await;
+
+        let news = cluster.read(sweep, Until::Ended).await;
+        assert_eq!((news.sweep.totals.pass, news.verdicts[0].unfinished_attempts), (1, 4));
+        assert!(
+            news.unfinished.iter().all(|attempt| attempt.reason.contains("was lost") && !attempt.uses_try)
+        );
+    });
+}
+
+#[test]
+fn a_run_that_dies_three_times_closes_as_inconclusive_with_its_reasons() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        let mut worker = cluster.worker("a").await;
+        // The repeated id is a resent report, and the worker's own fault is no try.
+        for (id, uses_try) in [(1, true), (1, true), (2, false), (3, true), (4, true)] {
+            let lease = worker.lease().await;
+            worker.report(&lease, unfinished(id, uses_try)).await;
+        }
+
+        let news = cluster.read(sweep, Until::Ended).await;
+        assert_eq!(news.verdicts[0].verdict.outcome, Outcome::Inconclusive);
+        let files = cluster.client().traces_of(sweep, &[&news.verdicts[0]]).await.unwrap();
+        let reasons = (1..=4).map(|id| format!("reason {id}")).collect();
+        assert_eq!(Trace::decode(&files[0]).unwrap().end, End::Inconclusive(reasons));
+    });
+}
+
+#[test]
+fn a_late_worker_changes_nothing_saved_and_its_other_hash_is_a_mismatch() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(2).await;
+        let mut prompt = cluster.worker("prompt").await;
+        let lease = prompt.lease().await;
+        prompt.report(&lease, passed(&lease, "first")).await;
+        cluster.worker("late").await.report(&lease, passed(&lease, "second")).await;
+
+        let news = cluster.read(sweep, Until::CaughtUp).await;
+        let [only] = &news.verdicts[..] else { panic!("{:?}", news.verdicts) };
+        assert_eq!(only.verdict.log_hash, Some(Digest::of(b"first")));
+        assert_eq!(news.sweep.totals.audit_mismatches, 1);
+    });
+}
+
+#[test]
+fn a_verdict_needs_a_trace_of_its_own_run_that_agrees_with_it() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        let mut worker = cluster.worker("a").await;
+        let lease = worker.lease().await;
+        let mut other_seed = lease.clone();
+        other_seed.run.seed += 1;
+        let other_build = Lease { build: Digest::of(b"other"), ..lease.clone() };
+        let JobResult::Verdict { verdict, trace } = passed(&lease, "log") else { unreachable!() };
+        let mut flipped = verdict.clone();
+        flipped.outcome = Outcome::Fail;
+
+        for forged in [
+            passed(&other_seed, "log"),
+            passed(&other_build, "log"),
+            JobResult::Verdict { verdict: flipped, trace: trace.clone() },
+            JobResult::Verdict { verdict, trace: trace.slice(1..) },
+            JobResult::Audited(Finding::Match),
+        ] {
+            worker.report(&lease, forged).await;
+        }
+        let news = cluster.read(sweep, Until::CaughtUp).await;
+        assert_eq!((news.verdicts.len(), news.unfinished.len()), (0, 5));
+    });
+}
+
+#[test]
+fn a_sweep_stays_open_for_its_audit_through_a_failover() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        let sweep =
+            cluster.submit_with(1, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
+        cluster.worker("author").await.pass(1).await;
+        cluster.stop_leader().await;
+        assert_eq!(cluster.read(sweep, Until::CaughtUp).await.sweep.state, SweepState::Open);
+
+        let mut auditor = cluster.worker("auditor").await;
+        let lease = auditor.lease().await;
+        let finding = Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "at event 7".into() };
+        auditor.report(&lease, JobResult::Audited(finding.clone())).await;
+
+        let news = cluster.read(sweep, Until::Ended).await;
+        assert_eq!(Digest::of(&lease.audited.unwrap()), news.verdicts[0].verdict.checksum);
+        assert_eq!(
+            (news.verdicts[0].verdict.outcome, &news.mismatches[0].finding),
+            (Outcome::Pass, &finding)
+        );
+    });
+}
+
+#[test]
+fn an_audit_that_cannot_be_finished_is_abandoned() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep =
+            cluster.submit_with(1, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
+        let mut worker = cluster.worker("a").await;
+        worker.pass(1).await;
+        for id in 0..3 {
+            let lease = worker.lease().await;
+            worker.report(&lease, unfinished(id, true)).await;
+        }
+        let totals = cluster.read(sweep, Until::Ended).await.sweep.totals;
+        assert_eq!((totals.pass, totals.audits_abandoned, totals.audit_matches), (1, 1, 0));
+    });
+}
+
+#[test]
+fn a_result_from_before_a_failover_is_saved_after_it() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        let sweep = cluster.submit(1).await;
+        let mut worker = cluster.worker("a").await;
+        let lease = worker.lease().await;
+        cluster.stop_leader().await;
+        worker.report(&lease, passed(&lease, "log")).await;
+        assert_eq!(cluster.read(sweep, Until::Ended).await.sweep.totals.pass, 1);
+    });
+}

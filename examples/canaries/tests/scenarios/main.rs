@@ -45,7 +45,8 @@ fn storm<L: Launch<Config = echo::Config, Event = Done>>(sim: &mut Sim<L>) -> Ou
     sim.set_links(Links { latency: millis(10)..millis(100), keep_order: false, ..Links::default() });
     let share = |index| (total + u64::from(index)) / u64::from(nodes);
     let config = |index| echo::Config { index, nodes, requests: share(index) };
-    let swarm: Group = (0..nodes).map(|index| Some(sim.start(&format!("n{index}"), config(index)))).collect();
+    let swarm: Group =
+        (0..nodes).map(|index| sim.background(format!("n{index}"), || config(index), sim.now())).collect();
 
     let all_answered = Events::matching("Done without a timeout", |done: &Done| done.timeouts == 0);
     sim.wait(swarm.each(all_answered)).within(secs(share(nodes)) + echo::TIMEOUT)?;

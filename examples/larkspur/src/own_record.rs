@@ -76,6 +76,7 @@ impl OwnRecord {
 }
 
 fn save(cx: &mut Context, record: &Record) {
+    shared::vouch_for(cx, record);
     cx.write(FILE, &record.bytes);
     cx.sync(record.seq);
 }

@@ -1,25 +1,87 @@
-//! The node's costly pure functions, in one place.
+//! The node's costly pure functions, shared through the run's memo.
+//!
+//! Each gives what its unshared twin gives, bit for bit, and is keyed on every byte that its result depends on.
+//! So a damaged record or signature meets the real check. On real UDP nothing is shared and nothing is supplied.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use crate::curve::{self, KeyPair, PublicKey, Signature};
+use crate::id::Id;
 use crate::node::Context;
 use crate::wire::record::Record;
 
+const RECORD: &str = "enr";
+const SECRET_KEY: &str = "secp256k1 secret";
+const SIGNATURE: &str = "secp256k1 verify";
+const AGREEMENT: &str = "secp256k1 ecdh";
+
+/// No compressed point starts with 0.
+const NO_POINT: PublicKey = [0; 33];
+
+/// The node key for `secret`. Its public half determines its secret half, so that too is a pure function.
+pub fn node_key(cx: &mut Context, secret: [u8; 32]) -> KeyPair {
+    let key = KeyPair::new(secret);
+    cx.supply(SECRET_KEY, &[&key.public()], &key.secret());
+    key
+}
+
 /// The record in `bytes`, if it is valid.
-pub fn verify_record<'a>(_cx: &mut Context, bytes: &'a [u8]) -> Option<Record<&'a [u8]>> {
-    Record::verify(bytes).ok()
+pub fn verify_record<'a>(cx: &mut Context, bytes: &'a [u8]) -> Option<Record<&'a [u8]>> {
+    unpack(&cx.shared(RECORD, &[bytes], || Record::verify(bytes).map_or([0; _], |record| pack(&record))), bytes)
+}
+
+/// Spares everyone checking a record that this node has just signed.
+pub fn vouch_for(cx: &mut Context, record: &Record) {
+    cx.supply(RECORD, &[&record.bytes], &pack(&record.view()));
 }
 
 /// Signs `digest` with the node key.
-pub fn sign(_cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
-    key.sign(digest)
+pub fn sign(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
+    let signature = key.sign(digest);
+    cx.supply(SIGNATURE, &[&key.public(), digest, &signature], &[true.into()]);
+    signature
 }
 
 /// Whether the holder of `key` signed `digest`.
-pub fn verify(_cx: &mut Context, key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
-    curve::signer(key, digest, signature).is_some()
+pub fn verify(cx: &mut Context, key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
+    let compute = || [curve::signer(key, digest, signature).is_some().into()];
+    cx.shared(SIGNATURE, &[key, digest, signature], compute) == [true.into()]
 }
 
 /// The point shared with the holder of `theirs`, unless that is not on the curve.
-pub fn agree(_cx: &mut Context, ours: &KeyPair, theirs: &PublicKey) -> Option<PublicKey> {
-    ours.agree(theirs)
+pub fn agree(cx: &mut Context, ours: &KeyPair, theirs: &PublicKey) -> Option<PublicKey> {
+    let their_secret = cx.recall(SECRET_KEY, &[theirs]);
+    let compute = || their_secret.map_or_else(|| ours.agree(theirs), |secret| ours.agree_knowing(secret));
+    let point = cx.shared_symmetric(AGREEMENT, [&ours.public(), theirs], || compute().unwrap_or(NO_POINT));
+    (point != NO_POINT).then_some(point)
+}
+
+/// A record's key, id, sequence number, IP version (or 0), IP address and port. All zeros for an invalid one.
+type Packed = [u8; 33 + 32 + 8 + 1 + 16 + 2];
+
+fn pack(record: &Record<&[u8]>) -> Packed {
+    let (version, ip) = match record.addr.map(|addr| addr.ip()) {
+        None => (0, Ipv6Addr::UNSPECIFIED),
+        Some(IpAddr::V4(ip)) => (4, ip.to_ipv6_mapped()),
+        Some(IpAddr::V6(ip)) => (6, ip),
+    };
+    let (seq, port) = (record.seq.to_le_bytes(), record.addr.map_or(0, |addr| addr.port()).to_le_bytes());
+    let fields = [&record.key[..], &record.id.0, &seq, &[version], &ip.octets(), &port];
+    fields.concat().try_into().expect("the fields add up to the length")
+}
+
+#[inline]
+fn unpack<'a>(packed: &Packed, bytes: &'a [u8]) -> Option<Record<&'a [u8]>> {
+    let (&key, rest) = packed.split_first_chunk().filter(|(key, _)| **key != NO_POINT)?;
+    let (&id, rest) = rest.split_first_chunk()?;
+    let (&seq, rest) = rest.split_first_chunk()?;
+    let (&version, rest) = rest.split_first()?;
+    let (&ip, port) = rest.split_first_chunk::<16>()?;
+    let (ip, port) = (Ipv6Addr::from(ip), u16::from_le_bytes(*port.first_chunk()?));
+    let addr = match version {
+        0 => None,
+        4 => Some(SocketAddr::new(ip.to_canonical(), port)),
+        _ => Some(SocketAddr::new(ip.into(), port)),
+    };
+    Some(Record { id: Id(id), seq: u64::from_le_bytes(seq), addr, key, bytes })
 }

@@ -60,7 +60,7 @@ impl Node for Larkspur {
     type Event = Event;
 
     fn boot(config: &Config, cx: &mut Context) -> Self {
-        let key = KeyPair::new(config.identity.secret);
+        let key = shared::node_key(cx, config.identity.secret);
         let id = key.id();
         let mut node = Larkspur {
             config: config.clone(),

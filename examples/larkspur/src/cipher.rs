@@ -1,9 +1,9 @@
 //! The symmetric cryptography of discv5: header masking, message encryption and key derivation.
 
-use aes::Aes128Enc;
-use aes::cipher::{InnerIvInit, KeyInit, StreamCipherCore};
-use aes_gcm::{AeadInOut, AesGcm, aead::consts::U12};
+use aes::cipher::{BlockEncrypt, KeyInit};
+use aes::{Aes128Enc, Block};
 use hkdf::Hkdf;
+use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
 use sha2::Sha256;
 
 use crate::curve::PublicKey;
@@ -16,9 +16,6 @@ pub type Nonce = [u8; 12];
 /// The bytes that encryption adds to a message.
 pub const TAG_LEN: usize = 16;
 
-/// Neither mode ever runs AES backwards, so the decryption key schedule is left out.
-type Gcm = AesGcm<Aes128Enc, U12>;
-
 /// AES-CTR keyed by a recipient's id. It hides headers from casual inspection and is not secret.
 pub struct Masking(Aes128Enc);
 
@@ -30,21 +27,42 @@ impl Masking {
 
     /// Masks or unmasks `header`.
     pub fn apply(&self, iv: &[u8; 16], header: &mut [u8]) {
-        ctr::CtrCore::<_, ctr::flavors::Ctr128BE>::inner_iv_init(&self.0, iv.into())
-            .apply_keystream_partial(header.into());
+        // An ordinary header is four blocks, for which a general CTR mode spends more on set-up than on AES.
+        for (chunk, index) in header.chunks_mut(64).zip(0..) {
+            let first = u128::from_be_bytes(*iv).wrapping_add(4 * index);
+            let mut stream: [Block; 4] =
+                [0, 1, 2, 3].map(|block| first.wrapping_add(block).to_be_bytes().into());
+            self.0.encrypt_blocks(&mut stream);
+            for (bytes, block) in chunk.chunks_mut(16).zip(&stream) {
+                bytes.iter_mut().zip(block).for_each(|(byte, mask)| *byte ^= mask);
+            }
+        }
     }
 }
 
-/// Encrypts `message` in place and returns its tag.
-pub fn seal(key: &Key, nonce: &Nonce, associated: &[u8], message: &mut [u8]) -> [u8; TAG_LEN] {
-    let tag = Gcm::new(key.into()).encrypt_inout_detached(nonce.into(), associated, message.into());
-    tag.expect("a datagram is far below the length limit of GCM").into()
-}
+/// AES-GCM under one key.
+pub struct Cipher(LessSafeKey);
 
-/// Decrypts `message` in place, and says whether `tag` is right.
-#[must_use]
-pub fn open(key: &Key, nonce: &Nonce, associated: &[u8], message: &mut [u8], tag: &[u8; TAG_LEN]) -> bool {
-    Gcm::new(key.into()).decrypt_inout_detached(nonce.into(), associated, message.into(), tag.into()).is_ok()
+impl Cipher {
+    /// Expands `key`.
+    #[inline]
+    pub fn new(key: &Key) -> Self {
+        Cipher(LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has the right length")))
+    }
+
+    /// Encrypts `message` in place and returns its tag.
+    pub fn seal(&self, nonce: &Nonce, associated: &[u8], message: &mut [u8]) -> [u8; TAG_LEN] {
+        let nonce = aead::Nonce::assume_unique_for_key(*nonce);
+        let tag = self.0.seal_in_place_separate_tag(nonce, Aad::from(associated), message);
+        tag.expect("a datagram is far below the length limit of GCM").as_ref().as_chunks().0[0]
+    }
+
+    /// Decrypts `message` in place, and says whether `tag` is right.
+    #[must_use]
+    pub fn open(&self, nonce: &Nonce, associated: &[u8], message: &mut [u8], tag: &[u8; TAG_LEN]) -> bool {
+        let nonce = aead::Nonce::assume_unique_for_key(*nonce);
+        self.0.open_in_place_separate_tag(nonce, Aad::from(associated), (*tag).into(), message, 0..).is_ok()
+    }
 }
 
 /// The keys that a handshake's initiator and recipient write with, in that order.

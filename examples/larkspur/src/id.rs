@@ -6,28 +6,21 @@ use std::fmt;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(pub [u8; 32]);
 
-/// The XOR of two ids, ordered as a 256-bit number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Distance(u128, u128);
-
 impl Id {
-    /// How far `other` is from this id.
-    pub fn distance(&self, other: &Id) -> Distance {
-        let (ours, theirs) = (self.halves(), other.halves());
-        Distance(ours.0 ^ theirs.0, ours.1 ^ theirs.1)
-    }
-
-    /// The bit length of the distance: what FINDNODE calls a distance. 0 for equal ids, else 1 to 256.
+    /// The bit length of the XOR of two ids: what FINDNODE calls a distance. 0 for equal ids, else 1 to 256.
     pub fn log_distance(&self, other: &Id) -> u16 {
-        match self.distance(other) {
-            Distance(0, low) => 128 - low.leading_zeros() as u16,
-            Distance(high, _) => 256 - high.leading_zeros() as u16,
+        match self.top_half() ^ other.top_half() {
+            0 => 128 - (self.half(1) ^ other.half(1)).leading_zeros() as u16,
+            top => 256 - top.leading_zeros() as u16,
         }
     }
 
-    fn halves(&self) -> (u128, u128) {
-        let (halves, _) = self.0.as_chunks();
-        (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+    pub(crate) fn top_half(&self) -> u128 {
+        self.half(0)
+    }
+
+    fn half(&self, index: usize) -> u128 {
+        u128::from_be_bytes(self.0.as_chunks().0[index])
     }
 }
 

@@ -8,6 +8,7 @@ pub mod curve;
 pub mod id;
 pub mod wire;
 
+mod bucket;
 mod challenge;
 mod config;
 mod defect;

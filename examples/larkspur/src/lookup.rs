@@ -4,15 +4,17 @@
 //! failed have all answered.
 
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::LookupId;
+use seedbed_node::discovery::{LookupId, PeerTag, RecordTag};
 
-use crate::id::{Distance, Id};
+use crate::id::Id;
 use crate::wire::record::Record;
 
 /// How many nodes a lookup returns.
 pub const LOOKUP_SIZE: usize = 16;
 /// Kademlia's alpha.
 const PARALLELISM: usize = 3;
+/// About how many nodes a lookup hears of in a network of hundreds.
+const CANDIDATES_USUAL: usize = 64;
 
 pub struct Lookup {
     pub id: LookupId,
@@ -21,12 +23,17 @@ pub struct Lookup {
     last_call: VirtualTime,
     /// Closest first.
     candidates: Vec<Candidate>,
+    /// The candidates' records, end to end. Most are never read again, so they are not kept decoded.
+    records: Vec<u8>,
     in_flight: usize,
 }
 
 struct Candidate {
-    distance: Distance,
-    record: Record,
+    /// The top half of its distance from the target, which no two ids can be made to share.
+    distance: u128,
+    seq: u64,
+    start: u32,
+    len: u16,
     progress: Progress,
 }
 
@@ -40,33 +47,34 @@ enum Progress {
 
 impl Lookup {
     pub fn new(id: LookupId, target: Id, last_call: VirtualTime) -> Self {
-        Lookup { id, target, last_call, candidates: Vec::new(), in_flight: 0 }
+        let (candidates, records) =
+            (Vec::with_capacity(CANDIDATES_USUAL), Vec::with_capacity(CANDIDATES_USUAL * 150));
+        Lookup { id, target, last_call, candidates, records, in_flight: 0 }
     }
 
-    /// Adds a node, or updates it. A node that has moved gets another chance.
+    /// Adds a node, or updates it. A node that failed gets another chance with a newer record.
     pub fn offer(&mut self, record: &Record<&[u8]>) {
         if record.addr.is_none() {
             return;
         }
-        let distance = self.target.distance(&record.id);
+        let (distance, seq) = (self.distance(&record.id), record.seq);
+        let (start, len) = (self.records.len() as u32, record.bytes.len() as u16);
+        let mut candidate = Candidate { distance, seq, start, len, progress: Progress::Unasked };
         match self.position(distance) {
-            Err(position) => {
-                let candidate = Candidate { distance, record: record.keep(), progress: Progress::Unasked };
-                self.candidates.insert(position, candidate);
-            }
-            Ok(position) if record.seq > self.candidates[position].record.seq => {
-                let candidate = &mut self.candidates[position];
-                if candidate.progress == Progress::Failed && record.addr != candidate.record.addr {
-                    candidate.progress = Progress::Unasked;
+            Err(position) => self.candidates.insert(position, candidate),
+            Ok(position) if seq > self.candidates[position].seq => {
+                if self.candidates[position].progress != Progress::Failed {
+                    candidate.progress = self.candidates[position].progress;
                 }
-                candidate.record = record.keep();
+                self.candidates[position] = candidate;
             }
-            Ok(_) => {}
+            Ok(_) => return,
         }
+        self.records.extend_from_slice(record.bytes);
     }
 
-    /// The next node to ask, if one should be asked now.
-    pub fn next_to_ask(&mut self, now: VirtualTime) -> Option<Record> {
+    /// The record of the next node to ask, if one should be asked now.
+    pub fn next_to_ask(&mut self, now: VirtualTime) -> Option<&[u8]> {
         if self.in_flight == PARALLELISM || now > self.last_call {
             return None;
         }
@@ -74,7 +82,7 @@ impl Lookup {
         let next = standing.take(LOOKUP_SIZE).find(|candidate| candidate.progress == Progress::Unasked)?;
         next.progress = Progress::Asked;
         self.in_flight += 1;
-        Some(next.record.clone())
+        Some(&self.records[next.start as usize..][..next.len.into()])
     }
 
     /// The distances to ask `peer` for: the target's, then its neighbours.
@@ -86,13 +94,13 @@ impl Lookup {
 
     /// Notes how the request to the address in `asked` ended.
     pub fn settle(&mut self, asked: &Record, answered: bool) {
-        let Ok(position) = self.position(self.target.distance(&asked.id)) else { return };
+        let Ok(position) = self.position(self.distance(&asked.id)) else { return };
         let candidate = &mut self.candidates[position];
         if candidate.progress == Progress::Asked {
             self.in_flight -= 1;
             candidate.progress = match answered {
                 true => Progress::Answered,
-                false if candidate.record.addr == asked.addr => Progress::Failed,
+                false if candidate.seq == asked.seq => Progress::Failed,
                 false => Progress::Unasked,
             };
         }
@@ -104,12 +112,23 @@ impl Lookup {
     }
 
     /// The closest nodes that answered.
-    pub fn found(&self) -> impl Iterator<Item = &Record> {
+    pub fn found(&self) -> impl Iterator<Item = RecordTag> {
         let answered = self.candidates.iter().filter(|candidate| candidate.progress == Progress::Answered);
-        answered.map(|candidate| &candidate.record).take(LOOKUP_SIZE)
+        answered.take(LOOKUP_SIZE).map(|candidate| {
+            let id = (candidate.distance ^ self.target.top_half()).to_be_bytes();
+            RecordTag::new(PeerTag(id.as_chunks().0[0]), candidate.seq)
+        })
     }
 
-    fn position(&self, distance: Distance) -> Result<usize, usize> {
-        self.candidates.binary_search_by_key(&distance, |candidate| candidate.distance)
+    fn distance(&self, id: &Id) -> u128 {
+        id.top_half() ^ self.target.top_half()
+    }
+
+    /// Searched from the front: the memory is cold, and reading it in order beats a binary search's jumps.
+    fn position(&self, distance: u128) -> Result<usize, usize> {
+        match self.candidates.iter().position(|candidate| candidate.distance >= distance) {
+            Some(position) if self.candidates[position].distance == distance => Ok(position),
+            position => Err(position.unwrap_or(self.candidates.len())),
+        }
     }
 }

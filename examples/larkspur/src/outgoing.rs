@@ -3,39 +3,58 @@
 use seedbed_node::Label;
 use seedbed_node::discovery::{Digest, Event, kind};
 
-use crate::cipher::{Nonce, TAG_LEN};
+use crate::cipher::{Cipher, Masking, Nonce, TAG_LEN};
 use crate::id::Id;
 use crate::node::Context;
 use crate::session::{Keys, Peer};
 use crate::wire::message::{Body, Message};
-use crate::wire::packet::{self, Auth, ChallengeData, DATAGRAM_MAX, Header};
+use crate::wire::packet::{self, Auth, ChallengeData, Header};
 
-/// A datagram for `to` that carries `message` under `keys`, and its nonce.
-pub fn seal(cx: &mut Context, to: &Id, keys: &mut Keys, auth: Auth, message: &Message) -> (Vec<u8>, Nonce) {
-    let nonce = keys.next_nonce();
-    let mut datagram = Vec::with_capacity(DATAGRAM_MAX);
-    Header { iv: cx.random(), nonce, auth }.write(&mut datagram);
-    packet::seal(&mut datagram, &keys.write, &nonce, message);
-    let tag = std::array::from_fn(|index| datagram[datagram.len() - TAG_LEN + index]);
-    cx.emit(&Event::Encrypted { key: Digest::of(&keys.write), nonce, tag });
-    packet::mask(&mut datagram, to);
-    (datagram, nonce)
+/// Room for a part with four ordinary records.
+const DATAGRAM_USUAL: usize = 768;
+
+/// Makes datagrams for one peer under one handshake's keys. Setting up the ciphers costs as much as using them
+/// once, so the parts of an answer share a writer.
+pub struct Writer<'a> {
+    keys: &'a mut Keys,
+    cipher: Cipher,
+    masking: Masking,
+    datagram: Vec<u8>,
+}
+
+impl<'a> Writer<'a> {
+    #[inline]
+    pub fn new(to: &Id, keys: &'a mut Keys) -> Self {
+        let datagram = Vec::with_capacity(DATAGRAM_USUAL);
+        Writer { cipher: Cipher::new(&keys.write), masking: Masking::new(to), keys, datagram }
+    }
+
+    /// The datagram that carries `message`, under the keys' next nonce.
+    pub fn seal(&mut self, cx: &mut Context, auth: Auth, message: &Message) -> &[u8] {
+        let (nonce, datagram) = (self.keys.next_nonce(), &mut self.datagram);
+        Header { iv: cx.random(), nonce, auth }.write(datagram);
+        packet::seal(datagram, &self.cipher, &nonce, message);
+        let tag = std::array::from_fn(|index| datagram[datagram.len() - TAG_LEN + index]);
+        cx.emit(&Event::Encrypted { key: Digest::of(&self.keys.write), nonce, tag });
+        packet::mask(datagram, &self.masking);
+        datagram
+    }
 }
 
 /// Sends random bytes in place of a message, to draw a challenge. Returns the nonce that it will echo.
 pub fn send_opener(cx: &mut Context, source: Id, to: &Peer, request: u32) -> Nonce {
     let nonce = cx.random();
-    let mut datagram = Vec::with_capacity(DATAGRAM_MAX);
+    let mut datagram = Vec::with_capacity(DATAGRAM_USUAL);
     Header { iv: cx.random(), nonce, auth: Auth::Message { source } }.write(&mut datagram);
     datagram.extend_from_slice(&cx.random::<20>());
-    packet::mask(&mut datagram, &to.id);
+    packet::mask(&mut datagram, &Masking::new(&to.id));
     cx.send(to.addr, &datagram, Label::new(kind::Opener).request(request));
     nonce
 }
 
 /// Sends a challenge. The same data always makes the same datagram.
 pub fn send_challenge(cx: &mut Context, to: &Peer, mut data: ChallengeData) {
-    packet::mask(&mut data, &to.id);
+    packet::mask(&mut data, &Masking::new(&to.id));
     cx.send(to.addr, &data, kind::Challenge);
 }
 

@@ -3,11 +3,12 @@
 //! Parts carry a total and no index, so a repeated part can be told only by its content.
 
 use seedbed_node::discovery::Digest;
+use smallvec::SmallVec;
 
+use crate::bucket::Listing;
 use crate::cipher::{Key, Nonce};
 use crate::wire::message::{PART_RECORD_BYTES_MAX, Records};
 use crate::wire::packet::DATAGRAM_MAX;
-use crate::wire::record::Record;
 use crate::{Defect, Defects};
 
 /// Four to a part makes a full answer four parts, whatever the size of ordinary records.
@@ -18,12 +19,15 @@ const PARTS_SENT_MAX: usize = 5;
 const PARTS_READ_MAX: u64 = 16;
 
 /// The records of each part of an answer. An empty answer is one empty part.
-pub fn split<'a>(mut records: &'a [&'a Record], defects: Defects) -> Vec<&'a [&'a Record]> {
+pub fn split<'a>(
+    mut records: &'a [Listing<'a>],
+    defects: Defects,
+) -> SmallVec<[&'a [Listing<'a>]; PARTS_SENT_MAX]> {
     let (records_max, bytes_max) = match defects.has(Defect::OversizeReply) {
         true => (usize::MAX, DATAGRAM_MAX),
         false => (PART_RECORDS_MAX, PART_RECORD_BYTES_MAX),
     };
-    let mut parts = Vec::with_capacity(PARTS_SENT_MAX);
+    let mut parts = SmallVec::new();
     loop {
         let mut bytes = 0;
         let fitting = records.iter().take(records_max).take_while(|record| {
@@ -52,7 +56,7 @@ pub struct Part<'a> {
 pub struct Assembly {
     total: u64,
     key: Key,
-    seen: Vec<Digest>,
+    seen: SmallVec<[Digest; PART_RECORDS_MAX]>,
     records: Vec<u8>,
 }
 
@@ -63,6 +67,7 @@ impl Assembly {
         let rekeyed = part.key != self.key && !defects.has(Defect::PartsMixedAcrossRestart);
         if rekeyed || part.total != self.total {
             *self = Assembly { total: part.total, key: part.key, ..Assembly::default() };
+            self.records.reserve(part.records.0.len() * self.parts_expected(defects) as usize);
         }
         // A retried request is answered again under new nonces. Only empty parts have nothing else to go by.
         let digest = Digest::of(if part.records.0.is_empty() { &part.nonce } else { part.records.0 });

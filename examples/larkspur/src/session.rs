@@ -35,7 +35,7 @@ pub struct Keys {
     pub write: Key,
     pub read: Key,
     /// The last nonce used: a count, then bytes of the challenge that tell it from other sessions' nonces.
-    nonce: Nonce,
+    pub nonce: Nonce,
     /// Whether the peer is known to hold these keys.
     confirmed: bool,
 }

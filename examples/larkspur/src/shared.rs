@@ -27,7 +27,10 @@ pub fn node_key(cx: &mut Context, secret: [u8; 32]) -> KeyPair {
 
 /// The record in `bytes`, if it is valid.
 pub fn verify_record<'a>(cx: &mut Context, bytes: &'a [u8]) -> Option<Record<&'a [u8]>> {
-    unpack(&cx.shared(RECORD, &[bytes], || Record::verify(bytes).map_or([0; _], |record| pack(&record))), bytes)
+    unpack(
+        &cx.shared(RECORD, &[bytes], || Record::verify(bytes).map_or([0; _], |record| pack(&record))),
+        bytes,
+    )
 }
 
 /// Spares everyone checking a record that this node has just signed.

@@ -5,13 +5,14 @@
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Event;
 
+use crate::bucket::{Brief, Bucket, Listing};
 use crate::id::Id;
 use crate::node::Context;
 use crate::wire::record::Record;
 use crate::{Defect, Defects};
 
 /// Kademlia's k.
-pub const BUCKET_SIZE: usize = 16;
+const BUCKET_SIZE: usize = 16;
 /// This many failed requests in a row stop an entry being handed on.
 const FAILURES_UNTIL_SILENT: u8 = 2;
 /// This many evict it, unless the table is so small that the fault is as likely to be ours.
@@ -21,22 +22,7 @@ pub struct Table {
     own_id: Id,
     defects: Defects,
     /// Farthest first, and only as many as have been needed.
-    buckets: Vec<Vec<Entry>>,
-}
-
-struct Entry {
-    record: Record,
-    /// Whether the peer has ever answered at the address in `record`.
-    proven: bool,
-    failures: u8,
-    /// When the peer last answered or was last picked for a ping.
-    checked_at: VirtualTime,
-}
-
-impl Entry {
-    fn is_live(&self) -> bool {
-        self.proven && self.failures < FAILURES_UNTIL_SILENT
-    }
+    buckets: Vec<Bucket>,
 }
 
 impl Table {
@@ -47,22 +33,26 @@ impl Table {
     /// The record stored for `id`.
     pub fn get(&self, id: &Id) -> Option<&Record> {
         let bucket = self.buckets.get(self.index(id))?;
-        bucket.iter().map(|entry| &entry.record).find(|record| record.id == *id)
+        Some(bucket.record(bucket.position(id, |_| true)?))
     }
 
-    /// Every stored record, live or not.
-    pub fn all(&self) -> impl Iterator<Item = &Record> {
-        self.buckets.iter().flatten().map(|entry| &entry.record)
+    /// The `count` records closest to `target`, live or not.
+    pub fn closest(&self, target: &Id, count: usize) -> impl Iterator<Item = &Record> {
+        let target = target.tag();
+        let mut entries: Vec<_> =
+            self.entries().map(|(brief, place)| (brief.tag.distance(target), place)).collect();
+        entries.sort_unstable_by_key(|&(distance, _)| distance);
+        entries.into_iter().take(count).map(|(_, (index, position))| self.buckets[index].record(position))
     }
 
     /// The live records, nearest bucket first.
-    pub fn live(&self) -> impl Iterator<Item = &Record> {
-        self.buckets.iter().rev().flat_map(|bucket| live(bucket))
+    pub fn live(&self) -> impl Iterator<Item = Listing<'_>> {
+        self.buckets.iter().rev().flat_map(Bucket::listings)
     }
 
     /// The live records at a distance from 1 to 256.
-    pub fn live_at(&self, distance: u16) -> impl Iterator<Item = &Record> {
-        live(self.buckets.get(usize::from(256 - distance)).map_or(&[], Vec::as_slice))
+    pub fn live_at(&self, distance: u16) -> impl Iterator<Item = Listing<'_>> {
+        self.buckets.get(usize::from(256 - distance)).into_iter().flat_map(Bucket::listings)
     }
 
     /// Takes in a record whose owner has just answered at the address in it.
@@ -70,83 +60,90 @@ impl Table {
         if record.id == self.own_id || record.addr.is_none() {
             return;
         }
-        let fresh = Entry { record: record.clone(), proven: true, failures: 0, checked_at: cx.now() };
         let bucket = self.bucket_mut(&record.id);
-        if let Some(entry) = bucket.iter_mut().find(|entry| entry.record.id == record.id) {
-            if record.seq > entry.record.seq {
-                *entry = fresh;
+        let position = match bucket.position(&record.id, |_| true) {
+            Some(position) if record.seq > bucket.briefs()[position].seq => {
+                bucket.replace(position, record.clone());
                 cx.emit(&record.stored());
-            } else if record.addr == entry.record.addr {
-                (entry.proven, entry.failures, entry.checked_at) = (true, 0, cx.now());
+                position
             }
-            return;
-        }
-        if bucket.len() == BUCKET_SIZE {
-            // Peers that have stayed up are the likeliest to stay up, so a newcomer displaces none that is live.
-            let Some(position) = bucket.iter().position(|entry| !entry.is_live()) else { return };
-            evict(cx, bucket, position);
-        }
-        bucket.push(fresh);
-        cx.emit(&record.stored());
+            Some(position) if record.addr == bucket.record(position).addr => position,
+            None if make_room(cx, bucket) => {
+                cx.emit(&record.stored());
+                bucket.push(record.clone())
+            }
+            _ => return,
+        };
+        let brief = bucket.brief_mut(position);
+        (brief.live, brief.failures, brief.checked_at) = (true, 0, cx.now());
     }
 
     /// Takes in a record that came with no proof of its address. It can only update an entry.
     pub fn hear_of(&mut self, cx: &mut Context, record: &Record<&[u8]>) {
         let overwrites = self.defects.has(Defect::HearsayOverwritesRecord);
-        let Some(entry) = self.entry_mut(&record.id) else { return };
-        let replaces =
-            if overwrites { record.seq != entry.record.seq } else { record.seq > entry.record.seq };
-        if replaces && record.addr.is_some() {
-            if record.addr != entry.record.addr {
-                (entry.proven, entry.failures, entry.checked_at) = (false, 0, VirtualTime::ZERO);
-            }
-            entry.record = record.keep();
-            cx.emit(&entry.record.stored());
+        let is_replaced =
+            |held: &Brief| if overwrites { record.seq != held.seq } else { record.seq > held.seq };
+        let index = self.index(&record.id);
+        let Some(bucket) = self.buckets.get_mut(index).filter(|_| record.addr.is_some()) else { return };
+        let Some(position) = bucket.position(&record.id, is_replaced) else { return };
+        if record.addr != bucket.record(position).addr {
+            let brief = bucket.brief_mut(position);
+            (brief.live, brief.failures, brief.checked_at) = (false, 0, VirtualTime::ZERO);
         }
+        bucket.replace(position, record.keep());
+        cx.emit(&bucket.record(position).stored());
     }
 
     /// Notes that a request to the address in `record` went unanswered.
     pub fn note_failure(&mut self, cx: &mut Context, record: &Record) {
-        let can_spare_one = self.buckets.iter().map(Vec::len).sum::<usize>() > BUCKET_SIZE;
+        let can_spare_one = self.entries().count() > BUCKET_SIZE;
         let bucket = self.bucket_mut(&record.id);
-        let is_it = |entry: &Entry| entry.record.id == record.id && entry.record.addr == record.addr;
-        let Some(position) = bucket.iter().position(is_it) else { return };
-        let entry = &mut bucket[position];
-        entry.failures = entry.failures.saturating_add(1);
-        if entry.failures >= FAILURES_UNTIL_EVICTED && can_spare_one {
+        let position = bucket.position(&record.id, |_| true);
+        let Some(position) = position.filter(|&at| bucket.record(at).addr == record.addr) else { return };
+        let brief = bucket.brief_mut(position);
+        brief.failures = brief.failures.saturating_add(1);
+        brief.live &= brief.failures < FAILURES_UNTIL_SILENT;
+        if brief.failures >= FAILURES_UNTIL_EVICTED && can_spare_one {
             evict(cx, bucket, position);
         }
     }
 
     /// Picks the entry that has gone unchecked longest, and puts it at the back of the line.
     pub fn next_to_ping(&mut self, now: VirtualTime) -> Option<Record> {
-        let entry = self.buckets.iter_mut().flatten().min_by_key(|entry| entry.checked_at)?;
-        entry.checked_at = now;
-        Some(entry.record.clone())
+        let (_, (index, position)) = self.entries().min_by_key(|(brief, _)| brief.checked_at)?;
+        self.buckets[index].brief_mut(position).checked_at = now;
+        Some(self.buckets[index].record(position).clone())
+    }
+
+    /// Every entry, with its bucket's index and its position there.
+    fn entries(&self) -> impl Iterator<Item = (&Brief, (usize, usize))> {
+        self.buckets.iter().enumerate().flat_map(|(index, bucket)| {
+            bucket.briefs().iter().enumerate().map(move |(position, brief)| (brief, (index, position)))
+        })
     }
 
     fn index(&self, id: &Id) -> usize {
         usize::from(256 - self.own_id.log_distance(id))
     }
 
-    fn entry_mut(&mut self, id: &Id) -> Option<&mut Entry> {
-        let index = self.index(id);
-        self.buckets.get_mut(index)?.iter_mut().find(|entry| entry.record.id == *id)
-    }
-
-    fn bucket_mut(&mut self, id: &Id) -> &mut Vec<Entry> {
+    fn bucket_mut(&mut self, id: &Id) -> &mut Bucket {
         let index = self.index(id);
         if index >= self.buckets.len() {
-            self.buckets.resize_with(index + 1, Vec::new);
+            self.buckets.resize_with(index + 1, Bucket::default);
         }
         &mut self.buckets[index]
     }
 }
 
-fn live(bucket: &[Entry]) -> impl Iterator<Item = &Record> {
-    bucket.iter().filter(|entry| entry.is_live()).map(|entry| &entry.record)
+/// Peers that have stayed up are the likeliest to stay up, so a newcomer displaces none that is live.
+fn make_room(cx: &mut Context, bucket: &mut Bucket) -> bool {
+    if bucket.briefs().len() == BUCKET_SIZE {
+        let Some(position) = bucket.briefs().iter().position(|brief| !brief.live) else { return false };
+        evict(cx, bucket, position);
+    }
+    true
 }
 
-fn evict(cx: &mut Context, bucket: &mut Vec<Entry>, position: usize) {
-    cx.emit(&Event::Evicted { peer: bucket.remove(position).record.id.tag() });
+fn evict(cx: &mut Context, bucket: &mut Bucket, position: usize) {
+    cx.emit(&Event::Evicted { peer: bucket.remove(position).id.tag() });
 }

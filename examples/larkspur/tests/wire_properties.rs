@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use larkspur::cipher::Masking;
+use larkspur::cipher::{Cipher, Masking};
 use larkspur::curve::KeyPair;
 use larkspur::id::Id;
 use larkspur::wire::message::{Body, Distances, Message, PART_RECORD_BYTES_MAX, Records};
@@ -20,8 +20,8 @@ const PLAIN: Auth = Auth::Message { source: Id([1; 32]) };
 fn datagram(auth: Auth, message: &Message) -> Vec<u8> {
     let mut datagram = Vec::new();
     Header { iv: [4; 16], nonce: [5; 12], auth }.write(&mut datagram);
-    packet::seal(&mut datagram, &KEY, &[5; 12], message);
-    packet::mask(&mut datagram, &RECIPIENT);
+    packet::seal(&mut datagram, &Cipher::new(&KEY), &[5; 12], message);
+    packet::mask(&mut datagram, &Masking::new(&RECIPIENT));
     datagram
 }
 

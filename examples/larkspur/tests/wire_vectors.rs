@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use larkspur::cipher::{self, Masking};
+use larkspur::cipher::{self, Cipher, Masking};
 use larkspur::curve::{self, KeyPair};
 use larkspur::id::Id;
 use larkspur::wire::message::{Body, Message};
@@ -37,8 +37,8 @@ fn assert_ping_packet(vector: &Value, auth: Auth) {
 
     let mut datagram = Vec::new();
     header.write(&mut datagram);
-    packet::seal(&mut datagram, &key, &header.nonce, &ping);
-    packet::mask(&mut datagram, &recipient);
+    packet::seal(&mut datagram, &Cipher::new(&key), &header.nonce, &ping);
+    packet::mask(&mut datagram, &Masking::new(&recipient));
     assert_eq!(hex::encode(&datagram), vector["packet"]);
 
     let (mut scratch, mut message) = Default::default();
@@ -83,7 +83,7 @@ fn challenge() {
         let header = Header { iv: [0; 16], nonce: array(&vector["whoareyou_request_nonce"]), auth };
         let (mut datagram, mut scratch) = Default::default();
         header.write(&mut datagram);
-        packet::mask(&mut datagram, &recipient);
+        packet::mask(&mut datagram, &Masking::new(&recipient));
         assert_eq!(hex::encode(&datagram), vector["packet"]);
 
         let packet = Packet::unmask(&datagram, &Masking::new(&recipient), &mut scratch).unwrap();
@@ -149,7 +149,7 @@ fn message_encryption() {
         let vector = &vectors["primitives"]["aes_gcm"];
         let (key, nonce) = (array(&vector["encryption_key"]), array(&vector["nonce"]));
         let mut message = bytes(&vector["pt"]);
-        let tag = cipher::seal(&key, &nonce, &bytes(&vector["ad"]), &mut message);
+        let tag = Cipher::new(&key).seal(&nonce, &bytes(&vector["ad"]), &mut message);
         assert_eq!(hex::encode([&message, &tag[..]].concat()), vector["message_ciphertext"]);
     });
 }

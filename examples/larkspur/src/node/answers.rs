@@ -1,14 +1,15 @@
 //! Answering peers' requests. Every copy of a request is answered, at the address that it came from.
 
-use seedbed_node::Label;
 use seedbed_node::discovery::{Digest, Event, RecordTags};
+use smallvec::SmallVec;
 
 use super::{Context, Larkspur};
+use crate::bucket::Listing;
 use crate::id::Id;
-use crate::session::{Keys, Peer, Session};
+use crate::outgoing::Writer;
+use crate::session::{Peer, Session};
 use crate::wire::message::{Body, Distances, Message, PART_RECORD_BYTES_MAX, Records};
 use crate::wire::packet::Auth;
-use crate::wire::record::Record;
 use crate::{Defect, outgoing, parts};
 
 /// The most records in one answer.
@@ -32,7 +33,7 @@ impl Larkspur {
         request_id: &[u8],
         asked: Distances,
     ) {
-        let mut records: Vec<&Record> = Vec::with_capacity(ANSWER_RECORDS_MAX);
+        let mut records = SmallVec::<[Listing; ANSWER_RECORDS_MAX]>::new();
         let mut served = [false; 257];
         for distance in asked.iter().filter(|&distance| distance <= 256) {
             let room = ANSWER_RECORDS_MAX - records.len();
@@ -40,7 +41,7 @@ impl Larkspur {
                 continue;
             }
             match distance {
-                0 => records.push(self.record.get()),
+                0 => records.push(Listing { tag: self.record.get().tag(), bytes: &self.record.get().bytes }),
                 _ => records.extend(self.table.live_at(distance as u16).take(room)),
             }
         }
@@ -49,14 +50,21 @@ impl Larkspur {
             if records.is_empty() && self.defects.has(Defect::ZeroTotalHang) { 0 } else { parts.len() };
 
         let Some(keys) = self.sessions.get(&peer, cx.now()).and_then(Session::answering_keys) else { return };
-        report(cx, peer, request_id, parts.iter().copied().flatten().map(|record| record.tag()).collect());
+        report(
+            cx,
+            peer,
+            request_id,
+            records[..parts.iter().map(|part| part.len()).sum()].iter().map(|record| record.tag).collect(),
+        );
+        let mut writer = Writer::new(&peer.id, keys);
         let mut bytes = Vec::with_capacity(PART_RECORD_BYTES_MAX);
         for (number, part) in (1..).zip(&parts) {
             bytes.clear();
-            part.iter().for_each(|record| bytes.extend_from_slice(&record.bytes));
+            part.iter().for_each(|record| bytes.extend_from_slice(record.bytes));
             let body = Body::Nodes { total: total as u64, records: Records(&bytes) };
             let label = outgoing::label(&body).part(number, parts.len() as u8);
-            send(cx, self.id, peer, keys, &Message { request_id, body }, label);
+            let datagram = writer.seal(cx, Auth::Message { source: self.id }, &Message { request_id, body });
+            cx.send(peer.addr, datagram, label);
         }
     }
 
@@ -71,15 +79,12 @@ impl Larkspur {
     fn answer_whole(&mut self, cx: &mut Context, peer: Peer, message: &Message) {
         let Some(keys) = self.sessions.get(&peer, cx.now()).and_then(Session::answering_keys) else { return };
         report(cx, peer, message.request_id, RecordTags::default());
-        send(cx, self.id, peer, keys, message, outgoing::label(&message.body));
+        let mut writer = Writer::new(&peer.id, keys);
+        let datagram = writer.seal(cx, Auth::Message { source: self.id }, message);
+        cx.send(peer.addr, datagram, outgoing::label(&message.body));
     }
 }
 
 fn report(cx: &mut Context, peer: Peer, request_id: &[u8], records: RecordTags) {
     cx.emit(&Event::Answered { peer: peer.id.tag(), wire_id: Digest::of(request_id), records });
-}
-
-fn send(cx: &mut Context, source: Id, peer: Peer, keys: &mut Keys, message: &Message, label: Label) {
-    let (datagram, _) = outgoing::seal(cx, &peer.id, keys, Auth::Message { source }, message);
-    cx.send(peer.addr, &datagram, label);
 }

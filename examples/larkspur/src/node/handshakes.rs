@@ -12,6 +12,7 @@ use super::{Context, Larkspur};
 use crate::challenge::Challenge;
 use crate::cipher::{self, Nonce};
 use crate::curve::{self, KeyPair};
+use crate::outgoing::Writer;
 use crate::session::{Keys, Peer, Role};
 use crate::wire::packet::{Auth, ChallengeData, Handshake, Header, Packet};
 use crate::wire::record::Record;
@@ -93,9 +94,10 @@ impl Larkspur {
         let own = self.record.get();
         let record = if known_seq < own.seq { &own.bytes[..] } else { &[] };
         let auth = Auth::Handshake(Handshake { source: self.id, signature, ephemeral, record });
-        let (handshake, _) = outgoing::seal(cx, &peer.id, &mut keys, auth, &request.message(&mut Vec::new()));
+        let handshake =
+            Writer::new(&peer.id, &mut keys).seal(cx, auth, &request.message(&mut Vec::new())).to_vec();
         cx.send(from, &handshake, label);
-        request.answered = Some(Answered { challenge: data.to_vec(), handshake });
+        request.answered = Some(Box::new(Answered { challenge: data.to_vec(), handshake }));
 
         let carried = request.id;
         self.sessions.get_or_begin(peer, cx.now()).install(keys, self.defects);

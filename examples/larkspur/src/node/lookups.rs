@@ -9,6 +9,7 @@ use super::requests::REQUEST_DEADLINE;
 use super::{Context, Larkspur};
 use crate::id::Id;
 use crate::lookup::{LOOKUP_SIZE, Lookup};
+use crate::shared;
 use crate::wire::record::Record;
 
 pub const LOOKUP_DEADLINE: Duration = secs(20);
@@ -22,10 +23,7 @@ impl Larkspur {
         cx.emit(&Event::LookupStarted { lookup: id, ticket, target: target.tag() });
         let mut lookup = Lookup::new(id, target, cx.now() + (LOOKUP_DEADLINE - REQUEST_DEADLINE));
         // Silent entries are asked too: after a partition they are the only way back.
-        let mut stored: Vec<_> =
-            self.table.all().map(|record| (target.distance(&record.id), record)).collect();
-        stored.sort_unstable_by_key(|&(distance, _)| distance);
-        stored.iter().take(LOOKUP_SIZE).for_each(|(_, record)| lookup.offer(&record.view()));
+        self.table.closest(&target, LOOKUP_SIZE).for_each(|record| lookup.offer(&record.view()));
         if self.table.live().nth(LOOKUP_SIZE - 1).is_none() {
             self.entry_points(cx).iter().for_each(|record| lookup.offer(&record.view()));
         }
@@ -53,7 +51,8 @@ impl Larkspur {
     }
 
     fn advance(&mut self, cx: &mut Context, index: usize) {
-        while let Some(record) = self.lookups[index].next_to_ask(cx.now()) {
+        while let Some(bytes) = self.lookups[index].next_to_ask(cx.now()) {
+            let record = shared::verify_record(cx, bytes).expect("a lookup takes only valid records").keep();
             let lookup = &self.lookups[index];
             let query = Query::FindNodes(lookup.distances(&record.id));
             let addr = record.addr.expect("a lookup takes only records that give an address");
@@ -61,10 +60,7 @@ impl Larkspur {
         }
         if self.lookups[index].is_idle() {
             let lookup = self.lookups.remove(index);
-            cx.emit(&Event::LookupEnded {
-                lookup: lookup.id,
-                found: lookup.found().map(Record::tag).collect(),
-            });
+            cx.emit(&Event::LookupEnded { lookup: lookup.id, found: lookup.found().collect() });
             if lookup.id == BOOTSTRAP {
                 cx.emit(&Event::Bootstrapped);
                 self.save_peers(cx);

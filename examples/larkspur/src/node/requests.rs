@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use seedbed_node::discovery::{Digest, Event, Origin, Query, RecordTags, Reply, RequestId};
 use seedbed_node::{TimerId, millis, secs};
+use smallvec::SmallVec;
 
 use super::handshakes::Answered;
 use super::{Context, Larkspur};
 use crate::cipher::Nonce;
+use crate::outgoing::Writer;
 use crate::parts::{Assembly, Part};
 use crate::session::Peer;
 use crate::wire::message::{Body, Distances, Message};
@@ -29,7 +31,7 @@ pub struct Request {
     /// The record that the request was addressed from.
     pub record: Record,
     pub origin: Origin,
-    pub answered: Option<Answered>,
+    pub answered: Option<Box<Answered>>,
     query: Query,
     wire_id: [u8; 8],
     /// The sequence number that a PING states.
@@ -37,7 +39,7 @@ pub struct Request {
     attempt: u32,
     timer: TimerId,
     /// The nonce of every packet sent for it. A challenge that is sent again still echoes the first.
-    nonces: Vec<Nonce>,
+    nonces: SmallVec<[Nonce; 1]>,
     parts: Assembly,
 }
 
@@ -104,7 +106,7 @@ impl Larkspur {
             wire_id,
             attempt: 1,
             timer: cx.set_peer_timer(addr, ATTEMPT_TIMEOUT, id.0.into()),
-            nonces: Vec::new(),
+            nonces: SmallVec::new(),
             parts: Assembly::default(),
         });
         self.transmit(cx, self.requests.len() - 1);
@@ -129,10 +131,10 @@ impl Larkspur {
         let nonce = if let Some(keys) = session.current.as_mut().filter(|_| !start_over) {
             let mut scratch = Vec::new();
             let message = request.message(&mut scratch);
-            let (datagram, nonce) =
-                outgoing::seal(cx, &peer.id, keys, Auth::Message { source: self.id }, &message);
-            cx.send(peer.addr, &datagram, outgoing::label(&message.body).request(id.0));
-            nonce
+            let mut writer = Writer::new(&peer.id, keys);
+            let datagram = writer.seal(cx, Auth::Message { source: self.id }, &message);
+            cx.send(peer.addr, datagram, outgoing::label(&message.body).request(id.0));
+            keys.nonce
         } else if self.defects.has(Defect::ParallelOpeners) {
             self.requests
                 .iter_mut()

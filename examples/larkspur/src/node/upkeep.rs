@@ -58,7 +58,7 @@ impl Larkspur {
     /// Keeps some live peers on the disk, so that the next boot can join without a bootnode.
     pub(super) fn save_peers(&mut self, cx: &mut Context) {
         let peers: Vec<&[u8]> =
-            self.table.live().take(PEERS_SAVED_MAX).map(|record| &*record.bytes).collect();
+            self.table.live().take(PEERS_SAVED_MAX).map(|listing| listing.bytes).collect();
         if !peers.is_empty() {
             cx.write(PEERS_FILE, &peers.concat());
             cx.sync(PEERS_SYNC);

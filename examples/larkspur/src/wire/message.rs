@@ -109,44 +109,18 @@ impl<'a> Message<'a> {
 
     /// Appends this message to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.push(self.body.kind());
-        write_list(out, |out| {
-            self.request_id.encode(out);
-            self.body.write_fields(out);
-        });
-    }
-}
-
-impl Body<'_> {
-    fn kind(&self) -> u8 {
-        match self {
-            Body::Ping { .. } => 1,
-            Body::Pong { .. } => 2,
-            Body::FindNode(_) => 3,
-            Body::Nodes { .. } => 4,
-            Body::TalkRequest { .. } => 5,
-            Body::TalkResponse(_) => 6,
-        }
-    }
-
-    fn write_fields(&self, out: &mut Vec<u8>) {
-        match *self {
-            Body::Ping { seq } => seq.encode(out),
-            Body::Pong { seq, observed } => {
-                seq.encode(out);
-                observed.ip().encode(out);
-                observed.port().encode(out);
-            }
-            Body::FindNode(distances) => write_list(out, |out| out.extend_from_slice(distances.0)),
-            Body::Nodes { total, records } => {
-                total.encode(out);
-                write_list(out, |out| out.extend_from_slice(records.0));
-            }
-            Body::TalkRequest { protocol, request } => {
-                protocol.encode(out);
-                request.encode(out);
-            }
-            Body::TalkResponse(response) => response.encode(out),
+        let mut write = |kind: u8, fields: &[&dyn Encodable]| {
+            out.push(kind);
+            write_list(out, fields);
+        };
+        let id = &self.request_id;
+        match &self.body {
+            Body::Ping { seq } => write(1, &[id, seq]),
+            Body::Pong { seq, observed } => write(2, &[id, seq, &observed.ip(), &observed.port()]),
+            Body::FindNode(distances) => write(3, &[id, &Items(distances.0)]),
+            Body::Nodes { total, records } => write(4, &[id, total, &Items(records.0)]),
+            Body::TalkRequest { protocol, request } => write(5, &[id, protocol, request]),
+            Body::TalkResponse(response) => write(6, &[id, response]),
         }
     }
 }

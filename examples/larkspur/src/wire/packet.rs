@@ -5,7 +5,7 @@
 
 use super::message::Message;
 use super::{Malformed, require};
-use crate::cipher::{self, Key, Masking, Nonce};
+use crate::cipher::{self, Cipher, Key, Masking, Nonce};
 use crate::curve::{PublicKey, Signature};
 use crate::id::Id;
 
@@ -92,19 +92,19 @@ impl Header<'_> {
 }
 
 /// Appends `message`, encrypted, to the unmasked header in `packet`.
-pub fn seal(packet: &mut Vec<u8>, key: &Key, nonce: &Nonce, message: &Message) {
+pub fn seal(packet: &mut Vec<u8>, cipher: &Cipher, nonce: &Nonce, message: &Message) {
     let header_len = packet.len();
     message.encode(packet);
     let (header, body) = packet.split_at_mut(header_len);
-    let tag = cipher::seal(key, nonce, header, body);
+    let tag = cipher.seal(nonce, header, body);
     packet.extend_from_slice(&tag);
 }
 
-/// Masks the header of a packet that [`Header::write`] began, which makes it a datagram for `recipient`.
-pub fn mask(packet: &mut [u8], recipient: &Id) {
+/// Masks the header of a packet that [`Header::write`] began, which makes it a datagram for the owner of `masking`.
+pub fn mask(packet: &mut [u8], masking: &Masking) {
     let header_len = FIXED_LEN + authdata_len(packet);
     let (iv, header) = packet[..header_len].split_first_chunk_mut().expect("a header starts with its IV");
-    Masking::new(recipient).apply(iv, header);
+    masking.apply(iv, header);
 }
 
 /// A received packet, its message still encrypted.
@@ -152,7 +152,7 @@ impl<'a> Packet<'a> {
         let Some((body, tag)) = self.ciphertext.split_last_chunk() else { return false };
         message.clear();
         message.extend_from_slice(body);
-        cipher::open(key, &self.header.nonce, self.header_bytes, message, tag)
+        Cipher::new(key).open(&self.header.nonce, self.header_bytes, message, tag)
     }
 }
 

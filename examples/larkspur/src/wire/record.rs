@@ -8,7 +8,7 @@ use std::rc::Rc;
 use alloy_rlp::Encodable;
 use sha3::{Digest, Keccak256};
 
-use super::rlp::{Items, write_list};
+use super::rlp::Items;
 use super::{Malformed, require};
 use crate::curve::{self, KeyPair, PublicKey};
 use crate::id::Id;
@@ -46,11 +46,8 @@ impl Record {
             PAYLOAD_KEY.encode(&mut content);
             payload.encode(&mut content);
         }
-        let mut bytes = Vec::new();
-        write_list(&mut bytes, |out| {
-            key.sign(&digest(&content)).encode(out);
-            out.extend_from_slice(&content);
-        });
+        let signature = alloy_rlp::encode(key.sign(&digest(&content)));
+        let bytes = alloy_rlp::encode(Items(&[signature, content].concat()));
         require(bytes.len() <= RECORD_MAX, "a record over 300 bytes")?;
         Ok(Record { id: key.id(), seq, addr: Some(addr), key: key.public(), bytes: bytes.into() })
     }
@@ -138,7 +135,5 @@ fn split(bytes: &[u8]) -> Result<(curve::Signature, Items<'_>), Malformed> {
 }
 
 fn digest(content: &[u8]) -> [u8; 32] {
-    let mut list = Vec::new();
-    write_list(&mut list, |out| out.extend_from_slice(content));
-    Keccak256::digest(list).into()
+    Keccak256::digest(alloy_rlp::encode(Items(content))).into()
 }

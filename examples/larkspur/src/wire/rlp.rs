@@ -1,6 +1,6 @@
 //! Reading and writing RLP lists item by item, without allocating.
 
-use alloy_rlp::{Decodable, Header};
+use alloy_rlp::{BufMut, Decodable, Encodable, Header, length_of_length};
 
 use super::{Malformed, require};
 
@@ -43,11 +43,19 @@ impl<'a> Items<'a> {
     }
 }
 
-/// Appends a list whose items `write_items` appends.
-pub(super) fn write_list(out: &mut Vec<u8>, write_items: impl FnOnce(&mut Vec<u8>)) {
-    let start = out.len();
-    write_items(out);
-    let header = Header { list: true, payload_length: out.len() - start };
-    header.encode(out);
-    out[start..].rotate_right(header.length());
+/// Encodes as the list of these items.
+impl Encodable for Items<'_> {
+    fn encode(&self, out: &mut dyn BufMut) {
+        Header { list: true, payload_length: self.0.len() }.encode(out);
+        out.put_slice(self.0);
+    }
+
+    fn length(&self) -> usize {
+        length_of_length(self.0.len()) + self.0.len()
+    }
+}
+
+/// Appends a list of `items`.
+pub(super) fn write_list(out: &mut Vec<u8>, items: &[&dyn Encodable]) {
+    alloy_rlp::encode_list::<_, dyn Encodable>(items, out);
 }

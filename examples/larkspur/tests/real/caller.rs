@@ -2,7 +2,7 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
-use larkspur::cipher::{self, Key, Masking};
+use larkspur::cipher::{self, Cipher, Key, Masking};
 use larkspur::curve::{self, KeyPair};
 use larkspur::wire::message::{Body, Message};
 use larkspur::wire::packet::{self, Auth, Handshake, Header, Packet};
@@ -92,8 +92,8 @@ impl Caller {
         self.sent += 1;
         let (nonce, mut datagram) = ([self.sent; 12], Vec::new());
         Header { iv: [self.sent; 16], nonce, auth }.write(&mut datagram);
-        packet::seal(&mut datagram, &self.keys[0], &nonce, message);
-        packet::mask(&mut datagram, &self.node.id);
+        packet::seal(&mut datagram, &Cipher::new(&self.keys[0]), &nonce, message);
+        packet::mask(&mut datagram, &Masking::new(&self.node.id));
         self.socket.send_to(&datagram, self.node.addr.unwrap()).unwrap();
     }
 

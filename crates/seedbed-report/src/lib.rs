@@ -9,6 +9,7 @@
 #[cfg(feature = "cli")]
 mod capture;
 mod causes;
+mod chatter;
 mod closing;
 #[cfg(feature = "cli")]
 mod files;

@@ -3,13 +3,13 @@
 use crate::text::{grouped, rounded};
 use crate::{Status, Tally};
 use anstyle::AnsiColor;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
 const LINE_INTERVAL: Duration = Duration::from_secs(10);
-const BAR: &str = "{elapsed_precise} [{bar:24}] {human_pos}/{human_len} runs, {wide_msg} {eta} left";
+const BAR: &str = "{elapsed_precise} [{bar:24}] {human_pos}/{human_len} runs, {msg}{left}";
 
 /// Shows progress until it is dropped.
 pub(crate) struct Progress {
@@ -23,6 +23,9 @@ pub(crate) struct Progress {
 impl Progress {
     pub fn start(tally: &Tally) -> Self {
         let style = ProgressStyle::with_template(BAR).expect("the template is valid").progress_chars("=> ");
+        let style = style.with_key("left", |state: &ProgressState, out: &mut dyn std::fmt::Write| {
+            let _ = out.write_str(&time_left(state.elapsed(), state.pos(), state.len().unwrap_or(0)));
+        });
         let bar = ProgressBar::new(tally.planned).with_style(style).with_finish(ProgressFinish::AndClear);
         let (alive, ended) = mpsc::channel();
         if bar.is_hidden() {
@@ -30,7 +33,7 @@ impl Progress {
             let bar = bar.clone();
             thread::spawn(move || {
                 while ended.recv_timeout(LINE_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                    say(&line(&bar, bar.length().unwrap_or(0)));
+                    say(&line(&bar));
                 }
             });
         } else {
@@ -61,11 +64,18 @@ impl Progress {
     }
 }
 
-fn line(bar: &ProgressBar, planned: u64) -> String {
-    let (elapsed, done) = (rounded(bar.elapsed()), bar.position());
-    let left =
-        if 0 < done && done < planned { format!(", about {} left", rounded(bar.eta())) } else { "".into() };
-    format!("[{elapsed}] {}/{} runs, {}{left}", grouped(done), grouped(planned), bar.message())
+fn line(bar: &ProgressBar) -> String {
+    let (elapsed, done, planned) = (bar.elapsed(), bar.position(), bar.length().unwrap_or(0));
+    let left = time_left(elapsed, done, planned);
+    format!("[{}] {}/{} runs, {}{left}", rounded(elapsed), grouped(done), grouped(planned), bar.message())
+}
+
+/// An estimate from the mean rate. indicatif's own follows the recent rate, and soars during one long shrink.
+fn time_left(elapsed: Duration, done: u64, planned: u64) -> String {
+    match Duration::try_from_secs_f64(elapsed.as_secs_f64() * (planned - done) as f64 / done as f64) {
+        Ok(left) if done < planned => format!(", about {} left", rounded(left)),
+        _ => String::new(),
+    }
 }
 
 /// Prints `text` on standard error, colouring the status word that opens a line where colour is wanted.

@@ -68,3 +68,8 @@ pub(crate) fn run_title(run: &Run) -> String {
     let parameters: String = run.parameters.iter().map(|(key, value)| format!(", {key}={value}")).collect();
     format!("{} (seed {}, {}{parameters})", run.scenario, run.seed, run.strategy)
 }
+
+/// A length of virtual time, as precise as the times beside it.
+pub(crate) fn to_the_microsecond(duration: Duration) -> String {
+    format!("{:?}", Duration::new(duration.as_secs(), duration.subsec_micros() * 1000))
+}

@@ -1,6 +1,6 @@
 //! How an entry of the event log reads. The story, the text log, the viewer and captures all use this.
 
-use crate::text::printable;
+use crate::text::{printable, to_the_microsecond};
 use seedbed_format::log::{Datagram, Entry, Loss, What};
 use seedbed_format::{NodeId, Participant};
 use std::collections::BTreeMap;
@@ -58,7 +58,9 @@ impl Names {
                 Loss::Unreachable => format!("{label} lost: nobody has that address"),
             },
             What::Duplicate(Datagram { label, .. }) => format!("{label} duplicated"),
-            What::Delay(Datagram { label, .. }, latency) => format!("{label} will take {latency:?}"),
+            What::Delay(Datagram { label, .. }, latency) => {
+                format!("{label} will take {}", to_the_microsecond(*latency))
+            }
             What::Hold(Datagram { label, .. }) => format!("{label} held"),
             What::Timer(token, None) => format!("timer {token}"),
             What::Timer(token, Some(peer)) => format!("timer {token}, waiting for {}", self.of(*peer)),
@@ -87,6 +89,12 @@ impl Names {
         })
     }
 
+    /// The same, but where `earlier` shows that the datagram is a copy, it says so.
+    pub(crate) fn what_after(&self, entry: &Entry, earlier: Option<&Entry>) -> String {
+        let is_copy = earlier.is_some_and(|earlier| matches!(earlier.what, What::Duplicate(_)));
+        format!("{}{}", if is_copy { "copy of " } else { "" }, self.what(entry))
+    }
+
     /// An entry as a line of the text log. A star marks a decision of the schedule.
     pub fn line(&self, entry: &Entry) -> String {
         let star = if entry.decided { '*' } else { ' ' };
@@ -110,9 +118,11 @@ pub(crate) fn is_arrival(entry: &Entry) -> bool {
     matches!(entry.what, What::Deliver(_) | What::Drop(..))
 }
 
-/// The end of a datagram at which the entry does not happen.
-#[cfg(feature = "cli")]
+/// The other node that an entry involves: a datagram's far end, or the one that a timer waited for.
 pub(crate) fn peer(entry: &Entry) -> Option<NodeId> {
+    if let What::Timer(_, peer) = entry.what {
+        return peer;
+    }
     let datagram = entry.what.datagram()?;
     if is_arrival(entry) { Some(datagram.from) } else { datagram.to }
 }

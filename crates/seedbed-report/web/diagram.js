@@ -47,7 +47,7 @@ class Diagram {
     this.rowOf = new Map(rows.map((index, row) => [index, row]));
     this.outages = outages(timeline).filter(({ node }) => lanes.own.includes(node));
     this.laneCount = lanes.own.length + (lanes.others > 0 ? 1 : 0);
-    this.laneWidth = Math.min(150, Math.floor(500 / Math.max(this.laneCount, 1)));
+    this.laneWidth = Math.min(120, Math.floor(380 / Math.max(this.laneCount, 1)));
     this.textLeft = TIME_WIDTH + this.laneCount * this.laneWidth + 16;
     this.whoWidth = Math.min(24, rows.reduce((most, row) => Math.max(most, timeline.events[row].who.length), 0));
     this.height = rows.length * ROW;

@@ -8,11 +8,12 @@
  * @property {number} micros Virtual time.
  * @property {string} kind
  * @property {number | null} node Index of the node that it happens on.
- * @property {number | null} peer Index of the node at a datagram's other end.
+ * @property {number | null} peer Index of the node at a datagram's other end, or that a timer waited for.
  * @property {string} who
  * @property {string} text
  * @property {number | null} cause Index of the event that caused it; for an arrival or a drop, the send.
  * @property {boolean} decision Whether the schedule chose it.
+ * @property {boolean} chatter Whether it is a node's routine output.
  * @property {[string, string][]} details
  */
 
@@ -20,6 +21,7 @@
  * @typedef {object} Timeline
  * @property {string} name
  * @property {string} summary
+ * @property {string} message
  * @property {string[]} nodes
  * @property {number[]} concerned Indexes of the nodes that the failure names.
  * @property {LogEvent[]} events
@@ -70,11 +72,16 @@ function ancestry(timeline, index) {
 
 /**
  * Whether an event involves only `nodes`. One node alone has no conversation, so it keeps all of its traffic.
- * @param {LogEvent} event
+ * What a node emits while it deals with an outsider is left out too.
+ * @param {Timeline} timeline
+ * @param {number} index
  * @param {number[]} nodes
+ * @returns {boolean}
  */
-function isAmong({ node, peer }, nodes) {
+function isAmong(timeline, index, nodes) {
+  const { kind, node, peer, cause } = timeline.events[index];
   if (node === null) return true;
+  if (kind === "event" && cause !== null) return isAmong(timeline, cause, nodes);
   return nodes.includes(node) && (peer === null || nodes.length === 1 || nodes.includes(peer));
 }
 
@@ -91,10 +98,10 @@ function pickRows(timeline, scope) {
     case "causes":
       return ancestry(timeline, scope.of).reverse();
     case "pair":
-      return all.filter((index) => isAmong(timeline.events[index], [...new Set(scope.pair)]));
+      return all.filter((index) => isAmong(timeline, index, [...new Set(scope.pair)]));
     case "concerned": {
       const causes = new Set(ancestry(timeline, all.length - 1));
-      return all.filter((index) => causes.has(index) || isAmong(timeline.events[index], timeline.concerned));
+      return all.filter((index) => causes.has(index) || isAmong(timeline, index, timeline.concerned));
     }
   }
 }

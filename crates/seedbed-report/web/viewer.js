@@ -1,12 +1,12 @@
 // The failure page's state and controls. The state lives in the address's fragment, so every view is a link.
 /* global Diagram, ROW, ancestry, formatTime, pickLanes, pickRows */
 
-/** @typedef {{timeline: Timeline, scope: Scope, selected: number}} State */
+/** @typedef {{timeline: Timeline, scope: Scope, chatter: boolean, selected: number}} State */
 
 /** Up to this many nodes, the page opens on every event. */
 const FEW_NODES = 5;
-/** How many of an event's causes the side panel lists. */
-const CAUSES_LISTED = 40;
+/** How many of an event's causes, or effects, the side panel lists. */
+const LISTED_MAX = 40;
 
 /** @param {string} id */
 function byId(id) {
@@ -51,14 +51,15 @@ function parseState(fragment) {
   if (show === "all" || show === "concerned") scope = { show };
   if (show === "causes") scope = { show, of: eventNamed("of") };
   if (show === "pair" && pair.length === 2 && !pair.includes(-1)) scope = { show, pair };
-  return { timeline, scope, selected: eventNamed("event") };
+  return { timeline, scope, chatter: query.has("chatter"), selected: eventNamed("event") };
 }
 
 /** @param {State} state */
-function fragmentOf({ timeline, scope, selected }) {
+function fragmentOf({ timeline, scope, chatter, selected }) {
   const query = new URLSearchParams({ schedule: timeline.name, show: scope.show });
   if (scope.show === "causes") query.set("of", String(timeline.events[scope.of].position));
   if (scope.show === "pair") for (const node of scope.pair) query.append("node", timeline.nodes[node]);
+  if (chatter) query.set("chatter", "on");
   query.set("event", String(timeline.events[selected].position));
   return `#${query}`;
 }
@@ -68,22 +69,25 @@ function fragmentOf({ timeline, scope, selected }) {
  * @param {State} next
  */
 function layOut(next) {
-  const { timeline, scope, selected } = next;
+  const { timeline, scope, chatter, selected } = next;
   if (timeline !== state?.timeline) {
     for (const select of pairSelects) select.replaceChildren(...timeline.nodes.map((name) => withText("option", name)));
   }
   state = next;
-  const rows = [...new Set([...pickRows(timeline, scope), selected])].sort((a, b) => a - b);
+  const wanted = pickRows(timeline, scope).filter((index) => chatter || !timeline.events[index].chatter);
+  const rows = [...new Set([...wanted, selected])].sort((a, b) => a - b);
   const favoured = scope.show === "pair" ? scope.pair : timeline.concerned;
   diagram = new Diagram(timeline, rows, pickLanes(timeline, rows, favoured));
   diagram.drawHeads(byId("heads"));
   byId("extent").style.height = `${diagram.height}px`;
+  byId("message").textContent = timeline.message;
   byId("summary").textContent = `${timeline.summary}; ${rows.length.toLocaleString("en")} shown`;
   pairSelects.forEach((select, end) => (select.selectedIndex = favoured[end] ?? favoured[0] ?? 0));
   for (const button of document.querySelectorAll("button")) {
     const { schedule, show } = button.dataset;
     if (schedule || show) button.setAttribute("aria-pressed", String(schedule === timeline.name || show === scope.show));
   }
+  byId("chatter").setAttribute("aria-pressed", String(chatter));
   scroller.scrollTop = diagram.y(selected) - scroller.clientHeight / 2;
   select(selected);
 }
@@ -108,22 +112,32 @@ function redraw() {
   diagram.draw(byId("diagram"), sight, ancestry(state.timeline, state.selected));
 }
 
-/** Fills the side panel with the selected event's labels and causes. */
+/** Fills the side panel with the selected event's labels, causes and effects. */
 function describe() {
   const { timeline, selected } = state;
   const event = timeline.events[selected];
   byId("event-text").textContent = event.text;
-  const facts = [["where", event.who], ["time", formatTime(event.micros)], ...event.details];
+  const facts = [["where", event.who], ["time", formatTime(event.micros)], ...event.details].filter(([, value]) => value);
   byId("facts").replaceChildren(...facts.flatMap(([name, value]) => [withText("dt", name), withText("dd", value)]));
   byId("link").setAttribute("href", fragmentOf(state));
-  const causes = ancestry(timeline, selected).slice(1, CAUSES_LISTED + 1).map((index) => {
-    const { micros, who, text } = timeline.events[index];
+  list("causes", ancestry(timeline, selected).slice(1));
+  list("effects", timeline.events.flatMap(({ cause }, index) => (cause === selected ? [index] : [])));
+}
+
+/**
+ * Fills one of the side panel's lists with buttons that select these events.
+ * @param {string} id
+ * @param {number[]} indexes
+ */
+function list(id, indexes) {
+  const buttons = indexes.slice(0, LISTED_MAX).map((index) => {
+    const { micros, who, text } = state.timeline.events[index];
     const button = document.createElement("button");
     button.append(withText("small", `${formatTime(micros)}  ${who}`), withText("span", text));
     button.addEventListener("click", () => select(index));
     return button;
   });
-  byId("causes").replaceChildren(...(causes.length > 0 ? causes : [withText("small", "None on this page.")]));
+  byId(id).replaceChildren(...buttons);
 }
 
 /** @param {number} rows */
@@ -140,6 +154,10 @@ function follow(pair) {
 /** @param {string} schedule */
 function switchTo(schedule) {
   layOut(parseState(`schedule=${schedule}`));
+}
+
+function toggleChatter() {
+  layOut({ ...state, chatter: !state.chatter });
 }
 
 /** @param {number | null} index */
@@ -160,6 +178,7 @@ const keys = [
   ["ArrowLeft", ({ cause }) => selectIfAny(cause)],
   ["ArrowRight", () => selectIfAny(state.timeline.events.findIndex(({ cause }) => cause === state.selected))],
   ["d", () => selectIfAny(diagram.rows.findLast((at) => at < state.selected && state.timeline.events[at].decision) ?? null)],
+  ["c", toggleChatter],
   ["p", ({ node, peer }) => node !== null && follow([node, peer ?? node])],
   ["s", () => switchTo(timelines[(timelines.indexOf(state.timeline) + 1) % timelines.length].name)],
 ];
@@ -178,6 +197,7 @@ byId("controls").addEventListener("click", ({ target }) => {
   if (show === "pair") follow(pairSelects.map((end) => end.selectedIndex));
 });
 byId("controls").addEventListener("change", () => follow(pairSelects.map((end) => end.selectedIndex)));
+byId("chatter").addEventListener("click", toggleChatter);
 byId("diagram").addEventListener("click", ({ target }) => {
   const row = /** @type {Element} */ (target).closest("[data-index]");
   if (row) select(Number(row.getAttribute("data-index")));

@@ -1,8 +1,8 @@
 //! Chooses and tells the few events that explain a failure.
 
-use crate::causes;
 use crate::text::{clipped, counted};
-use crate::wording::{Names, is_arrival};
+use crate::wording::{Names, is_arrival, peer};
+use crate::{causes, chatter};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{Artifact, Failure};
 use std::cmp::Reverse;
@@ -10,7 +10,7 @@ use std::collections::HashSet;
 
 /// About a screenful.
 const LINES_MAX: usize = 36;
-const LINE_LENGTH_MAX: usize = 140;
+const LINE_LENGTH_MAX: usize = 100;
 /// How many datagrams still in flight get a note.
 const NOTES_MAX: usize = 3;
 
@@ -21,7 +21,7 @@ enum Weight {
     Setting,
     /// It is a fault, or on the chain of causes that ends in the failure.
     Plot,
-    /// It is a decision of the schedule, or the failure itself.
+    /// It is one of a few decisions, or the failure itself.
     Essential,
 }
 
@@ -37,7 +37,7 @@ pub(super) fn tell(artifact: &Artifact) -> String {
     for &at in &shown {
         let entry = &entries[at];
         let star = if entry.decided { '*' } else { ' ' };
-        let what = clipped(&names.what(entry), LINE_LENGTH_MAX);
+        let what = clipped(&names.what_after(entry, links[at].map(|at| &entries[at])), LINE_LENGTH_MAX);
         let pointer = if matches!(entry.what, What::CheckFailed(_)) { "   <- fails here" } else { "" };
         text += &format!("  {star} {:>10}  {:<width$}  {what}{pointer}\n", entry.time, who(at));
     }
@@ -49,31 +49,39 @@ pub(super) fn tell(artifact: &Artifact) -> String {
             counted(hidden, "other event")
         );
     }
-    for (count, at) in in_flight(entries, &shrunk.failure).take(NOTES_MAX).enumerate() {
-        let gap = if count == 0 { "\n" } else { "" };
-        let (what, time) = (names.what(&entries[at]), entries[at].time);
-        text += &format!("{gap}  note: still in flight: {} {what} at {time}\n", who(at));
-    }
-    text
+    let flying = in_flight(entries, &shrunk.failure).take(NOTES_MAX).map(|at| {
+        format!("still in flight: {} {} at {}", who(at), names.what(&entries[at]), entries[at].time)
+    });
+    let starred = shown.iter().filter(|&&at| entries[at].decided).count();
+    let untold = shrunk.schedule.decisions.len().saturating_sub(starred) as u64;
+    let untold = (untold > 0).then(|| format!("the hidden events include {}", counted(untold, "decision")));
+    let notes: String = untold.into_iter().chain(flying).map(|note| format!("  note: {note}\n")).collect();
+    if notes.is_empty() { text } else { format!("{text}\n{notes}") }
 }
 
 /// The positions of the entries to show, in order.
 fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<usize> {
     let chain: HashSet<_> = std::iter::successors(entries.len().checked_sub(1), |&at| links[at]).collect();
+    let chatter = chatter::mark(entries, links, &failure.nodes);
+    // Where shrinking left many decisions, most have nothing to do with the failure.
+    let few_decisions = entries.iter().filter(|entry| entry.decided).count() <= LINES_MAX / 2;
     let weigh = |at: usize| match &entries[at].what {
         What::CheckFailed(_) => Some(Weight::Essential),
-        _ if entries[at].decided => Some(Weight::Essential),
+        _ if entries[at].decided && few_decisions => Some(Weight::Essential),
         // A datagram is told once, where it arrives. Bookkeeping is not told at all.
-        What::Send(..) | What::Publish(..) | What::CheckHeld(_) => None,
+        What::Send(..) | What::CheckHeld(_) => None,
+        _ if chatter[at] => None,
         What::WindowOpen(check) => {
             (*check == failure.check && entries[at].time.0 > 0).then_some(Weight::Plot)
         }
         What::Boot(_) if entries[at].boot <= 1 => None,
         _ if chain.contains(&at) => Some(Weight::Plot),
         _ if !concerns(failure, &entries[at]) => None,
-        What::Deliver(_) | What::Timer(..) | What::Synced | What::Command(_) | What::Event(_) => {
-            Some(Weight::Setting)
+        What::Synced => None,
+        What::Event(_) if links[at].is_some_and(|activation| !concerns(failure, &entries[activation])) => {
+            None
         }
+        What::Deliver(_) | What::Timer(..) | What::Command(_) | What::Event(_) => Some(Weight::Setting),
         _ => Some(Weight::Plot),
     };
     let mut weighed: Vec<_> = (0..entries.len()).filter_map(|at| Some((weigh(at)?, at))).collect();
@@ -86,11 +94,7 @@ fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<
 /// Whether an entry stays among the nodes that the failure names. A lone node keeps all its traffic.
 fn concerns(failure: &Failure, entry: &Entry) -> bool {
     let named = |node| failure.nodes.is_empty() || failure.nodes.contains(&node);
-    match entry.what.datagram() {
-        Some(datagram) if failure.nodes.len() == 1 => named(datagram.from) || datagram.to.is_some_and(named),
-        Some(datagram) => named(datagram.from) && datagram.to.is_none_or(named),
-        None => entry.node.is_none_or(named),
-    }
+    entry.node.is_none_or(named) && (failure.nodes.len() == 1 || peer(entry).is_none_or(named))
 }
 
 /// The sends that concern the failure and had not arrived by then, the oldest first.

@@ -1,8 +1,8 @@
 //! A stretch of one event log, in the shape that `web/timeline.js` reads.
 
-use crate::causes;
-use crate::text::{clipped, counted, grouped};
+use crate::text::{clipped, counted, grouped, to_the_microsecond};
 use crate::wording::{Names, is_arrival, kind, payload, peer};
+use crate::{causes, chatter};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{
     Divergence, End, LogSummary, NodeId, Participant, Reproduction, Side, Trace, VirtualTime,
@@ -66,6 +66,8 @@ impl Excerpt {
 pub struct Timeline {
     pub(super) name: &'static str,
     summary: String,
+    /// The failure's message, which differs from one schedule to the other.
+    message: String,
     nodes: Vec<String>,
     concerned: Vec<usize>,
     events: Vec<Event>,
@@ -83,6 +85,7 @@ struct Event {
     text: String,
     cause: Option<usize>,
     decision: bool,
+    chatter: bool,
     details: Vec<(&'static str, String)>,
 }
 
@@ -99,7 +102,10 @@ impl Timeline {
         let present = entries.iter().flat_map(|entry| [entry.node, peer(entry)]).flatten();
         let nodes: BTreeSet<_> = present.chain(concerned.iter().copied()).collect();
         let lanes: BTreeMap<_, _> = nodes.iter().copied().zip(0..).collect();
-        let event = |(entry, cause): (&Entry, Option<usize>)| {
+        let links = causes::link(&entries);
+        let chatter = chatter::mark(&entries, &links, concerned);
+        let event = |at: usize| {
+            let (entry, cause) = (&entries[at], links[at]);
             let earlier = cause.map(|cause| &entries[cause]);
             Event {
                 position: entry.index,
@@ -108,29 +114,37 @@ impl Timeline {
                 node: entry.node.map(|node| lanes[&node]),
                 peer: peer(entry).map(|node| lanes[&node]),
                 who: names.who(entry, earlier),
-                text: clipped(&names.what(entry), TEXT_LENGTH_MAX),
+                text: clipped(&names.what_after(entry, earlier), TEXT_LENGTH_MAX),
                 cause,
                 decision: entry.decided,
+                chatter: chatter[at],
                 details: details(entry, earlier),
             }
         };
         let mut summary = format!("{}, {}", counted(log.nodes, "node"), counted(log.events, "event"));
         if (entries.len() as u64) < log.events {
-            summary += &format!(", of which this page holds {}", grouped(entries.len() as u64));
+            summary += &format!(" ({} on this page)", grouped(entries.len() as u64));
         }
         Self {
             name,
             summary,
+            message: String::new(),
             nodes: nodes.iter().map(|&node| names.of(node)).collect(),
             concerned: concerned.iter().map(|node| lanes[node]).collect(),
-            events: entries.iter().zip(causes::link(&entries)).map(event).collect(),
+            events: (0..entries.len()).map(event).collect(),
             windows: excerpt.windows,
         }
     }
 
     /// The timeline of one of an artifact's schedules.
     pub fn of_failure(name: &'static str, of: &Reproduction, excerpt: Excerpt) -> Self {
-        Self::new(name, &of.log, &of.participants, &of.failure.nodes, excerpt)
+        let timeline = Self::new(name, &of.log, &of.participants, &of.failure.nodes, excerpt);
+        let decisions = counted(of.schedule.decisions.len() as u64, "decision");
+        Self {
+            summary: format!("{decisions}, {}", timeline.summary),
+            message: of.failure.message.clone(),
+            ..timeline
+        }
     }
 
     /// The timelines that need no build: a failure's last events, or both sides of a divergence.
@@ -176,7 +190,7 @@ fn details(entry: &Entry, cause: Option<&Entry>) -> Vec<(&'static str, String)> 
         details.push(("bytes", datagram.length.to_string()));
     }
     if let Some(send) = cause.filter(|_| is_arrival(entry)) {
-        details.push(("took", format!("{:?}", entry.time - send.time)));
+        details.push(("took", to_the_microsecond(entry.time - send.time)));
     }
     details.extend(payload(entry).map(|hex| ("data", clipped(&hex, TEXT_LENGTH_MAX))));
     details

@@ -110,6 +110,12 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
         let ping = log.at(1).send(from, if round % 50 == 0 { ADA } else { to }, label("Ping"));
         log.then(ping, What::Deliver);
     }
+    for round in 0..bystanders.min(8) {
+        log.at(2).add(ADA, What::Timer(round.into(), None));
+        for event in ["Sealed(1)", "Sealed(2)", "Stored", if round == 3 { "Evicted" } else { "Probed" }] {
+            log.add(ADA, What::Event(event.into()));
+        }
+    }
     log.at(5).add(BOB, What::Crash);
     log.at(8).boot(BOB);
     log.at(10).add(None, What::WindowOpen(word.into()));

@@ -24,6 +24,13 @@ fn bystanders_stay_out_of_the_story() {
 }
 
 #[test]
+fn routine_events_give_way_to_rare_ones() {
+    let told = story(&trace("replies", 1, failed("reply-whole", 100)), None);
+    assert!(told.contains("emitted Evicted") && told.contains("emitted Finished"), "{told}");
+    assert!(!told.contains("Sealed") && !told.contains("Stored"), "{told}");
+}
+
+#[test]
 fn the_story_quotes_the_line_of_the_check() {
     let mut end = failed("reply-whole", 0);
     let End::Failed(artifact) = &mut end else { unreachable!() };

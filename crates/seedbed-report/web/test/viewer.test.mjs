@@ -32,9 +32,9 @@ test("keys step through events and back along causes", async (t) => {
   for (const [key, text] of [
     ["ArrowUp", "emitted Finished reply-whole"],
     ["ArrowDown", "check failed: reply-whole"],
-    ["ArrowLeft", "Nodes req=7 part 1/3 delivered"],
+    ["ArrowLeft", "copy of Nodes req=7 part 1/3 delivered"],
     ["ArrowLeft", "Nodes req=7 part 1/3 duplicated"],
-    ["ArrowRight", "Nodes req=7 part 1/3 delivered"],
+    ["ArrowRight", "copy of Nodes req=7 part 1/3 delivered"],
     ["d", "Nodes req=7 part 3/3 will take 500ms"],
     ["Home", "booted at 127.1.0.1:9000"],
   ]) {
@@ -70,6 +70,13 @@ test("500 nodes open on the two that matter", async (t) => {
   await page.mouse.wheel(0, -5000);
   await page.locator(".row.selected").waitFor({ state: "detached" });
   assert.ok((await rows(page)).length > 20, "scrolling draws other rows");
+});
+
+test("routine events appear only when asked for", async (t) => {
+  const page = await open(t, "plain/failure.html", "#schedule=original");
+  assert.ok(!(await rows(page)).includes("emitted Stored"));
+  await page.keyboard.press("c");
+  assert.ok((await rows(page)).includes("emitted Stored"));
 });
 
 test("it follows one pair", async (t) => {

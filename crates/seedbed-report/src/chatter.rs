@@ -1,0 +1,68 @@
+//! Tells a node's routine output from the events worth a line, knowing nothing of its protocol.
+//!
+//! A node that feeds the stock checks emits several events for each datagram, and they would bury the
+//! exchange. An event's kind is taken to be its first word, and rare kinds to be the telling ones.
+//! Among many partitions, those that leave the failure's nodes alone are chatter too.
+
+use seedbed_format::NodeId;
+use seedbed_format::log::{Entry, What};
+use std::collections::HashMap;
+
+/// Up to this many emitted events, or partitions, are all worth showing.
+const FEW: usize = 12;
+/// How many events are kept of the activation that failed a check. Any other keeps one.
+const KEPT_AT_FAILURE: usize = 3;
+/// Among at least this many kinds, one that makes up more than its share is routine.
+const KINDS: usize = 4;
+
+/// For each entry, whether it is chatter. `links` are those of [`causes::link`](crate::causes::link), and
+/// `concerned` the nodes that the failure names.
+pub(crate) fn mark(entries: &[Entry], links: &[Option<usize>], concerned: &[NodeId]) -> Vec<bool> {
+    let partitions = entries.iter().filter(|entry| matches!(entry.what, What::Partition { .. } | What::Heal));
+    let crowded = partitions.count() > FEW && !concerned.is_empty();
+    let mut chatter = Vec::<bool>::new();
+    for (entry, link) in entries.iter().zip(links) {
+        chatter.push(match &entry.what {
+            What::Publish(..) => true,
+            What::Partition { from, to, .. } => {
+                crowded && !from.iter().chain(to).any(|node| concerned.contains(node))
+            }
+            What::Heal => link.map_or(crowded, |partition| chatter[partition]),
+            _ => false,
+        });
+    }
+    mark_routine_events(entries, links, &mut chatter);
+    chatter
+}
+
+fn mark_routine_events(entries: &[Entry], links: &[Option<usize>], chatter: &mut [bool]) {
+    let mut events: Vec<_> =
+        entries.iter().enumerate().filter_map(|(at, entry)| Some((at, kind(entry)?))).collect();
+    if events.len() <= FEW {
+        return;
+    }
+    let mut counts = HashMap::<&str, usize>::new();
+    events.iter().for_each(|(_, kind)| *counts.entry(kind).or_default() += 1);
+    events.sort_by_key(|(_, kind)| counts[kind]);
+
+    let failing = entries
+        .last()
+        .filter(|last| matches!(last.what, What::CheckFailed(_)))
+        .and(links.last().copied().flatten());
+    let mut kept = HashMap::<Option<usize>, Vec<&str>>::new();
+    for &(at, kind) in &events {
+        let routine = counts.len() >= KINDS && counts[kind] * KINDS > events.len();
+        let room =
+            if links[at].is_some() && links[at] == failing { KEPT_AT_FAILURE } else { usize::from(!routine) };
+        let kept = kept.entry(links[at]).or_default();
+        chatter[at] = kept.len() >= room || kept.contains(&kind);
+        if !chatter[at] {
+            kept.push(kind);
+        }
+    }
+}
+
+fn kind(entry: &Entry) -> Option<&str> {
+    let What::Event(text) = &entry.what else { return None };
+    text.split(|character: char| !character.is_alphanumeric()).next()
+}

@@ -23,7 +23,7 @@ use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
 const CALL_LIMIT: Duration = Duration::from_secs(2);
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// A copy's reply may carry entries, and an install's follows a sync of the whole state.
-const TRANSFER_LIMIT: Duration = Duration::from_secs(30);
+const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
 const IDLE_CONNECTIONS_MAX: usize = 8;
 
 /// A request or reply, with its sender's boot.

@@ -163,6 +163,7 @@ impl Replica {
         };
         tokio::select! {
             error = self.follow_phase(raft) => error,
+            error = upkeep::compact_state(&life.store) => error,
             never = upkeep::purge_log(&life.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::tidy(self, life) => match never {},
         }

@@ -1,6 +1,7 @@
-//! The two chores of a running coordinator: purging its log, and, as leader, tidying the ledger.
+//! The chores of a running coordinator: purging its log, compacting its state, and, as leader, tidying the ledger.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -10,12 +11,14 @@ use tokio::time::{Instant, sleep, timeout};
 use super::raft::Raft;
 use super::replica::{Life, Replica};
 use super::store::Store;
-use super::{Applied, Command, handle};
+use super::{Applied, Command, StoreError, handle};
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
 /// snapshot would be gone by the time that it arrived, and the peer would need another.
 const COPY_GRACE: Duration = Duration::from_secs(3);
+const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
+const COMPACT_BYTES_MIN: u64 = 1 << 20;
 const TIDY_INTERVAL: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -34,6 +37,23 @@ pub async fn purge_log(store: &Store, raft: &Raft, log_bytes: u64) -> Infallible
             let _ = raft.trigger().purge_log(synced.index).await;
         }
         let _ = raft.trigger().snapshot().await;
+    }
+}
+
+/// Compacts the state when removals have paused and come to a quarter of its size. The work is thereby at most
+/// four times what was removed.
+pub async fn compact_state(store: &Arc<Store>) -> StoreError {
+    let mut removed_before = 0;
+    loop {
+        sleep(COMPACT_INTERVAL).await;
+        let state = store.state();
+        let removed = state.removed_bytes();
+        if std::mem::replace(&mut removed_before, removed) == removed
+            && removed > COMPACT_BYTES_MIN.max(state.disk_bytes() / 4)
+            && let Err(error) = store.run(move |_| state.compact()).await
+        {
+            return error;
+        }
     }
 }
 

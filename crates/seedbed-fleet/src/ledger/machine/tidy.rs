@@ -14,9 +14,11 @@ use super::schema::{self, TraceRow, tag};
 use super::{Machine, ReadError};
 use crate::ledger::{Applied, Refusal, SweepId};
 
-/// How much one `Tidy` removes, counting each row as [`ROW_COST`] more than its value.
+/// How much one `Tidy` removes, counting each row as [`ROW_COST`] more than its value, and each file as
+/// [`FILE_COST`] more than its rows.
 const SLICE_BYTES: usize = 4 << 20;
 const ROW_COST: usize = 512;
+const FILE_COST: usize = 64 << 10;
 
 impl Machine<'_> {
     pub(super) fn delete(&mut self, id: SweepId) -> Result<Applied, ReadError> {
@@ -80,15 +82,18 @@ impl Machine<'_> {
     }
 
     fn free_files(&mut self, budget: &mut usize) -> Result<(), StoreError> {
-        let loose = self.rows().rows_from(schema::loose(), 0).collect::<Result<Vec<_>, _>>()?;
-        for (_, (file, expiry)) in loose {
-            if expiry <= self.globals.clock && *budget > 0 {
-                self.changes.remove(&schema::file(file).bytes);
-                self.remove_slice(schema::chunks(file).all(), budget)?;
-                if *budget > 0 {
-                    self.changes.remove(&schema::loose().with(&file.0).bytes);
-                }
+        let (now, loose) = (self.globals.clock, self.rows().rows_from(schema::loose(), 0));
+        let expired = loose.filter(|row| !matches!(row, Ok((_, (_, expiry))) if *expiry > now));
+        for (_, (file, _)) in expired.take(budget.div_ceil(FILE_COST)).collect::<Result<Vec<_>, _>>()? {
+            if *budget == 0 {
+                break;
             }
+            self.changes.remove(&schema::file(file).bytes);
+            self.remove_slice(schema::chunks(file).all(), budget)?;
+            if *budget > 0 {
+                self.changes.remove(&schema::loose().with(&file.0).bytes);
+            }
+            *budget = budget.saturating_sub(FILE_COST);
         }
         Ok(())
     }

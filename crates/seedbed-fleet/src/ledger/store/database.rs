@@ -8,6 +8,7 @@ use std::iter::Peekable;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy};
@@ -15,11 +16,14 @@ use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOption
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::journal::cut_torn_write;
 use crate::ledger::machine::rows::{Rows, Scan, StoreError, Writes};
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const MEMTABLE_BYTES: u64 = 16 << 20;
 const COMPRESSED_BLOCK_BYTES: u32 = 16 << 10;
+/// fjall's first worker only flushes, and spins while compactions wait for the others.
+const WORKER_THREADS: usize = 3;
 const CACHE_BYTES: u64 = 16 << 20;
 /// fjall's least. It bounds what an opening replays.
 const JOURNAL_BYTES: u64 = 64 << 20;
@@ -76,12 +80,18 @@ pub struct DatabaseView {
 impl Database {
     /// Opens or creates the database in `directory`. It holds `open` until its files are closed.
     pub fn open(directory: &Path, trees: &[Tree], open: TaskTrackerToken) -> Result<Database, StoreError> {
-        let database = fjall::Database::builder(directory)
-            .worker_threads(2)
-            .cache_size(CACHE_BYTES)
-            .max_journaling_size(JOURNAL_BYTES)
-            .journal_compression(CompressionType::None)
-            .open()?;
+        let try_open = || {
+            fjall::Database::builder(directory)
+                .worker_threads(WORKER_THREADS)
+                .cache_size(CACHE_BYTES)
+                .max_journaling_size(JOURNAL_BYTES)
+                .journal_compression(CompressionType::None)
+                .open()
+        };
+        let database = match try_open() {
+            Err(fjall::Error::JournalRecovery(_)) if cut_torn_write(directory)? => try_open()?,
+            opened => opened?,
+        };
         let trees = trees.iter().map(|tree| {
             let options = KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
             let options = match tree.values {
@@ -141,6 +151,30 @@ impl Database {
     /// Makes every earlier batch durable.
     pub fn sync(&self) -> Result<(), StoreError> {
         Ok(self.shared.database.persist(PersistMode::SyncData)?)
+    }
+
+    /// Rewrites every tree without its removed rows. Left alone, fjall frees their space only as new rows push
+    /// the removals down its levels, which is no help on a disk too full to take any.
+    pub fn compact(&self) -> Result<(), StoreError> {
+        self.forget_old_versions()?;
+        for (_, tree) in &self.shared.trees {
+            tree.rotate_memtable()?;
+            while tree.sealed_memtable_count() > 0 {
+                // This fails if the flush has, which would otherwise be awaited for ever.
+                self.sync()?;
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            tree.major_compact()?;
+            self.forget_old_versions()?;
+        }
+        Ok(())
+    }
+
+    /// fjall lets go of what no view needs only when it seals a memtable, and seals only one that was written.
+    fn forget_old_versions(&self) -> Result<(), StoreError> {
+        const UNUSED_KEY: [u8; 2] = [0, u8::MAX];
+        self.write(Writes::from([(UNUSED_KEY.to_vec(), None)]), Durability::Later)?;
+        Ok(self.shared.tree(&UNUSED_KEY).rotate_memtable().map(drop)?)
     }
 
     /// The size of its trees, without its journal.

@@ -11,6 +11,7 @@
 //! is acknowledged from it.
 
 mod database;
+mod journal;
 mod log;
 mod state;
 

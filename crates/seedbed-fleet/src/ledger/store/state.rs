@@ -9,7 +9,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use openraft::EntryPayload;
@@ -46,6 +46,8 @@ fn head_key() -> Key<StateHead> {
 pub struct State {
     database: Database,
     pub generation: u64,
+    /// The size of the rows removed since it was opened or compacted.
+    removed_bytes: AtomicU64,
     directory: Directory,
 }
 
@@ -69,7 +71,8 @@ impl State {
     pub fn open(root: &Path, generation: u64, open: TaskTrackerToken) -> Result<State, StoreError> {
         let path = State::directory(root, generation);
         let database = Database::open(&path, &TREES, open)?;
-        Ok(State { database, generation, directory: Directory { path, keep: AtomicBool::new(true) } })
+        let directory = Directory { path, keep: AtomicBool::new(true) };
+        Ok(State { database, generation, removed_bytes: AtomicU64::new(0), directory })
     }
 
     pub fn directory(root: &Path, generation: u64) -> PathBuf {
@@ -92,6 +95,16 @@ impl State {
 
     pub fn disk_bytes(&self) -> u64 {
         self.database.disk_bytes()
+    }
+
+    pub fn removed_bytes(&self) -> u64 {
+        self.removed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Gives the space of removed rows back to the file system. Reads and writes go on meanwhile.
+    pub fn compact(&self) -> Result<(), StoreError> {
+        self.removed_bytes.store(0, Ordering::Relaxed);
+        self.database.compact()
     }
 
     /// Applies committed entries in one batch, and answers each.
@@ -117,7 +130,11 @@ impl State {
         let mut writes = machine.finish();
         for (key, new) in &writes {
             let share = |value: &Option<Bytes>| value.as_ref().map_or(0, |value| checksum(key, value));
-            head.sum = head.sum.wrapping_sub(share(&stored.0.get(key)?)).wrapping_add(share(new));
+            let old = stored.0.get(key)?;
+            head.sum = head.sum.wrapping_sub(share(&old)).wrapping_add(share(new));
+            if let (Some(old), None) = (old, new) {
+                self.removed_bytes.fetch_add((key.len() + old.len()) as u64, Ordering::Relaxed);
+            }
         }
         writes.insert(head_key().bytes, Some(encode(&head)));
         self.database.write(writes, Durability::Later)?;

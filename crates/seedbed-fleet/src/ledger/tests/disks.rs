@@ -5,10 +5,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use seedbed_format::Outcome;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::cluster::{Cluster, files_under, saved_runs, soon};
-use super::pass;
+use super::{SWEEP, noise, pass, save};
 use crate::ledger::*;
 
 /// Only A and B hold some verdicts. Both stop, and B loses them. Plain Raft would now let B and C elect a
@@ -186,6 +187,66 @@ async fn damage_found_by_a_read_is_never_shown_and_is_repaired() {
 
     soon("the repair to begin", left).await.unwrap().unwrap();
     cluster.assert_saved(3, saved).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_torn_by_a_power_cut_is_not_damage() {
+    // With one coordinator there is no peer to hide the difference.
+    let cluster = Cluster::new(1).await;
+    cluster.save(0..10).await;
+    let torn = noise(1000, 20_000);
+    cluster.write(vec![save(SWEEP, 10, Outcome::Pass, torn.clone())]).await;
+    cluster.stop(1).await;
+
+    let journals = files_under(&cluster.data(1)).into_iter().filter(|path| path.ends_with("0.jnl"));
+    let sectors_lost = journals.map(|path| {
+        let at = fs::read(&path).unwrap().windows(64).position(|bytes| bytes == &torn[..64]).unwrap();
+        let file = OpenOptions::new().write(true).open(path).unwrap();
+        file.write_all_at(&[0; 4096], at.next_multiple_of(4096) as u64).unwrap();
+    });
+    assert_eq!(sectors_lost.count(), 2);
+
+    cluster.start(1);
+    cluster.assert_saved(1, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_only_copy_is_left_alone_when_it_is_damaged() {
+    let cluster = Cluster::new(1).await;
+    cluster.save(0..100).await;
+    cluster.stop(1).await;
+    let journal = cluster.data(1).join("ledger/log/0.jnl");
+    flip_byte(&journal, 0.5);
+
+    let stopped = soon("the refusal", cluster.start(1).stopped()).await;
+
+    assert!(stopped.to_string().contains("is damaged, and there is no other copy"), "{stopped}");
+    assert!(journal.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deleting_a_sweep_gives_its_space_back() {
+    let cluster = Cluster::with_log_kib(1, 1024).await;
+    for run in 0..200 {
+        cluster.write(vec![save(SWEEP, run, Outcome::Fail, noise(run, 200_000))]).await;
+    }
+    let table_bytes = || -> u64 {
+        let tables = files_under(&cluster.data(1)).into_iter().filter(|path| {
+            path.parent().unwrap().ends_with("tables") && path.to_str().unwrap().contains("state-")
+        });
+        tables.filter_map(|path| Some(path.metadata().ok()?.len())).sum()
+    };
+    // Flushing and compacting announce nothing, so there is no event to wait for.
+    let until = async |reached: &dyn Fn() -> bool| {
+        while !reached() {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    soon("the traces to reach tables", until(&|| table_bytes() > 30_000_000)).await;
+
+    cluster.write(vec![Command::Delete(SWEEP)]).await;
+
+    soon("the space", until(&|| table_bytes() < 100_000)).await;
 }
 
 /// The limit on file sizes applies to a whole process, so the story runs in one of its own.

@@ -26,6 +26,17 @@ pub trait Prompter<L: Launch>: 'static {
     fn stand_in(&self, _node: NodeId, _event: &L::Event, _view: View<'_>) -> Option<StandIn> {
         None
     }
+
+    /// How an event reads in logs, which it cannot otherwise affect. A text in parentheses marks
+    /// bookkeeping, which the story of a failure leaves out.
+    fn event_text(&self, event: &L::Event) -> String {
+        format!("{event:?}")
+    }
+
+    /// How a command reads in logs.
+    fn command_text(&self, command: &L::Command) -> String {
+        format!("{command:?}")
+    }
 }
 
 /// A prompt that can replace the history behind an event.

@@ -116,11 +116,16 @@ impl RecordTag {
     pub fn peer(self) -> PeerTag {
         PeerTag(std::array::from_fn(|i| self.0[i]))
     }
+
+    /// The low bits of its sequence number.
+    pub fn seq(self) -> u16 {
+        u16::from_be_bytes([self.0[6], self.0[7]])
+    }
 }
 
 impl fmt::Debug for RecordTag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}#{}", self.peer(), u16::from_be_bytes([self.0[6], self.0[7]]))
+        write!(f, "{:?}#{}", self.peer(), self.seq())
     }
 }
 

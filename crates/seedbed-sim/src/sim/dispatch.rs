@@ -126,11 +126,14 @@ impl<L: Launch> Sim<L> {
                 _ => None,
             };
             if let Some(entries) = &mut self.entries {
-                match (&event, &command) {
-                    (Some(event), _) => entries.push(fact, event, world),
-                    (_, Some(command)) => entries.push(fact, command, world),
-                    _ => entries.push(fact, &(), world),
-                }
+                let text = std::fmt::from_fn(|f| match (&self.prompting.prompter, &event, &command) {
+                    (Some(prompter), Some(event), _) => f.write_str(&prompter.event_text(event)),
+                    (Some(prompter), _, Some(command)) => f.write_str(&prompter.command_text(command)),
+                    (None, Some(event), _) => write!(f, "{event:?}"),
+                    (None, _, Some(command)) => write!(f, "{command:?}"),
+                    (_, None, None) => Ok(()),
+                });
+                entries.push(fact, &text, world);
             }
             let Some(seen) = Seen::of(fact, event.as_ref(), world) else { continue };
             let mut surveyor = self.surveyor.as_mut().filter(|surveyor| surveyor.covers(fact.node));

@@ -3,7 +3,6 @@
 use super::checks::Check;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use std::panic::Location;
 
 /// A stock check that does not hold.
 #[derive(Debug)]
@@ -13,7 +12,6 @@ pub(super) struct Violation {
     pub cause: &'static str,
     pub message: String,
     pub nodes: Vec<NodeId>,
-    pub location: &'static Location<'static>,
 }
 
 /// A check's wish to look at a node again.
@@ -44,7 +42,6 @@ impl Findings {
 
     /// Records a violation, unless there is one already.
     #[cold]
-    #[track_caller]
     pub fn fail(
         &mut self,
         check: Check,
@@ -52,7 +49,7 @@ impl Findings {
         nodes: impl IntoIterator<Item = NodeId>,
         message: String,
     ) {
-        let (nodes, location) = (nodes.into_iter().collect(), Location::caller());
-        self.violation.get_or_insert(Violation { check, cause, message, nodes, location });
+        let nodes = nodes.into_iter().collect();
+        self.violation.get_or_insert(Violation { check, cause, message, nodes });
     }
 }

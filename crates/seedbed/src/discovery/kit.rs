@@ -25,7 +25,7 @@ impl<L: Launch<Command = Command, Event = Event, Config: DiscoveryConfig>> Disco
 /// What the script, the checks and the prompts all need.
 pub(super) struct State {
     pub judge: Judge,
-    pub roster: Roster,
+    roster: Roster,
 }
 
 pub(super) type Shared = Rc<RefCell<State>>;
@@ -34,11 +34,13 @@ impl State {
     /// The node's latest record, or the one that it will start with.
     pub fn record(&mut self, node: NodeId) -> Option<Record> {
         let published = self.judge.world.member(node).and_then(|member| member.record.clone());
-        published.or_else(|| self.roster.first_record(node))
+        published.or_else(|| self.first_record(node))
     }
 
-    pub fn owner(&self, peer: PeerTag) -> Option<NodeId> {
-        self.judge.world.node_of(peer).or_else(|| self.roster.owner(peer))
+    pub fn first_record(&mut self, node: NodeId) -> Option<Record> {
+        let record = self.roster.first_record(node)?;
+        self.judge.world.foretold.insert(record.id.tag(), node);
+        Some(record)
     }
 }
 

@@ -18,6 +18,7 @@ mod races;
 mod roster;
 #[cfg(test)]
 mod story;
+mod wording;
 mod workload;
 mod world;
 

@@ -123,9 +123,15 @@ fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
         review.set_alarm(wake.at, (wake.check as u64) << 32 | u64::from(wake.node.0));
     }
     if judge.findings.violation.is_some()
-        && let Some(Violation { check, cause, message, nodes, location }) = judge.findings.violation.take()
+        && let Some(Violation { check, cause, message, nodes }) = judge.findings.violation.take()
     {
-        let (check, cause, location) = (check.name().into(), cause.into(), Some(location.into()));
-        review.fail_with(Failure { check, cause, message, nodes, location });
+        // No line of the user's is at fault, and one of the kit's would only distract.
+        review.fail_with(Failure {
+            check: check.name().into(),
+            cause: cause.into(),
+            message,
+            nodes,
+            location: None,
+        });
     }
 }

@@ -73,7 +73,7 @@ impl<L: DiscoveryNode> Prompter<L> for Prompts {
             }
             Errand::LearnPeer => Command::Learn(vec![state.record(peer?)?]),
             Errand::Learn(nodes) => {
-                Command::Learn(nodes.into_iter().filter_map(|node| state.roster.first_record(node)).collect())
+                Command::Learn(nodes.into_iter().filter_map(|node| state.first_record(node)).collect())
             }
         })
     }
@@ -89,17 +89,25 @@ impl<L: DiscoveryNode> Prompter<L> for Prompts {
         Some(errand.prompt(node, peer).request)
     }
 
+    fn event_text(&self, event: &Event) -> String {
+        self.0.borrow().judge.world.event_text(event)
+    }
+
+    fn command_text(&self, command: &Command) -> String {
+        self.0.borrow().judge.world.command_text(command)
+    }
+
     fn stand_in(&self, node: NodeId, event: &Event, _: View<'_>) -> Option<StandIn> {
         let state = self.0.borrow();
         let world = &state.judge.world;
         match event {
             Event::RequestStarted { peer, query, .. } => {
-                Some(StandIn::Request(Errand::Ask(query.clone()).prompt(node, Some(state.owner(*peer)?))))
+                Some(StandIn::Request(Errand::Ask(query.clone()).prompt(node, Some(world.owner(*peer)?))))
             }
             Event::Answered { peer: asker, records, .. } => {
                 let others = records.iter().map(|record| record.peer()).filter(|peer| peer != asker);
                 let nodes: Vec<_> =
-                    others.filter_map(|peer| state.owner(peer)).filter(|&peer| peer != node).collect();
+                    others.filter_map(|peer| world.owner(peer)).filter(|&peer| peer != node).collect();
                 (!nodes.is_empty()).then(|| StandIn::Setup(Errand::Learn(nodes).prompt(node, None)))
             }
             // What a node hears from the peer itself, their conversation brings back anyway.

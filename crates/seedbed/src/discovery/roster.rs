@@ -4,8 +4,7 @@
 //! cryptography, and are made only when something asks for them.
 
 use super::world::PerNode;
-use rustc_hash::FxHashMap;
-use seedbed_node::discovery::{Identity, PAYLOAD_LIMIT, PeerTag, Record};
+use seedbed_node::discovery::{Identity, PAYLOAD_LIMIT, Record};
 use seedbed_sim::{Dice, NodeId};
 use std::net::SocketAddr;
 
@@ -21,8 +20,6 @@ struct Seat {
 pub(super) struct Roster {
     dice: Dice,
     seats: PerNode<Option<Seat>>,
-    /// The owners of the records made so far.
-    owners: FxHashMap<PeerTag, NodeId>,
 }
 
 /// A random identity. One in four has a padded record, so that replies split in different places.
@@ -34,7 +31,7 @@ pub(super) fn identity(mut dice: Dice) -> Identity {
 
 impl Roster {
     pub fn new(dice: Dice) -> Roster {
-        Roster { dice, seats: PerNode::default(), owners: FxHashMap::default() }
+        Roster { dice, seats: PerNode::default() }
     }
 
     pub fn seat(&mut self, node: NodeId, first_addr: SocketAddr, signer: Signer) {
@@ -51,12 +48,6 @@ impl Roster {
         let identity = self.identity(node);
         let seat = self.seats.get_mut(node).as_mut()?;
         let record = seat.first_record.get_or_insert_with(|| (seat.signer)(&identity, seat.first_addr));
-        self.owners.insert(record.id.tag(), node);
         Some(record.clone())
-    }
-
-    /// The node whose first record, already made, has this id.
-    pub fn owner(&self, peer: PeerTag) -> Option<NodeId> {
-        self.owners.get(&peer).copied()
     }
 }

@@ -281,6 +281,10 @@ impl Story {
         lookup
     }
 
+    pub fn text(&self, event: &Event) -> String {
+        self.judge.world.event_text(event)
+    }
+
     pub fn reached(&self, race: &str) -> u64 {
         self.judge.races.counts().find(|&(name, _)| name == race).expect("a known race").1
     }

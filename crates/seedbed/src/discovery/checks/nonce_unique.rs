@@ -4,6 +4,7 @@
 //! none can repeat, so uses are just appended to a list. The first nonce that does not rise turns the list into a set.
 
 use super::{Check, Findings, Observation, Rule, World};
+use crate::discovery::wording::hex;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event};
@@ -58,7 +59,7 @@ impl NonceUnique {
 }
 
 fn report(node: NodeId, key: Digest, nonce: [u8; 12], world: &World, findings: &mut Findings) {
-    let nonce = nonce.map(|byte| format!("{byte:02x}")).concat();
+    let nonce = hex(&nonce);
     let message = format!("{} used key {key:?} and nonce {nonce} again, for other bytes", world[node].name);
     let peer = world.handled_by(node).map(|handling| handling.from);
     findings.fail(CHECK, "a key and nonce were used twice", [node].into_iter().chain(peer), message);

@@ -44,7 +44,7 @@ fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, f
         let answered = |record| request.answers.iter().any(|answer| answer.records.contains(record));
         let strays: RecordTags = records.iter().filter(|&record| !answered(record)).collect();
         if !strays.is_empty() {
-            let strays = world.describe(&strays);
+            let strays = world.list(&strays);
             let message =
                 format!("the reply to {name}'s request {id} holds {strays}, which {peer_name} never gave it");
             findings.fail(CHECK, "a request took another's reply", [node, peer], message);

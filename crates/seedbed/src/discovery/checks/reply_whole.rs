@@ -50,13 +50,13 @@ fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, f
         "a complete reply lacks records after its sender restarted"
     };
     let message = format!(
-        "{}'s request {} to {} is complete with {} records, but the answer had {}; missing {}",
+        "{}'s request {} to {} is reported complete, but lacks {} of the answer's {} records: {}",
         world[node].name,
         request.id.0,
         world.name_of(request.peer),
-        records.len(),
+        missing.len(),
         answer.records.len(),
-        world.describe(&missing),
+        world.list(&missing),
     );
     findings.fail(CHECK, cause, [node].into_iter().chain(world.node_of(request.peer)), message);
 }

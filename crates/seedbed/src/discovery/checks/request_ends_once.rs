@@ -53,7 +53,8 @@ impl RequestEndsOnce {
         findings.exercise(CHECK);
         if !was_open {
             let peer = world.handled_by(node).map(|handling| handling.from);
-            let message = format!("{} reported {event:?}, which had ended or never began", world[node].name);
+            let message =
+                format!("{} ended what was not open: {}", world[node].name, world.event_text(event));
             findings.fail(CHECK, "a request ended twice", [node].into_iter().chain(peer), message);
         }
     }

@@ -42,8 +42,12 @@ pub(super) fn must_succeed(
             "nothing disturbed them"
         };
         let message = format!(
-            "{}'s request {} to {}, begun at {}, ended as {reply:?}, though {losses}",
-            world[node].name, request.id.0, world[peer].name, request.started,
+            "{}'s request {} to {}, begun at {}, failed though {losses}; it ended {}",
+            world[node].name,
+            request.id.0,
+            world[peer].name,
+            request.started,
+            world.reply_text(reply),
         );
         findings.fail(check, "a request to a live peer failed", [node, peer], message);
     }

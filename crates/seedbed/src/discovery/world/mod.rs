@@ -41,6 +41,8 @@ pub(super) struct World {
     /// `None` while a node handles anything but a datagram.
     pub handling: Option<Handling>,
     pub challenges: Challenges,
+    /// The owners of the records that the kit has made itself.
+    pub foretold: FxHashMap<PeerTag, NodeId>,
     members: PerNode<Option<Box<Member>>>,
     by_tag: FxHashMap<PeerTag, NodeId>,
     links: Links,
@@ -55,6 +57,7 @@ impl World {
             handling: None,
             challenges: Challenges::default(),
             members: PerNode::default(),
+            foretold: FxHashMap::default(),
             by_tag: FxHashMap::default(),
             links: Links::default(),
         }
@@ -77,14 +80,9 @@ impl World {
         self.by_tag.get(&peer).copied()
     }
 
-    /// A peer's name for messages.
-    pub fn name_of(&self, peer: PeerTag) -> String {
-        self.node_of(peer).map_or_else(|| format!("{peer:?}"), |node| self[node].name.clone())
-    }
-
-    /// A list of records for messages.
-    pub fn describe(&self, records: &RecordTags) -> String {
-        records.iter().map(|record| self.name_of(record.peer())).collect::<Vec<_>>().join(", ")
+    /// The node that has this id, even if it has yet to boot or is left out of the run.
+    pub fn owner(&self, peer: PeerTag) -> Option<NodeId> {
+        self.node_of(peer).or_else(|| self.foretold.get(&peer).copied())
     }
 
     /// The peer's node, if it has been up and unpaused from `since` until now.

@@ -1,0 +1,114 @@
+//! How discovery events and commands read in logs and failures: with nodes' names in place of their ids.
+
+use super::world::World;
+use seedbed_node::discovery::{Command, Event, Origin, PeerTag, Query, Record, RecordTags, Reply};
+
+impl World {
+    /// A peer's name, or its tag if it is no node of the run.
+    pub fn name_of(&self, peer: PeerTag) -> String {
+        match self.owner(peer) {
+            Some(node) => {
+                self.member(node).map_or_else(|| format!("n{}", node.0), |member| member.name.clone())
+            }
+            None => format!("{peer:?}"),
+        }
+    }
+
+    /// Records as `ada#1, bob#4`, with each one's sequence number.
+    pub fn list(&self, records: &RecordTags) -> String {
+        let names: Vec<_> =
+            records.iter().map(|tag| format!("{}#{}", self.name_of(tag.peer()), tag.seq())).collect();
+        names.join(", ")
+    }
+
+    fn counted(&self, records: &RecordTags) -> String {
+        match records.len() {
+            0 => "no records".into(),
+            1 => self.list(records),
+            count => format!("{count} records: {}", self.list(records)),
+        }
+    }
+
+    pub fn reply_text(&self, reply: &Reply) -> String {
+        match reply {
+            Reply::Complete(records) => format!("complete, with {}", self.counted(records)),
+            Reply::Partial(records) => format!("partial, with {}", self.counted(records)),
+            Reply::Missing => "unanswered".into(),
+        }
+    }
+
+    /// Each text begins with the variant's name, so that a log can be searched for it.
+    pub fn event_text(&self, event: &Event) -> String {
+        let name = |peer: &PeerTag| self.name_of(*peer);
+        match event {
+            Event::Published(record) => format!("Published record #{} at {}", record.seq, record.addr),
+            Event::Bootstrapped => "Bootstrapped".into(),
+            Event::RequestStarted { request, origin, peer, query, .. } => {
+                let reason = match origin {
+                    Origin::Command(_) => String::new(),
+                    Origin::Lookup(lookup) => format!(", for lookup {}", lookup.0),
+                    Origin::Liveness => ", for liveness".into(),
+                    Origin::Upkeep => ", for upkeep".into(),
+                };
+                format!("RequestStarted req={}: {} to {}{reason}", request.0, query_text(query), name(peer))
+            }
+            Event::RequestEnded { request, reply } => {
+                format!("RequestEnded req={}: {}", request.0, self.reply_text(reply))
+            }
+            Event::Answered { peer, records, .. } => {
+                format!("Answered {} with {}", name(peer), self.counted(records))
+            }
+            Event::HandshakeAccepted { peer } => format!("HandshakeAccepted from {}", name(peer)),
+            Event::Encrypted { key, nonce, .. } => {
+                format!("(Encrypted with key {key:?}, nonce {})", hex(nonce))
+            }
+            Event::Stored { peer, seq, .. } => format!("Stored {}#{seq}", name(peer)),
+            Event::Evicted { peer } => format!("Evicted {}", name(peer)),
+            Event::LookupStarted { lookup, target, .. } => {
+                format!("LookupStarted {} for {}", lookup.0, name(target))
+            }
+            Event::LookupEnded { lookup, found } => {
+                format!("LookupEnded {} with {}", lookup.0, self.counted(found))
+            }
+        }
+    }
+
+    pub fn command_text(&self, command: &Command) -> String {
+        match command {
+            Command::Request { to, query, .. } => {
+                format!("{} to {}", query_text(query), self.name_of(to.id.tag()))
+            }
+            Command::Lookup { target, .. } => format!("Lookup {}", self.name_of(target.tag())),
+            Command::Learn(records) => {
+                format!("Learn {}", self.counted(&records.iter().map(Record::tag).collect()))
+            }
+            Command::UpdateRecord(payload) => format!("UpdateRecord to a {}-byte payload", payload.len()),
+        }
+    }
+}
+
+fn query_text(query: &Query) -> String {
+    match query {
+        Query::FindNodes(distances) => format!("FindNodes{distances:?}"),
+        Query::Ping | Query::Talk => format!("{query:?}"),
+    }
+}
+
+pub(super) fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    #[test]
+    fn peers_are_named_unless_they_are_strangers() {
+        let event = Event::Answered {
+            peer: tag(ADA),
+            wire_id: Digest([0; 8]),
+            records: records_of(&[BOB, NodeId(0xab)]),
+        };
+        assert_eq!(Story::counting().text(&event), "Answered ada with 2 records: bob#1, ababab#1");
+    }
+}

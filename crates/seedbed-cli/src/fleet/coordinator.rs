@@ -1,5 +1,6 @@
 //! `seedbed coordinator`.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -14,12 +15,16 @@ pub struct Args {
     /// Keep the ledger here, instead of where the file says
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// Serve Prometheus metrics over plain HTTP at this address, such as 127.0.0.1:9411
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
 }
 
 impl Args {
     pub async fn execute(self) -> anyhow::Result<ExitCode> {
         let (mut config, endpoint) = CoordinatorConfig::load(&self.file)?;
         config.data = self.data.unwrap_or(config.data);
+        config.metrics = self.metrics.or(config.metrics);
         super::start_logging();
         // Each worker holds a connection, and the usual soft limit is 1,024 files.
         rlimit::increase_nofile_limit(u64::MAX)?;

@@ -3,16 +3,25 @@
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
 
 use seedbed_fleet::client::{Client, Follower, News, Until};
 use seedbed_fleet::ledger::{Finding, SavedVerdict, Sweep, SweepId, SweepState};
 use seedbed_format::{Outcome, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Tally, say};
 use seedbed_runner::Build;
+use tokio::task::spawn_blocking;
 
 use super::SweepArgs;
 use super::fetch::{keep_build, write_file};
 use crate::args::OUT_DEFAULT;
+
+/// Each artifact is synced, and syncs that overlap share one commit of the file system's journal.
+const WRITES_AT_ONCE: usize = 16;
+/// How long a sweep may have no worker before the user is told. After a failover it has none for a moment.
+const IDLE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Follow a sweep to its end, from its first verdict
 #[derive(clap::Args)]
@@ -70,7 +79,7 @@ pub async fn follow(
     let mut reporter =
         Reporter::start(Tally::new(plan.len()), Output { sweep: Some(id.to_string()), json, folder });
     let mut follower = Follower::new(id, until);
-    let mut last = None;
+    let (mut last, mut staffed_at) = (None, Some(Instant::now()));
     while let Some(news) = follower.next(&mut client).await? {
         let run_of = |saved: &SavedVerdict| plan.run(saved.run).expect("the ledger saves only planned runs");
         let mut artifacts = HashMap::new();
@@ -97,6 +106,14 @@ pub async fn follow(
             done: totals.audit_matches + totals.audit_mismatches,
             pending: totals.audits_pending,
         });
+        if news.load.workers > news.load.workers_benched {
+            staffed_at = Some(Instant::now());
+        } else if staffed_at.take_if(|time| time.elapsed() > IDLE_PATIENCE).is_some() {
+            reporter.say(match news.load.workers {
+                0 => "waiting: the cluster has no workers; start one with `seedbed worker`",
+                _ => "waiting: every worker keeps failing and is benched; their logs say why",
+            });
+        }
         last = Some(news);
     }
     remark_on_end(&mut reporter, &last.expect("a follower gives news at least once"));
@@ -137,10 +154,16 @@ impl Files<'_> {
         let mut rest = &wanted[..];
         while !rest.is_empty() {
             let files = client.traces_of(news.sweep.id, rest).await?;
-            for (file, saved) in files.iter().zip(rest) {
-                let path = directory.join(Trace::decode(file)?.file_name(saved.verdict.checksum));
-                write_file(&path, 0o666, file)?;
-                paths.insert(saved.run, path);
+            let writes = files.iter().cloned().zip(rest).map(|(file, saved)| {
+                let (directory, run, checksum) = (directory.to_owned(), saved.run, saved.verdict.checksum);
+                spawn_blocking(move || {
+                    let path = directory.join(Trace::decode(&file)?.file_name(checksum));
+                    write_file(&path, 0o666, &file).map(|()| (run, path))
+                })
+            });
+            let mut written = stream::iter(writes).buffer_unordered(WRITES_AT_ONCE);
+            while let Some(result) = written.next().await {
+                paths.extend([result??]);
             }
             rest = rest.get(files.len()..).unwrap_or_default();
         }

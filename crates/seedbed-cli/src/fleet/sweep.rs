@@ -1,21 +1,25 @@
 //! `seedbed sweep`.
 
+use std::convert::Infallible;
 use std::fs;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use seedbed_fleet::client::Until;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{LocalCluster, Shape};
-use seedbed_format::{Plan, Suite};
+use seedbed_format::{Attempt, Choices, Plan, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
-use seedbed_runner::{Build, Target};
+use seedbed_runner::{Build, Error, Runner, Target};
 
 use super::follow::{Files, follow};
 use crate::args::{BuildArgs, LimitArgs, OUT_DEFAULT};
+
+/// The most time spent on checking parameters' values before submitting.
+const CHECK_TIME: Duration = Duration::from_secs(1);
 
 const EXAMPLES: &str = "\
 Examples:
@@ -66,6 +70,10 @@ impl Args {
         let build =
             self.build.resolve_or(Target { package: suite.package.clone(), test: suite.test.clone() })?;
         suite.check(self.limits.start(&build)?.scenarios())?;
+        self.check_values(suite.plan(), &build)?;
+        if let Some(out) = &self.out {
+            fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
+        }
 
         let id = SweepId(fastrand::u64(..));
         let stop = super::stop_signal()?;
@@ -85,6 +93,26 @@ impl Args {
         }
     }
 
+    /// Only a scenario knows which values its parameters take, so this starts one run of each table and
+    /// gives it no virtual time. Otherwise a typing mistake would close every run as inconclusive.
+    fn check_values(&self, plan: &Plan, build: &Build) -> anyhow::Result<()> {
+        let mut runner = Runner::start(
+            build,
+            LimitArgs { wall_limit: Some(CHECK_TIME), ..self.limits.clone() }.options(),
+        )?;
+        let started = Instant::now();
+        let with_values = plan.series().zip(1..).filter(|((_, series), _)| !series.settings.is_empty());
+        for ((_, series), table) in with_values.take_while(|_| started.elapsed() < CHECK_TIME) {
+            let attempt = Attempt::new(series.run(series.seeds.first()), Choices::Strategy);
+            if let Err(error @ Error::Input(_)) =
+                runner.attempt(&Attempt { give_up_at: VirtualTime::default(), ..attempt }, drop)
+            {
+                return Err(error).context(format!("{}, [[runs]] table {table}", self.suite.display()));
+            }
+        }
+        Ok(())
+    }
+
     async fn sweep_locally(
         &self,
         id: SweepId,
@@ -100,7 +128,11 @@ impl Args {
         let mut cluster =
             LocalCluster::start(&std::env::current_exe()?, directory.path(), &Shape::default())?;
         cluster.ready().await?;
-        self.sweep_on(&cluster.files().client(), id, plan, build, json).await
+        let client_file = cluster.files().client();
+        tokio::select! {
+        status = self.sweep_on(&client_file, id, plan, build, json) => status,
+        Err(error) = watch_over(&mut cluster) => Err(error),
+        }
     }
 
     async fn sweep_on(
@@ -137,5 +169,21 @@ impl Args {
         client.never_give_up(|delay| say(&delay));
         let files = Files { out: self.out.clone(), local_build: Some(build) };
         follow(client, id, Until::Ended, Some(files), json).await
+    }
+}
+
+/// Fails once the local cluster has lost too many processes to go on, since nobody will restart them.
+async fn watch_over(cluster: &mut LocalCluster) -> anyhow::Result<Infallible> {
+    loop {
+        let (process, status) = cluster.next_exit().await?;
+        let log = fs::read_to_string(&process.log).unwrap_or_default();
+        say(&format!(
+            "warning: a {} ended ({status}), last saying: {}",
+            process.role,
+            log.lines().last().unwrap_or("nothing")
+        ));
+        let left = |role| cluster.processes().iter().filter(|process| process.role == role).count();
+        let can_go_on = left("worker") > 0 && left("coordinator") > Shape::default().coordinators / 2;
+        ensure!(can_go_on, "the local cluster has lost too many processes to finish the sweep");
     }
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use seedbed_format::Digest;
 
 use super::{Client, ClientError, OTHER_REPLY};
+use crate::dispatch::Load;
 use crate::ledger::{Audit, SavedVerdict, Sweep, SweepId, SweepState, Unfinished};
 use crate::protocol::sweeps::{PAGE_LENGTH, Reply, Request};
 
@@ -30,6 +31,8 @@ pub enum Until {
 pub struct News {
     /// The sweep, as of the newest verdict that was saved when these were read.
     pub sweep: Sweep,
+    /// The workers and their work, all sweeps together.
+    pub load: Load,
     /// The next verdicts.
     pub verdicts: Vec<SavedVerdict>,
     /// Unfinished attempts not given before.
@@ -69,12 +72,14 @@ impl Follower {
             return Ok(None);
         }
         let request = Request::Verdicts { sweep: self.sweep, cursor: self.cursor, linger: self.caught_up };
-        let Reply::Verdicts(sweep, verdicts) = client.call(request).await? else { return Err(OTHER_REPLY) };
+        let Reply::Verdicts { sweep, verdicts, load } = client.call(request).await? else {
+            return Err(OTHER_REPLY);
+        };
         let cursor = self.cursor + verdicts.len() as u64;
         let caught_up = cursor == sweep.totals.saved();
         let done = caught_up && (self.until == Until::CaughtUp || sweep.state != SweepState::Open);
 
-        let mut news = News { sweep, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };
+        let mut news = News { sweep, load, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };
         let totals = news.sweep.totals;
         if done && totals.audit_mismatches > 0 {
             let Reply::Mismatches(audits) = client.call(Request::Mismatches(self.sweep)).await? else {

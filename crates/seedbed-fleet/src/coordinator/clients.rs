@@ -83,7 +83,13 @@ impl Session<'_> {
                         tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, changes.changed()));
                 }
                 changes.mark_unchanged();
-                self.read(move |view| verdicts(view, sweep, cursor)).await
+                let load = self.term.load();
+                self.read(move |view| {
+                    let verdicts =
+                        one_reply_of(view.verdicts(sweep, cursor, PAGE_LENGTH)?.into_iter().map(Ok))?;
+                    Ok(Reply::Verdicts { sweep: view.sweep(sweep)?, verdicts, load })
+                })
+                .await
             }
             Request::Traces(sweep, runs) => {
                 self.read(move |view| {
@@ -132,11 +138,6 @@ impl Session<'_> {
     async fn read(&self, read: impl FnOnce(&View) -> Result<Reply, ReadError> + Send + 'static) -> Answered {
         Ok(self.term.ledger.read(self.seen, read).await?)
     }
-}
-
-fn verdicts(view: &View, sweep: SweepId, cursor: u64) -> Result<Reply, ReadError> {
-    let verdicts = one_reply_of(view.verdicts(sweep, cursor, PAGE_LENGTH)?.into_iter().map(Ok))?;
-    Ok(Reply::Verdicts(view.sweep(sweep)?, verdicts))
 }
 
 fn chunks(view: &View, file: Digest, first: u32) -> Result<Reply, ReadError> {

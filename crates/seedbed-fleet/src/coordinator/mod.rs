@@ -19,7 +19,7 @@ use metrics::gauge;
 use metrics_exporter_prometheus::PrometheusBuilder;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::builds::serve_pack;
 use crate::config::CoordinatorConfig;
@@ -68,13 +68,27 @@ pub async fn run(
         term: watch::Sender::new(None),
     });
     let outcome = tokio::select! {
-        () = coordinator.clone().accept(listener) => unreachable!("accepting never ends"),
-        () = coordinator.follow_leadership() => unreachable!("following never ends"),
-        reason = ledger.stopped() => Err(reason.into()),
-        () = stop => Ok(()),
-    };
+            () = coordinator.clone().accept(listener) => unreachable!("accepting never ends"),
+            () = coordinator.follow_leadership() => unreachable!("following never ends"),
+            () = publish_ledger(&ledger), if config.metrics.is_some() => unreachable!("publishing never ends"),
+    reason = ledger.stopped() => Err(reason.into()),
+            () = stop => Ok(()),
+        };
     ledger.shut_down().await;
     outcome
+}
+
+/// Keeps the gauges that describe this coordinator's ledger up to date.
+async fn publish_ledger(ledger: &Ledger) {
+    loop {
+        let status = ledger.status();
+        gauge!("seedbed_leading").set(u8::from(matches!(status.phase, Phase::Leading { .. })));
+        gauge!("seedbed_rejoined").set(u8::from(status.phase.has_rejoined()));
+        gauge!("seedbed_term").set(status.term as f64);
+        gauge!("seedbed_log_entries_applied").set(status.applied as f64);
+        gauge!("seedbed_disk_bytes").set(status.disk_bytes as f64);
+        sleep(Duration::from_secs(1)).await;
+    }
 }
 
 struct Coordinator {
@@ -160,13 +174,13 @@ impl Coordinator {
                 self.term.send_replace(Some(term));
                 duties.await;
             };
-            gauge!("seedbed_leader").set(1);
+
             tokio::select! {
                 () = lead => {}
                 () = end_of_term(&mut leadership, number) => {}
             }
             self.term.send_replace(None);
-            gauge!("seedbed_leader").set(0);
+
             term::publish(Default::default());
         }
     }

@@ -25,8 +25,9 @@ use crate::ledger::{Ledger, LedgerError, Position, Sweep, SweepId, SweepState, T
 /// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
 const GRACE: Duration = Duration::from_millis(500);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// Results waiting for the ledger may take this much memory. Beyond it, workers are no longer read.
-pub(super) const UNSAVED_BYTES_MAX: usize = 256 << 20;
+/// Results waiting for the ledger may take this many bytes, encoded, and about ten times as much memory.
+/// Beyond it, workers are no longer read.
+pub(super) const UNSAVED_BYTES_MAX: usize = 8 << 20;
 /// A new leader learns costs from this many evenly spaced verdicts of each of this many recent sweeps.
 const RECALLED_VERDICTS: u64 = 256;
 const RECALLED_SWEEPS: usize = 8;

@@ -57,7 +57,7 @@ pub enum Request {
     },
     /// A sweep and its plan: [`Reply::Opened`].
     Open(SweepId),
-    /// Verdicts in the order in which they were saved: [`Reply::Verdicts`].
+    /// Verdicts in the order in which they were saved, and the state of the fleet: [`Reply::Verdicts`].
     Verdicts {
         /// The sweep.
         sweep: SweepId,
@@ -87,7 +87,7 @@ pub enum Reply {
     Done,
     Files(Vec<Bytes>),
     Opened(Sweep, Plan),
-    Verdicts(Sweep, Vec<SavedVerdict>),
+    Verdicts { sweep: Sweep, verdicts: Vec<SavedVerdict>, load: Load },
     Unfinished(Vec<Unfinished>),
     Mismatches(Vec<Audit>),
     Sweeps(Vec<Sweep>),

@@ -14,7 +14,9 @@ const PAGE: usize = 4096;
 const STACK: usize = 8 << 20;
 const BASE: usize = 0x1000_0000_0000;
 const SHARED_SPAN: usize = 64 << 30;
-const PRIVATE_SPAN: usize = 512 << 20;
+/// An odd number of pages and of page tables. With a round stride, every node's busiest pages compete
+/// for the same few entries of the processor's address caches.
+const PRIVATE_SPAN: usize = (514 << 20) + 37 * PAGE;
 const PRIVATE_BASE: usize = BASE + 2 * SHARED_SPAN;
 
 /// The range that holds every [`Region`].

@@ -1,6 +1,6 @@
 //! How fast real coordinator processes save verdicts, in how much memory, and how a failover feels.
 //!
-//!     cargo bench -p seedbed-fleet --bench ledger -- [--rate 25000] [--fault kill|pause] [--runs N]
+//!     cargo bench -p seedbed-fleet --bench ledger -- [--rate 25000] [--fault kill|pause|empty] [--runs N]
 //!
 //! The workers are stand-ins that answer each lease at once, so the coordinators are all that is measured:
 //! TLS, dispatch, the check of every trace, replication and syncs.
@@ -53,6 +53,8 @@ struct Options {
 enum Fault {
     Kill,
     Pause,
+    /// It is killed, and restarted at once on an empty disk.
+    Empty,
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -95,14 +97,20 @@ async fn sweep(cluster: &mut Coordinators, options: &Options) -> Result<()> {
         tally.until(options.runs * tenth / 10).await;
         println!("  {:>3}% after {:>5.1?}: {}", tenth * 10, start.elapsed(), cluster.memory());
         if let (5, Some(fault)) = (tenth, options.fault) {
-            cluster.signal(leader.id, if let Fault::Kill = fault { Signal::KILL } else { Signal::STOP })?;
             fault_at = Some(Instant::now());
+            match fault {
+                Fault::Kill => cluster.signal(leader.id, Signal::KILL)?,
+                Fault::Pause => cluster.signal(leader.id, Signal::STOP)?,
+                Fault::Empty => {
+                    println!("  it rejoins under load in {:.2?}", cluster.restart(leader.id, true).await?)
+                }
+            }
         }
     }
-    let took = start.elapsed();
     drop(workers);
 
     let confirmations = tally.confirmations();
+    let took = confirmations.last().expect("there are runs").at - start;
     let elections = cluster.leader().await.term - leader.term;
     let rate = options.runs as f64 / took.as_secs_f64();
     println!("{} verdicts in {took:.1?}: {rate:.0} a second, {elections} elections", options.runs);

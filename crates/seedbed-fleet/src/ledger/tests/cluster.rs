@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::future::select_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -17,6 +17,7 @@ use crate::config::{self, CoordinatorConfig, Layout};
 use crate::ledger::*;
 use crate::wire::{CoordinatorId, Endpoint, Listener, Role};
 
+pub const RUNS: u64 = 1_000_000;
 /// Turns a hang into a failure. No test is meant to come near it.
 const HANG: Duration = Duration::from_secs(120);
 
@@ -24,7 +25,7 @@ pub async fn soon<T>(what: &str, work: impl Future<Output = T>) -> T {
     tokio::time::timeout(HANG, work).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
 }
 
-type Running = Arc<Mutex<BTreeMap<CoordinatorId, Ledger>>>;
+type Running = watch::Sender<BTreeMap<CoordinatorId, Ledger>>;
 
 pub struct Cluster {
     pub settings: LedgerSettings,
@@ -36,7 +37,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// A running cluster with an open sweep of 100,000 runs.
+    /// A running cluster with an open sweep of [`RUNS`] runs.
     pub async fn new(coordinators: u64) -> Cluster {
         Cluster::with_log_kib(coordinators, LedgerSettings::default().log_kib).await
     }
@@ -65,7 +66,7 @@ impl Cluster {
             Ledger::init(&cluster.data(id), "test").unwrap();
             cluster.start(id);
         }
-        cluster.write(begin(100_000)).await;
+        cluster.write(begin(RUNS)).await;
         for id in cluster.ids() {
             cluster.until(id, Phase::has_rejoined).await;
         }
@@ -87,7 +88,7 @@ impl Cluster {
     }
 
     pub fn ledger(&self, id: CoordinatorId) -> Ledger {
-        self.running.lock().unwrap()[&id].clone()
+        self.running.borrow()[&id].clone()
     }
 
     pub fn start(&self, id: CoordinatorId) -> Ledger {
@@ -98,12 +99,13 @@ impl Cluster {
     pub fn start_on(&self, id: CoordinatorId, data: PathBuf) -> Ledger {
         let config = LedgerConfig { cluster: "test".into(), id, data, settings: self.settings.clone() };
         let ledger = Ledger::start(config, self.endpoints[id as usize - 1].clone());
-        self.running.lock().unwrap().insert(id, ledger.clone());
+        self.running.send_modify(|running| drop(running.insert(id, ledger.clone())));
         ledger
     }
 
     pub async fn stop(&self, id: CoordinatorId) {
-        let ledger = self.running.lock().unwrap().remove(&id).unwrap();
+        let ledger = self.ledger(id);
+        self.running.send_modify(|running| drop(running.remove(&id)));
         soon("a shutdown", ledger.shut_down()).await;
     }
 
@@ -145,15 +147,25 @@ impl Cluster {
 
     /// A coordinator that leads and is not cut off.
     pub async fn leader(&self) -> Ledger {
-        let mut candidates = self.running.lock().unwrap().clone();
-        candidates.retain(|id, _| !self.cut_off.borrow().contains(id));
-        let leading = candidates.into_values().map(|ledger| {
-            Box::pin(async move {
-                ledger.phase().wait_for(|phase| matches!(phase, Phase::Leading { .. })).await.unwrap();
-                ledger
-            })
-        });
-        soon("a leader", select_all(leading)).await.0
+        let search = async {
+            loop {
+                let mut started = self.running.subscribe();
+                let mut cut_off = self.cut_off.subscribe();
+                let mut candidates = started.borrow_and_update().clone();
+                candidates.retain(|id, _| !cut_off.borrow().contains(id));
+                let leading = candidates.into_values().map(async |ledger| {
+                    ledger.phase().wait_for(|phase| matches!(phase, Phase::Leading { .. })).await.unwrap();
+                    ledger
+                });
+                let mut leading: FuturesUnordered<_> = leading.collect();
+                tokio::select! {
+                    Some(leader) = leading.next() => return leader,
+                    _ = started.changed() => {}
+                    _ = cut_off.changed() => {}
+                }
+            }
+        };
+        soon("a leader", search).await
     }
 
     /// Sends `request` to whoever leads, as a client would, until one of them answers.
@@ -187,7 +199,7 @@ impl Cluster {
     /// applied before. Returns the next run.
     pub async fn save_until_purged(&self, mut first: u64) -> u64 {
         let start = self.leader().await.status().applied;
-        while self.running.lock().unwrap().values().any(|ledger| ledger.status().purged <= start + 1) {
+        while self.running.borrow().values().any(|ledger| ledger.status().purged <= start + 1) {
             self.save(first..first + 2).await;
             first += 2;
         }
@@ -231,7 +243,7 @@ async fn accept(
     loop {
         let accepted = socket.accept().await;
         let Role::Coordinator(from) = accepted.role else { continue };
-        let Some(ledger) = running.lock().unwrap().get(&id).cloned() else { continue };
+        let Some(ledger) = running.borrow().get(&id).cloned() else { continue };
         let mut cut_off = cut_off.subscribe();
         tokio::spawn(async move {
             tokio::select! {

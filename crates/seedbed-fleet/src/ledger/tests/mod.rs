@@ -3,6 +3,7 @@
 mod cluster;
 mod disks;
 mod faults;
+mod races;
 
 use bytes::Bytes;
 use seedbed_format::{Coverage, Digest, Outcome, Plan, Seeds, Series, Verdict};

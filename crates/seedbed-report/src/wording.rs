@@ -22,6 +22,12 @@ impl Names {
         self.0.get(&node).cloned().unwrap_or_else(|| format!("node {}", node.0))
     }
 
+    /// Whether the schedule leaves this node out. Others may still write to it.
+    #[cfg(feature = "cli")]
+    pub(crate) fn is_absent(&self, node: NodeId) -> bool {
+        !self.0.contains_key(&node)
+    }
+
     /// A node's name, with the boot once it has restarted: `bob#2`.
     fn at_boot(&self, node: NodeId, boot: u32) -> String {
         if boot > 1 { format!("{}#{boot}", self.of(node)) } else { self.of(node) }

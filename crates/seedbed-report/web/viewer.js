@@ -45,7 +45,8 @@ function parseState(fragment) {
   };
   const show = query.get("show");
   const pair = query.getAll("node").map((name) => timeline.nodes.indexOf(name));
-  const narrow = timeline.nodes.length > FEW_NODES && timeline.concerned.length > 0;
+  const active = new Set(timeline.events.flatMap(({ node, chatter }) => (chatter || node === null ? [] : [node])));
+  const narrow = active.size > FEW_NODES && timeline.concerned.length > 0;
   /** @type {Scope} */
   let scope = { show: narrow ? "concerned" : "all" };
   if (show === "all" || show === "concerned") scope = { show };

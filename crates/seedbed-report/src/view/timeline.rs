@@ -117,7 +117,8 @@ impl Timeline {
                 text: clipped(&names.what_after(entry, earlier), TEXT_LENGTH_MAX),
                 cause,
                 decision: entry.decided,
-                chatter: chatter[at],
+                chatter: chatter[at]
+                    || [entry.node, peer(entry)].into_iter().flatten().any(|node| names.is_absent(node)),
                 details: details(entry, earlier),
             }
         };

@@ -67,7 +67,8 @@ pub async fn work(endpoint: Endpoint, number: u32, pace: Option<Duration>, tally
                     let held = unconfirmed.keys().copied().chain(leases.iter().map(|lease| lease.job)).collect();
                     let machine = format!("stand-in-{number}");
                     link.send(FromWorker::Join(Join { machine, process: number, port: 0, slots: SLOTS, memory: 1 << 40, held }));
-                    link.send(FromWorker::Reports(unconfirmed.values().map(|(report, _)| report.clone()).collect()));
+                    let again: Vec<_> = unconfirmed.values().map(|(report, _)| report.clone()).collect();
+                    again.chunks(BATCH).for_each(|batch| link.send(FromWorker::Reports(batch.to_vec())));
                 }
                 LeaderEvent::Message(ToWorker::Leases(more)) => leases.extend(more),
                 LeaderEvent::Message(ToWorker::Cancel(jobs)) => leases.retain(|lease| !jobs.contains(&lease.job)),

@@ -1,4 +1,4 @@
-//! The commands that need no cluster, and `cargo test`, driven as a user drives them.
+//! The commands, and `cargo test`, driven as a user drives them.
 //!
 //! This executable is also the build under test: `planted` registers its scenarios.
 
@@ -10,3 +10,4 @@ mod planted;
 mod replay;
 mod run;
 mod samples;
+mod sweep;

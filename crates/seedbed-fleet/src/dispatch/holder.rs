@@ -21,6 +21,7 @@ const BENCH_SECONDS_MAX: u64 = 64;
 const PATIENCE_UNKNOWN: Duration = Duration::from_secs(20);
 /// Added to twice a run's expected time, to allow for downloading the build.
 const PATIENCE_MARGIN: Duration = Duration::from_secs(2);
+const PATIENCE_GROWTH: u32 = 8;
 
 /// Names a worker process, across its sessions and across leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -65,10 +66,12 @@ impl Held {
         self.cost.time.map_or(QUEUE_TIME_MAX, |time| time.min(QUEUE_TIME_MAX))
     }
 
-    /// Whether it has run for so long that a second copy might finish first, by the latest estimate.
-    pub(super) fn straggles(&self, costs: &Costs, now: Instant) -> bool {
-        now - self.since
-            > costs.estimate(self.class).time.map_or(PATIENCE_UNKNOWN, |time| time * 2 + PATIENCE_MARGIN)
+    /// Whether, by the latest estimate, it has run for so long that one more than its `copies` might finish
+    /// first. Each further copy waits much longer, since by then the run itself is the likelier cause.
+    pub(super) fn straggles(&self, copies: usize, costs: &Costs, now: Instant) -> bool {
+        let patience =
+            costs.estimate(self.class).time.map_or(PATIENCE_UNKNOWN, |time| time * 2 + PATIENCE_MARGIN);
+        now - self.since > patience.saturating_mul(PATIENCE_GROWTH.saturating_pow(copies as u32 - 1))
     }
 
     /// The time that a running lease still needs. One that is late is expected to be as late again.

@@ -57,7 +57,7 @@ pub struct Load {
     pub sweeps: u64,
     /// Their runs and audits that lack a result.
     pub jobs: u64,
-    /// Second copies of stragglers that this leader has started.
+    /// Further copies of stragglers that this leader has started.
     pub second_copies: u64,
 }
 
@@ -256,14 +256,15 @@ impl Dispatcher {
             holder.queued.iter().rev().take(holder.slots).map(move |&held| (Some(from), held))
         });
         let running = self.holders.values().flat_map(|holder| &holder.running);
-        let stragglers = running.filter(|held| held.straggles(&self.costs, now)).map(|&held| (None, held));
-        for (queued_at, held) in queued.chain(stragglers).collect::<Vec<_>>() {
+        for (queued_at, held) in queued.chain(running.map(|&held| (None, held))).collect::<Vec<_>>() {
             let progress =
                 self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
-            let [holder] = progress.holders[..] else { continue };
+            if queued_at.is_none() && !held.straggles(progress.holders.len(), &self.costs, now) {
+                continue;
+            }
             let suits = |worker: &WorkerKey| {
                 let placement = Placement { holders: &self.holders, holder: &self.holders[worker], now };
-                *worker != holder
+                !progress.holders.contains(worker)
                     && placement.holder.has_free_slot(now)
                     && placement.suits(progress, held.cost)
             };

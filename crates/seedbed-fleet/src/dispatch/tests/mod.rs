@@ -121,6 +121,19 @@ fn a_stalled_machine_does_not_hold_a_sweep_open() {
 }
 
 #[test]
+fn a_run_whose_second_copy_stalls_too_gets_a_third() {
+    let mut fleet = Model::with_workers(0);
+    for machine in ["a", "b"] {
+        fleet.add(machine, Kind { slowness: 1e6, ..PLAIN });
+    }
+    let sweep = fleet.submit(plan(&networks(1, "100")));
+    fleet.run_for(secs(30.0));
+    assert_eq!(fleet.starts.len(), 2);
+    fleet.add("sound", PLAIN);
+    fleet.finish(sweep);
+}
+
+#[test]
 fn storms_go_where_they_fit_and_small_runs_fill_the_rest() {
     let mut fleet = Model::with_workers(0);
     fleet.add("middling", Kind { slots: 8, memory: 2 * GIB + GIB / 2, ..PLAIN });

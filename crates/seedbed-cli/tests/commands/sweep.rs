@@ -1,0 +1,137 @@
+//! `seedbed sweep`, and the commands that follow, fetch and end a sweep.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+
+use seedbed_format::Digest;
+use serde_json::Value;
+
+use crate::fixture::{Project, Said};
+
+const RACE: &str = "scenario = 'duplicate'\nseeds = '0..60'\nstrategy = 'dense'";
+const FIXED: &str = "scenario = 'duplicate'\nseeds = '0..60'\nset = { fixed = true }";
+
+/// A project with a running cluster.
+struct Fleet {
+    launcher: Child,
+    project: Project,
+}
+
+impl Fleet {
+    fn start(workers: u32) -> Self {
+        let project = Project::new();
+        let mut up = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+        up.args(["cluster", "up", "--json", &format!("--workers={workers}")]).arg(project.path("cluster"));
+        let mut launcher = up.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+        let mut lines = BufReader::new(launcher.stdout.take().unwrap()).lines();
+        assert!(lines.any(|line| line.unwrap() == r#"{"type":"ready"}"#));
+        Self { launcher, project }
+    }
+
+    fn seedbed(&self, arguments: &str) -> Said {
+        self.project.sh(&format!("seedbed {arguments} --cluster cluster/client.toml --json"))
+    }
+
+    fn submit(&self, runs: &str, options: &str) -> String {
+        write_suite(&self.project, runs);
+        let said = self.seedbed(&format!("sweep suite.toml --build ./build --detach {options}")).exits(0);
+        said.last("submitted")["sweep"].as_str().unwrap().to_owned()
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        let _ = self.launcher.kill().and_then(|()| self.launcher.wait());
+    }
+}
+
+fn write_suite(project: &Project, runs: &str) {
+    fs::write(project.path("suite.toml"), format!("[[runs]]\n{runs}")).unwrap();
+}
+
+fn sweep_locally(project: &Project, runs: &str, options: &str) -> Said {
+    write_suite(project, runs);
+    project.sh(&format!("seedbed sweep suite.toml --build ./build --json {options}"))
+}
+
+fn hashes(said: &Said) -> Vec<(Option<u64>, Value)> {
+    let verdicts = said.all("verdict").into_iter();
+    let mut hashes: Vec<_> = verdicts.map(|line| (line["run"].as_u64(), line["log_hash"].clone())).collect();
+    hashes.sort_by_key(|(run, _)| *run);
+    hashes
+}
+
+#[test]
+fn a_sweep_gives_the_hashes_of_run_and_artifacts_that_outlive_its_cluster() {
+    let project = Project::new();
+    let swept = sweep_locally(&project, RACE, "--out out").exits(100);
+    assert_eq!(hashes(&swept), hashes(&project.run("duplicate --seeds 0..60 --strategy dense")));
+
+    fs::remove_file(project.path("build")).unwrap();
+    let failure = swept.all("verdict").into_iter().find(|line| line["outcome"] == "fail").unwrap();
+    for schedule in ["", "--shrunk"] {
+        project.sh(&format!("seedbed replay {} {schedule}", failure["artifact"])).exits(100);
+    }
+}
+
+#[test]
+fn a_bad_value_is_refused_before_anything_is_submitted() {
+    let runs = "scenario = 'duplicate'\nseeds = '0..60'\nset = { fixed = 'perhaps' }";
+    let said = sweep_locally(&Project::new(), runs, "").exits(2).says("table 1").says("perhaps");
+    assert!(!said.stderr.contains("submitted"));
+}
+
+#[test]
+fn an_audit_catches_a_leak_that_every_run_passes_with() {
+    let said = sweep_locally(
+        &Project::new(),
+        "scenario = 'leak'\nseeds = '0..4'\nset = { fails = false }",
+        "--audit 100",
+    )
+    .exits(107);
+    let summary = said.last("summary");
+    assert_eq!((&summary["pass"], &summary["audit_mismatches"]), (&4.into(), &4.into()));
+}
+
+#[test]
+fn a_detached_sweep_can_be_awaited_read_fetched_and_deleted() {
+    let fleet = Fleet::start(2);
+    let id = fleet.submit(FIXED, "");
+    let waited = fleet.seedbed(&format!("wait {id}")).exits(0);
+    assert_eq!(waited.all("verdict").len(), 60);
+    assert_eq!(waited.all("verdict"), fleet.seedbed(&format!("verdicts {id}")).exits(0).all("verdict"));
+
+    let verdict = waited.last("verdict");
+    fleet.seedbed(&format!("fetch {id} {} --out got/trace --with-build", verdict["run"])).exits(0);
+    assert_eq!(
+        verdict["checksum"],
+        Digest::of(&fs::read(fleet.project.path("got/trace")).unwrap()).to_string()
+    );
+    assert_eq!(
+        fleet.project.sh("seedbed replay got/trace --json").last("replay")["log_hash"],
+        verdict["log_hash"]
+    );
+    fleet.seedbed(&format!("fetch {id} 60 --out none")).exits(2).says("no run 60");
+
+    assert_eq!(fleet.seedbed("sweeps").last("sweep")["state"], "finished");
+    fleet.seedbed(&format!("delete {id}")).exits(0);
+    fleet.seedbed(&format!("wait {id}")).exits(2).says("was deleted");
+}
+
+#[test]
+fn a_sweep_that_is_pending_or_cancelled_is_never_green() {
+    let fleet = Fleet::start(0);
+    let id = fleet.submit(FIXED, "");
+    assert_eq!(fleet.seedbed(&format!("verdicts {id}")).exits(106).last("summary")["pending"], 60);
+    fleet.seedbed(&format!("fetch {id} 0 --out none")).exits(106).says("no verdict yet");
+    fleet.seedbed(&format!("cancel {id}")).exits(0);
+    fleet.seedbed(&format!("wait {id}")).exits(106).says("cancelled");
+}
+
+#[test]
+fn a_sweep_stops_at_its_limit_on_failures() {
+    let runs = RACE.replace("0..60", "0..1_000_000");
+    let said = sweep_locally(&Project::new(), &runs, "--stop-after 2").exits(100).says("limit on failures");
+    assert_eq!(said.last("summary")["fail"], 2);
+}

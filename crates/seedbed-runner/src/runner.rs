@@ -91,6 +91,11 @@ impl Runner {
         &self.hello.withheld
     }
 
+    /// The processor time of the attempts since the latest run began.
+    pub fn cpu(&self) -> std::time::Duration {
+        self.usage.cpu
+    }
+
     /// A line for the user about each guard that is withheld.
     pub fn warnings(&self) -> impl Iterator<Item = String> {
         self.withheld()

@@ -267,10 +267,10 @@ unsafe fn send(machine: &Machine, number: usize, payload: &[u8], to: usize, to_l
     let mut table = machine.descriptors.borrow_mut();
     let local = table.bind_if_unbound(number)?;
     let socket = table.socket(number)?;
-    // SAFETY: see the module's contract.
     let to = if to == 0 {
         socket.peer.ok_or(libc::EDESTADDRREQ)?
     } else {
+        // SAFETY: see the module's contract.
         unsafe { address::read(to, to_length) }?
     };
     if to.is_ipv6() && !socket.is_v6 {

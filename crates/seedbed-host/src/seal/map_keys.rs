@@ -9,6 +9,7 @@ use std::hash::RandomState;
 use std::{ptr, slice};
 
 use super::executable::Executable;
+use super::heap::Heap;
 use super::state::seal_state;
 
 seal_state! {
@@ -34,9 +35,20 @@ pub(super) fn locate(executable: &Executable) {
     unsafe { ptr::copy_nonoverlapping(untouched.as_ptr(), start, words) };
 }
 
-/// Has the standard library draw the scenario's key, so that it never overwrites a node's.
+/// Has the common hashers make their global seeds now.
+///
+/// The standard library's would otherwise overwrite a node's key. The others mix in a heap address,
+/// so if the scenario used one first, its seed would come from the simulator's heap, and differ
+/// between a search and its replay.
 pub(super) fn initialise() {
-    std::hint::black_box(RandomState::new());
+    Heap::NODES.during(|| {
+        std::hint::black_box((
+            RandomState::new(),
+            ahash::RandomState::new(),
+            foldhash::fast::RandomState::default(),
+            foldhash01::fast::RandomState::default(),
+        ));
+    });
 }
 
 /// Sets the key for new maps, and returns the one before.

@@ -29,6 +29,7 @@ pub(super) struct Child {
 /// Forks a process for the encoded `attempt`. It keeps none of the server's `connections`.
 pub(super) fn spawn(terms: &Terms, attempt: &[u8], connections: [BorrowedFd<'_>; 2]) -> io::Result<Child> {
     let ((frames, frames_end), (output, output_end)) = (io::pipe()?, io::pipe()?);
+    let server = std::process::id();
     // SAFETY: the only other thread is waiting for this one, and holds no lock.
     match unsafe { libc::fork() } {
         ..0 => return Err(io::Error::last_os_error()),
@@ -41,6 +42,9 @@ pub(super) fn spawn(terms: &Terms, attempt: &[u8], connections: [BorrowedFd<'_>;
     // SAFETY: this is the fresh fork, and it never returns to the owners of the connections.
     unsafe {
         libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong);
+        if std::os::unix::process::parent_id() != server {
+            stop::die("the server has gone");
+        }
         for connection in connections {
             libc::close(connection.as_raw_fd());
         }

@@ -1,5 +1,9 @@
 //! The canaries' scenarios, and tests that start this same executable as a build.
 
+mod fixture;
+mod seal;
+mod tokio_nodes;
+
 use canaries::canary::{Canary, FLOOD, LIVELOCK};
 use canaries::cases;
 use canaries::echo::{self, Done, Echo, TokioEcho};
@@ -51,4 +55,14 @@ fn storm<L: Launch<Config = echo::Config, Event = Done>>(sim: &mut Sim<L>) -> Ou
     let all_answered = Events::matching("Done without a timeout", |done: &Done| done.timeouts == 0);
     sim.wait(swarm.each(all_answered)).within(secs(share(nodes)) + echo::TIMEOUT)?;
     Ok(())
+}
+
+#[test]
+fn both_storms_send_what_they_were_asked_to_and_repeat() {
+    for scenario in ["echo", "echo_tokio"] {
+        let run = fixture::run(scenario, &[("nodes", "30"), ("datagrams", "20000")]);
+        let ending = fixture::attempt(&mut fixture::runner(), &run);
+        assert_eq!((&ending.conclusion, ending.datagrams), (&seedbed_format::Conclusion::Passed, 20_000));
+        assert_eq!(fixture::attempt(&mut fixture::runner(), &run), ending);
+    }
 }

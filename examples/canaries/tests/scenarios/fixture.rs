@@ -1,0 +1,45 @@
+//! Starts this executable as a build, and runs canaries on it.
+
+use std::sync::LazyLock;
+
+use seedbed_format::log::{Filter, What};
+use seedbed_format::{Attempt, Choices, Ending, Run, Strategy};
+use seedbed_runner::{Build, Options, Runner};
+
+pub const HOSTINGS: [&str; 3] = ["native", "private", "tokio"];
+
+pub fn runner() -> Runner {
+    runner_with(|_| {})
+}
+
+pub fn runner_with(change: impl FnOnce(&mut Options)) -> Runner {
+    static BUILD: LazyLock<Build> = LazyLock::new(|| Build::open(&std::env::current_exe().unwrap()).unwrap());
+    let mut options = Options::default();
+    change(&mut options);
+    Runner::start(&BUILD, options).unwrap()
+}
+
+pub fn run(scenario: &str, parameters: &[(&str, &str)]) -> Run {
+    let parameters = parameters.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    Run { scenario: scenario.into(), parameters, strategy: Strategy::default(), seed: 1 }
+}
+
+pub fn canary(case: &str, hosting: &str) -> Run {
+    run("canary", &[("case", case), ("hosting", hosting)])
+}
+
+pub fn attempt(runner: &mut Runner, run: &Run) -> Ending {
+    runner.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop).unwrap()
+}
+
+/// The ending, and each event that the nodes emitted.
+pub fn events(runner: &mut Runner, run: &Run) -> (Ending, Vec<String>) {
+    let attempt = Attempt { log: Some(Filter::default()), ..Attempt::new(run.clone(), Choices::Strategy) };
+    let mut events = Vec::new();
+    let ending = runner.attempt(&attempt, |entry| {
+        if let What::Event(text) = entry.what {
+            events.push(text);
+        }
+    });
+    (ending.unwrap(), events)
+}

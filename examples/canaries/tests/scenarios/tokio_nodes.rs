@@ -1,0 +1,203 @@
+//! What ordinary tokio code finds when it runs as a node.
+
+use std::io::ErrorKind;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, Instant};
+
+use k256::ecdsa::signature::{Signer, Verifier};
+use k256::ecdsa::{Signature, SigningKey};
+use seedbed::prelude::*;
+use seedbed::{Link, Tokio, TokioNode};
+use serde::{Deserialize, Serialize};
+use tokio::net::UdpSocket;
+use tokio::time::{sleep, timeout};
+
+kinds! { Greeting }
+
+/// Carries out each errand in a task, and emits what came of it.
+struct Clerk;
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Errand {
+    /// Binds this address, and from then on returns each datagram behind the socket's name.
+    Serve(SocketAddr, String),
+    /// Sends a greeting from a connected socket on any port, and waits a second for the answer.
+    Ask(SocketAddr),
+    Sleep(Duration),
+    Store {
+        value: String,
+        sync: bool,
+    },
+    Load,
+    Sign(u8),
+    SendOnDrop(SocketAddr),
+    SpawnBlocking,
+}
+
+struct Farewell(std::net::UdpSocket, SocketAddr);
+
+impl Drop for Farewell {
+    fn drop(&mut self) {
+        self.0.send_to(b"farewell", self.1).unwrap();
+    }
+}
+
+impl Errand {
+    async fn carry_out(self, link: Link<Clerk>) -> std::io::Result<String> {
+        Ok(match self {
+            Self::Serve(address, name) => {
+                let socket = UdpSocket::bind(address).await?;
+                tokio::spawn(async move {
+                    let mut buffer = [0; 64];
+                    while let Ok((length, from)) = socket.recv_from(&mut buffer).await {
+                        socket
+                            .send_to(&[name.as_bytes(), b" ", &buffer[..length]].concat(), from)
+                            .await
+                            .unwrap();
+                    }
+                });
+                "serving".into()
+            }
+            Self::Ask(peer) => {
+                let socket = UdpSocket::bind(if peer.is_ipv6() { "[::]:0" } else { "0.0.0.0:0" }).await?;
+                socket.connect(peer).await?;
+                socket.send(b"hello").await?;
+                // The answer arrives while nobody reads, and must wait in the socket.
+                sleep(millis(500)).await;
+                let mut buffer = [0; 64];
+                let length = timeout(millis(500), socket.recv(&mut buffer)).await??;
+                String::from_utf8_lossy(&buffer[..length]).into()
+            }
+            Self::Sleep(duration) => {
+                let start = Instant::now();
+                sleep(duration).await;
+                format!("{}s", start.elapsed().as_secs())
+            }
+            Self::Store { value, sync } => {
+                link.write("value", value.as_bytes());
+                if sync {
+                    link.sync().await;
+                }
+                "stored".into()
+            }
+            Self::Load => String::from_utf8(link.read("value").unwrap_or_default()).unwrap(),
+            Self::Sign(secret) => {
+                let key = SigningKey::from_slice(&[secret; 32]).unwrap();
+                let signature: Signature = key.sign(b"text");
+                format!("{:?}", key.verifying_key().verify(b"text", &signature))
+            }
+            Self::SendOnDrop(peer) => {
+                let farewell = Farewell(std::net::UdpSocket::bind("0.0.0.0:0")?, peer);
+                tokio::spawn(async move {
+                    let _held = farewell;
+                    std::future::pending::<()>().await
+                });
+                "holding".into()
+            }
+            Self::SpawnBlocking => tokio::task::spawn_blocking(String::new).await?,
+        })
+    }
+}
+
+impl TokioNode for Clerk {
+    type Config = ();
+    type Command = Errand;
+    type Event = String;
+
+    async fn run(_: (), link: Link<Self>) {
+        link.classify_with(
+            |_, payload: &[u8]| if payload == b"hello" { Greeting.into() } else { Label::NONE },
+        );
+        loop {
+            let errand = link.command().await;
+            tokio::spawn(async move {
+                link.emit(&errand.carry_out(link).await.unwrap_or_else(|error| error.kind().to_string()));
+            });
+        }
+    }
+}
+
+type Clerks = Sim<Tokio<Clerk>>;
+
+#[track_caller]
+fn expect(sim: &mut Clerks, node: NodeId, errand: Errand, expected: impl ToString) -> Outcome {
+    sim.command(node, errand);
+    let seen = sim.wait(event!(_).on(node)).within(secs(7200))?;
+    sim.check_eq("the errand's result", seen.event, expected.to_string())
+}
+
+fn v4_and_v6(sim: &Clerks, node: NodeId, port: u16) -> [SocketAddr; 2] {
+    let SocketAddr::V4(address) = sim.view().address(node) else { unreachable!() };
+    [(*address.ip(), port).into(), (address.ip().to_ipv6_mapped(), port).into()]
+}
+
+#[seedbed::test(seeds = 5)]
+fn each_datagram_finds_the_socket_of_its_port_and_family(sim: &mut Clerks) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    let (four, six) = (Ipv4Addr::UNSPECIFIED, Ipv6Addr::UNSPECIFIED);
+    expect(sim, bob, Errand::Serve((four, 1).into(), "four".into()), "serving")?;
+    expect(sim, bob, Errand::Serve((six, 1).into(), "six".into()), "serving")?;
+    expect(sim, bob, Errand::Serve((six, 2).into(), "both".into()), "serving")?;
+    expect(sim, bob, Errand::Serve((four, 1).into(), "again".into()), ErrorKind::AddrInUse)?;
+
+    let addresses = [1, 2].map(|port| v4_and_v6(sim, bob, port));
+    for (address, name) in addresses.into_iter().flatten().zip(["four", "six", "both", "both"]) {
+        expect(sim, ada, Errand::Ask(address), format!("{name} hello"))?;
+    }
+    expect(sim, ada, Errand::Ask(v4_and_v6(sim, bob, 3)[0]), ErrorKind::TimedOut)
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_classifier_lets_a_scenario_hold_one_kind_of_datagram(sim: &mut Clerks) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    let address = sim.view().address(bob);
+    expect(sim, bob, Errand::Serve(address, "bob".into()), "serving")?;
+    let _gate = sim.hold(packet!(Greeting));
+    expect(sim, ada, Errand::Ask(address), ErrorKind::TimedOut)
+}
+
+#[seedbed::test(seeds = 1)]
+fn sleeps_take_virtual_time_and_end_in_order(sim: &mut Clerks) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.command(ada, Errand::Sleep(secs(3600)));
+    expect(sim, ada, Errand::Sleep(secs(2)), "2s")?;
+    let woken = sim.wait(event!(_)).within(secs(3600))?;
+    sim.check("it wakes on time", (secs(3600)..secs(3600) + millis(3)).contains(&woken.time.elapsed()))
+}
+
+#[seedbed::test(seeds = 1)]
+fn only_synced_writes_survive_a_crash(sim: &mut Clerks) -> Outcome {
+    let ada = sim.start("ada", ());
+    expect(sim, ada, Errand::Store { value: "synced".into(), sync: true }, "stored")?;
+    expect(sim, ada, Errand::Store { value: "unsynced".into(), sync: false }, "stored")?;
+    expect(sim, ada, Errand::Load, "unsynced")?;
+    sim.restart(ada);
+    expect(sim, ada, Errand::Load, "synced")
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_crash_runs_no_drop_code(sim: &mut Clerks) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    expect(sim, ada, Errand::SendOnDrop(sim.view().address(bob)), "holding")?;
+    sim.never("the node says farewell", Packets::any().sent()).over(secs(0)..secs(1));
+    sim.restart(ada);
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn thousands_of_boots_exhaust_nothing_and_each_can_use_a_curve_table(sim: &mut Clerks) -> Outcome {
+    let nodes = [sim.start("ada", ()), sim.start("bob", ())];
+    for boot in 0..3000 {
+        sim.restart(nodes[boot % 2]);
+        if boot % 375 == 0 {
+            expect(sim, nodes[boot % 2], Errand::Sign(7), "Ok(())")?;
+        }
+    }
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1, fails = "no-escape")]
+fn the_blocking_pool_is_refused(sim: &mut Clerks) -> Outcome {
+    let ada = sim.start("ada", ());
+    expect(sim, ada, Errand::SpawnBlocking, "")
+}

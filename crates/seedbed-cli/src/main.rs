@@ -5,6 +5,7 @@
 
 mod args;
 mod build;
+mod debug;
 mod exit;
 mod fleet;
 mod init;
@@ -54,6 +55,7 @@ enum Command {
     Replay(replay::Args),
     Log(log::Args),
     View(view::Args),
+    Debug(debug::Args),
     Keep(keep::Args),
     #[command(flatten)]
     Fleet(fleet::Command),
@@ -77,6 +79,7 @@ fn main() -> ExitCode {
         Command::Replay(args) => args.execute(json),
         Command::Log(args) => args.execute(json),
         Command::View(args) => args.execute(json),
+        Command::Debug(args) => args.execute(),
         Command::Keep(args) => args.execute(json),
         Command::Sandbox(args) => args.execute(),
         Command::Tethered(args) => args.execute(),

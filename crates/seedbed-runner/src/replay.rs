@@ -127,7 +127,7 @@ impl Runner {
     }
 
     /// The attempt that regenerates one of a trace's logs, and that log.
-    fn recorded<'t>(&self, trace: &'t Trace, which: Which) -> Result<(Attempt, &'t LogSummary), Error> {
+    pub fn recorded<'t>(&self, trace: &'t Trace, which: Which) -> Result<(Attempt, &'t LogSummary), Error> {
         self.check_build(trace)?;
         let (choices, log) = match (&trace.end, which) {
             (End::Failed(artifact), _) => {

@@ -35,14 +35,16 @@ seal_state! {
 
 /// Runs `code` as the node that `activation` names.
 #[inline]
-pub(crate) fn activate(activation: Activation, code: &mut dyn FnMut()) -> Result<(), Box<Failure>> {
+pub(crate) fn activate(activation: Activation, mut code: &mut dyn FnMut()) -> Result<(), Box<Failure>> {
     let Activation { node, boot, now, entropy } = activation;
     NODE.set(Some((node, boot)));
     NOW.set(now);
     let scenario = (ENTROPY.replace(entropy), map_keys::replace([entropy, !entropy]));
     Heap::NODES.select();
     // SAFETY: activations do not nest, so the stack is free, and see the module's invariant.
-    unsafe { SIMULATOR.call_on(Region::NODES.stack().end, &mut || seedbed_node_runs(node.0, now.0, code)) };
+    unsafe {
+        SIMULATOR.call_on(Region::NODES.stack().end, &mut || seedbed_node_runs(node.0, now.0, &mut code))
+    };
     Heap::SIMULATOR.select();
     ENTROPY.set(scenario.0);
     map_keys::replace(scenario.1);
@@ -54,7 +56,8 @@ pub(crate) fn activate(activation: Activation, code: &mut dyn FnMut()) -> Result
 /// nanoseconds as its first two arguments.
 #[unsafe(no_mangle)]
 #[inline(never)]
-fn seedbed_node_runs(_node: u32, _now: u64, code: &mut dyn FnMut()) {
+extern "C" fn seedbed_node_runs(node: u32, now: u64, code: &mut &mut dyn FnMut()) {
+    std::hint::black_box((node, now));
     code();
 }
 

@@ -1,30 +1,42 @@
 //! `seedbed fetch`.
 
+use std::collections::HashMap;
 use std::io::Write;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::Context;
-use seedbed_fleet::client::{Client, ClientError};
-use seedbed_fleet::ledger::{Refusal, SweepSpec};
+use anyhow::{Context, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use seedbed_fleet::client::{Client, ClientError, Follower, News, Until};
+use seedbed_fleet::ledger::{Refusal, SavedVerdict, SweepId, SweepSpec};
 use seedbed_fleet::protocol::sweeps::Rejection;
 use seedbed_format::{Trace, write_whole};
 use seedbed_report::{Status, say, shell_word};
 use seedbed_runner::Build;
+use tokio::task::spawn_blocking;
 
 use super::SweepArgs;
+use crate::exit::BadInput;
+
+const EXAMPLES: &str = "\
+Examples:
+  seedbed fetch 5be0c41ad9173f62 17 --cluster client.toml --out 17.seedbed --with-build
+  seedbed fetch 5be0c41ad9173f62 0..40000 --cluster client.toml --out traces";
+
+/// Each file is synced, and syncs that overlap share one commit of the file system's journal.
+const WRITES_AT_ONCE: usize = 16;
 
 /// Download a run's trace or artifact
 #[derive(clap::Args)]
-#[command(
-    after_help = "Example:\n  seedbed fetch 5be0c41ad9173f62 17 --cluster client.toml --out 17.seedbed --with-build"
-)]
+#[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
     target: SweepArgs,
-    /// The run's number, counted from 0 in suite order
-    run: u64,
-    /// Where to write it
+    /// The run's number, counted from 0 in suite order, or a range A..B of them
+    #[arg(value_name = "RUN", value_parser = runs)]
+    runs: Runs,
+    /// Where to write it. For a range, a directory in which each run's file is RUN.seedbed
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// Also save the build, in `builds/` beside the file, where `seedbed replay` finds it
@@ -32,10 +44,42 @@ pub struct Args {
     with_build: bool,
 }
 
+#[derive(Clone)]
+enum Runs {
+    One(u64),
+    Several(Range<u64>),
+}
+
+fn runs(text: &str) -> Result<Runs, &'static str> {
+    let number = |text: &str| text.trim().replace('_', "").parse().ok();
+    let runs = match text.split_once("..") {
+        None => number(text).map(Runs::One),
+        Some((start, end)) => number(start)
+            .zip(number(end))
+            .filter(|(start, end)| start < end)
+            .map(|(start, end)| Runs::Several(start..end)),
+    };
+    runs.ok_or("give a run's number, such as 17, or a range, such as 0..100")
+}
+
 impl Args {
     pub async fn execute(self) -> anyhow::Result<ExitCode> {
-        let (mut client, id) = (self.target.cluster.connect()?, self.target.sweep);
-        let file = match client.traces(id, vec![self.run]).await {
+        let mut client = self.target.cluster.connect()?;
+        let (status, directory) = match &self.runs {
+            Runs::One(run) => {
+                (self.fetch_one(&mut client, *run).await?, self.out.parent().unwrap_or(Path::new("")))
+            }
+            Runs::Several(runs) => (self.fetch_several(&mut client, runs).await?, self.out.as_path()),
+        };
+        if self.with_build {
+            let (sweep, _) = client.open(self.target.sweep).await?;
+            keep_build(&mut client, &sweep.spec, directory).await?;
+        }
+        Ok(status)
+    }
+
+    async fn fetch_one(&self, client: &mut Client, run: u64) -> anyhow::Result<ExitCode> {
+        let file = match client.traces(self.target.sweep, vec![run]).await {
             Err(ClientError::Rejected(Rejection::Refused(pending @ Refusal::NoVerdict(_)))) => {
                 say(&pending.to_string());
                 return Ok(Status::Inconclusive.into());
@@ -44,18 +88,49 @@ impl Args {
         };
         let trace = Trace::decode(&file)?;
         write_file(&self.out, 0o666, &file)?;
-        if self.with_build {
-            let (sweep, _) = client.open(id).await?;
-            keep_build(&mut client, &sweep.spec, self.out.parent().unwrap_or(Path::new(""))).await?;
-        }
-        say(&format!(
-            "run {} ({}) is in {}",
-            self.run,
-            trace.outcome(),
-            shell_word(&self.out.to_string_lossy())
-        ));
+        say(&format!("run {run} ({}) is in {}", trace.outcome(), shell_word(&self.out.to_string_lossy())));
         Ok(ExitCode::SUCCESS)
     }
+
+    async fn fetch_several(&self, client: &mut Client, runs: &Range<u64>) -> anyhow::Result<ExitCode> {
+        let (mut follower, mut missing) =
+            (Follower::new(self.target.sweep, Until::CaughtUp), runs.end - runs.start);
+        while let Some(News { sweep, verdicts, .. }) = follower.next(client).await? {
+            ensure!(
+                runs.end <= sweep.totals.planned,
+                BadInput(format!("the sweep's runs are 0..{}", sweep.totals.planned))
+            );
+            let wanted: Vec<_> = verdicts.iter().filter(|saved| runs.contains(&saved.run)).collect();
+            let name = |saved: &SavedVerdict, _| self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION));
+            missing -= save_traces(client, sweep.id, &wanted, name).await?.len() as u64;
+        }
+        let saved = runs.end - runs.start - missing;
+        say(&format!(
+            "{saved} runs are in {}; {missing} have no verdict yet",
+            shell_word(&self.out.to_string_lossy())
+        ));
+        Ok(if missing == 0 { ExitCode::SUCCESS } else { Status::Inconclusive.into() })
+    }
+}
+
+/// Downloads the file of each of `verdicts` to the path that `name` gives it. Returns the paths by run.
+pub async fn save_traces(
+    client: &mut Client,
+    sweep: SweepId,
+    mut verdicts: &[&SavedVerdict],
+    name: impl Fn(&SavedVerdict, Trace) -> PathBuf,
+) -> anyhow::Result<HashMap<u64, PathBuf>> {
+    let mut paths = HashMap::new();
+    while !verdicts.is_empty() {
+        let files = client.traces_of(sweep, verdicts).await?;
+        let writes = files.iter().cloned().zip(verdicts).map(async |(file, saved)| {
+            let (run, path) = (saved.run, name(saved, Trace::decode(&file)?));
+            spawn_blocking(move || write_file(&path, 0o666, &file).map(|()| (run, path))).await?
+        });
+        paths.extend(stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).try_collect::<Vec<_>>().await?);
+        verdicts = verdicts.get(files.len()..).unwrap_or_default();
+    }
+    Ok(paths)
 }
 
 /// Downloads a sweep's build for the files in `directory`, unless it is there.

@@ -5,21 +5,16 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use futures_util::{StreamExt, stream};
-
 use seedbed_fleet::client::{Client, Follower, News, Until};
 use seedbed_fleet::ledger::{Finding, SavedVerdict, Sweep, SweepId, SweepState};
 use seedbed_format::{Outcome, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Tally, say};
 use seedbed_runner::Build;
-use tokio::task::spawn_blocking;
 
 use super::SweepArgs;
-use super::fetch::{keep_build, write_file};
+use super::fetch::{keep_build, save_traces};
 use crate::args::OUT_DEFAULT;
 
-/// Each artifact is synced, and syncs that overlap share one commit of the file system's journal.
-const WRITES_AT_ONCE: usize = 16;
 /// How long a sweep may have no worker before the user is told. After a failover it has none for a moment.
 const IDLE_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -150,24 +145,9 @@ impl Files<'_> {
         if !wanted.is_empty() {
             self.keep_build(client, &news.sweep, directory).await?;
         }
-        let mut paths = HashMap::new();
-        let mut rest = &wanted[..];
-        while !rest.is_empty() {
-            let files = client.traces_of(news.sweep.id, rest).await?;
-            let writes = files.iter().cloned().zip(rest).map(|(file, saved)| {
-                let (directory, run, checksum) = (directory.to_owned(), saved.run, saved.verdict.checksum);
-                spawn_blocking(move || {
-                    let path = directory.join(Trace::decode(&file)?.file_name(checksum));
-                    write_file(&path, 0o666, &file).map(|()| (run, path))
-                })
-            });
-            let mut written = stream::iter(writes).buffer_unordered(WRITES_AT_ONCE);
-            while let Some(result) = written.next().await {
-                paths.extend([result??]);
-            }
-            rest = rest.get(files.len()..).unwrap_or_default();
-        }
-        Ok(paths)
+        let name =
+            |saved: &SavedVerdict, trace: Trace| directory.join(trace.file_name(saved.verdict.checksum));
+        save_traces(client, news.sweep.id, &wanted, name).await
     }
 
     async fn keep_build(&self, client: &mut Client, sweep: &Sweep, directory: &Path) -> anyhow::Result<()> {

@@ -8,10 +8,11 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
+use clap::builder::NonEmptyStringValueParser;
 use seedbed_fleet::client::Until;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{LocalCluster, Shape};
-use seedbed_format::{Attempt, Choices, Plan, Suite, VirtualTime};
+use seedbed_format::{Attempt, Choices, Digest, Plan, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Runner, Target};
 
@@ -39,6 +40,10 @@ pub struct Args {
     /// Print the sweep's id and return. `seedbed wait` follows it later
     #[arg(long, requires = "cluster")]
     detach: bool,
+    /// Make one sweep however often this is submitted, as when a CI job is retried. Any text that is
+    /// unique to the job will do
+    #[arg(long, value_name = "TEXT", requires = "cluster", value_parser = NonEmptyStringValueParser::new())]
+    key: Option<String>,
     /// Write artifacts here, and HTML, JUnit and Markdown reports too [default: only artifacts, in target/seedbed]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -62,6 +67,10 @@ fn per_thousand(text: &str) -> Result<u16, &'static str> {
     }
 }
 
+fn id_for_key(key: &str) -> SweepId {
+    SweepId(u64::from_be_bytes(*Digest::of(key.as_bytes()).0.first_chunk().expect("a digest has 32 bytes")))
+}
+
 impl Args {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let suite = Suite::read(&self.suite)?;
@@ -75,7 +84,7 @@ impl Args {
             fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
         }
 
-        let id = SweepId(fastrand::u64(..));
+        let id = self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key);
         let stop = super::stop_signal()?;
         let Some(cluster) = &self.cluster else {
             return tokio::select! {

@@ -97,7 +97,8 @@ fn an_audit_catches_a_leak_that_every_run_passes_with() {
 #[test]
 fn a_detached_sweep_can_be_awaited_read_fetched_and_deleted() {
     let fleet = Fleet::start(2);
-    let id = fleet.submit(FIXED, "");
+    let id = fleet.submit(FIXED, "--key job-7");
+    assert_eq!(fleet.submit(FIXED, "--key job-7"), id);
     let waited = fleet.seedbed(&format!("wait {id}")).exits(0);
     assert_eq!(waited.all("verdict").len(), 60);
     assert_eq!(waited.all("verdict"), fleet.seedbed(&format!("verdicts {id}")).exits(0).all("verdict"));
@@ -113,6 +114,11 @@ fn a_detached_sweep_can_be_awaited_read_fetched_and_deleted() {
         verdict["log_hash"]
     );
     fleet.seedbed(&format!("fetch {id} 60 --out none")).exits(2).says("no run 60");
+    fleet.seedbed(&format!("fetch {id} 0..60 --out all")).exits(0);
+    fleet
+        .project
+        .sh(&format!("cmp got/trace all/{}.seedbed && test $(ls all | wc -l) = 60", verdict["run"]))
+        .exits(0);
 
     assert_eq!(fleet.seedbed("sweeps").last("sweep")["state"], "finished");
     fleet.seedbed(&format!("delete {id}")).exits(0);
@@ -125,6 +131,7 @@ fn a_sweep_that_is_pending_or_cancelled_is_never_green() {
     let id = fleet.submit(FIXED, "");
     assert_eq!(fleet.seedbed(&format!("verdicts {id}")).exits(106).last("summary")["pending"], 60);
     fleet.seedbed(&format!("fetch {id} 0 --out none")).exits(106).says("no verdict yet");
+    fleet.seedbed(&format!("fetch {id} 0..60 --out none")).exits(106).says("60 have no verdict yet");
     fleet.seedbed(&format!("cancel {id}")).exits(0);
     fleet.seedbed(&format!("wait {id}")).exits(106).says("cancelled");
 }

@@ -94,7 +94,8 @@ fn long_and_short_runs_share_a_fleet_by_time_and_not_by_count() {
         starts.map(|start| time_of(&fleet.run_of(start.job))).sum::<Duration>().as_secs_f64()
     };
     let ratio = time_given(long) / time_given(short);
-    assert!((0.5..2.0).contains(&ratio), "{ratio}");
+    println!("long runs got {ratio:.2} times the share of short ones");
+    assert!((0.5..2.0).contains(&ratio));
 }
 
 #[test]
@@ -104,7 +105,9 @@ fn short_runs_share_messages_and_never_wait_for_one() {
     let bound = bound(&tiny, 4);
     let sweep = fleet.submit(tiny);
 
-    assert!(fleet.finish(sweep) < bound.mul_f64(1.05));
+    let time = fleet.finish(sweep);
+    println!("short runs: {time:.1?} against a bound of {bound:.1?}, in {} messages", fleet.lease_messages);
+    assert!(time < bound.mul_f64(1.05));
     assert!(fleet.lease_messages < 1000, "{} messages", fleet.lease_messages);
 }
 
@@ -115,7 +118,8 @@ fn a_stalled_machine_does_not_hold_a_sweep_open() {
     let sweep = fleet.submit(plan(&networks(100, "100")));
 
     let time = fleet.finish(sweep);
-    assert!(time < secs(13.0), "{time:?}");
+    println!("with a stalled machine: {time:.1?}");
+    assert!(time < secs(13.0));
     assert_eq!(fleet.dispatcher.load(fleet.now()).second_copies, 1);
     assert_eq!(fleet.dispatcher.load(fleet.now()).slots_busy, 0, "the losing copy is cancelled");
 }

@@ -26,7 +26,7 @@ pub(crate) enum Output {
     Sync(u64),
     Emit(Span),
     Publish { name: Span, value: Span },
-    Supply { key: Span, result: Span },
+    Supply { function: Span, inputs: Span, result: Span },
 }
 
 pub(crate) struct Outbox {
@@ -56,10 +56,9 @@ impl Outbox {
         str::from_utf8(self.get(span)).expect("names are stored from strings")
     }
 
-    #[inline]
-    fn store_key(&mut self, function: &str, inputs: &[&[u8]]) -> Span {
+    fn store_inputs(&mut self, inputs: &[&[u8]]) -> Span {
         let start = self.bytes.len();
-        Memo::write_key(function, inputs, &mut self.bytes);
+        Memo::encode(inputs, &mut self.bytes);
         Span { start, end: self.bytes.len() }
     }
 }
@@ -162,14 +161,13 @@ impl Observer for Port<'_> {
 
 impl seedbed_node::Memo for Port<'_> {
     fn recall(&mut self, function: &str, inputs: &[&[u8]], result: &mut [u8]) -> bool {
-        let key = self.outbox.store_key(function, inputs);
-        let known = self.memo.get(self.outbox.get(key)).filter(|known| known.len() == result.len());
-        self.outbox.bytes.truncate(key.start);
+        let known = self.memo.get(function, inputs).filter(|known| known.len() == result.len());
         known.map(|known| result.copy_from_slice(known)).is_some()
     }
 
     fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
-        let (key, result) = (self.outbox.store_key(function, inputs), self.outbox.store(result));
-        self.outbox.outputs.push(Output::Supply { key, result });
+        let function = self.outbox.store(function.as_bytes());
+        let (inputs, result) = (self.outbox.store_inputs(inputs), self.outbox.store(result));
+        self.outbox.outputs.push(Output::Supply { function, inputs, result });
     }
 }

@@ -1,8 +1,17 @@
 //! The event queue, ordered by (time, event id) and by nothing that depends on insertion order.
+//!
+//! It is a calendar: the next second is cut into buckets, and a bucket is sorted only when time
+//! reaches it. Most events are datagrams and timeouts that land there, for a push of constant cost.
+//! Later ones wait in a heap.
 
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+
+/// A bucket spans 2^17 ns, about 131 µs.
+const BUCKET_SHIFT: u32 = 17;
+const BUCKETS: usize = 8192;
+const WORDS: usize = BUCKETS / 64;
 
 /// Something that is due. Entries are never removed early: a stale one is recognised by its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,22 +39,145 @@ pub(crate) enum Task {
     Step(u32),
 }
 
-#[derive(Default)]
-pub(crate) struct Queue(BinaryHeap<Reverse<Due>>);
+pub(crate) struct Queue {
+    /// The number of the bucket that has been reached.
+    reached: u64,
+    /// That bucket's entries, sorted with the first one last.
+    sorted: Vec<Due>,
+    /// Entries beyond the calendar, or pushed into a bucket that had been reached already.
+    others: BinaryHeap<Reverse<Due>>,
+    /// Each later bucket is a list through `links`. A head means something only while its bit is set.
+    heads: Vec<u32>,
+    occupied: [u64; WORDS],
+    links: Vec<(Due, Option<u32>)>,
+    free: Vec<u32>,
+    len: usize,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        let (sorted, others, links, free) = Default::default();
+        Self {
+            reached: 0,
+            sorted,
+            others,
+            heads: vec![0; BUCKETS],
+            occupied: [0; WORDS],
+            links,
+            free,
+            len: 0,
+        }
+    }
+}
 
 impl Queue {
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.len
     }
 
     #[inline]
     pub fn push(&mut self, due: Due) {
-        self.0.push(Reverse(due));
+        self.len += 1;
+        let number = due.time.0 >> BUCKET_SHIFT;
+        if number <= self.reached || number - self.reached >= BUCKETS as u64 {
+            return self.others.push(Reverse(due));
+        }
+        let bucket = number as usize % BUCKETS;
+        let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
+        let link = (due, (*word & bit != 0).then_some(self.heads[bucket]));
+        *word |= bit;
+        self.heads[bucket] = match self.free.pop() {
+            Some(index) => {
+                self.links[index as usize] = link;
+                index
+            }
+            None => {
+                self.links.push(link);
+                self.links.len() as u32 - 1
+            }
+        };
     }
 
     /// Takes the first entry, if it is due before `limit`.
     #[inline]
     pub fn pop_before(&mut self, limit: VirtualTime) -> Option<Due> {
-        if self.0.peek()?.0.time < limit { self.0.pop().map(|first| first.0) } else { None }
+        if self.sorted.is_empty() {
+            self.reach_next_bucket(limit);
+        }
+        let other = self.others.peek().map(|first| &first.0);
+        let first = match self.sorted.last() {
+            Some(due) if other.is_none_or(|other| due < other) => self.sorted.pop_if(|due| due.time < limit),
+            _ if other?.time < limit => self.others.pop().map(|first| first.0),
+            _ => None,
+        };
+        self.len -= usize::from(first.is_some());
+        first
+    }
+
+    /// The entries that come next, the first one last. The caller may warm the cache for them.
+    #[inline]
+    pub fn upcoming(&self) -> &[Due] {
+        &self.sorted
+    }
+
+    /// Moves on to the first bucket that holds anything, but not past the heap's first entry or `limit`.
+    fn reach_next_bucket(&mut self, limit: VirtualTime) {
+        let horizon = self.others.peek().map_or(limit, |first| first.0.time.min(limit)).0 >> BUCKET_SHIFT;
+        let mut number = self.reached + 1;
+        while number <= horizon && self.len > self.others.len() {
+            let bucket = number as usize % BUCKETS;
+            match self.occupied[bucket / 64] >> (bucket % 64) {
+                0 => number += 64 - number % 64,
+                bits if bits & 1 == 0 => number += u64::from(bits.trailing_zeros()),
+                _ => return self.unpack(number),
+            }
+        }
+        self.reached = self.reached.max(horizon);
+    }
+
+    fn unpack(&mut self, number: u64) {
+        let bucket = number as usize % BUCKETS;
+        self.reached = number;
+        self.occupied[bucket / 64] &= !(1 << (bucket % 64));
+        let mut next = Some(self.heads[bucket]);
+        while let Some(index) = next {
+            let due;
+            (due, next) = self.links[index as usize];
+            self.sorted.push(due);
+            self.free.push(index);
+        }
+        self.sorted.sort_unstable_by(|one, other| other.cmp(one));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Dice;
+    use seedbed_node::secs;
+    use std::time::Duration;
+
+    #[test]
+    fn gives_the_same_order_as_a_heap() {
+        for seed in 0..50 {
+            let (mut dice, mut now) = (Dice::new(seed, "queue"), VirtualTime::ZERO);
+            let (mut queue, mut heap) = (Queue::default(), BinaryHeap::new());
+            let mut delay =
+                |dice: &mut Dice| dice.spread(Duration::ZERO..secs(1 + seed)) * dice.below(2) as u32;
+            for _ in 0..5000 {
+                for _ in 0..dice.below(3) {
+                    let due =
+                        Due { time: now + delay(&mut dice), id: EventId(dice.below(4)), task: Task::Wake };
+                    queue.push(due);
+                    heap.push(Reverse(due));
+                }
+                let limit = now + delay(&mut dice) + delay(&mut dice);
+                let expected =
+                    heap.peek().is_some_and(|first| first.0.time < limit).then(|| heap.pop().unwrap().0);
+                assert_eq!(queue.pop_before(limit), expected);
+                assert_eq!(queue.len(), heap.len());
+                now = expected.map_or(limit, |due| due.time);
+            }
+        }
     }
 }

@@ -14,7 +14,7 @@ pub(crate) struct Timer {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Slot {
+pub(crate) struct Slot {
     timer: Option<Timer>,
     /// Counts uses of the slot, so that an old `TimerId` cannot cancel its next timer.
     generation: u32,
@@ -60,6 +60,11 @@ impl Timers {
     #[inline]
     pub fn get(&self, slot: u32) -> Option<&Timer> {
         self.slots[slot as usize].timer.as_ref()
+    }
+
+    #[inline]
+    pub fn slot(&self, number: u32) -> &Slot {
+        &self.slots[number as usize]
     }
 
     #[inline]

@@ -64,7 +64,8 @@ impl Keys {
 #[derive(Default)]
 pub struct Session {
     pub current: Option<Keys>,
-    previous: Option<Keys>,
+    /// Boxed, since most sessions have had one handshake.
+    previous: Option<Box<Keys>>,
     /// The request that has sent an opener. Others wait for its handshake.
     pub opening: Option<RequestId>,
     /// Whether the peer's last packet could not be read, so that it may be writing under keys that we lack.
@@ -79,7 +80,7 @@ impl Session {
     pub fn install(&mut self, keys: Keys, defects: Defects) {
         let replaced = self.current.replace(keys);
         if !defects.has(Defect::CrossedHandshakeKeys) {
-            self.previous = replaced;
+            self.previous = replaced.map(Box::new);
         }
         (self.opening, self.out_of_step) = (None, false);
         self.handshakes = self.handshakes.wrapping_add(1);
@@ -87,7 +88,7 @@ impl Session {
 
     /// Decrypts a packet into `message`, and returns the key that did it.
     pub fn open(&mut self, packet: &Packet, message: &mut Vec<u8>) -> Option<Key> {
-        let mut held = self.current.iter_mut().chain(&mut self.previous);
+        let mut held = self.current.iter_mut().chain(self.previous.as_deref_mut());
         let keys = held.find(|keys| packet.open(&keys.read, message));
         self.out_of_step = keys.is_none();
         let keys = keys?;
@@ -102,7 +103,7 @@ impl Session {
 
     /// The keys to answer under. An answer cannot be challenged and sent again, so the peer must hold them.
     pub fn answering_keys(&mut self) -> Option<&mut Keys> {
-        self.current.iter_mut().chain(&mut self.previous).find(|keys| keys.confirmed)
+        self.current.iter_mut().chain(self.previous.as_deref_mut()).find(|keys| keys.confirmed)
     }
 }
 

@@ -149,7 +149,13 @@ impl World {
                 published.insert(self.outbox.text(name).into(), self.outbox.get(value).into());
                 self.record(cause, Some(cause), node, false, Deed::Publish(name, value));
             }
-            Output::Supply { key, result } => self.memo.insert(self.outbox.get(key), self.outbox.get(result)),
+            Output::Supply { function, inputs, result } => {
+                self.memo.insert(
+                    self.outbox.text(function),
+                    self.outbox.get(inputs),
+                    self.outbox.get(result),
+                );
+            }
         }
     }
 }

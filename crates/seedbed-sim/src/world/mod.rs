@@ -5,6 +5,7 @@
 mod activation;
 mod lives;
 mod network;
+mod prefetch;
 mod rules;
 mod steps;
 
@@ -109,6 +110,7 @@ impl World {
         } else if let Some(deferred) = self.resumed.pop_front() {
             self.handle_deferred(deferred);
         } else if let Some(due) = self.queue.pop_before(limit) {
+            self.prefetch_upcoming();
             self.set_time(due.time);
             self.handle(due, prompts);
         } else {

@@ -56,6 +56,8 @@ pub(crate) struct Network {
     /// Flights that have ended but that facts still refer to.
     landed: Vec<u32>,
     last_arrivals: FxHashMap<(NodeId, NodeId), VirtualTime>,
+    /// The size at which `last_arrivals` is next pruned.
+    last_arrivals_max: usize,
     held: FxHashMap<EventId, Held>,
     /// For each event, the held datagrams that it releases.
     behind: FxHashMap<EventId, Vec<EventId>>,
@@ -95,7 +97,12 @@ impl Network {
     }
 
     /// The earliest time from `wanted` on that comes after everything else sent on the link.
-    fn in_order(&mut self, link: (NodeId, NodeId), wanted: VirtualTime) -> VirtualTime {
+    fn in_order(&mut self, link: (NodeId, NodeId), now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
+        // Only links with something in flight matter. Forgetting the rest keeps the map in the cache.
+        if self.last_arrivals.len() > self.last_arrivals_max {
+            self.last_arrivals.retain(|_, last| *last >= now);
+            self.last_arrivals_max = 2 * self.last_arrivals.len().max(self.last_arrivals.capacity() / 4);
+        }
         let last = self.last_arrivals.entry(link).or_default();
         *last = wanted.max(*last + TICK);
         *last
@@ -151,7 +158,7 @@ impl World {
         let mut time = self.now + self.base_latency(id);
         // A constant latency keeps order too, or ties would hide a reordering in the seed.
         if self.keeps_order() || self.network.constant_latency.is_some() {
-            time = self.network.in_order(self.link(slot), time);
+            time = self.network.in_order(self.link(slot), self.now, time);
         }
         self.network.flights[slot as usize].base_arrival = Some(time);
         self.schedule(time, id, Task::Arrive(slot));
@@ -220,7 +227,8 @@ impl World {
         let (id, link) = (self.network.flight(slot).id, self.link(slot));
         self.record(id, None, link.0, decided, Deed::Delay(slot, latency));
         let time = self.now + latency;
-        let time = if decided && self.keeps_order() { self.network.in_order(link, time) } else { time };
+        let time =
+            if decided && self.keeps_order() { self.network.in_order(link, self.now, time) } else { time };
         self.land_at(time, slot);
     }
 

@@ -15,11 +15,11 @@ challenge that explain the bug had been pushed out.
 | --- | --- |
 | Only the chain of causes | A race is two chains meeting, and this shows one. For a duplicated part it omits the duplicate; for crossed handshakes it is three timers and a request. Kept as the page's Causes view |
 | No emitted events | Not tried: in a small user protocol they are the story (`emitted 1`, `emitted 2`) |
-| Nodes mark their routine events | Not tried: one more thing to learn, and adapters for unmodified code would have to guess |
-| Keep the rarest kind for each input handled | The same failure in 24 lines, whole from boot. Chosen |
+| Scenarios mark routine events | Exact, but only where someone has done it. The discovery kit does, by putting the text in parentheses |
+| Keep the rarest kind for each input handled | The same failure in 24 lines, whole from boot. The default |
 
-The rule applies only above 12 emitted events, and takes an event's first word as its kind. It is a guess, and it still
-keeps the odd `Encrypted`. So the story counts what it hid, and the page has a switch.
+The rule applies only above 12 emitted events, and takes an event's first word as its kind. It is a guess: on its own it
+kept the odd `Encrypted`. So the story counts what it hid, and the page has a switch.
 
 Two other wrong guesses showed only on real logs. Filtering a pair by node kept everything that either node emitted while
 talking to the other 48, so an event now belongs to whoever its input came from. And a "2-node" failure had five lanes,
@@ -32,7 +32,7 @@ matters most in a split-reply bug, the one that never came; hence the note on wh
 
 Events cost about 290 bytes each as JSON, so a storm's ten million would be 3 GB. The page holds the last 10,000 of each
 schedule (2.9 MB for one full schedule; two open in 0.25 s), and only the rows in sight are drawn. Which 10,000 matters
-more than how many. At 500 nodes the whole network's last 400 events held three that belonged to the failing pair.
+more than how many. At 500 nodes the whole network's last 400 events gave a story of three lines.
 Asking the simulator for only the named nodes' events keeps their conversation, for the price of the same single replay.
 A chain of causes then stops where it leaves those nodes; `--node` widens it.
 

@@ -115,6 +115,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
         for event in ["Sealed(1)", "Sealed(2)", "Stored", if round == 3 { "Evicted" } else { "Probed" }] {
             log.add(ADA, What::Event(event.into()));
         }
+        log.add(ADA, What::Event("(Noted in passing)".into()));
     }
     log.at(5).add(BOB, What::Crash);
     log.at(8).boot(BOB);

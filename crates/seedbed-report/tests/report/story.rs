@@ -27,7 +27,7 @@ fn bystanders_stay_out_of_the_story() {
 fn routine_events_give_way_to_rare_ones() {
     let told = story(&trace("replies", 1, failed("reply-whole", 100)), None);
     assert!(told.contains("emitted Evicted") && told.contains("emitted Finished"), "{told}");
-    assert!(!told.contains("Sealed") && !told.contains("Stored"), "{told}");
+    assert!(!told.contains("Sealed") && !told.contains("Stored") && !told.contains("Noted"), "{told}");
 }
 
 #[test]

@@ -15,6 +15,7 @@ pub struct Artifact {
     /// The smallest schedule found that fails the same check in the same way.
     pub shrunk: Reproduction,
     /// The end of the shrunk schedule's event log, so that a failure can be read without its build.
+    /// If many nodes remain, it holds only the events of those that the failure names.
     pub last_events: Vec<Entry>,
 }
 

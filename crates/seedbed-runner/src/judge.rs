@@ -21,7 +21,10 @@ use crate::{Error, Runner};
 pub const TRIES: u32 = 3;
 
 /// How much of the shrunk schedule's event log an artifact keeps.
-const LAST_EVENTS: u32 = 400;
+const LAST_EVENTS: u32 = 1000;
+
+/// With more nodes than this left, bystanders would fill that space, so only the nodes concerned get it.
+const CROWD: u32 = 8;
 
 /// A run's verdict and its evidence.
 #[derive(Clone, Debug)]
@@ -146,11 +149,13 @@ impl Runner {
         description: &'static str,
     ) -> Result<(Ending, End), Error> {
         let attempt = Attempt::new(run.clone(), Choices::Recorded(schedule.clone()));
-        let log = Some(Filter { last: Some(LAST_EVENTS), ..Filter::default() });
+        let ending = self.attempt(&attempt, drop)?;
         let mut last_events = Vec::new();
-        let ending = self.attempt(&Attempt { log, ..attempt.clone() }, |entry| last_events.push(entry))?;
+        let logged = Attempt { log: last_events_of(&ending), ..attempt.clone() };
+        let again = self.attempt_on(On::Second, &logged, &mut |entry| last_events.push(entry))?;
         let seen = Seen::new(description, &attempt, &ending);
-        let end = match (self.repeat(&seen, "its replay", &attempt)?, &ending.conclusion) {
+        let end = match (self.compare(&seen, &Seen::new("its replay", &attempt, &again))?, &ending.conclusion)
+        {
             (Some(divergence), _) => End::Diverged(divergence),
             (None, Conclusion::Failed(failure)) => {
                 let shrunk = reproduction(schedule, &ending, failure);
@@ -160,6 +165,13 @@ impl Runner {
         };
         Ok((ending, end))
     }
+}
+
+/// Which entries an artifact keeps of a failure's log.
+fn last_events_of(ending: &Ending) -> Option<Filter> {
+    let Conclusion::Failed(failure) = &ending.conclusion else { return None };
+    let nodes = if ending.nodes > CROWD { failure.nodes.clone() } else { Vec::new() };
+    Some(Filter { nodes, last: Some(LAST_EVENTS), ..Filter::default() })
 }
 
 fn reproduction(schedule: Schedule, ending: &Ending, failure: &Failure) -> Reproduction {

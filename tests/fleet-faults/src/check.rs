@@ -208,7 +208,10 @@ impl<'a> Checker<'a> {
                 }
                 let other = *self.answers.entry(run).or_insert(&verdict.answer);
                 if *other != verdict.answer {
-                    self.report(Kind::Disagrees, format!("{sweep} run {run}: {:?} and {other:?}", verdict.answer));
+                    self.report(
+                        Kind::Disagrees,
+                        format!("{sweep} run {run}: {:?} and {other:?}", verdict.answer),
+                    );
                 }
                 if !self.fetched.contains(&(sweep, run)) {
                     self.report(Kind::TraceLost, format!("{sweep} run {run}"));
@@ -220,14 +223,12 @@ impl<'a> Checker<'a> {
     /// Each submission made one sweep, which stayed listed and was last read with all its verdicts.
     fn submissions(&mut self) {
         let history = self.history;
-        let mut sweeps_of = BTreeMap::<u64, BTreeSet<&str>>::new();
+        let mut sweeps_of = BTreeMap::<&str, BTreeSet<&str>>::new();
         let mut lists = Vec::new();
-        let mut unanswered = 0;
         for operation in &history.operations {
             match &operation.exchange {
-                Exchange::Submit { submission, sweep } => {
-                    unanswered += usize::from(sweep.is_none());
-                    sweeps_of.entry(*submission).or_default().extend(sweep.as_deref());
+                Exchange::Submit { key, sweep } => {
+                    sweeps_of.entry(key).or_default().extend(sweep.as_deref());
                 }
                 Exchange::List(sweeps) if operation.exit == Some(0) => lists.push((operation, sweeps)),
                 _ => {}
@@ -245,9 +246,10 @@ impl<'a> Checker<'a> {
             }
         }
         if let [(_, before), .., (operation, after)] = lists[..] {
-            let unasked = after.iter().filter(|id| !before.contains(id) && !self.accepted.contains_key(&id[..]));
+            let unasked =
+                after.iter().filter(|id| !before.contains(id) && !self.accepted.contains_key(&id[..]));
             let unasked: Vec<_> = unasked.collect();
-            if unasked.len() > unanswered {
+            if unasked.len() > sweeps_of.len() - answered {
                 self.report_in(operation, Kind::SweepDoubled, format!("nobody was told of {unasked:?}"));
             }
         }
@@ -262,7 +264,8 @@ impl<'a> Checker<'a> {
             }
         }
 
-        let has = |wanted: fn(&Exchange) -> bool| history.operations.iter().any(|each| wanted(&each.exchange));
+        let has =
+            |wanted: fn(&Exchange) -> bool| history.operations.iter().any(|each| wanted(&each.exchange));
         for (present, what) in [
             (!self.accepted.is_empty(), "accepted sweep"),
             (lists.len() >= 2, "list of sweeps from both before and after"),

@@ -40,12 +40,12 @@ struct Ended {
 
 impl Client<'_> {
     /// Tries a submission once, and gives the sweep's id if one came back.
-    pub async fn submit(&self, suite: &Path, submission: u64, limit: Duration) -> Result<Option<String>> {
+    pub async fn submit(&self, suite: &Path, key: &str, limit: Duration) -> Result<Option<String>> {
         let mut command = self.to_cluster("sweep");
-        command.arg(suite).arg("--build").arg(self.build).arg("--detach");
+        command.arg(suite).arg("--build").arg(self.build).args(["--detach", "--key", key]);
         let (ended, lines) = self.collect(command, "submitted", limit).await?;
         let sweep = lines.first().and_then(sweep_of);
-        self.record(ended, Exchange::Submit { submission, sweep: sweep.clone() })?;
+        self.record(ended, Exchange::Submit { key: key.into(), sweep: sweep.clone() })?;
         Ok(sweep)
     }
 
@@ -78,7 +78,8 @@ impl Client<'_> {
         limit: Duration,
     ) -> Result<Option<Vec<Verdict>>> {
         command.arg(sweep);
-        let mut read = Read { sweep: sweep.into(), waits, through: self.through, seen: vec![], summary: None };
+        let mut read =
+            Read { sweep: sweep.into(), waits, through: self.through, seen: vec![], summary: None };
         let mut verdicts = Vec::new();
         let on_line = |mut line: Value| {
             if line["type"] == "summary" {
@@ -120,7 +121,14 @@ impl Client<'_> {
     }
 
     /// Replays the file that [`Client::fetch`] put in a directory.
-    pub async fn replay(&self, sweep: &str, run: u64, from: &Path, shrunk: bool, limit: Duration) -> Result<()> {
+    pub async fn replay(
+        &self,
+        sweep: &str,
+        run: u64,
+        from: &Path,
+        shrunk: bool,
+        limit: Duration,
+    ) -> Result<()> {
         let mut command = self.command("replay");
         command.arg(trace_path(from, run)).arg("--build").arg(self.build).args(shrunk.then_some("--shrunk"));
         let (ended, mut lines) = self.collect(command, "replay", limit).await?;
@@ -172,7 +180,8 @@ impl Client<'_> {
     ) -> Result<Ended> {
         let start = self.recorder.now();
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
-        let mut child = command.spawn().with_context(|| format!("cannot start {}", self.seedbed.display()))?;
+        let mut child =
+            command.spawn().with_context(|| format!("cannot start {}", self.seedbed.display()))?;
         let mut stdout = BufReader::new(child.stdout.take().expect("piped"));
         let mut stderr = child.stderr.take().expect("piped");
         let lines = async {

@@ -109,8 +109,8 @@ pub struct Operation {
 pub enum Exchange {
     /// `sweep --detach`.
     Submit {
-        /// Which submission this is a try of.
-        submission: u64,
+        /// The same for all tries of one submission.
+        key: String,
         /// The id that came back.
         sweep: Option<String>,
     },

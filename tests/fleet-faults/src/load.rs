@@ -68,10 +68,24 @@ pub struct Load<'a> {
 
 impl<'a> Load<'a> {
     /// Prepares to load the cluster that a `client.toml` names.
-    pub fn new(workload: &'a Workload, suite: &'a Suite, cluster: &'a Path, recorder: &'a Recorder) -> Result<Self> {
+    pub fn new(
+        workload: &'a Workload,
+        suite: &'a Suite,
+        cluster: &'a Path,
+        recorder: &'a Recorder,
+    ) -> Result<Self> {
         anyhow::ensure!(suite.planned() > 0, "the suite has no runs");
         let (submissions, sweeps, ended) = Default::default();
-        Ok(Self { workload, suite, cluster, recorder, scratch: tempfile::tempdir()?, submissions, sweeps, ended })
+        Ok(Self {
+            workload,
+            suite,
+            cluster,
+            recorder,
+            scratch: tempfile::tempdir()?,
+            submissions,
+            sweeps,
+            ended,
+        })
     }
 
     /// Submits sweeps until `enough` says so, given the runs submitted so far. Then lets them finish, and reads back
@@ -115,9 +129,13 @@ impl<'a> Load<'a> {
     async fn keep_submitting(&self, enough: impl Fn(u64) -> bool, mut rng: Rng) -> Result<()> {
         let client = self.client();
         while !enough(self.submissions.get() * self.suite.planned()) && !self.stalled() {
-            let submission = self.submissions.replace(self.submissions.get() + 1);
+            self.submissions.set(self.submissions.get() + 1);
+            // Not from the seed: a second recording on the same cluster must not repeat the first one's keys.
+            let key = format!("{:032x}", fastrand::u128(..));
+            // The first try is killed at any stage, or succeeds and is repeated all the same.
+            client.submit(&self.workload.suite, &key, Duration::from_millis(rng.u64(..600))).await?;
             let sweep = loop {
-                match client.submit(&self.workload.suite, submission, self.patience()).await? {
+                match client.submit(&self.workload.suite, &key, self.patience()).await? {
                     Some(sweep) => break sweep,
                     None if self.stalled() => return Ok(()),
                     None => sleep(RETRY_PAUSE).await,
@@ -232,13 +250,17 @@ fn batches(planned: u64) -> impl Iterator<Item = Range<u64>> {
     (0..planned).step_by(RUNS_PER_FETCH as usize).map(move |first| first..planned.min(first + RUNS_PER_FETCH))
 }
 
-async fn several_at_once<T>(items: impl IntoIterator<Item = T>, each: impl AsyncFn(T) -> Result<()>) -> Result<()> {
+async fn several_at_once<T>(
+    items: impl IntoIterator<Item = T>,
+    each: impl AsyncFn(T) -> Result<()>,
+) -> Result<()> {
     stream::iter(items.into_iter().map(Ok)).try_for_each_concurrent(COMMANDS_AT_ONCE, |item| each(item)).await
 }
 
 /// Writes one `client.toml` for each coordinator, in which all the others are at `nowhere`.
 fn confine(cluster: &Path, nowhere: &str, directory: &Path) -> Result<Vec<PathBuf>> {
-    let text = std::fs::read_to_string(cluster).with_context(|| format!("cannot read {}", cluster.display()))?;
+    let text =
+        std::fs::read_to_string(cluster).with_context(|| format!("cannot read {}", cluster.display()))?;
     let mut config: toml::Table = text.parse()?;
     let addresses = config.get("cluster").and_then(|cluster| cluster.get("coordinators")?.as_array());
     let addresses = addresses.context("the cluster's file lists no coordinators")?.clone();

@@ -18,7 +18,7 @@ pub struct Figures {
     sweeps: usize,
     verdicts: usize,
     failures: usize,
-    submissions_retried: usize,
+    submissions_cut_short: usize,
     reads_whole: usize,
     waits_killed: usize,
     coordinators_read_through: BTreeSet<usize>,
@@ -52,13 +52,15 @@ pub fn figures(history: &History) -> Figures {
     };
     for operation in &history.operations {
         match &operation.exchange {
-            Exchange::Submit { sweep, .. } => figures.submissions_retried += usize::from(sweep.is_none()),
+            Exchange::Submit { sweep, .. } => figures.submissions_cut_short += usize::from(sweep.is_none()),
             Exchange::List(_) => {}
             Exchange::Read(read) if read.summary.is_some() => {
                 figures.reads_whole += 1;
                 figures.coordinators_read_through.extend(read.through);
             }
-            Exchange::Read(read) => figures.waits_killed += usize::from(read.waits && operation.exit.is_none()),
+            Exchange::Read(read) => {
+                figures.waits_killed += usize::from(read.waits && operation.exit.is_none())
+            }
             Exchange::Fetch { files, .. } => {
                 figures.traces_fetched += files.iter().filter(|(_, checksum)| checksum.is_some()).count();
             }

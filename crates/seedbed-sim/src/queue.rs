@@ -8,9 +8,9 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-/// A bucket spans 2^17 ns, about 131 µs.
-const BUCKET_SHIFT: u32 = 17;
-const BUCKETS: usize = 8192;
+/// A bucket spans 2^18 ns, about a quarter of a millisecond.
+const BUCKET_SHIFT: u32 = 18;
+const BUCKETS: usize = 4096;
 const WORDS: usize = BUCKETS / 64;
 
 /// Something that is due. Entries are never removed early: a stale one is recognised by its id.
@@ -46,25 +46,24 @@ pub(crate) struct Queue {
     sorted: Vec<Due>,
     /// Entries beyond the calendar, or pushed into a bucket that had been reached already.
     others: BinaryHeap<Reverse<Due>>,
-    /// Each later bucket is a list through `links`. A head means something only while its bit is set.
-    heads: Vec<u32>,
+    /// The later buckets, in a ring, and a bit for each that holds anything.
+    buckets: Vec<Vec<Due>>,
     occupied: [u64; WORDS],
-    links: Vec<(Due, Option<u32>)>,
-    free: Vec<u32>,
+    /// Emptied buckets' memory. The latest is the likeliest to be in the cache.
+    spare: Vec<Vec<Due>>,
     len: usize,
 }
 
 impl Default for Queue {
     fn default() -> Self {
-        let (sorted, others, links, free) = Default::default();
+        let (sorted, others, spare) = Default::default();
         Self {
             reached: 0,
             sorted,
             others,
-            heads: vec![0; BUCKETS],
+            buckets: vec![Vec::new(); BUCKETS],
             occupied: [0; WORDS],
-            links,
-            free,
+            spare,
             len: 0,
         }
     }
@@ -84,18 +83,11 @@ impl Queue {
         }
         let bucket = number as usize % BUCKETS;
         let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
-        let link = (due, (*word & bit != 0).then_some(self.heads[bucket]));
-        *word |= bit;
-        self.heads[bucket] = match self.free.pop() {
-            Some(index) => {
-                self.links[index as usize] = link;
-                index
-            }
-            None => {
-                self.links.push(link);
-                self.links.len() as u32 - 1
-            }
-        };
+        if *word & bit == 0 {
+            *word |= bit;
+            self.buckets[bucket] = self.spare.pop().unwrap_or_default();
+        }
+        self.buckets[bucket].push(due);
     }
 
     /// Takes the first entry, if it is due before `limit`.
@@ -139,13 +131,8 @@ impl Queue {
         let bucket = number as usize % BUCKETS;
         self.reached = number;
         self.occupied[bucket / 64] &= !(1 << (bucket % 64));
-        let mut next = Some(self.heads[bucket]);
-        while let Some(index) = next {
-            let due;
-            (due, next) = self.links[index as usize];
-            self.sorted.push(due);
-            self.free.push(index);
-        }
+        let entries = std::mem::take(&mut self.buckets[bucket]);
+        self.spare.push(std::mem::replace(&mut self.sorted, entries));
         self.sorted.sort_unstable_by(|one, other| other.cmp(one));
     }
 }

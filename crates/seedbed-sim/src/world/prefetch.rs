@@ -1,7 +1,7 @@
 //! Asking the processor for the memory that the next few events will need. It changes no result.
 //!
 //! A datagram was last touched when it was sent, thousands of events ago, and so was its receiver. Reaching them
-//! is a chain of three loads, so each link of the chain is asked for one event earlier than the next.
+//! is a chain of three loads, so each link of the chain is asked for a few events before the next.
 
 use super::World;
 use crate::queue::Task;
@@ -15,7 +15,7 @@ impl World {
     pub(super) fn prefetch_upcoming(&self) {
         let upcoming = self.queue.upcoming();
         let task = |ahead: usize| upcoming.len().checked_sub(ahead).map(|index| upcoming[index].task);
-        match task(3) {
+        match task(6) {
             Some(Task::Arrive(slot)) => prefetch(self.network.flight(slot), usize::MAX),
             Some(Task::Timer(slot)) => prefetch(self.timers.slot(slot), usize::MAX),
             _ => {}
@@ -24,7 +24,7 @@ impl World {
             if let Task::Arrive(slot) = task(ahead)? { Some(self.network.flight(slot)) } else { None }
         };
         let receiver = |ahead| self.nodes.get(flight(ahead)?.datagram.to?.index());
-        if let Some((flight, receiver)) = flight(2).zip(receiver(2)) {
+        if let Some((flight, receiver)) = flight(3).zip(receiver(3)) {
             prefetch(flight.payload.as_slice(), usize::MAX);
             prefetch(receiver, usize::MAX);
         }

@@ -1,6 +1,7 @@
 //! Larkspur under the simulator: the stock scenarios, and scripts that force particular races.
 
 mod handshakes;
+mod kit;
 mod replies;
 mod restarts;
 

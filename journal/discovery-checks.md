@@ -76,7 +76,7 @@ identity depends only on the seed and the node's number, so those records have t
 
 ## What the hunt found
 
-We expected to spend most of the time on false alarms, and met none in the first 43,000 runs of the correct node (3 to
+We expected to spend most of the time on false alarms, and met none in the first 41,000 runs of the correct node (3 to
 50 nodes, all four strategies). The excuses had been derived from the node's declared timeouts before any run, which
 probably explains it. All 21 defects of the time were caught on the first try.
 

@@ -149,8 +149,7 @@ mod tests {
         for seed in 0..50 {
             let (mut dice, mut now) = (Dice::new(seed, "queue"), VirtualTime::ZERO);
             let (mut queue, mut heap) = (Queue::default(), BinaryHeap::new());
-            let mut delay =
-                |dice: &mut Dice| dice.spread(Duration::ZERO..secs(1 + seed)) * dice.below(2) as u32;
+            let delay = |dice: &mut Dice| dice.spread(Duration::ZERO..secs(1 + seed)) * dice.below(2) as u32;
             for _ in 0..5000 {
                 for _ in 0..dice.below(3) {
                     let due =

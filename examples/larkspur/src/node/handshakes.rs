@@ -18,6 +18,9 @@ use crate::wire::packet::{Auth, ChallengeData, Handshake, Header, Packet};
 use crate::wire::record::Record;
 use crate::{Defect, outgoing, shared};
 
+/// Bounds the work that a peer can cause with challenges to one request.
+const CHALLENGES_ANSWERED_MAX: usize = 4;
+
 /// A challenge that a request answered, and the datagram that did so.
 pub struct Answered {
     challenge: Vec<u8>,
@@ -80,9 +83,13 @@ impl Larkspur {
         let (peer, data) = (request.peer, packet.header_bytes);
         let label = Label::new(kind::Handshake).request(request.id.0);
         // A repeated challenge may mean that our answer was lost. If it was only slow, a different answer
-        // would leave us with keys that the peer never accepts.
-        if let Some(answered) = request.answered.as_ref().filter(|answered| answered.challenge == data) {
+        // would leave us with keys that the peer never accepts. And each new answer sends every other request
+        // again, which draws more challenges: copies of two, arriving in turn, would multiply without end.
+        if let Some(answered) = request.answered.iter().find(|answered| answered.challenge == data) {
             return cx.send(from, &answered.handshake, label);
+        }
+        if request.answered.len() == CHALLENGES_ANSWERED_MAX {
+            return;
         }
 
         let ephemeral = KeyPair::new(cx.random());
@@ -97,7 +104,7 @@ impl Larkspur {
         let handshake =
             Writer::new(&peer.id, &mut keys).seal(cx, auth, &request.message(&mut Vec::new())).to_vec();
         cx.send(from, &handshake, label);
-        request.answered = Some(Box::new(Answered { challenge: data.to_vec(), handshake }));
+        request.answered.push(Answered { challenge: data.to_vec(), handshake });
 
         let carried = request.id;
         self.sessions.get_or_begin(peer, cx.now()).install(keys, self.defects);

@@ -31,7 +31,7 @@ pub struct Request {
     /// The record that the request was addressed from.
     pub record: Record,
     pub origin: Origin,
-    pub answered: Option<Box<Answered>>,
+    pub answered: Vec<Answered>,
     query: Query,
     wire_id: [u8; 8],
     /// The sequence number that a PING states.
@@ -101,7 +101,7 @@ impl Larkspur {
             seq: self.seq_to_state(&record.id),
             record,
             origin,
-            answered: None,
+            answered: Vec::new(),
             query,
             wire_id,
             attempt: 1,

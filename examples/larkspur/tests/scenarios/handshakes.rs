@@ -2,8 +2,8 @@
 
 use crate::{quiet, race};
 use larkspur::Larkspur;
-use seedbed::discovery::Kit;
 use seedbed::discovery::kind::{Challenge, Handshake};
+use seedbed::discovery::{Event, Kit};
 use seedbed::prelude::*;
 
 fn crossed_handshakes(sim: &mut Sim<Larkspur>) -> Outcome {
@@ -46,3 +46,26 @@ fn retry_overtakes_handshake(sim: &mut Sim<Larkspur>) -> Outcome {
 
 race!(retry_overtakes_handshake, [], a_slow_handshake_is_still_accepted, a_slow_handshake_exposes_an_overwritten_challenge,
     "challenge-overwritten" => "valid-handshake-accepted");
+
+/// Fresh answers to copies of two challenges once fed each other, and buried a pair of nodes in datagrams.
+#[seedbed::test(seeds = 20, faults = [], params(defect = "none"))]
+fn a_challenge_that_returns_after_another_gets_its_first_answer(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", node), sim.start("bob", node));
+    let [first, repeat, other] = [(); 3].map(|()| sim.hold(packet!(Challenge).from(bob).first(1)));
+    sim.drop(packet!(Handshake));
+
+    sim.ping(ada, bob);
+    sim.wait(repeat.caught(1)).within(secs(1))?;
+    sim.restart(bob);
+    sim.wait(other.caught(1)).within(secs(1))?;
+    sim.release(first);
+    sim.release(other);
+    sim.run_for(millis(1))?;
+
+    sim.release(repeat);
+    sim.never("a third answer is made", event!(Event::Encrypted { .. }).on(ada))
+        .witnessed_by(sent!(Handshake))
+        .during(millis(10))
+}

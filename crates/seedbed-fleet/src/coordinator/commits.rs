@@ -13,8 +13,8 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::ledger::{Answer, Command, Ledger, LedgerError};
 
-/// One being synced and one being replicated. More only make the batches smaller.
-const WRITES_IN_FLIGHT: usize = 2;
+/// One for each stage of a write: syncing here, sending, syncing at the followers, and applying.
+const WRITES_IN_FLIGHT: usize = 4;
 const BATCH_BYTES: usize = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 

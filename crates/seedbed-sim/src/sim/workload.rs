@@ -38,6 +38,7 @@ impl<L: Launch> Sim<L> {
 
     /// Says what prompts mean. Without a prompter they do nothing.
     pub fn prompter(&mut self, prompter: impl Prompter<L>) {
+        self.world.has_prompter = true;
         self.prompting.prompter = Some(Box::new(prompter));
     }
 

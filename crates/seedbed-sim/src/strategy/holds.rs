@@ -12,7 +12,6 @@ pub(super) enum Awaited {
     Anything,
     Packet(Kind),
     Timer,
-    Boot,
 }
 
 #[derive(Clone, Copy)]
@@ -21,6 +20,8 @@ pub(super) struct Hold {
     /// The node whose events are counted.
     pub node: NodeId,
     pub peer: NodeId,
+    /// Whether counting starts only once the node has booted again.
+    pub after_boot: bool,
     pub awaited: Awaited,
     pub count: u64,
 }
@@ -55,14 +56,15 @@ impl Holds {
                     datagram.from == hold.peer && datagram.label.kind == kind
                 }
                 (Cue::Timer(_, peer), Awaited::Anything | Awaited::Timer) => peer == Some(hold.peer),
-                (Cue::Boot, Awaited::Boot) => true,
                 _ => false,
             };
-            hold.count -= u64::from(counts);
-            if hold.count == 0 {
+            hold.count -= u64::from(counts && !hold.after_boot);
+            hold.after_boot &= !matches!(handled.cue, Cue::Boot);
+            let over = hold.count == 0 && !hold.after_boot;
+            if over {
                 moves.push(Move::Release(hold.datagram));
             }
-            hold.count > 0 && world.network.is_held(hold.datagram)
+            !over && world.network.is_held(hold.datagram)
         });
     }
 }

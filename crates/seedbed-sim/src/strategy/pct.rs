@@ -53,7 +53,14 @@ impl Strategy for Pct {
         if world.allowance.faults.contains(Faults::REORDER) && self.at_change_point(from, to) {
             let (node, peer) = if self.dice.chance(1, 2) { (to, from) } else { (from, to) };
             let count = 1 + self.dice.below(CHANGE_POINTS_MAX);
-            let hold = Hold { datagram: flight.id, node, peer, awaited: Awaited::Anything, count };
+            let hold = Hold {
+                datagram: flight.id,
+                node,
+                peer,
+                after_boot: false,
+                awaited: Awaited::Anything,
+                count,
+            };
             moves.push(self.holds.add(hold, Fate::Arrive, world));
         }
     }

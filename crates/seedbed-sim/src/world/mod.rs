@@ -55,6 +55,7 @@ pub(crate) struct World {
     pub conclusion: Option<Conclusion>,
     /// Whether the latest input was a stand-in for another event.
     pub standing_in: bool,
+    pub has_prompter: bool,
     queue: Queue,
     /// Inputs of nodes that have just resumed, in the order in which they fell due.
     resumed: VecDeque<lives::Deferred>,
@@ -88,6 +89,7 @@ impl World {
             applied: Vec::new(),
             conclusion: None,
             standing_in: false,
+            has_prompter: false,
             queue: Queue::default(),
             resumed: VecDeque::new(),
             steps: steps::Steps::default(),

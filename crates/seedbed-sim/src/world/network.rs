@@ -124,10 +124,11 @@ impl World {
         let mut moves = self.consult(|strategy, world, moves| {
             strategy.on_send(world, world.network.flight(slot), cause, moves)
         });
-        let mut placed = false;
+        // A datagram meets the first fate that applies, and has at most one copy.
+        let (mut placed, mut copied) = (false, false);
         for chosen in moves.drain(..) {
             match chosen {
-                Move::Fate(fate @ Fate::Duplicate(_)) => _ = self.decide(slot, to, fate),
+                Move::Fate(fate @ Fate::Duplicate(_)) => copied = copied || self.decide(slot, to, fate),
                 Move::Fate(fate) => placed = placed || self.decide(slot, to, fate),
                 other => self.make_move(other, cause),
             }

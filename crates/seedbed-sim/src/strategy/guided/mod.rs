@@ -1,0 +1,172 @@
+//! `guided`: many small experiments at once, each aimed by what its nodes are doing.
+//!
+//! Races involve few nodes, so the network is dealt into *bouts*: a cast of two to four nodes that
+//! are prompted to talk to each other for a few seconds, under a [`Temper`] of their own. Each bout
+//! is an independent draw, so one run tries hundreds of mixes of faults and pays for joining the
+//! network once. Afterwards the cast rests and is then probed, which lets a liveness check see
+//! lasting damage long before the calm tail.
+
+mod odds;
+mod temper;
+mod tricks;
+
+use super::holds::Holds;
+use super::{Move, Strategy};
+use crate::world::{Cue, Flight, Handled, World};
+use crate::{Dice, Faults};
+use seedbed_format::schedule::Fate;
+use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
+use seedbed_node::millis;
+use std::time::Duration;
+use temper::Temper;
+use tricks::{Scene, Tricks};
+
+/// How often free nodes are dealt into bouts.
+const TICK: Duration = millis(50);
+
+struct Bout {
+    cast: Vec<NodeId>,
+    temper: Temper,
+    end: VirtualTime,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Player {
+    /// Its latest bout, which may be over.
+    bout: Option<usize>,
+    free_at: VirtualTime,
+    last_peer: Option<NodeId>,
+}
+
+pub(super) struct Guided {
+    dice: Dice,
+    holds: Holds,
+    bouts: Vec<Bout>,
+    players: Vec<Player>,
+    /// The kinds of packet seen so far.
+    kinds: Vec<Kind>,
+}
+
+fn share(whole: Duration, thousandths: u64) -> Duration {
+    whole * thousandths as u32 / 1000
+}
+
+fn can_prompt(world: &World) -> bool {
+    world.has_prompter && world.allowance.faults.contains(Faults::PROMPT)
+}
+
+impl Guided {
+    pub fn new(dice: Dice) -> Self {
+        Self { dice, holds: Holds::default(), bouts: Vec::new(), players: Vec::new(), kinds: Vec::new() }
+    }
+
+    fn bout_of(&self, node: NodeId, now: VirtualTime) -> Option<usize> {
+        self.players[node.index()].bout.filter(|&bout| now < self.bouts[bout].end)
+    }
+
+    fn tricks<'a>(&'a mut self, bout: usize, world: &'a World, moves: &'a mut Vec<Move>) -> Tricks<'a> {
+        let Bout { cast, temper, .. } = &mut self.bouts[bout];
+        Tricks {
+            world,
+            moves,
+            cast,
+            temper,
+            dice: &mut self.dice,
+            holds: &mut self.holds,
+            kinds: &self.kinds,
+        }
+    }
+
+    fn start_bout(&mut self, cast: Vec<NodeId>, world: &World, moves: &mut Vec<Move>) -> usize {
+        let longest = world.allowance.longest;
+        // Without prompts a bout has only the traffic that comes by, so it takes all of it and never rests.
+        let temper = Temper::draw(&mut self.dice, longest, !can_prompt(world));
+        let typical_rest = share(longest, odds::REST);
+        let rest = if can_prompt(world) {
+            self.dice.spread(typical_rest / 4..typical_rest * 4)
+        } else {
+            Duration::ZERO
+        };
+        let (bout, end) = (self.bouts.len(), world.now + temper.length);
+        for node in &cast {
+            let player = &mut self.players[node.index()];
+            (player.bout, player.free_at) = (Some(bout), end + rest);
+        }
+        self.bouts.push(Bout { cast, temper, end });
+        if can_prompt(world) {
+            self.tricks(bout, world, moves).open();
+        }
+        bout
+    }
+
+    /// Deals the free nodes into casts. Often a node meets the peer that it last wrote to.
+    fn deal(&mut self, world: &World, moves: &mut Vec<Move>) {
+        let nodes = (0..world.nodes.len() as u32).map(NodeId);
+        let mut free: Vec<_> = nodes
+            .filter(|&node| self.players[node.index()].free_at <= world.now && world.is_running(node))
+            .collect();
+        self.dice.shuffle(&mut free);
+        while let (Some(lead), false) = (free.pop(), free.is_empty()) {
+            let acquaintance =
+                self.players[lead.index()].last_peer.filter(|_| self.dice.chance(odds::ACQUAINTED, 1000));
+            if let Some(place) = free.iter().position(|&node| Some(node) == acquaintance) {
+                let last = free.len() - 1;
+                free.swap(place, last);
+            }
+            let others = if self.dice.chance(odds::CROWDED, 1000) {
+                2 + usize::from(self.dice.chance(1, 3))
+            } else {
+                1
+            };
+            let mut cast = free.split_off(free.len().saturating_sub(others));
+            cast.push(lead);
+            self.start_bout(cast, world, moves);
+        }
+    }
+}
+
+impl Strategy for Guided {
+    fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>) {
+        if world.allowance.faults.is_empty() {
+            return;
+        }
+        let (from, Some(to), kind) = (flight.datagram.from, flight.datagram.to, flight.datagram.label.kind)
+        else {
+            return;
+        };
+        self.players.resize(world.nodes.len(), Player::default());
+        self.players[from.index()].last_peer = Some(to);
+        let kind = self.kinds.iter().position(|&seen| seen == kind).unwrap_or_else(|| {
+            self.kinds.push(kind);
+            self.kinds.len() - 1
+        });
+        let bout = match [from, to].map(|node| self.bout_of(node, world.now)) {
+            [Some(one), Some(other)] if one == other => Some(one),
+            [None, None] if !can_prompt(world) => Some(self.start_bout(vec![from, to], world, moves)),
+            [Some(bout), _] if self.bouts[bout].temper.shunning => return moves.push(Move::Fate(Fate::Drop)),
+            bouts => bouts.into_iter().flatten().find(|&bout| self.bouts[bout].temper.wide),
+        };
+        if let Some(bout) = bout {
+            self.tricks(bout, world, moves).on_send(Scene { id: flight.id, cause, from, to }, kind);
+        }
+    }
+
+    fn after(&mut self, world: &World, handled: &Handled<'_>, moves: &mut Vec<Move>) {
+        self.holds.after(world, handled, moves);
+        let unsynced = world.nodes[handled.node.index()].disk.has_unsynced();
+        if (unsynced || !matches!(handled.cue, Cue::Datagram(_)))
+            && handled.node.index() < self.players.len()
+            && let Some(bout) = self.bout_of(handled.node, world.now)
+        {
+            self.tricks(bout, world, moves).after(handled, unsynced);
+        }
+    }
+
+    fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
+        moves.push(Move::Wake(world.now + TICK));
+        if can_prompt(world) {
+            self.players.resize(world.nodes.len(), Player::default());
+            self.deal(world, moves);
+        }
+    }
+}

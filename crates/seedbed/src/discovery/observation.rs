@@ -53,6 +53,16 @@ pub(super) enum Observation<'a> {
         to: NodeId,
         lost: bool,
     },
+    /// A datagram is held back. How late it will be is not known until it is `Released`.
+    Held {
+        from: NodeId,
+        to: NodeId,
+    },
+    /// A held datagram arrived or was lost.
+    Released {
+        from: NodeId,
+        to: NodeId,
+    },
     Emitted {
         node: NodeId,
         event: &'a Event,

@@ -1,37 +1,39 @@
 //! The monitor that turns the simulator's events into observations for the stock checks, and reports what they find.
 //!
-//! This is where "disturbed" is defined for a datagram: lost, duplicated, held, or slower than the base latency can
-//! be. A latency within that range is no excuse, even when a schedule dictates it.
+//! This is where "disturbed" is defined for a datagram: lost, duplicated, still held, or slower than the base
+//! latency can be. A latency within that range is no excuse, even when a hold or a schedule dictates it.
 
 use super::checks::Check;
 use super::findings::Violation;
 use super::judge::Judge;
 use super::kit::Shared;
 use super::observation::{Datagram, Observation};
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use seedbed_format::Failure;
 use seedbed_node::discovery::Event;
 use seedbed_node::micros;
 use seedbed_sim::{Coverage, EventId, Happening, Loss, Monitor, NodeId, Review, Seen};
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 /// A link that keeps order may add a few nanoseconds to a base latency.
 const QUEUEING: Duration = micros(1);
 
+/// What a fault has made of a datagram in flight.
+#[derive(Clone, Copy, PartialEq)]
+enum Mark {
+    Copy,
+    Held,
+}
+
 pub(super) struct Observer {
     shared: Shared,
-    /// The duplicates in flight.
-    copies: FxHashSet<EventId>,
+    marks: FxHashMap<EventId, Mark>,
 }
 
 impl Observer {
     pub fn new(shared: Shared) -> Observer {
-        Observer { shared, copies: FxHashSet::default() }
-    }
-
-    /// Whether a datagram whose flight has ended was a duplicate.
-    fn landed(copies: &mut FxHashSet<EventId>, id: EventId) -> bool {
-        !copies.is_empty() && copies.remove(&id)
+        Observer { shared, marks: FxHashMap::default() }
     }
 }
 
@@ -43,7 +45,7 @@ impl Monitor<Event> for Observer {
         judge.world.now = now;
         match seen.what {
             Happening::Lost(datagram, loss) => {
-                Observer::landed(&mut self.copies, seen.id);
+                land(judge, datagram, self.marks.remove(&seen.id));
                 // A datagram for an address that its node has left never was on the link.
                 if loss != Loss::Unreachable {
                     disturb(judge, datagram, loss != Loss::Down);
@@ -58,7 +60,9 @@ impl Monitor<Event> for Observer {
                 }
             }
             Happening::Delivered(datagram, payload) => {
-                let again = Observer::landed(&mut self.copies, seen.id);
+                let mark = if self.marks.is_empty() { None } else { self.marks.remove(&seen.id) };
+                land(judge, datagram, mark);
+                let again = mark == Some(Mark::Copy);
                 if again || is_slow(now - datagram.sent) {
                     disturb(judge, datagram, false);
                 }
@@ -67,8 +71,15 @@ impl Monitor<Event> for Observer {
                     judge.see(Observation::Delivered { datagram, again });
                 }
             }
-            Happening::Duplicated(_) => _ = self.copies.insert(seen.id),
-            Happening::Held(datagram) => disturb(judge, datagram, false),
+            Happening::Duplicated(_) => _ = self.marks.insert(seen.id, Mark::Copy),
+            Happening::Held(datagram) => {
+                if let Entry::Vacant(unmarked) = self.marks.entry(seen.id)
+                    && let Some(Datagram { from, to, .. }) = between_members(judge, datagram, &[])
+                {
+                    unmarked.insert(Mark::Held);
+                    judge.see(Observation::Held { from, to });
+                }
+            }
             Happening::Delayed(datagram, latency) if is_slow(latency) => disturb(judge, datagram, false),
             Happening::Timer(_) | Happening::Synced | Happening::Commanded => judge.world.handling = None,
             Happening::Booted(addr) => {
@@ -109,6 +120,13 @@ fn between_members<'a>(
     let (from, to, label) = (datagram.from, datagram.to?, &datagram.label);
     judge.world.member(from).and(judge.world.member(to))?;
     Some(Datagram { from, to, label, payload, sent_at: datagram.sent })
+}
+
+#[inline]
+fn land(judge: &mut Judge, datagram: &seedbed_sim::Datagram, mark: Option<Mark>) {
+    if let (Some(Mark::Held), Some(to)) = (mark, datagram.to) {
+        judge.see(Observation::Released { from: datagram.from, to });
+    }
 }
 
 fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, lost: bool) {

@@ -216,6 +216,14 @@ impl Story {
         self.chat(from, to).see(Observation::Disturbed { from, to, lost: false })
     }
 
+    pub fn hold(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+        self.chat(from, to).see(Observation::Held { from, to })
+    }
+
+    pub fn release(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+        self.see(Observation::Released { from, to })
+    }
+
     /// `to` challenges `from`, whose answer is left in flight.
     pub fn handshake(&mut self, from: NodeId, to: NodeId) -> Packet {
         let bytes = self.serial().to_be_bytes();

@@ -88,6 +88,13 @@ mod tests {
     }
 
     #[test]
+    fn a_hold_excuses_it_only_while_it_lasts() {
+        failure_between(|story| story.hold(ADA, BOB).hold(BOB, ADA), |story| story.release(ADA, BOB))
+            .undecided();
+        failure_between(|story| story.hold(ADA, BOB), |story| story.release(ADA, BOB)).fails(FAILED);
+    }
+
+    #[test]
     fn one_loss_is_no_excuse_but_two_are() {
         failure_between(nothing, |story| story.lose(BOB, ADA)).fails(FAILED);
         failure_between(|story| story.lose(ADA, BOB), |story| story.lose(BOB, ADA)).undecided();

@@ -18,11 +18,31 @@ struct Link {
 #[derive(Default)]
 pub(super) struct Links {
     links: FxHashMap<(NodeId, NodeId), Link>,
+    /// How many datagrams are held on each link that holds any.
+    holding: FxHashMap<(NodeId, NodeId), u32>,
     /// For each node, the last time that any of its links was.
     latest: PerNode<Option<VirtualTime>>,
 }
 
+fn ends(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
+    (one.min(other), one.max(other))
+}
+
 impl Links {
+    pub fn is_holding(&self, one: NodeId, other: NodeId) -> bool {
+        self.holding.contains_key(&ends(one, other))
+    }
+
+    pub fn hold(&mut self, one: NodeId, other: NodeId) {
+        *self.holding.entry(ends(one, other)).or_default() += 1;
+    }
+
+    pub fn release(&mut self, one: NodeId, other: NodeId) {
+        if let Some(count @ 2..) = self.holding.remove(&ends(one, other)) {
+            self.holding.insert(ends(one, other), count - 1);
+        }
+    }
+
     /// Whether the faults from `start` on were more than this many losses, at most one.
     pub fn faulted_since(
         &self,
@@ -33,13 +53,13 @@ impl Links {
     ) -> bool {
         let faulted = |link: &Link| link.faulted_at.max(link.lost_at[losses_survived]) >= Some(start);
         self.latest.get(one).is_some_and(|&latest| latest >= Some(start))
-            && self.links.get(&(one.min(other), one.max(other))).is_some_and(faulted)
+            && self.links.get(&ends(one, other)).is_some_and(faulted)
     }
 
     pub fn disturb(&mut self, one: NodeId, other: NodeId, lost: bool, now: VirtualTime) {
         *self.latest.get_mut(one) = Some(now);
         *self.latest.get_mut(other) = Some(now);
-        let link = self.links.entry((one.min(other), one.max(other))).or_default();
+        let link = self.links.entry(ends(one, other)).or_default();
         if lost {
             link.lost_at = [Some(now), link.lost_at[0]];
         } else {

@@ -113,6 +113,7 @@ impl World {
         let window = start - ends[0].profile.settling.max(ends[1].profile.settling);
         let losses_survived = ends.iter().all(|end| end.profile.survives_one_loss).into();
         ends.iter().all(|end| end.is_steady_since(start) && end.resumed_at < Some(window))
+            && !self.links.is_holding(one, other)
             && !self.links.faulted_since(one, other, window, losses_survived)
     }
 
@@ -134,6 +135,8 @@ impl World {
             Observation::Sent(datagram) => self.sent(datagram),
             Observation::Delivered { datagram, .. } => self.delivered(datagram),
             Observation::Disturbed { from, to, lost } => self.links.disturb(from, to, lost, now),
+            Observation::Held { from, to } => self.links.hold(from, to),
+            Observation::Released { from, to } => self.links.release(from, to),
             Observation::Emitted { node, event } => self.emitted(node, event),
             Observation::RequestOver { node, request, reply } => self[node].credit_lookup(request, reply),
             Observation::Transmitted { .. } | Observation::LookupOver { .. } | Observation::Woken { .. } => {}

@@ -1,4 +1,12 @@
 //! Sweeps seedbed runs over many machines, with one durable verdict each.
+//!
+//! A [`client`] submits a build and a plan to the leading [`coordinator`], which stores them in the
+//! replicated [`ledger`]. Its [`dispatch`]er leases runs to each [`worker`], which gets the build from its
+//! peers ([`builds`]), executes it in a [`sandbox`] and reports. A verdict exists once the ledger has it.
+//! Everything else, leases included, may be lost at any moment and costs only time.
+//!
+//! The processes find and trust each other through [`config`], and speak [`protocol`] over [`wire`].
+//! [`local`] starts them all on one machine.
 
 pub mod builds;
 pub mod client;

@@ -90,7 +90,8 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
             let (id, notice) = self.notices.recv().await.expect("the watchers live as long as the link");
             let current = self.session.as_ref().is_some_and(|(leader, _)| *leader == id);
             match notice {
-                Notice::Leading { term, outbox } if term >= self.term => {
+                // Without a session any term will do: a cluster restored from backups starts at an old one.
+                Notice::Leading { term, outbox } if term > self.term || self.session.is_none() => {
                     self.term = term;
                     self.session = Some((id, outbox));
                     self.obstacles.insert(id, "leads, but has not answered".to_owned());

@@ -2,5 +2,6 @@
 
 mod clients;
 mod fixture;
+mod leaders;
 mod trust;
 mod workers;

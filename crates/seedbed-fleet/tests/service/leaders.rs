@@ -1,0 +1,51 @@
+//! How a link chooses among coordinators that claim to lead. The test plays the coordinators.
+
+use seedbed_fleet::config::CoordinatorConfig;
+use seedbed_fleet::wire::{Connection, CoordinatorId, LeaderEvent, LeaderLink, Service, Standing, WireError};
+
+use crate::fixture::{Cluster, story};
+
+type Link = LeaderLink<String, String>;
+
+/// Takes the link's call at coordinator `id`, and claims to lead in `term`.
+async fn lead(cluster: &Cluster, id: CoordinatorId, term: u64) -> Connection {
+    let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
+    let mut connection = endpoint.listen(config.listen).unwrap().accept().await.connection;
+    connection.send(&Standing::Leading { term }).await.unwrap();
+    connection
+}
+
+#[test]
+fn a_link_leaves_a_paused_leader_for_a_later_one_and_never_for_an_earlier() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let mut link = Link::new(&cluster.submitter(), Service::Sweeps);
+        let mut paused = lead(&cluster, 1, 5).await;
+        assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
+        let mut successor = lead(&cluster, 2, 6).await;
+        assert!(matches!(link.next().await, LeaderEvent::Connected(2)));
+
+        let _it_may_have_been_hung_up_on = paused.send(&"stale").await;
+        let mut deposed = lead(&cluster, 3, 4).await;
+        let fresh_news = async {
+            assert!(matches!(deposed.recv::<String>().await, Err(WireError::Closed | WireError::Io(_))));
+            successor.send(&"fresh").await.unwrap();
+        };
+        let (event, ()) = tokio::join!(link.next(), fresh_news);
+        assert!(matches!(&event, LeaderEvent::Message(text) if text == "fresh"), "{event:?}");
+    });
+}
+
+#[test]
+fn a_link_finds_a_cluster_that_was_restored_to_an_earlier_term() {
+    story(async {
+        let cluster = Cluster::configure(1);
+        let mut link = Link::new(&cluster.submitter(), Service::Sweeps);
+        let before = lead(&cluster, 1, 9).await;
+        assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
+        drop(before);
+        assert!(matches!(link.next().await, LeaderEvent::Lost));
+        let _restored = lead(&cluster, 1, 2).await;
+        assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
+    });
+}

@@ -1,5 +1,6 @@
 //! Larkspur under the simulator: the stock scenarios, and scripts that force particular races.
 
+mod defects;
 mod handshakes;
 mod kit;
 mod replies;

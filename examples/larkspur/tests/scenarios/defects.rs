@@ -1,0 +1,45 @@
+//! The stock scenario finds each defect by search, through the stock check that should see it.
+//!
+//! A test stops at its first failing seed, and is green only once that failure has been replayed and shrunk.
+
+use crate::stock;
+use larkspur::Larkspur;
+use seedbed::discovery::Network;
+use seedbed::prelude::*;
+
+macro_rules! caught {
+    ($($test:ident: $defect:literal => $check:literal,)*) => {$(
+        #[seedbed::test(
+            seeds = 2000,
+            params(nodes = 20, defect = $defect, checks = $check, ..Network::STOCK.parameters()),
+            fails = $check
+        )]
+        fn $test(sim: &mut Sim<Larkspur>) -> Outcome {
+            stock(sim)
+        }
+    )*};
+}
+
+caught! {
+    crossed_handshake_keys: "crossed-handshake-keys" => "undisturbed-request-succeeds",
+    challenge_not_resent: "challenge-not-resent" => "undisturbed-request-succeeds",
+    handshake_state_stuck: "handshake-state-stuck" => "undisturbed-request-succeeds",
+    parallel_openers: "parallel-openers" => "undisturbed-request-succeeds",
+    zero_total_hang: "zero-total-hang" => "undisturbed-request-succeeds",
+    record_refresh_bans_peer: "record-refresh-bans-peer" => "undisturbed-request-succeeds",
+    challenge_overwritten: "challenge-overwritten" => "valid-handshake-accepted",
+    bad_handshake_burns_challenge: "bad-handshake-burns-challenge" => "valid-handshake-accepted",
+    moved_peer_ignored: "moved-peer-ignored" => "valid-handshake-accepted",
+    first_part_only: "first-part-only" => "reply-whole",
+    duplicate_part_counted: "duplicate-part-counted" => "reply-whole",
+    parts_mixed_across_restart: "parts-mixed-across-restart" => "reply-whole",
+    part_cap_too_low: "part-cap-too-low" => "reply-whole",
+    request_id_reused: "request-id-reused" => "reply-matches-request",
+    reply_at_deadline: "reply-at-deadline" => "request-ends-once",
+    request_stranded: "request-stranded" => "request-ends-once",
+    seq_reset_on_restart: "seq-reset-on-restart" => "record-monotonic",
+    hearsay_overwrites_record: "hearsay-overwrites-record" => "record-monotonic",
+    challenge_repeated_after_restart: "challenge-repeated-after-restart" => "nonce-unique",
+    oversize_reply: "oversize-reply" => "datagram-fits",
+    pong_wrong_seq: "pong-wrong-seq" => "recovers",
+}

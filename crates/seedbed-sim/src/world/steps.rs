@@ -37,10 +37,15 @@ pub(super) struct Steps {
 }
 
 impl World {
-    pub fn add_step(&mut self, step: Step, origin: Origin) {
+    pub fn add_step(&mut self, mut step: Step, origin: Origin) {
         let index = self.steps.waiting.len() as u32;
         match step.when {
-            Trigger::At(time) => self.schedule(time.max(self.now), step.id, Task::Step(index)),
+            Trigger::At(time) => {
+                // A replay queues the step from the start, so it must not fall among events already handled.
+                let time = time.max(VirtualTime(self.now.0 + 1));
+                step.when = Trigger::At(time);
+                self.schedule(time, step.id, Task::Step(index));
+            }
             Trigger::InPlaceOf { event, at } => self.schedule(at, event, Task::Step(index)),
             Trigger::After { event, .. } => self.steps.by_event.entry(event).or_default().push(index),
         }

@@ -1,30 +1,21 @@
-//! A tokio node's descriptors, and the system calls on them: one `epoll`, its wakers, UDP sockets.
+//! A tokio node's descriptors: one poller, its wakers, and UDP sockets.
 //!
-//! Readiness is edge-triggered, as mio asks for. A socket is always writable. The unsafe functions
-//! here all require that their arguments be valid for the system call that they stand for.
+//! Readiness is edge-triggered, as mio asks for. A socket is always writable.
 
 use std::ffi::c_int;
 use std::net::SocketAddr;
-use std::time::Duration;
 
-use libc::{EPOLLIN, EPOLLOUT, socklen_t};
-use seedbed_node::{Label, Transport};
-use syscalls::Sysno;
+use libc::{EPOLLIN, EPOLLOUT};
 
-use super::address;
-use super::machine::Machine;
 use super::socket::Socket;
-use crate::seal::fault::refuse;
-use crate::seal::system::{Answer, buffer};
+use crate::seal::system::Answer;
 
 /// No real descriptor is this high, so a call that slips past the seal touches no real file.
-const FIRST: c_int = 1 << 24;
+pub(super) const FIRST: c_int = 1 << 24;
 const FIRST_EPHEMERAL_PORT: u16 = 49152;
-const PAYLOAD_MAX: usize = 65_507;
-const SOCKET_BUFFER: c_int = 212_992;
 
 #[derive(Clone, Copy, PartialEq)]
-enum Target {
+pub(super) enum Target {
     /// The poller, or a pipe of tokio's signal driver, on which nothing ever happens.
     Inert,
     Waker,
@@ -33,12 +24,12 @@ enum Target {
 }
 
 #[derive(Clone, Copy)]
-struct Descriptor {
-    target: Target,
+pub(super) struct Descriptor {
+    pub(super) target: Target,
     /// What the poller calls it, if it is registered.
     token: Option<u64>,
     /// Edges that the poller has not reported yet.
-    ready: c_int,
+    pub(super) ready: c_int,
 }
 
 #[derive(Default)]
@@ -56,25 +47,30 @@ fn occupy<T>(places: &mut Vec<Option<T>>, value: T) -> usize {
 }
 
 impl Descriptors {
-    fn open(&mut self, target: Target) -> usize {
+    pub(super) fn open(&mut self, target: Target) -> usize {
         FIRST as usize + occupy(&mut self.open, Descriptor { target, token: None, ready: 0 })
     }
 
+    pub(super) fn open_socket(&mut self, socket: Socket) -> usize {
+        let index = occupy(&mut self.sockets, socket);
+        self.open(Target::Socket(index))
+    }
+
     #[inline]
-    fn get(&mut self, number: usize) -> Result<&mut Descriptor, c_int> {
+    pub(super) fn get(&mut self, number: usize) -> Result<&mut Descriptor, c_int> {
         let index = (number as c_int).wrapping_sub(FIRST) as usize;
         self.open.get_mut(index).and_then(Option::as_mut).ok_or(libc::EBADF)
     }
 
     #[inline]
-    fn socket(&mut self, number: usize) -> Result<&mut Socket, c_int> {
+    pub(super) fn socket(&mut self, number: usize) -> Result<&mut Socket, c_int> {
         match self.get(number)?.target {
             Target::Socket(index) => self.sockets[index].as_mut().ok_or(libc::EBADF),
             _ => Err(libc::ENOTSOCK),
         }
     }
 
-    fn close(&mut self, number: usize) -> Answer {
+    pub(super) fn close(&mut self, number: usize) -> Answer {
         let target = self.get(number)?.target;
         self.open[(number as c_int - FIRST) as usize] = None;
         if let Target::Socket(index) = target
@@ -86,7 +82,7 @@ impl Descriptors {
     }
 
     /// Binds to a port. A node has one IP address, so the one asked for does not matter.
-    fn bind(&mut self, number: usize, mut local: SocketAddr) -> Result<SocketAddr, c_int> {
+    pub(super) fn bind(&mut self, number: usize, mut local: SocketAddr) -> Result<SocketAddr, c_int> {
         let is_free = |port| {
             let mut bound = self.sockets.iter().flatten().filter_map(|socket| socket.local);
             bound.all(|other| other.port() != port || other.is_ipv6() != local.is_ipv6())
@@ -99,7 +95,7 @@ impl Descriptors {
     }
 
     #[inline]
-    fn bind_if_unbound(&mut self, number: usize) -> Result<SocketAddr, c_int> {
+    pub(super) fn bind_if_unbound(&mut self, number: usize) -> Result<SocketAddr, c_int> {
         let socket = self.socket(number)?;
         let (local, unspecified) = (socket.local, socket.unspecified());
         local.map_or_else(|| self.bind(number, unspecified), Ok)
@@ -129,7 +125,7 @@ impl Descriptors {
         self.sockets.iter_mut().flatten().for_each(Socket::keep_unread);
     }
 
-    fn register(&mut self, number: usize, token: Option<u64>) -> Answer {
+    pub(super) fn register(&mut self, number: usize, token: Option<u64>) -> Answer {
         let ready = self.socket(number).map_or(0, |socket| EPOLLOUT | socket.peek().map_or(0, |_| EPOLLIN));
         let descriptor = self.get(number)?;
         (descriptor.token, descriptor.ready) = (token, descriptor.ready | ready);
@@ -137,230 +133,11 @@ impl Descriptors {
     }
 
     #[inline]
-    fn take_edges(&mut self, events: &mut [libc::epoll_event]) -> usize {
+    pub(super) fn take_edges(&mut self, events: &mut [libc::epoll_event]) -> usize {
         let edges = self.open.iter_mut().flatten().filter(|each| each.ready != 0).filter_map(|descriptor| {
             let token = descriptor.token?;
             Some(libc::epoll_event { events: std::mem::take(&mut descriptor.ready) as u32, u64: token })
         });
         events.iter_mut().zip(edges).map(|(place, edge)| *place = edge).count()
     }
-}
-
-/// Answers a system call that makes or uses one of the running node's descriptors.
-///
-/// # Safety
-/// See the module's contract.
-pub(super) unsafe fn call(number: Sysno, arguments: [usize; 6]) -> Option<Answer> {
-    use Sysno::*;
-    let machine = Machine::current();
-    let [a, b, c, d, e, f] = arguments;
-    let create = |target| Ok(machine.descriptors.borrow_mut().open(target));
-    // SAFETY: the caller's promise.
-    unsafe {
-        Some(match number {
-            epoll_create1 => create(Target::Inert),
-            eventfd2 => create(Target::Waker),
-            socketpair => create(Target::Inert).and_then(|one| {
-                *(d as *mut [c_int; 2]) = [one as c_int, create(Target::Inert)? as c_int];
-                Ok(0)
-            }),
-            socket
-                if matches!(a as c_int, libc::AF_INET | libc::AF_INET6)
-                    && b as c_int & 15 == libc::SOCK_DGRAM =>
-            {
-                let new = Socket::new(a as c_int == libc::AF_INET6, b as c_int & libc::SOCK_NONBLOCK == 0);
-                let index = occupy(&mut machine.descriptors.borrow_mut().sockets, new);
-                create(Target::Socket(index))
-            }
-            _ if (a as c_int) < FIRST => return None,
-            epoll_wait | epoll_pwait => Ok(poll_edges(machine, buffer(b, c as c_int as usize), d as c_int)),
-            sendto => send(machine, a, buffer(b, c), e, f as socklen_t),
-            recvfrom => {
-                receive(machine, a, &[libc::iovec { iov_base: b as _, iov_len: c }], d as c_int, e, f as _)
-                    .map(|length| if d as c_int & libc::MSG_TRUNC == 0 { length.min(c) } else { length })
-            }
-            sendmsg => send_message(machine, a, &*(b as *const _)),
-            recvmsg => receive_message(machine, a, &mut *(b as *mut _), c as c_int),
-            sendmmsg => each_message(b, c, |message| send_message(machine, a, message)),
-            recvmmsg => each_message(b, c, |message| receive_message(machine, a, message, d as c_int)),
-            read | write | close | fcntl | ioctl | epoll_ctl | bind | connect | getsockname | getpeername
-            | getsockopt | setsockopt => control(&mut machine.descriptors.borrow_mut(), number, arguments),
-            _ => return None,
-        })
-    }
-}
-
-#[inline]
-fn poll_edges(machine: &Machine, events: &mut [libc::epoll_event], timeout: c_int) -> usize {
-    machine.count_poll();
-    let count = machine.descriptors.borrow_mut().take_edges(events);
-    if count > 0 || timeout == 0 {
-        return count;
-    }
-    machine.wait(timeout.try_into().ok().map(Duration::from_millis));
-    machine.descriptors.borrow_mut().take_edges(events)
-}
-
-/// The calls that move no datagram.
-unsafe fn control(table: &mut Descriptors, number: Sysno, [a, b, c, d, e, _]: [usize; 6]) -> Answer {
-    let target = table.get(a)?.target;
-    let option = (b as c_int, c as c_int);
-    // SAFETY: see the module's contract.
-    unsafe {
-        match number {
-            Sysno::close => return table.close(a),
-            Sysno::read => return Err(libc::EAGAIN),
-            Sysno::write => {
-                table.get(a)?.ready |= if target == Target::Waker { EPOLLIN } else { 0 };
-                return Ok(c);
-            }
-            Sysno::epoll_ctl if b as c_int == libc::EPOLL_CTL_DEL => return table.register(c, None),
-            Sysno::epoll_ctl => return table.register(c, Some((*(d as *const libc::epoll_event)).u64)),
-            Sysno::fcntl => match (b as c_int, table.socket(a)) {
-                (libc::F_DUPFD | libc::F_DUPFD_CLOEXEC, _) => return Ok(table.open(target)),
-                (libc::F_GETFL, Ok(Socket { blocks: true, .. })) => {}
-                (libc::F_GETFL, _) => return Ok(libc::O_NONBLOCK as usize),
-                (libc::F_SETFL, Ok(socket)) => socket.blocks = c as c_int & libc::O_NONBLOCK == 0,
-                _ => {}
-            },
-            Sysno::ioctl => match table.socket(a) {
-                Ok(socket) if b as u32 == libc::FIONBIO as u32 => socket.blocks = *(c as *const c_int) == 0,
-                _ => {}
-            },
-            Sysno::bind if table.socket(a)?.local.is_some() => return Err(libc::EINVAL),
-            Sysno::bind => _ = table.bind(a, address::read(b, c as socklen_t)?)?,
-            Sysno::connect => {
-                table.bind_if_unbound(a)?;
-                let socket = table.socket(a)?;
-                socket.peer = Some(socket.express(address::read(b, c as socklen_t)?));
-            }
-            Sysno::getsockname => {
-                let socket = table.socket(a)?;
-                address::write(socket.local.unwrap_or(socket.unspecified()), b, c as _);
-            }
-            Sysno::getpeername => address::write(table.socket(a)?.peer.ok_or(libc::ENOTCONN)?, b, c as _),
-            Sysno::setsockopt if option == (libc::IPPROTO_IPV6, libc::IPV6_V6ONLY) => {
-                table.socket(a)?.only_v6 = *(d as *const c_int) != 0;
-            }
-            Sysno::getsockopt => {
-                let value = match option {
-                    (libc::IPPROTO_IPV6, libc::IPV6_V6ONLY) => table.socket(a)?.only_v6.into(),
-                    (libc::SOL_SOCKET, libc::SO_RCVBUF | libc::SO_SNDBUF) => SOCKET_BUFFER,
-                    (libc::SOL_SOCKET, libc::SO_TYPE) => libc::SOCK_DGRAM,
-                    _ => 0,
-                };
-                let place = buffer::<u8>(d, *(e as *const socklen_t) as usize);
-                place.fill(0);
-                place.iter_mut().zip(value.to_ne_bytes()).for_each(|(byte, value)| *byte = value);
-            }
-            // Claiming segmentation offload would make a library send several datagrams as one.
-            Sysno::setsockopt if option.0 == libc::SOL_UDP => return Err(libc::ENOPROTOOPT),
-            // Other options are accepted and change nothing.
-            _ => {}
-        }
-    }
-    Ok(0)
-}
-
-#[inline]
-unsafe fn send(machine: &Machine, number: usize, payload: &[u8], to: usize, to_length: socklen_t) -> Answer {
-    let mut table = machine.descriptors.borrow_mut();
-    let local = table.bind_if_unbound(number)?;
-    let socket = table.socket(number)?;
-    let to = if to == 0 {
-        socket.peer.ok_or(libc::EDESTADDRREQ)?
-    } else {
-        // SAFETY: see the module's contract.
-        unsafe { address::read(to, to_length) }?
-    };
-    if to.is_ipv6() && !socket.is_v6 {
-        return Err(libc::EAFNOSUPPORT);
-    }
-    if payload.len() > PAYLOAD_MAX {
-        return Err(libc::EMSGSIZE);
-    }
-    let from = socket.express(SocketAddr::new(machine.with_port(|port| port.address()).ip(), local.port()));
-    // The classifier may wake a task, which writes to a descriptor.
-    drop(table);
-    let label = machine.classifier.borrow_mut().as_mut().map_or(Label::NONE, |each| each.sent(to, payload));
-    machine.with_port(|port| port.send_from(from, to, payload, label));
-    Ok(payload.len())
-}
-
-/// Returns the datagram's whole length, even if `parts` had less room.
-#[inline]
-unsafe fn receive(
-    machine: &Machine,
-    number: usize,
-    parts: &[libc::iovec],
-    flags: c_int,
-    from: usize,
-    from_length: *mut socklen_t,
-) -> Answer {
-    let mut table = machine.descriptors.borrow_mut();
-    let socket = table.socket(number)?;
-    let Some((sender, payload)) = socket.peek() else {
-        if socket.blocks && flags & libc::MSG_DONTWAIT == 0 {
-            refuse("blocked on a socket", String::new);
-        }
-        return Err(libc::EAGAIN);
-    };
-    let (length, mut rest) = (payload.len(), payload);
-    // SAFETY: see the module's contract.
-    unsafe {
-        address::write(sender, from, from_length);
-        for part in parts {
-            let (fitting, after) = rest.split_at(part.iov_len.min(rest.len()));
-            buffer(part.iov_base.addr(), fitting.len()).copy_from_slice(fitting);
-            rest = after;
-        }
-    }
-    if flags & libc::MSG_PEEK == 0 {
-        socket.advance();
-    }
-    Ok(length)
-}
-
-/// Control messages are ignored.
-unsafe fn send_message(machine: &Machine, number: usize, message: &libc::msghdr) -> Answer {
-    // SAFETY: see the module's contract.
-    unsafe {
-        let parts = buffer::<libc::iovec>(message.msg_iov.addr(), message.msg_iovlen).iter();
-        let payload: Vec<u8> =
-            parts.flat_map(|part| &*buffer(part.iov_base.addr(), part.iov_len)).copied().collect();
-        send(machine, number, &payload, message.msg_name.addr(), message.msg_namelen)
-    }
-}
-
-unsafe fn receive_message(
-    machine: &Machine,
-    number: usize,
-    message: &mut libc::msghdr,
-    flags: c_int,
-) -> Answer {
-    // SAFETY: see the module's contract.
-    let parts = unsafe { buffer::<libc::iovec>(message.msg_iov.addr(), message.msg_iovlen) };
-    // SAFETY: as above.
-    let length =
-        unsafe { receive(machine, number, parts, flags, message.msg_name.addr(), &mut message.msg_namelen) }?;
-    let room = parts.iter().map(|part| part.iov_len).sum();
-    (message.msg_controllen, message.msg_flags) = (0, if length > room { libc::MSG_TRUNC } else { 0 });
-    Ok(length.min(room))
-}
-
-/// Handles messages until one fails. That is an error only if it was the first.
-unsafe fn each_message(
-    start: usize,
-    count: usize,
-    mut one: impl FnMut(&mut libc::msghdr) -> Answer,
-) -> Answer {
-    // SAFETY: see the module's contract.
-    let messages = unsafe { buffer::<libc::mmsghdr>(start, count as u32 as usize) };
-    for (done, message) in messages.iter_mut().enumerate() {
-        match one(&mut message.msg_hdr) {
-            Ok(length) => message.msg_len = length as u32,
-            Err(errno) => return if done == 0 { Err(errno) } else { Ok(done) },
-        }
-    }
-    Ok(messages.len())
 }

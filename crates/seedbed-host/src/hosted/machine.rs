@@ -16,8 +16,8 @@ use seedbed_node::{Clock, TimerId};
 use seedbed_sim::{Input, Port};
 use tokio::sync::Notify;
 
-use super::Classifier;
-use super::descriptors::{self, Descriptors};
+use super::descriptors::Descriptors;
+use super::{Classifier, calls};
 use crate::seal::fault::refuse;
 use crate::seal::stack::Resumption;
 use crate::seal::system::DESCRIPTORS;
@@ -99,7 +99,7 @@ impl Machine {
     fn with_input(&self, port: &mut Port<'_>, code: impl FnOnce()) {
         self.port.set(ptr::from_mut(port).cast());
         self.polls.set(0);
-        DESCRIPTORS.set(Some(descriptors::call));
+        DESCRIPTORS.set(Some(calls::call));
         code();
         DESCRIPTORS.set(None);
     }

@@ -4,6 +4,7 @@
 //! everything that it allocated.
 
 mod address;
+mod calls;
 mod descriptors;
 mod link;
 mod machine;

@@ -79,6 +79,9 @@ struct TokioProcess {
 
 impl Process for TokioProcess {
     fn handle(&mut self, input: Input<'_>, port: &mut Port<'_>) {
+        if let Input::Datagram { payload, .. } = input {
+            prefetch(payload);
+        }
         let memory = self.life.get_or_insert_with(PrivateMemory::new);
         let (stack_top, main, config) = (memory.stack_top(), self.main, self.config.as_slice());
         // SAFETY: the machine is found through the node's thread-locals and hands out only bytes.
@@ -93,5 +96,15 @@ impl Process for TokioProcess {
 
     fn crash(&mut self) {
         self.life = None;
+    }
+}
+
+/// A datagram has left the cache while in flight. It can come back while the runtime wakes up.
+#[inline]
+fn prefetch(bytes: &[u8]) {
+    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+    for line in bytes.chunks(64) {
+        // SAFETY: every x86-64 processor has this instruction.
+        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
     }
 }

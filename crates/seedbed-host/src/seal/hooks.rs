@@ -12,23 +12,19 @@ use syscalls::Sysno;
 use super::fault::refuse;
 use super::interpose::interpose;
 use super::state::is_sealed;
-use super::system;
+use super::system::{self, Answer};
 
-/// Makes a system call of the seal's, and reports an error as the C library does.
-///
-/// # Safety
-/// As for [`system::call`].
+/// Reports an error as the C library does.
 #[inline]
-unsafe fn wrap(number: c_long, arguments: [usize; 6]) -> isize {
-    // SAFETY: the caller's promise.
-    match unsafe { system::call(number, arguments) } {
-        Ok(result) => result as isize,
-        Err(errno) => {
+fn with_errno(answer: Answer) -> isize {
+    answer.map_or_else(
+        |errno| {
             // SAFETY: the location is this thread's.
             unsafe { *libc::__errno_location() = errno };
             -1
-        }
-    }
+        },
+        usize::cast_signed,
+    )
 }
 
 /// Defines functions that are a system call and nothing more. Unused argument registers are passed
@@ -38,7 +34,7 @@ macro_rules! system_calls {
     (@one $name:ident $number:ident $($unused:ident)?) => {
         interpose! {
             fn $name(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
-                wrap(Sysno::$number.id().into(), [a, b, c, d, e, f])
+                with_errno(system::call(Sysno::$number, &[a, b, c, d, e, f]))
             }
         }
     };
@@ -70,15 +66,15 @@ fn slot(key: u32) -> Option<usize> {
 
 interpose! {
     fn syscall(number: c_long, a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
-        wrap(number, [a, b, c, d, e, f])
+        with_errno(system::call_numbered(number, &[a, b, c, d, e, f]))
     }
 
     fn send(socket: usize, bytes: usize, length: usize, flags: usize) -> isize {
-        wrap(libc::SYS_sendto, [socket, bytes, length, flags, 0, 0])
+        with_errno(system::call(Sysno::sendto, &[socket, bytes, length, flags, 0, 0]))
     }
 
     fn recv(socket: usize, bytes: usize, length: usize, flags: usize) -> isize {
-        wrap(libc::SYS_recvfrom, [socket, bytes, length, flags, 0, 0])
+        with_errno(system::call(Sysno::recvfrom, &[socket, bytes, length, flags, 0, 0]))
     }
 
     fn sysconf(name: c_int) -> c_long

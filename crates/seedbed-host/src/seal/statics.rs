@@ -25,8 +25,9 @@ pub(super) struct Image(Vec<u64>);
 /// A stretch of swapped memory.
 struct Span {
     live: *mut u64,
-    /// Pristine values, except at tracked words.
-    mirror: &'static mut [u64],
+    /// What the live words were just after the last switch.
+    mirror: *mut u64,
+    words: usize,
 }
 
 struct Word {
@@ -60,10 +61,11 @@ pub(super) fn snapshot(executable: &Executable) {
         ranges = ranges.into_iter().flat_map(|range| without(range, &hole)).collect();
     }
     let span = |range: Range<usize>| {
-        let (first, end) = (range.start / WORD, range.end.div_ceil(WORD));
-        let live = (first * WORD) as *mut u64;
+        let first = range.start / WORD;
+        let (live, words) = ((first * WORD) as *mut u64, range.end.div_ceil(WORD) - first);
         // SAFETY: the range is mapped, and rounding it to words crosses no page.
-        Span { live, mirror: unsafe { slice::from_raw_parts(live, end - first) }.to_vec().leak() }
+        let mirror = unsafe { slice::from_raw_parts(live, words) }.to_vec().leak().as_mut_ptr();
+        Span { live, mirror, words }
     };
     STATICS.borrow_mut().spans = ranges.into_iter().map(span).collect();
 }
@@ -103,40 +105,58 @@ pub(super) unsafe fn leave(node: &mut Image) {
 
 impl Statics {
     fn swap(&mut self, save: &mut Image, load: &Image) {
-        for word in &self.tracked {
-            // SAFETY: both point into a span.
-            unsafe { *word.mirror = *word.live };
+        if save.0.len() < self.tracked.len() {
+            Heap::SIMULATOR.during(|| save.0.resize(self.tracked.len(), 0));
         }
-        Heap::SIMULATOR.during(|| {
-            self.track_changes();
-            save.0.resize(self.tracked.len(), 0);
-        });
-        let mut exchange = |words: Range<usize>, values: &[u64]| {
-            for ((word, saved), value) in
-                self.tracked[words.clone()].iter().zip(&mut save.0[words]).zip(values)
-            {
-                // SAFETY: the word is in a span, and no reference to it is in use.
-                *saved = unsafe { word.live.replace(*value) };
-            }
-        };
         let known = load.0.len();
-        exchange(0..known, &load.0);
-        exchange(known..self.tracked.len(), &self.pristine[known..]);
+        exchange(&self.tracked[..known], &mut save.0[..known], &load.0);
+        exchange(&self.tracked[known..], &mut save.0[known..], &self.pristine[known..]);
+        if self.spans.iter().any(|span| span.values(span.live) != span.values(span.mirror)) {
+            Heap::SIMULATOR.during(|| self.track_changes(save));
+        }
     }
 
-    fn track_changes(&mut self) {
-        for Span { live, mirror } in &mut self.spans {
-            // SAFETY: the span is mapped, and nothing writes to it during this iteration.
-            let values = unsafe { slice::from_raw_parts(*live, mirror.len()) };
-            if values == *mirror {
-                continue;
-            }
-            for (index, (value, mirror)) in values.iter().zip(mirror.iter_mut()).enumerate() {
-                if value != mirror {
-                    self.pristine.push(*mirror);
-                    self.tracked.push(Word { live: live.wrapping_add(index), mirror });
+    /// Starts tracking each word that differs from its mirror. The owner of `save` changed it.
+    #[cold]
+    fn track_changes(&mut self, save: &mut Image) {
+        for span in &self.spans {
+            for index in 0..span.words {
+                let pristine = span.values(span.mirror)[index];
+                if span.values(span.live)[index] != pristine {
+                    let word =
+                        Word { live: span.live.wrapping_add(index), mirror: span.mirror.wrapping_add(index) };
+                    save.0.push(word.replace(pristine));
+                    self.pristine.push(pristine);
+                    self.tracked.push(word);
                 }
             }
+        }
+    }
+}
+
+#[inline]
+fn exchange(words: &[Word], save: &mut [u64], load: &[u64]) {
+    for ((word, saved), value) in words.iter().zip(save).zip(load) {
+        *saved = word.replace(*value);
+    }
+}
+
+impl Span {
+    /// The span's live or mirrored words.
+    #[inline]
+    fn values(&self, start: *mut u64) -> &[u64] {
+        // SAFETY: both are mapped for good, and callers keep no slice across a write.
+        unsafe { slice::from_raw_parts(start, self.words) }
+    }
+}
+
+impl Word {
+    #[inline]
+    fn replace(&self, value: u64) -> u64 {
+        // SAFETY: both point into a span, and see the module's invariants.
+        unsafe {
+            *self.mirror = value;
+            self.live.replace(value)
         }
     }
 }

@@ -14,8 +14,8 @@ use super::{heap, moment, output};
 /// A system call's result, or its `errno`.
 pub(crate) type Answer = Result<usize, c_int>;
 
-/// Handles a tokio node's descriptors, or returns `None` for a call that is not about them.
-pub(crate) type Descriptors = unsafe fn(Sysno, [usize; 6]) -> Option<Answer>;
+/// Answers a tokio node's calls, and passes those not about its descriptors to [`call_without_descriptors`].
+pub(crate) type Descriptors = unsafe fn(Sysno, &[usize; 6]) -> Answer;
 
 /// The descriptor of `/dev/urandom`. No real one is this high.
 const RANDOM: c_int = 1 << 23;
@@ -34,10 +34,9 @@ seal_state! {
 ///
 /// # Safety
 /// The arguments must be what the kernel requires, with every pointer valid.
-#[inline]
-pub(super) unsafe fn call(number: c_long, arguments: [usize; 6]) -> Answer {
-    let Some(number) = Sysno::new(number as usize) else { return Err(libc::ENOSYS) };
-    let [a, b, ..] = arguments;
+#[inline(always)]
+pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
+    let [a, b, ..] = *arguments;
     // SAFETY: the caller's promise.
     unsafe {
         if number == Sysno::clock_gettime {
@@ -46,12 +45,29 @@ pub(super) unsafe fn call(number: c_long, arguments: [usize; 6]) -> Answer {
                 libc::timespec { tv_sec: now.as_secs() as _, tv_nsec: now.subsec_nanos().into() };
             return Ok(0);
         }
-        DESCRIPTORS
-            .get()
-            .and_then(|descriptors| descriptors(number, arguments))
-            .or_else(|| neutralise(number, arguments))
-            .unwrap_or_else(|| reject(number, arguments))
+        match DESCRIPTORS.get() {
+            Some(descriptors) => descriptors(number, arguments),
+            None => call_without_descriptors(number, arguments),
+        }
     }
+}
+
+/// [`call`] by the kernel's number.
+///
+/// # Safety
+/// As for [`call`].
+pub(super) unsafe fn call_numbered(number: c_long, arguments: &[usize; 6]) -> Answer {
+    // SAFETY: the caller's promise.
+    unsafe { call(Sysno::new(number as usize).ok_or(libc::ENOSYS)?, arguments) }
+}
+
+/// Answers a call as for a native node.
+///
+/// # Safety
+/// As for [`call`].
+pub(crate) unsafe fn call_without_descriptors(number: Sysno, arguments: &[usize; 6]) -> Answer {
+    // SAFETY: the caller's promise.
+    unsafe { neutralise(number, arguments).unwrap_or_else(|| reject(number, arguments)) }
 }
 
 #[inline]
@@ -74,7 +90,7 @@ pub(crate) unsafe fn buffer<'a, T>(start: usize, length: usize) -> &'a mut [T] {
 
 /// # Safety
 /// As for [`call`].
-unsafe fn path(number: Sysno, [a, b, ..]: [usize; 6]) -> Option<String> {
+unsafe fn path(number: Sysno, &[a, b, ..]: &[usize; 6]) -> Option<String> {
     use Sysno::*;
     let pointer = match number {
         open | creat | stat | lstat | access | mkdir | rmdir | unlink | rename | readlink | chdir => a,
@@ -89,9 +105,9 @@ unsafe fn path(number: Sysno, [a, b, ..]: [usize; 6]) -> Option<String> {
 ///
 /// # Safety
 /// As for [`call`].
-unsafe fn neutralise(number: Sysno, arguments: [usize; 6]) -> Option<Answer> {
+unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
     use Sysno::*;
-    let [a, b, c, d, ..] = arguments;
+    let [a, b, c, d, ..] = *arguments;
     let descriptor = a as c_int;
     let random = |start, length| {
         // SAFETY: both callers pass the call's buffer.
@@ -103,7 +119,7 @@ unsafe fn neutralise(number: Sysno, arguments: [usize; 6]) -> Option<Answer> {
         match number {
             getrandom => random(a, b),
             read if descriptor == RANDOM => random(b, c),
-            close if descriptor == RANDOM => 0,
+            close | fcntl if descriptor == RANDOM => 0,
             time => {
                 let seconds = moment::calendar().as_secs();
                 (a as *mut u64).as_mut().into_iter().for_each(|place| *place = seconds);
@@ -140,7 +156,7 @@ unsafe fn neutralise(number: Sysno, arguments: [usize; 6]) -> Option<Answer> {
                 0
             }
             // Other allocators map their own memory. A break that never moves makes them all use `mmap`.
-            brk => return Some(pass_on(number, [0; 6])),
+            brk => return Some(pass_on(number, &[0; 6])),
             mmap if d as c_int & libc::MAP_ANONYMOUS != 0 => {
                 heap::charge(b);
                 return Some(pass_on(number, arguments));
@@ -165,7 +181,7 @@ unsafe fn neutralise(number: Sysno, arguments: [usize; 6]) -> Option<Answer> {
 
 /// # Safety
 /// As for [`call`].
-unsafe fn pass_on(number: Sysno, [a, b, c, d, e, f]: [usize; 6]) -> Answer {
+unsafe fn pass_on(number: Sysno, &[a, b, c, d, e, f]: &[usize; 6]) -> Answer {
     // SAFETY: the caller's promise.
     unsealed(|| unsafe { syscalls::syscall6(number, a, b, c, d, e, f) }).map_err(|errno| errno.into_raw())
 }
@@ -175,7 +191,7 @@ unsafe fn pass_on(number: Sysno, [a, b, c, d, e, f]: [usize; 6]) -> Answer {
 /// # Safety
 /// As for [`call`].
 #[cold]
-unsafe fn reject(number: Sysno, arguments: [usize; 6]) -> ! {
+unsafe fn reject(number: Sysno, arguments: &[usize; 6]) -> ! {
     use Sysno::*;
     // SAFETY: the caller's promise.
     if let Some(file) = unsafe { path(number, arguments) } {

@@ -73,10 +73,11 @@ unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: 
     let arguments =
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|r| registers[r as usize] as usize);
     // SAFETY: the interrupted code prepared these arguments for this call.
-    registers[REG_RAX as usize] = match unsafe { system::call(registers[REG_RAX as usize], arguments) } {
-        Ok(result) => result as i64,
-        Err(errno) => -i64::from(errno),
-    };
+    registers[REG_RAX as usize] =
+        match unsafe { system::call_numbered(registers[REG_RAX as usize], &arguments) } {
+            Ok(result) => result as i64,
+            Err(errno) => -i64::from(errno),
+        };
 }
 
 unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {

@@ -6,6 +6,7 @@
 
 mod checks;
 mod findings;
+mod identities;
 mod judge;
 mod kit;
 mod network;
@@ -23,6 +24,7 @@ mod workload;
 mod world;
 
 pub use checks::{Check, CheckSet};
+pub use identities::identity_of;
 pub use kit::{DiscoveryNode, Kit, NodeType};
 pub use parameters::Network;
 pub use pending::PendingRequest;

@@ -1,0 +1,53 @@
+//! What a node starts from, and the promises to which the stock checks hold it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use seedbed::discovery::{DiscoveryConfig, Identity, Profile, Record, Reports};
+use seedbed::secs;
+use serde::{Deserialize, Serialize};
+
+use crate::Keyring;
+
+/// The crate's default wait for a response, and for the answer to a challenge.
+const REQUEST_TIMEOUT: Duration = secs(1);
+/// The crate's default limit on a lookup.
+const QUERY_TIMEOUT: Duration = secs(60);
+
+/// The configuration of a [`Sigp`](crate::Sigp) node. Whatever it does not name has the crate's default.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Config {
+    /// The node's key and first payload.
+    pub identity: Identity,
+    /// What each boot puts in its table before it looks itself up.
+    pub bootnodes: Vec<Record>,
+    /// How many times a request is sent. The crate calls this `request_retries`; its default is 1.
+    pub sends: u8,
+    /// For the [`Tap`](crate::Tap) alone. The crate never sees it.
+    pub keyring: Keyring,
+}
+
+impl DiscoveryConfig for Config {
+    fn profile(&self) -> Profile {
+        let trying = REQUEST_TIMEOUT * self.sends.into();
+        // The crate states no limit. It restarts a request's timer at each challenge, new session and part, and
+        // queues requests behind challenges, so this allows ten times what its documentation suggests.
+        let request_deadline = 10 * trying;
+        Profile {
+            request_deadline,
+            lookup_deadline: QUERY_TIMEOUT + request_deadline,
+            challenge_lifetime: REQUEST_TIMEOUT,
+            // An opener and a handshake may each time out, and leave a challenge to expire.
+            settling: 2 * trying + REQUEST_TIMEOUT,
+            survives_one_loss: self.sends > 1,
+            rejoins_within: None,
+            refreshes_records: true,
+            lookup_size: discv5::kbucket::MAX_NODES_PER_BUCKET,
+            reports: Reports { lookup_requests: false, ..Reports::ALL },
+        }
+    }
+
+    fn first_record(identity: &Identity, addr: SocketAddr) -> Record {
+        larkspur::Config::first_record(identity, addr)
+    }
+}

@@ -1,0 +1,32 @@
+//! The [`discv5`] crate, unmodified, as a node for the discovery kit.
+//!
+//! [`Sigp`] is the application around the crate: it turns commands into calls and results into events. What the
+//! crate's API does not show is read from its datagrams by a [`Tap`]. `docs/sigp-discv5.md` is the manual, and
+//! `docs/findings.md` lists the defects that this has found.
+
+// `node.rs` is also compiled against older releases, in a package that knows this one by name.
+extern crate self as sigp_discv5;
+
+mod config;
+mod keyring;
+mod node;
+pub mod records;
+mod request_ids;
+mod sessions;
+mod tap;
+
+pub use config::Config;
+pub use keyring::Keyring;
+pub use node::Sigp;
+pub use request_ids::RequestIds;
+pub use tap::Tap;
+
+/// What differs between releases.
+mod release {
+    pub use {discv5, enr};
+
+    pub fn talk_target(record: discv5::Enr) -> discv5::NodeContact {
+        discv5::NodeContact::try_from_enr(record, discv5::IpMode::Ip4)
+            .expect("the kit's records give an address")
+    }
+}

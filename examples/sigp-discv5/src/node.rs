@@ -1,0 +1,171 @@
+//! The application around the crate: commands become calls, and results become events.
+//!
+//! This file is compiled once for each release under test, which its parent module names in `release`. It retries
+//! nothing and repairs nothing, so what the checks judge is the crate.
+
+use std::collections::HashMap;
+
+use seedbed::discovery::{
+    Command, Event, LookupId, Origin, PeerId, Query, Record, RecordTags, Reply, RequestId, Ticket,
+};
+use seedbed::{Link, TokioNode};
+use sigp_discv5::records::{self, Summary};
+use sigp_discv5::{Config, RequestIds, Tap};
+
+use super::release::discv5::{self, ConfigBuilder, Discv5, Enr};
+use super::release::enr::{CombinedKey, NodeId};
+use super::release::talk_target;
+
+/// A running `Discv5` service. Start it as `Tokio<Sigp>`.
+pub struct Sigp {
+    service: Discv5,
+    link: Link<Sigp>,
+    request_ids: RequestIds,
+    /// The table, as last reported.
+    table: HashMap<NodeId, Enr>,
+    /// How many requests and lookups have begun.
+    calls: u32,
+}
+
+impl TokioNode for Sigp {
+    type Config = Config;
+    type Command = Command;
+    type Event = Event;
+
+    async fn run(config: Config, link: Link<Self>) {
+        link.classify_with(Tap::new(link, &config));
+        let record = decode(&records::publish(link, &config.identity, None).await);
+        let key = CombinedKey::secp256k1_from_bytes(&mut { config.identity.secret }).expect("a valid secret");
+        let settings = ConfigBuilder::new(link.address().into()).request_retries(config.sends).build();
+        let mut service: Discv5 = Discv5::new(record, key, settings).expect("the record has this key");
+        service.start().await.expect("the address is the node's own");
+        let mut news = service.event_stream().await.expect("the service has started");
+
+        let mut node =
+            Sigp { service, link, request_ids: RequestIds::listen(), table: HashMap::new(), calls: 0 };
+        node.learn(&config.bootnodes);
+        node.look_up(None, PeerId(node.service.local_enr().node_id().raw()));
+        loop {
+            tokio::select! {
+                Some(event) = news.recv() => node.hear(event),
+                command = link.command() => match command {
+                    Command::Request { ticket, to, query } => node.request(ticket, &to, query),
+                    Command::Lookup { ticket, target } => node.look_up(Some(ticket), target),
+                    Command::Learn(records) => node.learn(&records),
+                    Command::UpdateRecord(payload) => {
+                        let record = records::publish(link, &config.identity, Some(&payload)).await;
+                        *node.service.external_enr().write() = decode(&record);
+                    }
+                },
+            }
+        }
+    }
+}
+
+impl Sigp {
+    fn request(&mut self, ticket: Ticket, to: &Record, query: Query) {
+        self.calls += 1;
+        let (link, request, record) = (self.link, RequestId(self.calls), decode(&to.bytes));
+        let (origin, peer, to, asked) = (Origin::Command(ticket), to.id.tag(), to.addr, query.clone());
+        self.request_ids.expect(to, &query, move |wire_id| {
+            link.emit(&Event::RequestStarted {
+                request,
+                origin,
+                peer,
+                to,
+                query: asked,
+                wire_id: Some(wire_id),
+            });
+        });
+        match query {
+            Query::Ping => self.report(request, self.service.send_ping(record), |_| Vec::new()),
+            Query::Talk => {
+                let call = self.service.talk_req(talk_target(record), b"unknown".to_vec(), Vec::new());
+                self.report(request, call, |_| Vec::new());
+            }
+            Query::FindNodes(distances) => {
+                let distances = distances.into_iter().map(u64::from).collect();
+                self.report(request, self.service.find_node_designated_peer(record, distances), |found| {
+                    found
+                });
+            }
+        }
+    }
+
+    fn report<T: 'static, E>(
+        &self,
+        request: RequestId,
+        call: impl Future<Output = Result<T, E>> + Send + 'static,
+        records: fn(T) -> Vec<Enr>,
+    ) {
+        let link = self.link;
+        tokio::spawn(async move {
+            let reply = call.await.map_or(Reply::Missing, |reply| Reply::Complete(tags(&records(reply))));
+            link.emit(&Event::RequestEnded { request, reply });
+        });
+    }
+
+    /// The lookup without a ticket is the one with which the node joins.
+    fn look_up(&mut self, ticket: Option<Ticket>, target: PeerId) {
+        self.calls += 1;
+        let (link, lookup) = (self.link, LookupId(self.calls));
+        link.emit(&Event::LookupStarted { lookup, ticket, target: target.tag() });
+        let call = self.service.find_node(NodeId::new(&target.0));
+        tokio::spawn(async move {
+            link.emit(&Event::LookupEnded { lookup, found: tags(&call.await.unwrap_or_default()) });
+            if ticket.is_none() {
+                link.emit(&Event::Bootstrapped);
+            }
+        });
+    }
+
+    fn learn(&mut self, records: &[Record]) {
+        for record in records {
+            let id = NodeId::new(&record.id.0);
+            // `add_enr` replaces whatever is stored. It refuses a record whose bucket is full, as it should.
+            if self.service.find_enr(&id).is_none_or(|held| held.seq() < record.seq) {
+                _ = self.service.add_enr(decode(&record.bytes));
+                self.look_at(id);
+            }
+        }
+    }
+
+    /// Every change to the table comes with one of these events. Dropping a `TalkRequest` sends its empty reply.
+    fn hear(&mut self, event: discv5::Event) {
+        match event {
+            discv5::Event::NodeInserted { node_id, replaced } => {
+                [node_id].into_iter().chain(replaced).for_each(|id| self.look_at(id));
+            }
+            discv5::Event::Discovered(enr)
+            | discv5::Event::SessionEstablished(enr, _)
+            | discv5::Event::UnverifiableEnr { enr, .. } => self.look_at(enr.node_id()),
+            _ => {}
+        }
+    }
+
+    /// Reports any change in what the table holds for a peer.
+    fn look_at(&mut self, id: NodeId) {
+        match self.service.find_enr(&id) {
+            Some(record) if self.table.get(&id) != Some(&record) => {
+                self.link.emit(&summary(&record).stored());
+                self.table.insert(id, record);
+            }
+            None if self.table.remove(&id).is_some() => {
+                self.link.emit(&Event::Evicted { peer: PeerId(id.raw()).tag() });
+            }
+            _ => {}
+        }
+    }
+}
+
+fn decode(record: &[u8]) -> Enr {
+    alloy_rlp::decode_exact(record).expect("the kit passes on only valid records")
+}
+
+fn summary(record: &Enr) -> Summary {
+    Summary::of(&alloy_rlp::encode(record))
+}
+
+fn tags(records: &[Enr]) -> RecordTags {
+    records.iter().map(|record| summary(record).tag()).collect()
+}

@@ -1,0 +1,16 @@
+//! The `discv5` crate under the simulator.
+
+use seedbed::Tokio;
+use seedbed::discovery::{Network, NodeType};
+use seedbed::prelude::*;
+use sigp_discv5::{Keyring, Sigp};
+
+type Discv5 = Tokio<Sigp>;
+
+/// The stock scenario with every stock check. Most seeds fail, on the defects in `docs/findings.md`.
+#[seedbed::scenario(params(sends = 1, ..Network::STOCK.parameters()))]
+fn network(sim: &mut Sim<Discv5>) -> Outcome {
+    let network = Network::read(sim)?;
+    let node = Keyring::of(sim, network.nodes).nodes(sim.param("sends")?);
+    network.run(sim, &[NodeType::of::<Discv5>(node)])
+}

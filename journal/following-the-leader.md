@@ -43,13 +43,13 @@ All on one busy 32-core machine, over loopback, with three coordinators pinned t
 | --- | --- | --- |
 | 1,000 processes | 40,000 runs of about 1 ms, shipping a 2.7 MB build | 6.5 s. The leader used 4.5 s of processor time and 134 MiB |
 | The same, with the leader and 100 workers killed after 4 s | The same, build cached | 6.1 s, with the same 40,000 hashes |
-| 1,000 stand-ins that sleep, leader paused after 5 s | 40,000 runs, bound 9.4 s | 10.7 s. The longest gap between confirmations was 1.18 s |
+| 1,000 stand-ins that sleep (a throwaway program), leader paused after 5 s | 40,000 runs, bound 9.4 s | 10.7 s. The longest gap between confirmations was 1.18 s |
 
 ## What was wrong
 
 **A generous buffer.** The leader held up to 256 MiB of results waiting for the ledger. Under saturation that was 2.4 GB once
-decoded, and each waited 3 s. At 8 MiB the peak was 470 MiB, at about the same rate. Workers keep what is unconfirmed anyway,
-so the queue belongs with them.
+decoded, and each waited 3 s. With a limit of 8 MiB, and verdicts kept encoded inside the ledger, the peak is
+470 MiB. Workers keep what is unconfirmed anyway, so the queue belongs with them.
 
 **Two writes in flight.** We reasoned that more would only shrink the batches. But a write has four stages, and two left
 some idle. In two alternating trials on a noisy machine, two writes gave 9,800 and 14,100 verdicts a second, four gave 26,200

@@ -290,5 +290,5 @@ impl Recorder {
 
 /// A time in seconds, for people.
 pub fn seconds(time: Time) -> f64 {
-    Duration::from_micros(time).as_secs_f64()
+    time as f64 / 1e6
 }

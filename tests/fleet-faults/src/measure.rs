@@ -3,12 +3,16 @@
 //! Gaps are measured at the clients, so they include a client's own time to find the new leader. They are reported
 //! and never judged, since they depend on the machine.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 
-use crate::history::{Exchange, History, Outcome, seconds};
+use crate::history::{Exchange, History, Outcome, Time, seconds};
 
+/// Begins the note that marks the loss of a leader. The rest of the note says how it is lost.
+pub const FAILOVER: &str = "failover: ";
+/// A gap that a lost leader causes begins at once, or after the verdicts that were on their way.
+const FAILOVER_ONSET: Time = 1_000_000;
 /// How many of the longest gaps to report.
 const GAPS: usize = 5;
 
@@ -26,6 +30,7 @@ pub struct Figures {
     replays: usize,
     local_runs: usize,
     longest_gaps: Vec<Gap>,
+    failover_gaps_s: BTreeMap<String, Vec<f64>>,
 }
 
 /// A stretch in which no client saw a new verdict.
@@ -50,6 +55,14 @@ pub fn figures(history: &History) -> Figures {
         longest_gaps: gaps.iter().rev().take(GAPS).map(gap).collect(),
         ..Figures::default()
     };
+    for (time, note) in &history.notes {
+        let caused = |&&(length, from): &&(Time, Time)| from + length > *time && from < time + FAILOVER_ONSET;
+        if let Some(how) = note.strip_prefix(FAILOVER)
+            && let Some(&(length, _)) = gaps.iter().rev().find(caused)
+        {
+            figures.failover_gaps_s.entry(how.into()).or_default().push(seconds(length));
+        }
+    }
     for operation in &history.operations {
         match &operation.exchange {
             Exchange::Submit { sweep, .. } => figures.submissions_cut_short += usize::from(sweep.is_none()),

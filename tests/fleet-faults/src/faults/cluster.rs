@@ -1,0 +1,319 @@
+//! A local cluster, set up as the operations page says, and the single steps that faults are made of.
+//!
+//! Every step is noted in the history. Every wait is for an event, and fails once the patience has run out.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
+use serde::Deserialize;
+use tokio::process::Command;
+use tokio::task::block_in_place;
+use tokio::time::{sleep, timeout};
+
+use super::Setup;
+use super::disk::Disk;
+use super::network::{Cut, Network, Party};
+use super::process::Process;
+use crate::history::Recorder;
+use crate::load::Workload;
+
+const POLL: Duration = Duration::from_millis(100);
+
+/// The processes, their disks and the network between them.
+pub struct Cluster<'a> {
+    /// In order of id.
+    pub coordinators: Vec<Party>,
+    /// In order of id.
+    pub workers: Vec<Party>,
+    /// The links of coordinators, workers and recorded clients.
+    pub network: Network,
+    /// Where steps are noted.
+    pub recorder: &'a Recorder,
+    /// Holds the configuration, disks and logs.
+    pub directory: &'a Path,
+    workload: &'a Workload,
+    running: RefCell<BTreeMap<Party, Process>>,
+    disks: RefCell<BTreeMap<Party, Disk>>,
+    addresses: RefCell<BTreeMap<Party, SocketAddr>>,
+}
+
+/// One line of `seedbed cluster status`.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default)]
+struct Status {
+    leading: bool,
+    rejoined: bool,
+    ledger: Option<Progress>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize)]
+#[serde(default)]
+struct Progress {
+    term: u64,
+    applied: u64,
+    purged: u64,
+}
+
+impl<'a> Cluster<'a> {
+    /// Creates a cluster in an empty directory, and waits until it is whole.
+    pub async fn create(
+        setup: &Setup,
+        workload: &'a Workload,
+        directory: &'a Path,
+        recorder: &'a Recorder,
+    ) -> Result<Self> {
+        let coordinators: Vec<_> = (1..=setup.coordinators).map(Party::Coordinator).collect();
+        let workers: Vec<_> = (1..=setup.workers).map(Party::Worker).collect();
+        let (network, running, disks, addresses) = Default::default();
+        let mut cluster =
+            Self { coordinators, workers, network, recorder, directory, workload, running, disks, addresses };
+
+        let founded = directory.join("founded");
+        let names: Vec<_> = (1..=setup.coordinators).map(|port| format!("127.0.0.1:{port}")).collect();
+        let mut init = Command::new(&workload.seedbed);
+        let output =
+            init.args(["cluster", "init", "--coordinators", &names.join(",")]).arg(&founded).output().await?;
+        ensure!(output.status.success(), "cluster init: {}", String::from_utf8_lossy(&output.stderr));
+
+        for party in cluster.everyone() {
+            let name = match party {
+                Party::Coordinator(_) => format!("{party:?}"),
+                Party::Worker(_) => "worker".into(),
+                Party::Clients => "client".into(),
+            };
+            let mut links = Vec::new();
+            for &coordinator in &cluster.coordinators {
+                links.push(cluster.network.link(party, coordinator).await?.to_string());
+            }
+            edit(&founded.join(format!("{name}.toml")), &cluster.config(party), |config| {
+                config["cluster"]["coordinators"] = links.into();
+                if let Some(ledger) = config.get_mut("ledger") {
+                    ledger["log_kib"] = setup.log_kib.into();
+                }
+            })?;
+            if party != Party::Clients {
+                let is_coordinator = cluster.coordinators.contains(&party);
+                let disk =
+                    Disk::create(directory.join(format!("{party:?}")), setup.power_cuts && is_coordinator)?;
+                if is_coordinator {
+                    disk.restore(&founded.join(name))?;
+                    cluster.give_address(party)?;
+                }
+                cluster.disks.get_mut().insert(party, disk);
+            }
+        }
+        cluster.start(&[&cluster.coordinators[..], &cluster.workers].concat())?;
+        cluster.whole().await?;
+        Ok(cluster)
+    }
+
+    /// The coordinators, the workers and the clients.
+    pub fn everyone(&self) -> Vec<Party> {
+        [&self.coordinators[..], &self.workers, &[Party::Clients]].concat()
+    }
+
+    /// A party's configuration file.
+    pub fn config(&self, party: Party) -> PathBuf {
+        self.directory.join(format!("{party:?}.toml"))
+    }
+
+    /// Each coordinator has an IP address to itself, so that nothing takes its port while it is down.
+    fn give_address(&self, coordinator: Party) -> Result<()> {
+        let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+        let address = TcpListener::bind((ip, 0))?.local_addr()?;
+        self.network.place(coordinator, address);
+        self.addresses.borrow_mut().insert(coordinator, address);
+        let file = self.config(coordinator);
+        edit(&file, &file, |config| config["listen"] = address.to_string().into())
+    }
+
+    /// Starts those of these that are not running.
+    pub fn start(&self, parties: &[Party]) -> Result<()> {
+        for &party in parties {
+            if self.running.borrow().contains_key(&party) {
+                continue;
+            }
+            self.recorder.note(format!("start {party:?}"))?;
+            let role =
+                if self.workers.contains(&party) { &["worker", "--slots=1"][..] } else { &["coordinator"] };
+            let (config, data) = (self.config(party), self.disks.borrow()[&party].data());
+            let mut arguments: Vec<_> = role.iter().map(AsRef::as_ref).collect();
+            arguments.extend([config.as_os_str(), "--data".as_ref(), data.as_os_str()]);
+            let process = Process::start(&self.workload.seedbed, &arguments, &config.with_extension("log"))?;
+            self.running.borrow_mut().insert(party, process);
+        }
+        Ok(())
+    }
+
+    fn each_running(&self, parties: &[Party], act: impl Fn(&mut Process) -> Result<()>) -> Result<()> {
+        let mut running = self.running.borrow_mut();
+        let mut chosen = running.iter_mut().filter(|(party, _)| parties.contains(party));
+        chosen.try_for_each(|(party, process)| act(process).with_context(|| format!("{party:?}")))
+    }
+
+    /// Sends SIGKILL to all of these at once, and waits until they are gone.
+    pub async fn kill(&self, parties: &[Party]) -> Result<()> {
+        self.recorder.note(format!("kill {parties:?}"))?;
+        self.each_running(parties, |process| process.signal(Signal::KILL))?;
+        let killed: Vec<_> =
+            parties.iter().filter_map(|party| self.running.borrow_mut().remove(party)).collect();
+        futures_util::future::try_join_all(killed.into_iter().map(Process::ended)).await.map(drop)
+    }
+
+    /// Kills these, and loses their unsynced writes.
+    pub async fn cut_power(&self, parties: &[Party]) -> Result<()> {
+        self.kill(parties).await?;
+        self.recorder.note("and lose their unsynced writes")?;
+        parties.iter().try_for_each(|&party| self.with_disk(party, Disk::power_off))?;
+        parties.iter().try_for_each(|&party| self.with_disk(party, Disk::power_on))
+    }
+
+    /// Freezes these.
+    pub fn pause(&self, parties: &[Party]) -> Result<()> {
+        self.recorder.note(format!("pause {parties:?}"))?;
+        self.each_running(parties, |process| process.signal(Signal::STOP))
+    }
+
+    /// Makes these processes' writes fail.
+    pub fn fill(&self, parties: &[Party]) -> Result<()> {
+        self.recorder.note(format!("fill the disks of {parties:?}"))?;
+        self.each_running(parties, |process| process.set_full(true))
+    }
+
+    /// Partitions the network.
+    pub fn cut(&self, first: &[Party], second: &[Party], cut: Cut) -> Result<()> {
+        self.network.cut(first, second, cut);
+        self.recorder.note(format!("cut {first:?} from {second:?}: {cut:?}"))
+    }
+
+    /// Undoes all that was done to these, except to their data.
+    pub fn mend(&self, parties: &[Party]) -> Result<()> {
+        self.recorder.note(format!("mend {parties:?}"))?;
+        self.network.heal(parties);
+        self.each_running(parties, |process| process.set_full(false).and(process.signal(Signal::CONT)))?;
+        self.start(parties)
+    }
+
+    /// Does something to a disk, while the proxies and clients carry on.
+    pub fn with_disk<T>(&self, party: Party, act: impl FnOnce(&Disk) -> Result<T>) -> Result<T> {
+        block_in_place(|| act(&self.disks.borrow()[&party]))
+    }
+
+    /// Starts a coordinator again on an empty machine, and hands back the old process, which is left as it is.
+    pub fn replace(&self, coordinator: Party) -> Result<Process> {
+        self.recorder.note(format!("replace {coordinator:?}"))?;
+        let old = self.running.borrow_mut().remove(&coordinator).context("it is not running")?;
+        self.disks.borrow_mut().get_mut(&coordinator).expect("every process has a disk").replace();
+        self.give_address(coordinator)?;
+        self.start(&[coordinator])?;
+        Ok(old)
+    }
+
+    /// Waits until one of these leads, and gives it.
+    pub async fn leader_among(&self, among: &[Party]) -> Result<Party> {
+        self.until_status("a leader", among, |statuses| {
+            let leading = statuses.iter().filter(|(_, status)| status.leading);
+            leading.max_by_key(|(_, status)| status.ledger.map(|ledger| ledger.term)).map(|(&party, _)| party)
+        })
+        .await
+    }
+
+    /// Waits until no disk is bad and there is a leader, and gives it.
+    pub async fn whole(&self) -> Result<Party> {
+        let all = &self.coordinators;
+        let rejoined = |statuses: &Statuses| statuses.values().all(|status| status.rejoined).then_some(());
+        self.until_status("every coordinator to rejoin", all, rejoined).await?;
+        self.leader_among(all).await
+    }
+
+    /// Waits until the others have purged what a coordinator that is cut off needs next, so that only a snapshot helps.
+    pub async fn left_behind(&self, coordinator: Party) -> Result<()> {
+        self.until_status("the log to be purged", &self.coordinators, |statuses| {
+            let applied = statuses[&coordinator].ledger?.applied;
+            let mut others = statuses.iter().filter(|(party, _)| **party != coordinator);
+            // It may hold a few entries more than it has applied.
+            others
+                .all(|(_, status)| status.ledger.is_some_and(|ledger| ledger.purged > applied + 50))
+                .then_some(())
+        })
+        .await
+    }
+
+    /// Waits until clients have seen more verdicts than were on their way.
+    pub async fn progress(&self) -> Result<()> {
+        let rounds = async {
+            for _ in 0..5 {
+                let seen = self.recorder.verdicts();
+                while self.recorder.verdicts() == seen {
+                    sleep(POLL).await;
+                }
+            }
+            Ok(())
+        };
+        self.patiently("new verdicts", rounds).await
+    }
+
+    /// Fails if an event takes longer than the patience.
+    pub async fn patiently<T>(&self, what: &str, event: impl Future<Output = Result<T>>) -> Result<T> {
+        let patience = self.workload.patience;
+        timeout(Duration::from_secs(patience), event)
+            .await
+            .with_context(|| format!("waited {patience} s for {what}"))?
+    }
+
+    async fn until_status<T>(
+        &self,
+        what: &str,
+        of: &[Party],
+        test: impl Fn(&Statuses) -> Option<T>,
+    ) -> Result<T> {
+        let mut statuses = Statuses::new();
+        let poll = async {
+            loop {
+                self.each_running(&self.everyone(), Process::ensure_alive)?;
+                statuses = self.status(of).await?;
+                match test(&statuses) {
+                    Some(found) => return Ok(found),
+                    None => sleep(POLL).await,
+                }
+            }
+        };
+        self.patiently(what, poll).await.with_context(|| format!("the last status was {statuses:?}"))
+    }
+
+    /// Asks as an operator whom no partition affects.
+    async fn status(&self, of: &[Party]) -> Result<Statuses> {
+        // Asking a paused coordinator would take a timeout, so any other than these is swapped for one of them.
+        let address =
+            |party| self.addresses.borrow()[if of.contains(party) { party } else { &of[0] }].to_string();
+        let addresses: Vec<_> = self.coordinators.iter().map(address).collect();
+        let file = self.directory.join("operator.toml");
+        edit(&self.config(Party::Clients), &file, |config| {
+            config["cluster"]["coordinators"] = addresses.into()
+        })?;
+        let mut command = Command::new(&self.workload.seedbed);
+        command.args(["cluster", "status", "--json", "--cluster"]).arg(file).kill_on_drop(true);
+        let output = command.output().await?;
+        let lines: Vec<Status> =
+            serde_json::Deserializer::from_slice(&output.stdout).into_iter().collect::<Result<_, _>>()?;
+        ensure!(
+            lines.len() == self.coordinators.len(),
+            "status: {}",
+            String::from_utf8_lossy(&output.stderr)
+        );
+        Ok(self.coordinators.iter().copied().zip(lines).filter(|(party, _)| of.contains(party)).collect())
+    }
+}
+
+type Statuses = BTreeMap<Party, Status>;
+
+fn edit(from: &Path, to: &Path, change: impl FnOnce(&mut toml::Table)) -> Result<()> {
+    let mut config = std::fs::read_to_string(from)?.parse()?;
+    change(&mut config);
+    Ok(std::fs::write(to, config.to_string())?)
+}

@@ -1,0 +1,108 @@
+//! Plays a seeded schedule of faults against real local processes, under [`Load`].
+//!
+//! The seed decides which faults come in which order, whom they hit and how long they last. It does not decide how the
+//! processes interleave or who leads, so a failure may take a few tries to repeat. The history and the logs are kept.
+
+pub mod cluster;
+pub mod disk;
+pub mod episodes;
+pub mod network;
+pub mod process;
+
+use std::cell::Cell;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use fastrand::Rng;
+
+use self::cluster::Cluster;
+use self::episodes::{Episode, trouble_a_worker};
+use self::network::Party;
+use crate::history::Recorder;
+use crate::load::{Load, Workload};
+use crate::suite::Suite;
+
+/// The cluster to start, and what to do to it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Setup {
+    /// How many coordinators: 3 or 5
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    pub coordinators: usize,
+    /// How many workers, with one slot each
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    pub workers: usize,
+    /// The episodes to play, in an order that the seed decides [default: all]
+    #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
+    pub only: Vec<Episode>,
+    /// How many times to play each
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub rounds: usize,
+    /// Leave the workers alone. Otherwise one of them is broken at all times
+    #[arg(long)]
+    pub spare_workers: bool,
+    /// Put each coordinator on a mounted image that can lose its unsynced writes. It needs root
+    #[arg(long)]
+    pub power_cuts: bool,
+    /// The coordinators' `log_kib`. The snapshot episodes wait for this much to be written
+    #[arg(long, value_name = "KIB", default_value_t = 512)]
+    pub log_kib: i64,
+}
+
+impl Setup {
+    fn schedule(&self, rng: &mut Rng) -> Result<Vec<Episode>> {
+        let possible = |episode: &Episode| self.power_cuts || *episode != Episode::PowerCut;
+        ensure!(self.only.iter().all(possible), "power-cut needs --power-cuts");
+        let all: Vec<_> = Episode::value_variants().iter().copied().filter(possible).collect();
+        let mut schedule = if self.only.is_empty() { &all } else { &self.only }.repeat(self.rounds);
+        rng.shuffle(&mut schedule);
+        Ok(schedule)
+    }
+}
+
+/// Records a history under faults, with the cluster's files in an empty directory.
+///
+/// It fails if a process ends by itself, or if the cluster does not recover from a fault that it should survive. The
+/// history is still as complete as it could be made.
+pub async fn run(setup: &Setup, workload: &Workload, directory: &Path, history: &Path) -> Result<()> {
+    ensure!(
+        matches!(setup.coordinators, 3 | 5) && setup.workers >= 2,
+        "use 3 or 5 coordinators, and 2 workers or more"
+    );
+    let mut rng = Rng::with_seed(workload.seed);
+    let schedule = setup.schedule(&mut rng)?;
+    let suite = Suite::read(&workload.suite)?;
+    let recorder = Recorder::create(history, &suite)?;
+    let cluster = Cluster::create(setup, workload, directory, &recorder).await?;
+
+    let over = Cell::new(false);
+    let mut worker_rng = rng.fork();
+    let workers = async {
+        cluster.progress().await?;
+        while !setup.spare_workers && !over.get() {
+            trouble_a_worker(&cluster, &mut worker_rng).await?;
+        }
+        anyhow::Ok(())
+    };
+    let coordinators = async {
+        cluster.progress().await?;
+        for episode in schedule {
+            episode.play(&cluster, rng.fork()).await?;
+        }
+        over.set(true);
+        anyhow::Ok(())
+    };
+    let faults = async {
+        let played = tokio::try_join!(workers, coordinators);
+        if let Err(error) = &played {
+            over.set(true);
+            recorder.note(format!("the schedule stops: {error:#}"))?;
+            cluster.mend(&[&cluster.coordinators[..], &cluster.workers].concat())?;
+        }
+        played
+    };
+    let clients = cluster.config(Party::Clients);
+    let load = Load::new(workload, &suite, &clients, &recorder)?;
+    let (played, loaded) = tokio::join!(faults, load.run(|_| over.get()));
+    played.and(loaded)
+}

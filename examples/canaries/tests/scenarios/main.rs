@@ -1,6 +1,7 @@
 //! The canaries' scenarios, and tests that start this same executable as a build.
 
 mod fixture;
+mod heap;
 mod seal;
 mod tokio_nodes;
 

@@ -1,7 +1,8 @@
 //! What ordinary tokio code finds when it runs as a node.
 
-use std::io::ErrorKind;
+use std::io::{ErrorKind, IoSliceMut};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::{Duration, Instant};
 
 use k256::ecdsa::signature::{Signer, Verifier};
@@ -23,6 +24,7 @@ enum Errand {
     Serve(SocketAddr, String),
     /// Sends a greeting from a connected socket on any port, and waits a second for the answer.
     Ask(SocketAddr),
+    AskInBatch(SocketAddr),
     Sleep(Duration),
     Store {
         value: String,
@@ -68,6 +70,7 @@ impl Errand {
                 let length = timeout(millis(500), socket.recv(&mut buffer)).await??;
                 String::from_utf8_lossy(&buffer[..length]).into()
             }
+            Self::AskInBatch(peer) => ask_in_batch(peer).await?,
             Self::Sleep(duration) => {
                 let start = Instant::now();
                 sleep(duration).await;
@@ -200,4 +203,46 @@ fn thousands_of_boots_exhaust_nothing_and_each_can_use_a_curve_table(sim: &mut C
 fn the_blocking_pool_is_refused(sim: &mut Clerks) -> Outcome {
     let ada = sim.start("ada", ());
     expect(sim, ada, Errand::SpawnBlocking, "")
+}
+
+#[seedbed::test(seeds = 1)]
+fn batched_and_vectored_calls_keep_datagrams_apart(sim: &mut Clerks) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    let address = sim.view().address(bob);
+    expect(sim, bob, Errand::Serve(address, "bob".into()), "serving")?;
+    expect(sim, ada, Errand::AskInBatch(address), r#"["bob hi", "bob hell (cut)"]"#)
+}
+
+/// Sends two datagrams in one call, and a little later takes up to three in one.
+async fn ask_in_batch(peer: SocketAddr) -> std::io::Result<String> {
+    let socket = UdpSocket::bind("0.0.0.0:0").await?;
+    socket.connect(peer).await?;
+    let descriptor = socket.as_raw_fd();
+    // SAFETY: `in_batch` passes valid messages.
+    let send = |messages, count| unsafe { libc::sendmmsg(descriptor, messages, count, 0) };
+    // SAFETY: as above.
+    let receive =
+        |messages, count| unsafe { libc::recvmmsg(descriptor, messages, count, 0, std::ptr::null_mut()) };
+    in_batch(vec![b"hi".into(), b"hello".into()], send);
+    sleep(millis(500)).await;
+    Ok(format!("{:?}", in_batch(vec![vec![0; 8]; 3], receive)))
+}
+
+/// Passes each buffer to `call` as a message of two parts, and describes those that it handled.
+fn in_batch(mut buffers: Vec<Vec<u8>>, call: impl FnOnce(*mut libc::mmsghdr, u32) -> i32) -> Vec<String> {
+    let halves = buffers.iter_mut().map(|buffer| buffer.split_at_mut(1));
+    let mut parts: Vec<_> = halves.map(|(head, tail)| [head, tail].map(IoSliceMut::new)).collect();
+    let message = |parts: &mut [IoSliceMut<'_>; 2]| {
+        // SAFETY: zeroes are a message with no address and no parts.
+        let mut message: libc::mmsghdr = unsafe { std::mem::zeroed() };
+        (message.msg_hdr.msg_iov, message.msg_hdr.msg_iovlen) = (parts.as_mut_ptr().cast(), 2);
+        message
+    };
+    let mut messages: Vec<_> = parts.iter_mut().map(message).collect();
+    let handled = call(messages.as_mut_ptr(), messages.len() as u32);
+    let describe = |(message, buffer): (&libc::mmsghdr, &Vec<u8>)| {
+        let cut = if message.msg_hdr.msg_flags & libc::MSG_TRUNC == 0 { "" } else { " (cut)" };
+        format!("{}{cut}", String::from_utf8_lossy(&buffer[..message.msg_len as usize]))
+    };
+    messages[..handled as usize].iter().zip(&buffers).map(describe).collect()
 }

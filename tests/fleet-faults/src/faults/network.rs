@@ -192,3 +192,49 @@ async fn pump(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_cut_holds_back_its_own_flows_until_it_is_healed() {
+        let [a, b, other] = [1, 2, 3].map(Party::Coordinator);
+        let flows = [(a, b, true), (a, b, false), (b, a, true), (b, a, false), (a, other, true)];
+        for (cut, expected) in [
+            (Cut::Both, [true, true, true, true, false]),
+            (Cut::Sends, [true, true, false, false, false]),
+            (Cut::Hears, [false, false, true, true, false]),
+            (Cut::Calls, [true, false, false, true, false]),
+            (Cut::Answers, [false, true, true, false, false]),
+        ] {
+            let network = Network::default();
+            let held = || {
+                flows.map(|(from, to, from_caller)| {
+                    network.rules.borrow().holds(Flow { from, to, from_caller })
+                })
+            };
+            network.cut(&[a], &[b], cut);
+            assert_eq!(held(), expected, "{cut:?}");
+            network.heal(&[a]);
+            assert_eq!(held(), [false; 5], "{cut:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_one_way_cut_lets_replies_through_and_a_reset_loses_what_it_held() -> Result<()> {
+        let (mut network, coordinator) = (Network::default(), Party::Coordinator(1));
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        network.place(coordinator, listener.local_addr()?);
+        let mut caller = TcpStream::connect(network.link(Party::Clients, coordinator).await?).await?;
+        let (mut callee, _) = listener.accept().await?;
+
+        network.cut(&[Party::Clients], &[coordinator], Cut::Sends);
+        caller.write_u8(1).await?;
+        callee.write_u8(2).await?;
+        assert_eq!(caller.read_u8().await?, 2);
+        network.reset();
+        assert!(callee.read_u8().await.is_err());
+        Ok(())
+    }
+}

@@ -22,8 +22,14 @@ const RANDOM: c_int = 1 << 23;
 const PROCESS_ID: usize = 1000;
 
 /// Files that libraries probe to learn about the machine, and do without.
-const ABSENT: [&str; 4] =
-    ["/proc/self/cgroup", "/sys/devices/system/cpu/", "/sys/kernel/mm/", "/etc/localtime"];
+const ABSENT: [&str; 6] = [
+    "/proc/self/cgroup",
+    "/sys/devices/system/cpu/",
+    "/sys/kernel/mm/",
+    "/etc/localtime",
+    "/etc/timezone",
+    "/etc/config/system",
+];
 
 seal_state! {
     /// Set while a tokio node runs.

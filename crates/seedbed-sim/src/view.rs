@@ -24,6 +24,11 @@ impl<'a> View<'a> {
         &self.0.links
     }
 
+    /// How many nodes have been declared, counting those that the schedule leaves out.
+    pub fn declared(self) -> usize {
+        self.0.nodes.len()
+    }
+
     /// Every node that the schedule has not left out, up or not.
     pub fn nodes(self) -> impl Iterator<Item = NodeId> + 'a {
         (0..self.0.nodes.len() as u32).map(NodeId).filter(move |&node| self.is_present(node))

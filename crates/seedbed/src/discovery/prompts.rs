@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// The ticket of every prompted command. A script's tickets count up from 1.
 const PROMPTED: Ticket = Ticket(0);
 
+/// How many records an invented prompt gives a node: enough for an answer of the greatest size.
+const LEARNT: usize = 24;
+
 /// The request in a prompt. Artifacts store its encoding, so new variants go at the end.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Errand {
@@ -78,12 +81,17 @@ impl<L: DiscoveryNode> Prompter<L> for Prompts {
         })
     }
 
-    fn invent(&self, node: NodeId, peer: Option<NodeId>, draw: u64, _: View<'_>) -> Option<Vec<u8>> {
+    fn invent(&self, node: NodeId, peer: Option<NodeId>, draw: u64, view: View<'_>) -> Option<Vec<u8>> {
         let dice = &mut Dice::new(draw, "errand");
         let errand = match peer {
             Some(_) => Errand::any_request(dice),
             // A lookup costs as much as twenty requests.
             None if dice.chance(1, 8) => Errand::LookUpKey(dice.bits() as u32),
+            // A fuller table changes the node's answers and splits them, without a handshake for each entry.
+            None if dice.chance(1, 2) => {
+                let others = (0..LEARNT).map(|_| NodeId(dice.below(view.declared() as u64) as u32));
+                Errand::Learn(others.filter(|&other| other != node).collect())
+            }
             None => Errand::any_update(dice),
         };
         Some(errand.prompt(node, peer).request)

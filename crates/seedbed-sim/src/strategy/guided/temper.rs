@@ -82,7 +82,11 @@ impl Temper {
             (dice.below(2), GENTLE_RATES.to_vec())
         } else {
             let faults = if dice.chance(odds::SPARSE, 1000) { 1 + dice.below(4) } else { FAULTS_MAX };
-            (faults, RATES.into_iter().filter(|_| !dice.chance(odds::OMITTED, 1000)).collect())
+            let vary = |(trick, rate)| {
+                let times = if dice.chance(odds::FAVOURED, 1000) { 4 } else { 1 };
+                (!dice.chance(odds::OMITTED, 1000)).then_some((trick, rate * times))
+            };
+            (faults, RATES.into_iter().filter_map(vary).collect())
         };
         let rough = faults == FAULTS_MAX;
         Self {

@@ -224,12 +224,17 @@ impl Tricks<'_> {
         let downtime = self.dice.spread(millis(1)..longest);
         let (wiped, moved) = (self.dice.chance(1, 6), self.dice.chance(1, 6));
         self.step(after(event, delay), Action::Restart { node, downtime: Some(downtime), wiped, moved });
-        for (node, peer) in [(node, peer), (peer, node)] {
-            if self.dice.chance(odds::REJOIN, 1000) {
+        let rejoins = [
+            (node, None, odds::REJOIN_SOLO),
+            (node, Some(peer), odds::REJOIN),
+            (peer, Some(node), odds::REJOIN),
+        ];
+        for (node, peer, odds) in rejoins {
+            if self.dice.chance(odds, 1000) {
                 let pause =
                     self.world.links.sync + self.dice.spread(micros(100)..self.world.links.latency.end);
                 self.temper.prompts += 1;
-                self.prompt(after(event, delay + downtime + pause), node, Some(peer));
+                self.prompt(after(event, delay + downtime + pause), node, peer);
             }
         }
         true

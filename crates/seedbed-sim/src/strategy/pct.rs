@@ -30,7 +30,7 @@ pub(super) struct Pct {
 
 impl Pct {
     pub fn new(dice: Dice) -> Self {
-        let base = Random::new(Rates { delay: 0, ..DENSE }, dice.fork(0));
+        let base = Random::new(Rates { delay: 0, duplicate: 110, ..DENSE }, dice.fork(0));
         Self { base, dice, holds: Holds::default(), change_points: FxHashMap::default() }
     }
 

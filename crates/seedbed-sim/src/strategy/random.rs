@@ -37,15 +37,16 @@ pub(super) const PLAIN: Rates = Rates {
     outage: millis(100)..secs(2),
 };
 
+/// Found by the same search as `guided`'s odds, on the same defects.
 pub(super) const DENSE: Rates = Rates {
-    drop: 40,
-    duplicate: 110,
-    delay: 390,
-    lateness: millis(10)..secs(2),
-    restart_gap: millis(3500),
-    pause_gap: Some(secs(20)),
-    partition_gap: Some(secs(60)),
-    outage: millis(1)..secs(1),
+    drop: 47,
+    duplicate: 660,
+    delay: 740,
+    lateness: millis(26)..secs(2),
+    restart_gap: millis(3300),
+    pause_gap: Some(secs(24)),
+    partition_gap: Some(secs(70)),
+    outage: millis(1)..millis(470),
 };
 
 pub(super) struct Random {

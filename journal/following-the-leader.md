@@ -51,6 +51,15 @@ All on one busy 32-core machine, over loopback, with three coordinators pinned t
 decoded, and each waited 3 s. With a limit of 8 MiB, and verdicts kept encoded inside the ledger, the peak is
 470 MiB. Workers keep what is unconfirmed anyway, so the queue belongs with them.
 
+**One runtime for everything.** A second 1,000-process trial, with other work competing for the coordinators' cores, went
+through two unneeded terms. A runtime serves tasks in turn, so Raft's heartbeat waits behind every worker's report. The
+ledger now has threads of its own. With one-core coordinators saturated by 1,000 stand-ins, three alternating trials gave:
+
+| | Verdicts a second | Longest gap between confirmations | Unneeded elections |
+| --- | --- | --- | --- |
+| One runtime | 8,700 to 10,200 | 77 to 293 ms | 1 |
+| The ledger on its own | 8,500 to 10,400 | 19 to 63 ms | 0 |
+
 **Two writes in flight.** We reasoned that more would only shrink the batches. But a write has four stages, and two left
 some idle. In two alternating trials on a noisy machine, two writes gave 9,800 and 14,100 verdicts a second, four gave 26,200
 and 18,600, and eight gave 15,200 and 27,600. That rules out two and cannot tell four from eight.

@@ -7,6 +7,7 @@
 mod clients;
 mod commits;
 mod packs;
+mod replication;
 mod results;
 mod term;
 mod workers;
@@ -27,6 +28,7 @@ use crate::ledger::{Leadership, Ledger, LedgerConfig, Phase};
 use crate::protocol::sweeps::CoordinatorStatus;
 use crate::wire::{Accepted, Connection, Endpoint, Listener, Role, SILENCE_MAX, Service, Standing};
 use packs::Packs;
+use replication::Replication;
 use term::Term;
 
 /// Workers and clients hear from a coordinator at least this often.
@@ -51,29 +53,29 @@ pub async fn run(
     tracing::info!("coordinator {} listens at {}", config.id, listener.address());
 
     let coordinators = config.cluster.coordinators.len();
-    let ledger = Ledger::start(
-        LedgerConfig {
-            cluster: config.cluster.id,
-            id: config.id,
-
-            data: config.data,
-            settings: config.ledger,
-        },
-        endpoint,
-    );
+    let replication = Replication::start()?;
+    let ledger_config = LedgerConfig {
+        cluster: config.cluster.id,
+        id: config.id,
+        data: config.data,
+        settings: config.ledger,
+    };
+    let ledger = replication.spawn(async { Ledger::start(ledger_config, endpoint) }).await?;
     let coordinator = Arc::new(Coordinator {
         packs: Packs::new(ledger.clone()),
         ledger: ledger.clone(),
+        replication,
         coordinators,
         term: watch::Sender::new(None),
     });
+    let publish = publish_ledger(&ledger);
     let outcome = tokio::select! {
-            () = coordinator.clone().accept(listener) => unreachable!("accepting never ends"),
-            () = coordinator.follow_leadership() => unreachable!("following never ends"),
-            () = publish_ledger(&ledger), if config.metrics.is_some() => unreachable!("publishing never ends"),
-    reason = ledger.stopped() => Err(reason.into()),
-            () = stop => Ok(()),
-        };
+        () = coordinator.clone().accept(listener) => unreachable!("accepting never ends"),
+        () = coordinator.follow_leadership() => unreachable!("following never ends"),
+        () = publish, if config.metrics.is_some() => unreachable!("publishing never ends"),
+        reason = ledger.stopped() => Err(reason.into()),
+        () = stop => Ok(()),
+    };
     ledger.shut_down().await;
     outcome
 }
@@ -93,6 +95,7 @@ async fn publish_ledger(ledger: &Ledger) {
 
 struct Coordinator {
     ledger: Ledger,
+    replication: Replication,
     packs: Packs,
     coordinators: usize,
     /// Present while this coordinator leads and is ready to serve.
@@ -123,7 +126,8 @@ impl Coordinator {
                 let Role::Coordinator(peer) = role else {
                     unreachable!("only coordinators may use this service")
                 };
-                self.ledger.serve_peer(peer, connection).await;
+                let ledger = self.ledger.clone();
+                self.replication.spawn(async move { ledger.serve_peer(peer, connection).await }).await?;
             }
             Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
             Service::Status => {

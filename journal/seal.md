@@ -19,9 +19,13 @@ allocations constant. Attempts allocate from heaps at fixed addresses that the s
 thread whose stack is at a fixed address, which pins thread-locals too, whatever the environment's size or the stack limit.
 It takes over in `__libc_start_main`, because a constructor of ours could run before those of C libraries in the build.
 
-We replace `malloc` and not Rust's global allocator. That covers C code, leaves the user free to declare an allocator, and
+We replace `malloc` and not Rust's global allocator. That covers C code, and
 fixes a leak of 65 bytes for each restart that the prototype had, where the standard library calls `malloc` directly. The
 symbol is hidden, so the C library keeps its own heap: what it allocates varies by release and must outlive a crashed node.
+
+We expected this to let a build keep its own allocator, and a trial with mimalloc passed. It passed by luck: 200 boots all got the
+same address, from an arena that the server had mapped, because each boot's private statics pointed at the same shared arena. Such a
+build is now refused, with the reason.
 
 ## Two heaps, and the leak between them
 

@@ -160,9 +160,14 @@ fn holds_scenarios(build: &Build) -> Result<bool, Error> {
     }
 }
 
+const RELEASE_DEBUG: &str = "CARGO_PROFILE_RELEASE_DEBUG";
+
 fn cargo(arguments: &[&str], stderr: Stdio) -> Result<Output, Error> {
     let program = env::var_os("CARGO").unwrap_or_else(|| "cargo".into());
+    // Line tables let a `no-escape` failure name its line.
+    let debug = env::var_os(RELEASE_DEBUG).unwrap_or_else(|| "line-tables-only".into());
     Command::new(&program)
+        .env(RELEASE_DEBUG, debug)
         .args(arguments)
         .stderr(stderr)
         .output()

@@ -27,8 +27,9 @@ pub const LEAKS: [(&str, Case); 9] = [
 ];
 
 /// The cases that leave the simulation, or never return to it.
-const MISDEEDS: [(&str, Case); 17] = [
+const MISDEEDS: [(&str, Case); 18] = [
     ("thread", || show(std::thread::spawn(|| ()).join())),
+    ("process", || show(std::process::Command::new("true").status())),
     ("real-socket", || show(std::net::UdpSocket::bind("127.0.0.1:0"))),
     ("real-tcp", || show(std::net::TcpListener::bind("127.0.0.1:0"))),
     ("real-file", || show(std::fs::read("Cargo.toml"))),

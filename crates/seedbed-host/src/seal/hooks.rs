@@ -46,7 +46,7 @@ system_calls! {
     epoll_create1, epoll_ctl, epoll_wait, eventfd = eventfd2,
     socket, socketpair, bind, connect, getsockname, getpeername, getsockopt, setsockopt,
     sendto, sendmsg, sendmmsg, recvfrom, recvmsg, recvmmsg,
-    fork, exit = exit_group,
+    fork, posix_spawn = fork, posix_spawnp = fork, exit = exit_group,
 }
 
 /// Keys from here up are the seal's. Lower ones were made before the attempt began.

@@ -1,8 +1,8 @@
 //! The executable's `malloc`, which serves an attempt from the current [`Heap`].
 //!
-//! Rust's default allocator and statically linked C code both come here, and a build stays free to
-//! declare a `#[global_allocator]`. The symbols are hidden, so the C library keeps its own heap:
-//! what it allocates differs between releases, and must outlive a crashed node's memory.
+//! Rust's default allocator and statically linked C code both come here. The symbols are hidden, so
+//! the C library keeps its own heap: what it allocates differs between releases, and must outlive a
+//! crashed node's memory.
 
 use std::ffi::c_int;
 use std::ptr;

@@ -72,6 +72,12 @@ pub(crate) unsafe fn close(terms: &Terms) {
         Heap::create(Region::NODES);
         Heap::create(Region::SIMULATOR).select();
     }
+    // Another allocator would carry the server's past into attempts, and one node's memory into the next.
+    if !layout::ALL.contains(&(&raw const **std::hint::black_box(&Box::new(0u8))).addr()) {
+        stop::die(
+            "the build's `#[global_allocator]` bypasses `malloc`; declare it in your binary, not in tests or libraries",
+        );
+    }
     traps::set(true);
     state::SEALED.set(true);
 }

@@ -161,7 +161,7 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
             {
                 0
             }
-            // Other allocators map their own memory. A break that never moves makes them all use `mmap`.
+            // A break that never moves makes the C library's heap grow by `mmap`, which is counted.
             brk => return Some(pass_on(number, &[0; 6])),
             mmap if d as c_int & libc::MAP_ANONYMOUS != 0 => {
                 heap::charge(b);

@@ -61,11 +61,13 @@ pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::
 
     frames.truncate(whole_frames(&frames));
     let (status, usage) = wait(child.pid)?;
-    let output = String::from_utf8_lossy(&output).into_owned();
+    let mut output = String::from_utf8_lossy(&output).into_owned();
     let unfinished = match status.code() {
         Some(stop::FINISHED) => None,
         Some(stop::OUT_OF_MEMORY) => Some(Unfinished::Memory(terms.limits.memory)),
-        Some(stop::EXPLAINED) => Some(Unfinished::Died(output.lines().last().unwrap_or_default().into())),
+        Some(stop::EXPLAINED) => {
+            Some(Unfinished::Died(output.split_off(output.rfind('\n').map_or(0, |end| end + 1))))
+        }
         _ => over_limit.or_else(|| Some(Unfinished::Died(format!("its process ended with {status}")))),
     };
     Ok((frames, Report { usage, unfinished, output }))

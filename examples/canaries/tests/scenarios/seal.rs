@@ -149,6 +149,7 @@ fn a_static_survives_a_crash_only_in_a_plain_node() {
 fn each_escape_fails_at_its_line_and_replays() {
     let escapes = [
         ("thread", "started a thread", "thread::spawn"),
+        ("process", "started a thread or a process", "Command::new"),
         ("real-socket", "opened a real socket", "UdpSocket::bind"),
         ("real-tcp", "opened a real socket", "TcpListener::bind"),
         ("real-file", "used a real file", "fs::read"),

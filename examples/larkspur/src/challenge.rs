@@ -8,6 +8,7 @@ use seedbed_node::{VirtualTime, secs};
 use crate::session::Peer;
 use crate::wire::packet::ChallengeData;
 use crate::wire::record::Record;
+use crate::{Defect, Defects};
 
 /// How long after it was first sent a challenge can be answered. It outlasts a request's retries.
 pub const CHALLENGE_LIFETIME: Duration = secs(2);
@@ -23,30 +24,39 @@ pub struct Challenge {
     pub known: Option<Record>,
 }
 
-/// Oldest first.
-#[derive(Default)]
-pub struct Challenges(VecDeque<Challenge>);
+pub struct Challenges {
+    /// Oldest first.
+    queue: VecDeque<Challenge>,
+    defects: Defects,
+}
 
 impl Challenges {
+    pub fn new(defects: Defects) -> Self {
+        Challenges { queue: VecDeque::new(), defects }
+    }
+
     /// The unexpired challenge to `peer`.
     pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&Challenge> {
-        while self.0.pop_front_if(|oldest| now - oldest.issued_at > CHALLENGE_LIFETIME).is_some() {}
-        self.0.iter().find(|challenge| challenge.peer == *peer)
+        while self.queue.pop_front_if(|oldest| now - oldest.issued_at > CHALLENGE_LIFETIME).is_some() {}
+        self.queue.iter().find(|challenge| challenge.peer == *peer)
     }
 
     /// Whether another challenge can be issued. Refusing a new one never spoils an answer on its way.
     pub fn has_room(&self) -> bool {
-        self.0.len() < CHALLENGES_MAX
+        self.queue.len() < CHALLENGES_MAX
     }
 
     /// Adds a challenge, in place of any other to its peer.
     pub fn insert(&mut self, challenge: Challenge) {
         self.remove(&challenge.peer);
-        self.0.push_back(challenge);
+        if self.defects.has(Defect::ChallengeKeyedByTime) {
+            self.queue.retain(|other| other.issued_at != challenge.issued_at);
+        }
+        self.queue.push_back(challenge);
     }
 
     /// Withdraws the challenge to `peer`.
     pub fn remove(&mut self, peer: &Peer) {
-        self.0.retain(|challenge| challenge.peer != *peer);
+        self.queue.retain(|challenge| challenge.peer != *peer);
     }
 }

@@ -70,6 +70,16 @@ defects! {
     PongWrongSeq = "pong-wrong-seq",
     /// A peer's own record counts as one that was not asked for, so fetching it bans the peer.
     RecordRefreshBansPeer = "record-refresh-bans-peer",
+    /// The end of any sync publishes the newest record, even one written after that sync began.
+    AnySyncPublishes = "any-sync-publishes",
+    /// Challenges are filed under the time of issue, so one replaces another of the same instant.
+    ChallengeKeyedByTime = "challenge-keyed-by-time",
+    /// Renewing a session sets the request's timer again in whole milliseconds, and 0 means no timer.
+    ZeroWaitNeverEnds = "zero-wait-never-ends",
+    /// A PONG proves the address that was pinged, so its record replaces one with another address.
+    PongRestoresAddress = "pong-restores-address",
+    /// A part is filed under the session's newest keys, even if it came under the ones before.
+    PartsDatedOnArrival = "parts-dated-on-arrival",
 }
 
 /// A set of defects, written `none` or as names joined by commas.

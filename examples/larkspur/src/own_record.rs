@@ -63,8 +63,9 @@ impl OwnRecord {
     }
 
     /// Publishes the newest record if this sync covered it.
-    pub fn on_synced(&mut self, cx: &mut Context, token: u64) {
-        if token == self.newest.seq {
+    pub fn on_synced(&mut self, cx: &mut Context, token: u64, defects: Defects) {
+        let is_pending = self.published.as_ref().is_none_or(|record| record.seq < self.newest.seq);
+        if is_pending && (token == self.newest.seq || defects.has(Defect::AnySyncPublishes)) {
             self.publish(cx);
         }
     }

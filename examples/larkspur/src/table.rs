@@ -80,7 +80,16 @@ impl Table {
 
     /// Takes in a record that came with no proof of its address. It can only update an entry.
     pub fn hear_of(&mut self, cx: &mut Context, record: &Record<&[u8]>) {
-        let overwrites = self.defects.has(Defect::HearsayOverwritesRecord);
+        self.update(cx, record, self.defects.has(Defect::HearsayOverwritesRecord));
+    }
+
+    /// Replaces an entry's record with any other of its peer's. Only defects do this.
+    pub fn overwrite(&mut self, cx: &mut Context, record: &Record<&[u8]>) {
+        self.update(cx, record, true);
+    }
+
+    #[inline]
+    fn update(&mut self, cx: &mut Context, record: &Record<&[u8]>, overwrites: bool) {
         let is_replaced =
             |held: &Brief| if overwrites { record.seq != held.seq } else { record.seq > held.seq };
         let index = self.index(&record.id);

@@ -107,7 +107,11 @@ impl Larkspur {
         request.answered.push(Answered { challenge: data.to_vec(), handshake });
 
         let carried = request.id;
-        self.sessions.get_or_begin(peer, cx.now()).install(keys, self.defects);
+        let session = self.sessions.get_or_begin(peer, cx.now());
+        if session.current.is_some() && self.defects.has(Defect::ZeroWaitNeverEnds) {
+            request.round_timer(cx);
+        }
+        session.install(keys, self.defects);
         // Whatever else was sent to this peer was as unreadable as the packet that it challenged.
         self.transmit_each(cx, peer, |request| request.id != carried);
     }

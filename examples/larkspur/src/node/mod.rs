@@ -71,7 +71,7 @@ impl Node for Larkspur {
             key,
             table: Table::new(id, config.defects),
             sessions: Sessions::default(),
-            challenges: Challenges::default(),
+            challenges: Challenges::new(config.defects),
             requests: Vec::new(),
             requests_started: 0,
             lookups: Vec::new(),
@@ -115,7 +115,7 @@ impl Node for Larkspur {
 
     fn on_synced(&mut self, cx: &mut Context, token: u64) {
         let was_silent = !self.record.is_published();
-        self.record.on_synced(cx, token);
+        self.record.on_synced(cx, token, self.defects);
         if was_silent && self.record.is_published() {
             self.begin(cx);
         }
@@ -195,7 +195,7 @@ impl Larkspur {
                 self.fetch_if_newer(cx, peer, seq);
             }
             Body::Nodes { total, records } => {
-                self.on_part(cx, peer, request_id, &Part { total, records, key, nonce });
+                self.on_part(cx, peer, request_id, Part { total, records, key, nonce });
             }
             Body::TalkResponse(_) => self.on_whole_reply(cx, peer, request_id, &discovery::Query::Talk),
         }

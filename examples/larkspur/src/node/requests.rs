@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use seedbed_node::discovery::{Digest, Event, Origin, Query, RecordTags, Reply, RequestId};
-use seedbed_node::{TimerId, millis, secs};
+use seedbed_node::{TimerId, VirtualTime, millis, secs};
 use smallvec::SmallVec;
 
 use super::handshakes::Answered;
@@ -36,6 +36,7 @@ pub struct Request {
     wire_id: [u8; 8],
     /// The sequence number that a PING states.
     seq: u64,
+    started_at: VirtualTime,
     attempt: u32,
     timer: TimerId,
     /// The nonce of every packet sent for it. A challenge that is sent again still echoes the first.
@@ -61,6 +62,20 @@ impl Request {
             Query::Talk => Body::TalkRequest { protocol: b"larkspur", request: &[] },
         };
         Message { request_id: &self.wire_id, body }
+    }
+
+    /// When the present attempt ends, if no timer has been late.
+    fn attempt_ends_at(&self) -> VirtualTime {
+        self.started_at + ATTEMPT_TIMEOUT * self.attempt
+    }
+
+    /// Sets the timer again for the whole milliseconds that the attempt has left, if there are any.
+    pub fn round_timer(&mut self, cx: &mut Context) {
+        cx.cancel_timer(self.timer);
+        match (self.attempt_ends_at() - cx.now()).as_millis() {
+            0 => {}
+            left => self.set_timer(cx, millis(left as u64)),
+        }
     }
 
     fn set_timer(&mut self, cx: &mut Context, delay: Duration) {
@@ -104,6 +119,7 @@ impl Larkspur {
             answered: Vec::new(),
             query,
             wire_id,
+            started_at: cx.now(),
             attempt: 1,
             timer: cx.set_peer_timer(addr, ATTEMPT_TIMEOUT, id.0.into()),
             nonces: SmallVec::new(),
@@ -182,14 +198,27 @@ impl Larkspur {
         if let Some(index) =
             self.position(peer, wire_id).filter(|&index| self.requests[index].query == *query)
         {
+            let asked = &self.requests[index].record;
+            if self.defects.has(Defect::PongRestoresAddress)
+                && *query == Query::Ping
+                && self.table.get(&peer.id).is_some_and(|held| held.addr != asked.addr)
+            {
+                self.table.overwrite(cx, &asked.view());
+            }
             self.complete(cx, index);
         }
     }
 
-    pub(super) fn on_part(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], part: &Part) {
+    pub(super) fn on_part(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], mut part: Part) {
         let Some(index) = self.position(peer, wire_id) else { return };
+        if self.defects.has(Defect::PartsDatedOnArrival)
+            && let Some(newest) =
+                self.sessions.get(&peer, cx.now()).and_then(|session| session.current.as_ref())
+        {
+            part.key = newest.read;
+        }
         let request = &mut self.requests[index];
-        if matches!(request.query, Query::FindNodes(_)) && request.parts.add(part, self.defects) {
+        if matches!(request.query, Query::FindNodes(_)) && request.parts.add(&part, self.defects) {
             self.complete(cx, index);
         }
     }

@@ -1,9 +1,9 @@
-//! The stock scenario finds each defect by search, through the stock check that should see it.
+//! The stock scenario finds each ordinary defect by search, through the stock check that should see it.
 //!
 //! A test stops at its first failing seed, and is green only once that failure has been replayed and shrunk.
 
 use crate::stock;
-use larkspur::Larkspur;
+use larkspur::{Defect, Larkspur};
 use seedbed::discovery::Network;
 use seedbed::prelude::*;
 
@@ -42,4 +42,17 @@ caught! {
     challenge_repeated_after_restart: "challenge-repeated-after-restart" => "nonce-unique",
     oversize_reply: "oversize-reply" => "datagram-fits",
     pong_wrong_seq: "pong-wrong-seq" => "recovers",
+}
+
+#[test]
+fn every_defect_has_a_test_that_expects_it_to_fail() {
+    let tests = [
+        include_str!("defects.rs"),
+        include_str!("hard/challenges.rs"),
+        include_str!("hard/records.rs"),
+        include_str!("hard/requests.rs"),
+    ]
+    .concat();
+    let mut names = Defect::ALL.iter().map(|defect| defect.name());
+    assert_eq!(names.find(|name| !tests.contains(&format!("{name:?} =>"))), None);
 }

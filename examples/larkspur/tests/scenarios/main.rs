@@ -2,6 +2,7 @@
 
 mod defects;
 mod handshakes;
+mod hard;
 mod kit;
 mod replies;
 mod restarts;

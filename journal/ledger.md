@@ -1,0 +1,59 @@
+# The ledger: Raft inside the coordinator
+
+## The problem
+
+Each run must end with exactly one verdict, whatever crashes. Outcomes are not always repeatable (a timeout, a memory kill, the
+very nondeterminism that seedbed hunts), so two sides of a partition cannot each confirm and merge later: one would have to
+retract an answer. Something must decide which verdict came first, 25,000 times a second.
+
+## Options
+
+Prototypes with three replicas on one machine's eight cores and one disk, saving 1 KiB values if absent:
+
+| Option | Verdicts a second | Why not |
+| --- | --- | --- |
+| PostgreSQL 15, one synchronous standby of two | 67,000 to 111,000 | No elections of its own; the usual add-on waits 20 s and needs a consensus store |
+| etcd 3.4 | 33,000 to 44,000 in batches; under 9,300 singly | A second service, a 2 GiB default limit, and it lost writes to one emptied disk |
+| openraft on redb | 13,000 to 18,000 | Too slow, with a 99th percentile near a second |
+| **openraft on fjall** | 25,000 to 40,000 | It lost writes to an emptied disk too, but we can guard its vote: see [rejoin-rule.md](rejoin-rule.md) |
+
+Speed did not decide it. Being able to fix the lost-disk case did, and so did needing no other program.
+
+## Decisions
+
+**Everything goes through the log,** builds included, in 256 KiB chunks. A separate blob store would need its own quorum, repair
+and rejoin rule. The fear was that a build would starve heartbeats. At most 8 MiB is proposed and unapplied at once, and a 50 MB
+incompressible build took 0.6 to 0.8 s with no election, on a machine with a load average of 30 to 60.
+
+**Verdicts are stored in the order saved,** with a small index from run to place. That gives `wait` a cursor that survives
+failovers, and the store sees the bulk of its data in key order, which in the prototype was 1.6 times as fast as scattered keys.
+
+**The state is its own snapshot.** "Taking" one is a sync, and sending one streams a view into a fresh database, which a single
+write then makes current. The log is purged by bytes, since entries range from 100 bytes to megabytes.
+
+**Retention reads no wall clock.** The ledger's clock is the sum of durations that each leader measured, so a skewed machine
+cannot delete a month of sweeps.
+
+**There is one way to recover.** A full disk, a failed sync and a bad checksum all close the store and rejoin. We first meant to
+repair a damaged row by fetching just that row, but the same damage can be in an index, a filter or a journal, and copying a
+million verdicts takes about three seconds.
+
+## What reading fjall's source changed
+
+- A journal that is damaged in the middle can be cut short **without an error**. If a later journal is intact, the state has a
+  hole while claiming to be up to date, and no row's checksum shows it. So the state keeps a sum of all its rows' checksums, and
+  a start reads everything: under two seconds for a million verdicts.
+- The reverse also happens: a batch torn by a power cut, with its end on disk but not its middle, **is** an error. We treated that
+  as damage, which after one power cut could have blanked two disks and stalled the cluster. `store/journal.rs` now cuts it off.
+- Removing rows frees nothing until new writes push the removals down the tree, so "delete some sweeps" would not have helped a
+  full disk. The state is compacted once a quarter of it has been removed.
+
+## Speed
+
+`cargo bench -p seedbed-fleet --bench ledger` runs real coordinators against stand-in workers.
+
+We expected syncs or the tree to be the limit. The profile's top entries were `malloc` and `free`: a verdict's coverage is some
+thirty small strings, and every coordinator rebuilt them only to encode them again, the leader several times. The ledger now
+keeps a verdict encoded, beside the three fields that it acts on, and compresses them on disk.
+
+SPEEDFIGURES

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use fjall::config::{BlockSizePolicy, CompressionPolicy};
+use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -93,7 +93,11 @@ impl Database {
             opened => opened?,
         };
         let trees = trees.iter().map(|tree| {
-            let options = KeyspaceCreateOptions::default().max_memtable_size(MEMTABLE_BYTES);
+            // A large table's filter, in one piece, does not stay in the cache and is read again for every key.
+            let options = KeyspaceCreateOptions::default()
+                .max_memtable_size(MEMTABLE_BYTES)
+                .filter_block_partitioning_policy(PartitioningPolicy::new([false, true]))
+                .index_block_partitioning_policy(PartitioningPolicy::new([false, true]));
             let options = match tree.values {
                 Values::Small => options.data_block_compression_policy(CompressionPolicy::disabled()),
                 Values::Repetitive => options

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 /// Reports in one message.
 pub const BATCH: usize = 10;
 /// Without a pace, a worker holds back while this many of its reports are unconfirmed.
-const WINDOW: usize = 2 * BATCH;
+const WINDOW: usize = 4 * BATCH;
 const SLOTS: u32 = 64;
 
 /// As many counts as a run of the reference node reports, under names as long.

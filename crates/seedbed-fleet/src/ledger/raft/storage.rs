@@ -16,8 +16,8 @@ use crate::ledger::machine::rows::StoreError;
 use crate::ledger::snapshot::Snapshot;
 use crate::ledger::store::Store;
 
-/// Entries are applied together up to about this size.
-const BATCH_BYTES: u64 = 2 << 20;
+/// Entries are applied together up to about this size. More would only delay the first one's answer.
+const BATCH_BYTES: u64 = 512 << 10;
 
 #[derive(Clone)]
 pub struct Storage(pub Arc<Store>);

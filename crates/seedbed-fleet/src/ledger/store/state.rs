@@ -7,7 +7,10 @@
 //! error. So the state keeps the sum of all its rows' checksums, and compares it whenever it reads them all:
 //! on opening, and on sending or receiving a snapshot.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::fs;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
@@ -18,7 +21,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::database::{Database, DatabaseView, Durability, Tree, Values, checksum};
 use crate::ledger::machine::Machine;
-use crate::ledger::machine::rows::{Key, Rows, StoreError, decode, encode};
+use crate::ledger::machine::rows::{Key, Rows, Scan, StoreError, decode, encode};
 use crate::ledger::machine::schema::tag;
 use crate::ledger::raft::{Entry, SnapshotMeta, StoredMembership};
 use crate::ledger::{Answer, Position};
@@ -111,7 +114,8 @@ impl State {
     pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Vec<Answer>>, StoreError> {
         let stored = self.view();
         let mut head = stored.head()?;
-        let mut machine = Machine::new(stored.rows())?;
+        let rows = Remembering { stored: stored.rows(), shares: RefCell::default() };
+        let mut machine = Machine::new(&rows)?;
         let mut answers = Vec::with_capacity(entries.len());
         for entry in entries {
             head.meta.last_log_id = Some(entry.log_id);
@@ -129,11 +133,10 @@ impl State {
         }
         let mut writes = machine.finish();
         for (key, new) in &writes {
-            let share = |value: &Option<Bytes>| value.as_ref().map_or(0, |value| checksum(key, value));
-            let old = stored.0.get(key)?;
-            head.sum = head.sum.wrapping_sub(share(&old)).wrapping_add(share(new));
-            if let (Some(old), None) = (old, new) {
-                self.removed_bytes.fetch_add((key.len() + old.len()) as u64, Ordering::Relaxed);
+            let old = rows.share_of(key)?;
+            head.sum = head.sum.wrapping_sub(old.checksum).wrapping_add(Share::of(key, new).checksum);
+            if new.is_none() {
+                self.removed_bytes.fetch_add(old.bytes, Ordering::Relaxed);
             }
         }
         writes.insert(head_key().bytes, Some(encode(&head)));
@@ -192,5 +195,47 @@ impl Sum {
         if key[0] >= tag::GLOBALS {
             self.0 = self.0.wrapping_add(checksum(key, value));
         }
+    }
+}
+
+/// What one row adds to the state's sum and size.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    checksum: u64,
+    bytes: u64,
+}
+
+impl Share {
+    fn of(key: &[u8], value: &Option<Bytes>) -> Share {
+        let present =
+            |value: &Bytes| Share { checksum: checksum(key, value), bytes: (key.len() + value.len()) as u64 };
+        value.as_ref().map(present).unwrap_or_default()
+    }
+}
+
+/// Rows that note the share of each one read, so that replacing it needs no second look-up.
+struct Remembering<'a> {
+    stored: &'a dyn Rows,
+    shares: RefCell<HashMap<Vec<u8>, Share>>,
+}
+
+impl Remembering<'_> {
+    fn share_of(&self, key: &[u8]) -> Result<Share, StoreError> {
+        match self.shares.borrow().get(key) {
+            Some(&share) => Ok(share),
+            None => Ok(Share::of(key, &self.stored.get(key)?)),
+        }
+    }
+}
+
+impl Rows for Remembering<'_> {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        let value = self.stored.get(key)?;
+        self.shares.borrow_mut().insert(key.to_vec(), Share::of(key, &value));
+        Ok(value)
+    }
+
+    fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
+        self.stored.scan(keys)
     }
 }

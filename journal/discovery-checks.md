@@ -51,7 +51,10 @@ resent: that bug needs a loss, so any check that excuses losses is blind to it. 
 which disturbs every pair hides liveness bugs from itself.
 
 A latency within the base range is not a disturbance, even when a schedule dictates it. The shrinker turns seeded
-latencies into explicit decisions, and would otherwise excuse the very failure that it is shrinking.
+latencies into explicit decisions, and would otherwise excuse the very failure that it is shrinking. At first any hold
+counted, until a report showed that the check had judged nothing in the scripted crossed handshake. A brief hold is
+only a reordering, so now a held datagram counts while it is held, and afterwards only if it arrived late. The table
+above predates this, and later tuning of `guided` and `dense`.
 
 ## Checks that survive shrinking
 
@@ -64,6 +67,11 @@ A pair's conversation depends on the responder's table, which the removed nodes 
 with direct requests reproduced only 18 of 32 failures once reply size depended on the table. So an answer has a
 stand-in, "learn these nodes", which signs records for nodes that never run. The whole list is one decision. An
 identity depends only on the seed and the node's number, so those records have the same ids and distances as before.
+
+The stand-in is weakest where the *order* of a table matters, as in `parts-mixed-across-restart`. One such failure at
+200 nodes hardly shrank at all (198 nodes left), and we did not establish why. We guessed that leaving the asker out of
+the list shifted the parts. Over 16 later failures at 100 nodes it made no difference: all ended at 4 nodes or fewer
+either way, with a median of 9 decisions. The asker stays in, because that is less code.
 
 ## Cost
 
@@ -84,7 +92,8 @@ One run never ended, and we nearly missed it: our script counted failures, and t
 of 1,201. It was a real bug. A request remembered only the last challenge that it had answered, so copies of two
 challenges arriving in turn each caused a new handshake. Each handshake resent every open request, and each of those
 drew another challenge. One pair went from about 200 to 200,000 datagrams per half second within a virtual second. No
-stock check bounds traffic, so it takes the limits on an attempt to turn such a run red.
+stock check bounds traffic, so it takes the limits on an attempt to turn such a run red. The node now answers each
+challenge once.
 
 The first failure stories were unreadable, with hexadecimal tags and one `Encrypted` line for each datagram. The kit
 now words its events itself, with nodes' names.

@@ -112,8 +112,8 @@ impl<L: DiscoveryNode> Prompter<L> for Prompts {
             Event::RequestStarted { peer, query, .. } => {
                 Some(StandIn::Request(Errand::Ask(query.clone()).prompt(node, Some(world.owner(*peer)?))))
             }
-            Event::Answered { peer: asker, records, .. } => {
-                let others = records.iter().map(|record| record.peer()).filter(|peer| peer != asker);
+            Event::Answered { records, .. } => {
+                let others = records.iter().map(|record| record.peer());
                 let nodes: Vec<_> =
                     others.filter_map(|peer| world.owner(peer)).filter(|&peer| peer != node).collect();
                 (!nodes.is_empty()).then(|| StandIn::Setup(Errand::Learn(nodes).prompt(node, None)))

@@ -24,7 +24,7 @@ use crate::wire::Endpoint;
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
 /// A leader that no quorum has answered for this long stops claiming to lead. Safety does not depend on it.
-const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
+pub const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
 const PHASE_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What outlasts a life.
@@ -92,7 +92,7 @@ impl Replica {
             open.wait().await;
             match ending {
                 Ending::Stopped(why) => break why,
-                Ending::Store(StoreError::Damaged(what)) if self.peers.ids().next().is_none() => {
+                Ending::Store(StoreError::Damaged(what)) if self.is_alone() => {
                     let data = self.config.data.display();
                     break Stopped::UnusableData(format!(
                         "{data} is damaged, and there is no other copy: {what}"
@@ -109,6 +109,10 @@ impl Replica {
             }
         };
         self.show(Phase::Stopped(stopped));
+    }
+
+    fn is_alone(&self) -> bool {
+        self.peers.ids().next().is_none()
     }
 
     fn identity(&self) -> Identity {
@@ -171,12 +175,11 @@ impl Replica {
 
     async fn start_raft<'a>(&self, life: &'a Life) -> Result<&'a Raft, StoreError> {
         let identity = self.identity();
-        let alone = identity.coordinators == 1;
         let adopt = move |store: &Store| store.adopt(&identity).and_then(|()| store.log.view());
         let never_voted = life.store.run(adopt).await?.head.vote.is_none();
         let _ = life.raft.set(raft::start(self.config.id, &life.store, &self.peers).await?);
         let raft = life.raft.wait().await;
-        if alone || (never_voted && self.config.id == 1) {
+        if self.is_alone() || (never_voted && self.config.id == 1) {
             // There can be no leader to wait for. If Raft has stopped, `follow_phase` says why.
             let _ = raft.trigger().elect(false).await;
         }
@@ -192,8 +195,9 @@ impl Replica {
                 if let Err(fatal) = &metrics.running_state {
                     return StoreError::Failed(fatal.to_string());
                 }
-                let has_quorum =
-                    metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
+                // A lone coordinator is its own quorum, and has nobody to send heartbeats to.
+                let has_quorum = self.is_alone()
+                    || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
                 match (metrics.state, metrics.current_leader) {
                     (ServerState::Leader, _) if has_quorum => Phase::Leading { term: metrics.current_term },
                     (ServerState::Follower, Some(leader)) if leader != self.config.id => {

@@ -116,6 +116,14 @@ async fn a_large_file_reaches_every_coordinator() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lone_coordinator_keeps_leading_while_idle() {
+    let cluster = Cluster::new(1).await;
+    let mut phase = cluster.leader().await.phase();
+    let window = replica::QUORUM_SILENCE_MAX * 3 / 2;
+    assert!(tokio::time::timeout(window, phase.changed()).await.is_err(), "it is {}", *phase.borrow());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_oversized_write_is_refused() {
     let cluster = Cluster::new(1).await;
     let commands = Command::upload(noise(1, WRITE_BYTES_MAX + 1)).collect();

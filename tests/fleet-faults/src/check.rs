@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
-use crate::history::{Answer, Exchange, History, Operation, Outcome, Read, Summary, Time, Verdict, seconds};
+use crate::history::{Answer, Exchange, History, Operation, Read, Summary, Time, Totals, Verdict, seconds};
 
 /// The exit statuses with which a command says that a sweep or verdict does not exist, or not yet.
 const DENIALS: [i32; 3] = [2, 4, 106];
@@ -17,6 +17,8 @@ const DENIALS: [i32; 3] = [2, 4, 106];
 pub enum Kind {
     #[error("a run has no verdict at the end")]
     Dropped,
+    #[error("a sweep has audits pending at the end")]
+    Unaudited,
     #[error("one read printed a run twice")]
     Doubled,
     #[error("two reads disagree about a verdict")]
@@ -25,7 +27,7 @@ pub enum Kind {
     Invented,
     #[error("a verdict that had been seen is missing from a later read")]
     Missing,
-    #[error("a summary or exit status does not match the verdicts")]
+    #[error("a total or an exit status does not match the verdicts")]
     Miscounted,
     #[error("a sweep that had been accepted is unknown")]
     SweepLost,
@@ -56,6 +58,8 @@ pub fn check(history: &History) -> Violations {
     }
     checker.verdicts();
     checker.submissions();
+    checker.endings();
+    checker.evidence();
     checker.violations
 }
 
@@ -111,6 +115,7 @@ impl<'a> Checker<'a> {
         }
         match &operation.exchange {
             Exchange::Read(read) => self.read(operation, read),
+            Exchange::List(listed) if operation.exit == Some(0) => self.list(operation, listed),
             Exchange::Fetch { sweep, files } => self.fetch(operation, sweep, files),
             Exchange::Replay { sweep, run, shrunk, answer } => {
                 let saved = self.sighting(sweep, *run).map(|(_, verdict)| &verdict.answer);
@@ -162,11 +167,9 @@ impl<'a> Checker<'a> {
     }
 
     fn summary(&mut self, operation: &Operation, read: &Read, summary: &Summary) {
-        let outcomes = || read.seen.iter().map(|&(index, _)| self.history.verdicts[index].answer.outcome);
-        let printed = [Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive]
-            .map(|outcome| outcomes().filter(|&printed| printed == outcome).count() as u64);
+        let printed: Totals = read.seen.iter().map(|&(index, _)| &self.history.verdicts[index]).collect();
         let planned = self.history.suite.planned();
-        let adds_up = printed == [summary.pass, summary.fail, summary.diverged, summary.inconclusive]
+        let adds_up = printed == summary.totals
             && summary.planned == planned
             && summary.pending + read.seen.len() as u64 == planned;
         let left_early = read.waits && summary.pending + summary.audits_pending > 0;
@@ -220,16 +223,32 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Each submission made one sweep, which stayed listed and was last read with all its verdicts.
+    /// A list has every sweep accepted before it, and counts no less than had been seen and no more than ever was.
+    fn list(&mut self, operation: &Operation, listed: &BTreeMap<String, Totals>) {
+        for (sweep, _) in self.accepted.clone().into_iter().filter(|&(_, time)| time < operation.start) {
+            let Some(&totals) = listed.get(sweep) else {
+                self.report_in(operation, Kind::SweepLost, format!("{sweep} is not listed"));
+                continue;
+            };
+            let seen_before = |limit| -> Totals {
+                let sightings = self.saved.get(sweep).into_iter().flat_map(BTreeMap::values);
+                sightings.filter(|(time, _)| *time < limit).map(|&(_, verdict)| verdict).collect()
+            };
+            let (least, most) = (seen_before(operation.start), seen_before(Time::MAX));
+            if !least.within(totals) || !totals.within(most) {
+                let detail = format!("{sweep} is listed with {totals:?}, and its verdicts make {most:?}");
+                self.report_in(operation, Kind::Miscounted, detail);
+            }
+        }
+    }
+
+    /// Each key made one sweep, and nothing else made any.
     fn submissions(&mut self) {
-        let history = self.history;
         let mut sweeps_of = BTreeMap::<&str, BTreeSet<&str>>::new();
         let mut lists = Vec::new();
-        for operation in &history.operations {
+        for operation in &self.history.operations {
             match &operation.exchange {
-                Exchange::Submit { key, sweep } => {
-                    sweeps_of.entry(key).or_default().extend(sweep.as_deref());
-                }
+                Exchange::Submit { key, sweep } => sweeps_of.entry(key).or_default().extend(sweep.as_deref()),
                 Exchange::List(sweeps) if operation.exit == Some(0) => lists.push((operation, sweeps)),
                 _ => {}
             }
@@ -238,22 +257,20 @@ impl<'a> Checker<'a> {
         if answered != self.accepted.len() || sweeps_of.values().any(|sweeps| sweeps.len() > 1) {
             self.report(Kind::SweepDoubled, format!("{sweeps_of:?}"));
         }
-        for &(operation, listed) in &lists {
-            for (sweep, time) in self.accepted.clone() {
-                if time < operation.start && !listed.iter().any(|id| id == sweep) {
-                    self.report_in(operation, Kind::SweepLost, format!("{sweep} is not listed"));
-                }
-            }
+        let [(_, before), .., (operation, after)] = lists[..] else {
+            return self
+                .report(Kind::NoEvidence, "it has no list of sweeps from both before and after".into());
+        };
+        let unheard_of = |id: &&String| !before.contains_key(*id) && !self.accepted.contains_key(id.as_str());
+        let unheard_of: Vec<_> = after.keys().filter(unheard_of).collect();
+        if unheard_of.len() > sweeps_of.len() - answered {
+            self.report_in(operation, Kind::SweepDoubled, format!("nobody was told of {unheard_of:?}"));
         }
-        if let [(_, before), .., (operation, after)] = lists[..] {
-            let unasked =
-                after.iter().filter(|id| !before.contains(id) && !self.accepted.contains_key(&id[..]));
-            let unasked: Vec<_> = unasked.collect();
-            if unasked.len() > sweeps_of.len() - answered {
-                self.report_in(operation, Kind::SweepDoubled, format!("nobody was told of {unasked:?}"));
-            }
-        }
+    }
 
+    /// Each sweep was last read with all its verdicts and audits.
+    fn endings(&mut self) {
+        let history = self.history;
         let whole = history.reads().filter(|(_, read)| read.summary.is_some());
         let last: HashMap<_, _> = whole.map(|(_, read)| (read.sweep.as_str(), read)).collect();
         for sweep in self.accepted.clone().into_keys() {
@@ -262,13 +279,18 @@ impl<'a> Checker<'a> {
             for run in (0..history.suite.planned()).filter(|run| !runs.contains(run)) {
                 self.report(Kind::Dropped, format!("{sweep} run {run}"));
             }
+            let summary = last.get(sweep).and_then(|read| read.summary.as_ref());
+            if summary.is_some_and(|summary| summary.audits_pending > 0) {
+                self.report(Kind::Unaudited, sweep.into());
+            }
         }
+    }
 
-        let has =
-            |wanted: fn(&Exchange) -> bool| history.operations.iter().any(|each| wanted(&each.exchange));
+    fn evidence(&mut self) {
+        let operations = &self.history.operations;
+        let has = |wanted: fn(&Exchange) -> bool| operations.iter().any(|each| wanted(&each.exchange));
         for (present, what) in [
             (!self.accepted.is_empty(), "accepted sweep"),
-            (lists.len() >= 2, "list of sweeps from both before and after"),
             (has(|exchange| matches!(exchange, Exchange::Replay { .. })), "replay"),
             (has(|exchange| matches!(exchange, Exchange::Local { .. })), "run without the cluster"),
         ] {
@@ -280,11 +302,11 @@ impl<'a> Checker<'a> {
 }
 
 fn exit_status(summary: &Summary) -> i32 {
-    if summary.diverged + summary.audit_mismatches > 0 {
+    if summary.totals.diverged + summary.audit_mismatches > 0 {
         107
-    } else if summary.fail > 0 || (summary.pending == 0 && !summary.unmet.is_empty()) {
+    } else if summary.totals.fail > 0 || (summary.pending == 0 && !summary.unmet.is_empty()) {
         100
-    } else if summary.inconclusive + summary.pending + summary.audits_pending > 0 {
+    } else if summary.totals.inconclusive + summary.pending + summary.audits_pending > 0 {
         106
     } else {
         0

@@ -53,7 +53,8 @@ impl Client<'_> {
     pub async fn list(&self, limit: Duration) -> Result<bool> {
         let (ended, lines) = self.collect(self.to_cluster("sweeps"), "sweep", limit).await?;
         let listed = ended.exit == Some(0);
-        self.record(ended, Exchange::List(lines.iter().filter_map(sweep_of).collect()))?;
+        let entry = |line| Ok((sweep_of(&line).context("a sweep has no id")?, serde_json::from_value(line)?));
+        self.record(ended, Exchange::List(lines.into_iter().map(entry).collect::<Result<_>>()?))?;
         Ok(listed)
     }
 

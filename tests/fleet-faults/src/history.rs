@@ -4,7 +4,7 @@
 //! to it by position; two printings that differ in any field are two entries. All times come from one monotonic
 //! clock, the recorder's, so "later" never compares two machines.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -73,15 +73,48 @@ pub struct Verdict {
     pub line: String,
 }
 
+/// How many verdicts a sweep has, by outcome.
+#[derive(Clone, Copy, Debug, Default, Deserialize, Eq, PartialEq, Serialize)]
+#[expect(missing_docs, reason = "the names are the product's")]
+pub struct Totals {
+    pub pass: u64,
+    pub fail: u64,
+    pub diverged: u64,
+    pub inconclusive: u64,
+}
+
+impl<'a> FromIterator<&'a Verdict> for Totals {
+    fn from_iter<I: IntoIterator<Item = &'a Verdict>>(verdicts: I) -> Self {
+        let mut totals = Self::default();
+        for verdict in verdicts {
+            *match verdict.answer.outcome {
+                Outcome::Pass => &mut totals.pass,
+                Outcome::Fail => &mut totals.fail,
+                Outcome::Diverged => &mut totals.diverged,
+                Outcome::Inconclusive => &mut totals.inconclusive,
+            } += 1;
+        }
+        totals
+    }
+}
+
+impl Totals {
+    /// Whether no count exceeds the other's.
+    pub fn within(self, other: Self) -> bool {
+        self.pass <= other.pass
+            && self.fail <= other.fail
+            && self.diverged <= other.diverged
+            && self.inconclusive <= other.inconclusive
+    }
+}
+
 /// The last line of a read.
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[expect(missing_docs, reason = "the names are the product's")]
 pub struct Summary {
     pub planned: u64,
-    pub pass: u64,
-    pub fail: u64,
-    pub diverged: u64,
-    pub inconclusive: u64,
+    #[serde(flatten)]
+    pub totals: Totals,
     pub pending: u64,
     pub audits_pending: u64,
     pub audit_mismatches: u64,
@@ -114,8 +147,8 @@ pub enum Exchange {
         /// The id that came back.
         sweep: Option<String>,
     },
-    /// `sweeps`, with the ids listed.
-    List(Vec<String>),
+    /// `sweeps`, with the cluster's own totals for each. A read's summary may be the client's work.
+    List(BTreeMap<String, Totals>),
     /// `wait` or `verdicts`.
     Read(Read),
     /// `fetch`.

@@ -2,10 +2,11 @@
 //!
 //! `history.jsonl` was written by `fleet-faults load`: two sweeps of five passes and a failure.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use fleet_faults::check::{Kind, check};
-use fleet_faults::history::{Answer, Exchange, History, Operation, Outcome, Read, Summary, Verdict};
+use fleet_faults::history::{Answer, Exchange, History, Operation, Outcome, Read, Totals, Verdict};
 
 struct Doctor(History);
 
@@ -30,6 +31,13 @@ impl Doctor {
             _ => None,
         });
         whole.unwrap()
+    }
+
+    /// The last list of sweeps.
+    fn list(&mut self) -> &mut BTreeMap<String, Totals> {
+        let list =
+            |exchange| if let &mut Exchange::List(ref mut list) = exchange { Some(list) } else { None };
+        self.exchanges().rev().find_map(list).unwrap()
     }
 
     /// Adds a command after all the others.
@@ -62,12 +70,9 @@ impl Doctor {
 }
 
 fn recount(read: &mut Read, verdicts: &[Verdict]) {
-    let count =
-        |outcome| read.seen.iter().filter(|seen| verdicts[seen.0].answer.outcome == outcome).count() as u64;
     if let Some(summary) = &mut read.summary {
-        let pending = summary.planned.saturating_sub(read.seen.len() as u64);
-        *summary =
-            Summary { pass: count(Outcome::Pass), fail: count(Outcome::Fail), pending, ..summary.clone() };
+        summary.totals = read.seen.iter().map(|&(index, _)| &verdicts[index]).collect();
+        summary.pending = summary.planned.saturating_sub(read.seen.len() as u64);
     }
 }
 
@@ -118,6 +123,22 @@ fn a_doubled_verdict_is_caught() {
     let mut doctor = Doctor::new();
     doctor.read_again(|verdicts| verdicts.push(verdicts[0].clone()));
     doctor.is_caught_as(&[Kind::Doubled, Kind::Miscounted]);
+}
+
+#[test]
+fn a_verdict_that_only_the_cluster_counts_twice_or_not_at_all_is_caught() {
+    for pass in [4, 6] {
+        let mut doctor = Doctor::new();
+        doctor.list().first_entry().unwrap().get_mut().pass = pass;
+        doctor.is_caught_as(&[Kind::Miscounted]);
+    }
+}
+
+#[test]
+fn a_sweep_whose_audits_never_end_is_caught() {
+    let mut doctor = Doctor::new();
+    doctor.reads().next_back().unwrap().summary.as_mut().unwrap().audits_pending = 1;
+    doctor.is_caught_as(&[Kind::Unaudited]);
 }
 
 #[test]
@@ -212,17 +233,14 @@ fn a_retry_that_makes_a_second_sweep_is_caught_even_if_nobody_hears_of_it() {
     doctor.is_caught_as(&[Kind::SweepDoubled]);
 
     let mut doctor = Doctor::new();
-    let mut sweeps: Vec<_> = doctor.reads().map(|read| read.sweep.clone()).collect();
-    sweeps.push("an orphan".into());
-    doctor.append(Some(0), Exchange::List(sweeps));
+    doctor.list().insert("an orphan".into(), Totals::default());
     doctor.is_caught_as(&[Kind::SweepDoubled]);
 }
 
 #[test]
 fn a_forgotten_sweep_is_caught() {
     let mut doctor = Doctor::new();
-    let sweep = doctor.a_sweep();
-    doctor.append(Some(0), Exchange::List(vec![sweep]));
+    doctor.list().pop_first();
     doctor.is_caught_as(&[Kind::SweepLost]);
 
     let mut doctor = Doctor::new();
@@ -234,7 +252,7 @@ fn a_forgotten_sweep_is_caught() {
 #[test]
 fn a_client_that_panics_is_caught() {
     let mut doctor = Doctor::new();
-    doctor.append(Some(101), Exchange::List(vec![]));
+    doctor.append(Some(101), Exchange::List(BTreeMap::new()));
     doctor.is_caught_as(&[Kind::ClientCrashed]);
 }
 

@@ -2,6 +2,7 @@
 //!
 //! The ledger numbers a sweep's verdicts in the order in which they were saved, and every leader has the
 //! same order. A count of those read so far is therefore all the state that a failover has to preserve.
+//! A run that appears twice all the same means that the ledger is corrupt, and is an error, never skipped.
 
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
@@ -46,6 +47,8 @@ pub struct Follower {
     sweep: SweepId,
     until: Until,
     cursor: u64,
+    /// By run: whether its verdict has been given.
+    given: Vec<bool>,
     caught_up: bool,
     done: bool,
     unfinished_given: HashSet<(u64, u64)>,
@@ -59,6 +62,7 @@ impl Follower {
             sweep,
             until,
             cursor: 0,
+            given: Vec::new(),
             caught_up: false,
             done: false,
             unfinished_given: HashSet::new(),
@@ -92,6 +96,12 @@ impl Follower {
             news.unfinished = client.unfinished(self.sweep).await?;
             news.unfinished.retain(|attempt| self.unfinished_given.insert((attempt.run, attempt.id)));
             self.unfinished_read = Instant::now();
+        }
+        self.given.resize(totals.planned as usize, false);
+        for saved in &news.verdicts {
+            if self.given.get_mut(saved.run as usize).is_none_or(|given| std::mem::replace(given, true)) {
+                return Err(ClientError::ExtraVerdict(saved.run));
+            }
         }
         (self.cursor, self.caught_up, self.done) = (cursor, caught_up, done);
         Ok(Some(news))

@@ -40,6 +40,11 @@ pub enum ClientError {
     /// A build could not be packed or unpacked.
     #[error(transparent)]
     Pack(#[from] PackError),
+    /// The ledger has broken its promise of one verdict for each planned run.
+    #[error(
+        "the cluster holds a verdict too many, for run {0}; its ledger is corrupt, so do not trust this sweep"
+    )]
+    ExtraVerdict(u64),
     /// The leader's answer is not what was asked for.
     #[error("the leader sent {0}")]
     BadReply(&'static str),

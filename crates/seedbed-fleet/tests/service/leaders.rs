@@ -1,6 +1,9 @@
-//! How a link chooses among coordinators that claim to lead. The test plays the coordinators.
+//! How links and clients treat coordinators that claim to lead. The test plays the coordinators.
 
+use seedbed_fleet::client::{ClientError, Follower, News, Until};
 use seedbed_fleet::config::CoordinatorConfig;
+use seedbed_fleet::ledger::Position;
+use seedbed_fleet::protocol::sweeps::{Ask, Reply, Response};
 use seedbed_fleet::wire::{Connection, CoordinatorId, LeaderEvent, LeaderLink, Service, Standing, WireError};
 
 use crate::fixture::{Cluster, story};
@@ -47,5 +50,28 @@ fn a_link_finds_a_cluster_that_was_restored_to_an_earlier_term() {
         assert!(matches!(link.next().await, LeaderEvent::Lost));
         let _restored = lead(&cluster, 1, 2).await;
         assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
+    });
+}
+
+#[test]
+fn a_doubled_verdict_is_an_error_and_is_not_skipped() {
+    story(async {
+        let sound = Cluster::start(1);
+        let id = sound.submit(2).await;
+        sound.worker("a").await.pass(2).await;
+        let News { sweep, load, mut verdicts, .. } = sound.read(id, Until::Ended).await;
+        verdicts[1].run = verdicts[0].run;
+
+        let corrupt = Cluster::configure(1);
+        let answer = async {
+            let mut connection = lead(&corrupt, 1, 1).await;
+            connection.recv::<Ask>().await.unwrap();
+            let response: Response = Ok((Reply::Verdicts { sweep, verdicts, load }, Position::default()));
+            connection.send(&response).await.unwrap();
+            connection
+        };
+        let (mut client, mut follower) = (corrupt.client(), Follower::new(id, Until::Ended));
+        let (news, _connection) = tokio::join!(follower.next(&mut client), answer);
+        assert!(matches!(news, Err(ClientError::ExtraVerdict(_))), "{news:?}");
     });
 }

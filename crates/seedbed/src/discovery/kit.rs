@@ -83,7 +83,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
 
     /// [`new`](Self::new) with only these checks.
     pub fn with_checks(sim: &'a mut Sim<L>, checks: CheckSet) -> Self {
-        let state = State { judge: Judge::new(checks), roster: Roster::new(sim.dice("identities")) };
+        let state = State { judge: Judge::new(checks), roster: Roster::new(sim) };
         let shared = Rc::new(RefCell::new(state));
         sim.monitor(Observer::new(Rc::clone(&shared)));
         sim.prompter(Prompts(Rc::clone(&shared)));

@@ -6,7 +6,6 @@
 
 mod checks;
 mod findings;
-mod identities;
 mod judge;
 mod kit;
 mod network;
@@ -24,8 +23,8 @@ mod workload;
 mod world;
 
 pub use checks::{Check, CheckSet};
-pub use identities::identity_of;
 pub use kit::{DiscoveryNode, Kit, NodeType};
 pub use parameters::Network;
 pub use pending::PendingRequest;
+pub use roster::identity_of;
 pub use seedbed_node::discovery::*;

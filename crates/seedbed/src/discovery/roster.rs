@@ -5,7 +5,7 @@
 
 use super::world::PerNode;
 use seedbed_node::discovery::{Identity, PAYLOAD_LIMIT, Record};
-use seedbed_sim::{Dice, NodeId};
+use seedbed_sim::{Dice, Launch, NodeId, Sim};
 use std::net::SocketAddr;
 
 /// Makes a node's first record; see `DiscoveryConfig::first_record`.
@@ -29,9 +29,16 @@ pub(super) fn identity(mut dice: Dice) -> Identity {
     Identity { secret, payload: vec![0; padding as usize] }
 }
 
+/// The identity that a [`Kit`](super::Kit) gives this node in this run, whether or not it is declared yet.
+///
+/// A classifier that holds both ends' secrets can derive their session keys, and read their messages.
+pub fn identity_of<L: Launch>(sim: &Sim<L>, node: NodeId) -> Identity {
+    Roster::new(sim).identity(node)
+}
+
 impl Roster {
-    pub fn new(dice: Dice) -> Roster {
-        Roster { dice, seats: PerNode::default() }
+    pub fn new<L: Launch>(sim: &Sim<L>) -> Roster {
+        Roster { dice: sim.dice("identities"), seats: PerNode::default() }
     }
 
     pub fn seat(&mut self, node: NodeId, first_addr: SocketAddr, signer: Signer) {

@@ -12,7 +12,7 @@ use seedbed_format::Digest;
 
 use super::{Client, ClientError, OTHER_REPLY};
 use crate::dispatch::Load;
-use crate::ledger::{Audit, SavedVerdict, Sweep, SweepId, SweepState, Unfinished};
+use crate::ledger::{Audit, Position, SavedVerdict, Sweep, SweepId, SweepState, Unfinished};
 use crate::protocol::sweeps::{PAGE_LENGTH, Reply, Request};
 
 /// Unfinished attempts have no such order and are read whole, so not more often than this.
@@ -49,7 +49,8 @@ pub struct Follower {
     cursor: u64,
     /// By run: whether its verdict has been given.
     given: Vec<bool>,
-    caught_up: bool,
+    /// The point in history up to which there is nothing more to read, if the last page reached one.
+    caught_up: Option<Position>,
     done: bool,
     unfinished_given: HashSet<(u64, u64)>,
     unfinished_read: Instant,
@@ -63,7 +64,7 @@ impl Follower {
             until,
             cursor: 0,
             given: Vec::new(),
-            caught_up: false,
+            caught_up: None,
             done: false,
             unfinished_given: HashSet::new(),
             unfinished_read: Instant::now(),
@@ -80,8 +81,8 @@ impl Follower {
             return Err(OTHER_REPLY);
         };
         let cursor = self.cursor + verdicts.len() as u64;
-        let caught_up = cursor == sweep.totals.saved();
-        let done = caught_up && (self.until == Until::CaughtUp || sweep.state != SweepState::Open);
+        let caught_up = (cursor == sweep.totals.saved()).then_some(client.seen);
+        let done = caught_up.is_some() && (self.until == Until::CaughtUp || sweep.state != SweepState::Open);
 
         let mut news = News { sweep, load, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };
         let totals = news.sweep.totals;

@@ -23,8 +23,8 @@ use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, Wir
 /// How long a client waits for a leader before it gives up, or says why it is waiting.
 const PATIENCE: Duration = Duration::from_secs(10);
 const STATUS_LIMIT: Duration = Duration::from_secs(3);
-/// Two mebibytes: few round trips, yet not an entry that holds up other sweeps' verdicts for long.
-const CHUNKS_PER_REQUEST: usize = 8;
+/// A mebibyte, which is one entry of the log and holds up other sweeps' verdicts only briefly.
+const CHUNKS_PER_REQUEST: usize = 4;
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -92,9 +92,13 @@ impl Client {
             answered => return answered.map(drop),
         }
         let chunks: Vec<Bytes> = packed.chunks(CHUNK_BYTES).map(|chunk| packed.slice_ref(chunk)).collect();
-        for (chunks, first) in chunks.chunks(CHUNKS_PER_REQUEST).zip((0..).step_by(CHUNKS_PER_REQUEST)) {
-            self.call(Request::PutChunks { file, first, chunks: chunks.to_vec() }).await?;
-        }
+        let batches = chunks.chunks(CHUNKS_PER_REQUEST).zip((0..).step_by(CHUNKS_PER_REQUEST));
+        self.call_all(
+            batches
+                .map(|(chunks, first)| Request::PutChunks { file, first, chunks: chunks.to_vec() })
+                .collect(),
+        )
+        .await?;
         self.call(submit).await.map(drop)
     }
 
@@ -149,17 +153,26 @@ impl Client {
     }
 
     async fn call(&mut self, request: Request) -> Result<Reply, ClientError> {
-        let ask = Ask { seen: self.seen, request };
-        self.link.send(ask.clone());
+        Ok(self.call_all(vec![request]).await?.remove(0))
+    }
+
+    /// Sends the requests together. Every response is awaited, so that none is taken for a later call's.
+    async fn call_all(&mut self, requests: Vec<Request>) -> Result<Vec<Reply>, ClientError> {
+        let asks: Vec<Ask> = requests.into_iter().map(|request| Ask { seen: self.seen, request }).collect();
+        asks.iter().for_each(|ask| self.link.send(ask.clone()));
+        let mut replies = Vec::new();
         let mut deadline = Instant::now() + PATIENCE;
-        loop {
+        while replies.len() < asks.len() {
             match timeout_at(deadline, self.link.next()).await {
                 Ok(LeaderEvent::Message(response)) => {
-                    let (reply, position) = response?;
-                    self.seen = self.seen.max(position);
-                    return Ok(reply);
+                    replies.push(response.map(|(reply, position)| {
+                        self.seen = self.seen.max(position);
+                        reply
+                    }));
                 }
-                Ok(LeaderEvent::Connected(_)) => self.link.send(ask.clone()),
+                Ok(LeaderEvent::Connected(_)) => {
+                    asks[replies.len()..].iter().for_each(|ask| self.link.send(ask.clone()))
+                }
                 Ok(LeaderEvent::Lost) => deadline = Instant::now() + PATIENCE,
                 // A leader that is merely slow is waited for: one without a quorum steps down.
                 Err(_) if self.link.is_connected() => deadline += PATIENCE,
@@ -173,6 +186,7 @@ impl Client {
                 }
             }
         }
+        Ok(replies.into_iter().collect::<Result<_, _>>()?)
     }
 }
 

@@ -7,8 +7,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesOrdered;
 use seedbed_format::{Digest, Plan};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::BEAT_INTERVAL;
@@ -17,6 +19,8 @@ use crate::ledger::{CHUNK_BYTES, Command, LedgerError, Position, ReadError, Swee
 use crate::protocol::sweeps::{Ask, PAGE_LENGTH, Rejection, Reply, Request, Response};
 use crate::wire::Connection;
 
+/// Lets a build's chunks arrive while earlier ones are being synced and replicated.
+const REQUESTS_AT_ONCE: usize = 6;
 /// A reply stops growing at this size.
 const REPLY_BYTES: usize = 4 << 20;
 /// A client that has caught up waits at least this long, which spares the leader a read for each commit.
@@ -28,18 +32,16 @@ pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result
     // A client's silence is not limited: it may be stopped, or blocked on its own output.
     let Connection { mut sender, mut receiver } = connection;
     let (responses, mut outbox) = mpsc::unbounded_channel::<Response>();
-    let mut changes = term.ledger.changes();
     let answer = async {
+        let mut under_way = FuturesOrdered::new();
         loop {
-            let Ask { seen, request } = receiver.recv().await?;
-            let response = match (Session { term, seen }).answer(request, &mut changes).await {
-                Ok(reply) => Ok(reply),
-                Err(Failure::Rejected(rejection)) => Err(rejection),
-                Err(Failure::Ledger(LedgerError::Refused(refusal))) => Err(refusal.into()),
-                Err(Failure::Ledger(error @ LedgerError::NotLeader)) => return Err(error.into()),
-                Err(Failure::Ledger(error)) => Err(Rejection::Failed(error.to_string())),
-            };
-            responses.send(response)?;
+            tokio::select! {
+                ask = receiver.recv(), if under_way.len() < REQUESTS_AT_ONCE => {
+                    let Ask { seen, request } = ask?;
+                    under_way.push_back(Session { term, seen }.respond(request));
+                }
+                Some(response) = under_way.next() => responses.send(response?)?,
+            }
         }
     };
     tokio::select! {
@@ -63,7 +65,18 @@ struct Session<'a> {
 }
 
 impl Session<'_> {
-    async fn answer(&self, request: Request, changes: &mut watch::Receiver<Position>) -> Answered {
+    /// Fails only if the client should ask another leader.
+    async fn respond(self, request: Request) -> Result<Response, LedgerError> {
+        Ok(match self.answer(request).await {
+            Ok(reply) => Ok(reply),
+            Err(Failure::Rejected(rejection)) => Err(rejection),
+            Err(Failure::Ledger(LedgerError::Refused(refusal))) => Err(refusal.into()),
+            Err(Failure::Ledger(LedgerError::NotLeader)) => return Err(LedgerError::NotLeader),
+            Err(Failure::Ledger(error)) => Err(Rejection::Failed(error.to_string())),
+        })
+    }
+
+    async fn answer(&self, request: Request) -> Answered {
         match request {
             Request::PutChunks { file, first, chunks } => {
                 let indexed = chunks.into_iter().zip(first..=u32::MAX);
@@ -78,11 +91,11 @@ impl Session<'_> {
                 self.read(move |view| Ok(Reply::Opened(view.sweep(id)?, view.plan(id)?))).await
             }
             Request::Verdicts { sweep, cursor, linger } => {
-                if linger {
-                    let _news_or_not =
-                        tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, changes.changed()));
+                if let Some(stale) = linger {
+                    let mut changes = self.term.ledger.changes();
+                    let news = async { changes.wait_for(|position| *position > stale).await.map(drop) };
+                    let _news_or_not = tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, news));
                 }
-                changes.mark_unchanged();
                 let load = self.term.load();
                 self.read(move |view| {
                     let verdicts =

@@ -1,7 +1,7 @@
 //! The coordinator process: one copy of the ledger, and the services around it.
 //!
 //! Any coordinator replicates, serves builds and reports its status. Workers and clients wait on their
-//! connections until it leads, and are then served by a [`Term`], which holds all that a leader keeps in
+//! connections until it leads, and are then served by a `Term`, which holds all that a leader keeps in
 //! memory. When leadership is lost, the term's tasks and connections end together.
 
 mod clients;

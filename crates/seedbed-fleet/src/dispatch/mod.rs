@@ -5,7 +5,7 @@
 //! pending runs and from what the workers say that they hold.
 //!
 //! - **Fair shares.** The next lease goes to the sweep that occupies least of the fleet.
-//! - **Order** within a sweep is [`backlog`]'s, from the estimates in [`costs`].
+//! - **Order** within a sweep is `backlog`'s, from the estimates in `costs`.
 //! - **Leases are sized by time.** Up to two seconds of work waits behind each slot, and less as the
 //!   backlog runs out, so that no worker hoards the end of a sweep.
 //! - **Idle slots** take over other workers' queued leases, then start a second copy of each straggler.

@@ -1,7 +1,7 @@
 //! What a client and the coordinators say to each other.
 //!
-//! A client sends one [`Ask`] at a time and gets one [`Response`]. Every request is idempotent, so a
-//! client that loses its session simply asks the next leader again.
+//! Each [`Ask`] gets one [`Response`], in order, but asks that are sent together may take effect in any
+//! order. Every request is idempotent, so a client that loses its session asks the next leader again.
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
@@ -63,8 +63,8 @@ pub enum Request {
         sweep: SweepId,
         /// How many to skip.
         cursor: u64,
-        /// Whether to wait a moment for news first.
-        linger: bool,
+        /// Waits a moment first, for the ledger to move past this.
+        linger: Option<Position>,
     },
     /// The traces of these runs, or of as many from the front as suit one message: [`Reply::Files`].
     Traces(SweepId, Vec<u64>),

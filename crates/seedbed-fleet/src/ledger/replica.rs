@@ -16,7 +16,7 @@ use tokio_util::task::TaskTracker;
 
 use super::machine::rows::StoreError;
 use super::peers::Peers;
-use super::raft::{self, Raft};
+use super::raft::{self, Patience, Raft};
 use super::rejoin::rejoin;
 use super::store::{self, FORMAT, Identity, Store};
 use super::{Leadership, LedgerConfig, Phase, Position, Stopped, WRITE_BYTES_MAX, upkeep};
@@ -161,23 +161,24 @@ impl Replica {
 
     async fn rejoin_and_serve(&self, life: &Life) -> StoreError {
         rejoin(&life.store, &self.peers, self.config.settings.accept_loss, &|phase| self.show(phase)).await;
-        let raft = match self.start_raft(life).await {
+        let patience = Arc::default();
+        let raft = match self.start_raft(life, &patience).await {
             Ok(raft) => raft,
             Err(error) => return error,
         };
         tokio::select! {
-            error = self.follow_phase(raft) => error,
+            error = self.follow_phase(raft, &patience) => error,
             error = upkeep::compact_state(&life.store) => error,
             never = upkeep::purge_log(&life.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::tidy(self, life) => match never {},
         }
     }
 
-    async fn start_raft<'a>(&self, life: &'a Life) -> Result<&'a Raft, StoreError> {
+    async fn start_raft<'a>(&self, life: &'a Life, patience: &Arc<Patience>) -> Result<&'a Raft, StoreError> {
         let identity = self.identity();
         let adopt = move |store: &Store| store.adopt(&identity).and_then(|()| store.log.view());
         let never_voted = life.store.run(adopt).await?.head.vote.is_none();
-        let _ = life.raft.set(raft::start(self.config.id, &life.store, &self.peers).await?);
+        let _ = life.raft.set(raft::start(self.config.id, &life.store, &self.peers, patience).await?);
         let raft = life.raft.wait().await;
         if self.is_alone() || (never_voted && self.config.id == 1) {
             // There can be no leader to wait for. If Raft has stopped, `follow_phase` says why.
@@ -186,8 +187,8 @@ impl Replica {
         Ok(raft)
     }
 
-    /// Keeps the phase up to date until Raft fails.
-    async fn follow_phase(&self, raft: &Raft) -> StoreError {
+    /// Keeps the phase, and whether to campaign, up to date until Raft fails.
+    async fn follow_phase(&self, raft: &Raft, patience: &Patience) -> StoreError {
         let metrics = raft.metrics();
         loop {
             let phase = {
@@ -207,6 +208,7 @@ impl Replica {
                 }
             };
             self.show(phase);
+            raft.runtime_config().elect(patience.may_campaign());
             sleep(PHASE_INTERVAL).await;
         }
     }

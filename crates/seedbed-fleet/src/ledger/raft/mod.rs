@@ -1,6 +1,7 @@
 //! openraft, fitted to the store and the peers.
 
 mod network;
+mod patience;
 mod storage;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use openraft::type_config::alias;
 use openraft::{Config, EmptyNode, EntryPayload, Membership, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
+pub use self::patience::Patience;
 use super::Answer;
 use super::machine::rows::StoreError;
 use super::peers::Peers;
@@ -74,7 +76,12 @@ pub fn payload_bytes(entry: &Entry) -> u64 {
 }
 
 /// Starts Raft on a store that has passed the rejoin gate.
-pub async fn start(id: CoordinatorId, store: &Arc<Store>, peers: &Arc<Peers>) -> Result<Raft, StoreError> {
+pub async fn start(
+    id: CoordinatorId,
+    store: &Arc<Store>,
+    peers: &Arc<Peers>,
+    patience: &Arc<Patience>,
+) -> Result<Raft, StoreError> {
     let config = Config {
         heartbeat_interval: HEARTBEAT_MS,
         election_timeout_min: ELECTION_MS_MIN,
@@ -94,7 +101,7 @@ pub async fn start(id: CoordinatorId, store: &Arc<Store>, peers: &Arc<Peers>) ->
     };
     let config = Arc::new(config.validate().expect("the constants above are consistent"));
     let network = network::Network { peers: peers.clone(), store: store.clone() };
-    let storage = storage::Storage(store.clone());
+    let storage = storage::Storage { store: store.clone(), patience: patience.clone() };
     let raft = Raft::new(id, config, network, storage.clone(), storage).await;
     raft.map_err(|error| StoreError::Failed(error.to_string()))
 }

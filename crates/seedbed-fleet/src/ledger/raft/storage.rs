@@ -11,7 +11,9 @@ use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMach
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 
-use super::{Entry, LogId, MESSAGE_BYTES, SnapshotMeta, StoredMembership, Types, Vote, payload_bytes};
+use super::{
+    Entry, LogId, MESSAGE_BYTES, Patience, SnapshotMeta, StoredMembership, Types, Vote, payload_bytes,
+};
 use crate::ledger::machine::rows::StoreError;
 use crate::ledger::snapshot::Snapshot;
 use crate::ledger::store::Store;
@@ -20,14 +22,17 @@ use crate::ledger::store::Store;
 const BATCH_BYTES: u64 = 512 << 10;
 
 #[derive(Clone)]
-pub struct Storage(pub Arc<Store>);
+pub struct Storage {
+    pub store: Arc<Store>,
+    pub patience: Arc<Patience>,
+}
 
 impl Storage {
     async fn run<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
     ) -> io::Result<T> {
-        self.0.run(work).await.map_err(io::Error::other)
+        self.store.run(work).await.map_err(io::Error::other)
     }
 }
 
@@ -72,7 +77,7 @@ impl RaftLogStorage<Types> for Storage {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let vote = *vote;
-        self.run(move |store| store.log.save_vote(vote)).await
+        self.patience.while_voting(self.run(move |store| store.log.save_vote(vote))).await
     }
 
     /// Waits for the sync, though openraft would let it return sooner: entries become readable when this

@@ -1,4 +1,9 @@
-//! The `discv5` crate under the simulator.
+//! The `discv5` crate under the simulator: alone, in a crowd, beside the reference node, and where it goes wrong.
+
+mod crowd;
+mod findings;
+mod mixed;
+mod split;
 
 use seedbed::Tokio;
 use seedbed::discovery::{Network, NodeType};
@@ -7,7 +12,7 @@ use sigp_discv5::{Keyring, Sigp};
 
 type Discv5 = Tokio<Sigp>;
 
-/// The stock scenario with every stock check. Most seeds fail, on the defects in `docs/findings.md`.
+/// The stock scenario with every stock check. Nearly every seed fails, on a defect in `docs/findings.md`.
 #[seedbed::scenario(params(sends = 1, ..Network::STOCK.parameters()))]
 fn network(sim: &mut Sim<Discv5>) -> Outcome {
     let network = Network::read(sim)?;

@@ -1,0 +1,91 @@
+//! Many nodes that join and look up under faults.
+//!
+//! The workload has no direct requests and no record updates, which are what reach most of the known defects, so the
+//! run can reach its end with every stock check on.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use seedbed::discovery::{Event, Network};
+use seedbed::prelude::*;
+use seedbed::{Coverage, Happening, Monitor, Review, Seen};
+
+use crate::{Discv5, network};
+
+/// What a lookup returns when it meets enough nodes.
+const FULL: usize = 16;
+
+const CROWD: Network = Network {
+    nodes: 500,
+    duration: secs(40),
+    calm: 50,
+    joining: secs(10),
+    lookup_interval: secs(40),
+    request_interval: Duration::ZERO,
+    update_interval: Duration::ZERO,
+    churn: 0,
+    rolling: 5,
+    faults: Faults::DROP.union(Faults::DUPLICATE).union(Faults::REORDER).union(Faults::DELAY).union(Faults::PAUSE),
+    ..Network::STOCK
+};
+
+/// Every node bootstraps, and lookups return full results.
+#[seedbed::scenario(params(sends = 1, ..CROWD.parameters()))]
+fn crowd(sim: &mut Sim<Discv5>) -> Outcome {
+    let progress = Progress::default();
+    sim.monitor(progress.clone());
+    network(sim)?;
+
+    let (view, counts) = (sim.view(), progress.0.borrow());
+    let live: Vec<_> = view.nodes().filter(|&node| view.is_up(node)).collect();
+    let late = live.iter().filter(|node| !counts.bootstrapped.contains(node)).map(|&node| view.name(node).to_owned());
+    let (late, some_are_full): (Vec<_>, _) = (late.collect(), counts.full > 0);
+    drop(counts);
+    sim.sometimes("a lookup returns 16 nodes", some_are_full);
+    sim.check_eq("every live node has bootstrapped", late, [""; 0])
+}
+
+#[seedbed::test(seeds = 2, params(sends = 1, nodes = 40, ..CROWD.parameters()))]
+fn forty_nodes_join_and_look_up_under_faults(sim: &mut Sim<Discv5>) -> Outcome {
+    crowd(sim)
+}
+
+#[derive(Default)]
+struct Counts {
+    /// The nodes whose present boot has finished its first lookup.
+    bootstrapped: BTreeSet<NodeId>,
+    started: u64,
+    ended: u64,
+    full: u64,
+}
+
+#[derive(Clone, Default)]
+struct Progress(Rc<RefCell<Counts>>);
+
+impl Monitor<Event> for Progress {
+    fn observe(&mut self, seen: &Seen<'_, Event>, _: &mut Review<'_>) {
+        let counts = &mut *self.0.borrow_mut();
+        match seen.what {
+            Happening::Crashed => _ = counts.bootstrapped.remove(&seen.node),
+            Happening::Event(Event::Bootstrapped) => _ = counts.bootstrapped.insert(seen.node),
+            Happening::Event(Event::LookupStarted { .. }) => counts.started += 1,
+            Happening::Event(Event::LookupEnded { found, .. }) => {
+                counts.ended += 1;
+                counts.full += u64::from(found.len() == FULL);
+            }
+            _ => {}
+        }
+    }
+
+    fn report(&self, coverage: &mut Coverage) {
+        let Counts { bootstrapped, started, ended, full } = &*self.0.borrow();
+        coverage.reached.extend([
+            ("nodes bootstrapped".into(), bootstrapped.len() as u64),
+            ("lookups started".into(), *started),
+            ("lookups ended".into(), *ended),
+            ("lookups that returned 16 nodes".into(), *full),
+        ]);
+    }
+}

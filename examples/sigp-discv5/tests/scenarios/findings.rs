@@ -1,0 +1,146 @@
+//! The schedules behind `docs/findings.md`, as scripts.
+//!
+//! Each makes two tests. With the trigger, it must fail the named check, so a release that fixes the defect turns that
+//! test red. Without, it must pass, which shows that the trigger is the cause.
+
+use seedbed::discovery::kind::{Handshake, Nodes, Opener, Ping};
+use seedbed::discovery::{Command, Event, Kit, Query, Ticket};
+use seedbed::prelude::*;
+use sigp_discv5::Keyring;
+
+use crate::Discv5;
+use crate::split::{self, Split};
+
+macro_rules! finding {
+    ($script:ident, $fails:ident => $check:literal, $holds:ident) => {
+        #[seedbed::test(seeds = 1, fails = $check)]
+        fn $fails(sim: &mut Sim<Discv5>) -> Outcome {
+            $script(sim, true)
+        }
+
+        #[seedbed::test(seeds = 5)]
+        fn $holds(sim: &mut Sim<Discv5>) -> Outcome {
+            $script(sim, false)
+        }
+    };
+}
+
+/// Two nodes that are ready, and have never met.
+fn pair(sim: &mut Sim<Discv5>) -> Outcome<(Kit<'_, Discv5>, NodeId, NodeId)> {
+    let node = Keyring::of(sim, 2).nodes(1);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    sim.wait(event!(Event::Bootstrapped).on(ada).and(event!(Event::Bootstrapped).on(bob))).within(secs(1))?;
+    Ok((sim, ada, bob))
+}
+
+fn direct_query(sim: &mut Sim<Discv5>, split: bool) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    let records = sim.strangers(if split { 12 } else { 3 });
+    sim.command(bob, Command::Learn(records));
+
+    let query = sim.find_nodes(ada, bob);
+
+    sim.wait(query.ok()).within(secs(1)).map(drop)
+}
+
+finding!(direct_query, first_part_only => "reply-whole", a_reply_in_one_part_is_whole);
+
+fn second_request(sim: &mut Sim<Discv5>, crossed: bool) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    let openers = sim.hold(packet!(Opener));
+    let handshakes = sim.hold(packet!(Handshake));
+    let callers = if crossed { vec![ada, bob] } else { vec![ada] };
+
+    sim.ping(ada, bob);
+    let queued = sim.ping(ada, bob);
+    if crossed {
+        sim.ping(bob, ada);
+    }
+    sim.wait(openers.holds_from(callers.clone())).within(secs(1))?;
+    let early = sim.hold(packet!(Ping));
+    sim.release(openers);
+    sim.wait(handshakes.holds_from(callers)).within(secs(1))?;
+    sim.release(handshakes);
+    sim.release(early);
+
+    sim.wait(queued.ok()).within(secs(60)).map(drop)
+}
+
+finding!(second_request, request_stranded => "request-ends-once", a_queued_request_follows_a_lone_handshake);
+
+fn request_after_restart(sim: &mut Sim<Discv5>, bob_calls_too: bool) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    let first = sim.ping(ada, bob);
+    sim.wait(first.ok()).within(secs(1))?;
+    // Long enough on each side of the restart that it excuses nothing.
+    sim.run_for(secs(10))?;
+    sim.crash(bob);
+    sim.restart(bob);
+    sim.run_for(secs(10))?;
+
+    let ping = sim.ping(ada, bob);
+    if bob_calls_too {
+        sim.ping(bob, ada);
+    }
+
+    sim.wait(ping.ok()).within(secs(5)).map(drop)
+}
+
+finding!(request_after_restart, opener_fails_requests => "undisturbed-request-succeeds",
+    a_request_to_a_restarted_peer_succeeds);
+
+fn handshake_with_old_record(sim: &mut Sim<Discv5>, stale: bool) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    let old = sim.record(bob);
+    sim.command(bob, Command::UpdateRecord(b"new".to_vec()));
+    sim.wait(event!(Event::Published(_)).on(bob)).within(secs(1))?;
+    let new = sim.record(bob);
+    sim.command(ada, Command::Learn(vec![new.clone()]));
+
+    let to = if stale { old } else { new };
+    sim.command(ada, Command::Request { ticket: Ticket(0), to, query: Query::Ping });
+
+    sim.wait(event!(Event::RequestEnded { reply, .. } if reply.is_complete()).on(ada)).within(secs(1)).map(drop)
+}
+
+finding!(handshake_with_old_record, old_record_overwrites_new => "record-monotonic",
+    a_handshake_with_the_current_record_keeps_it);
+
+fn lookup_with_late_tail(sim: &mut Sim<Discv5>, duplicate: bool) -> Outcome {
+    let node = Keyring::of(sim, split::NODES).nodes(1);
+    let mut sim = Kit::new(sim);
+    let split = Split::start::<Discv5>(&mut sim, &node, &node)?;
+    if duplicate {
+        sim.duplicate(packet!(Nodes { part: 1, .. }).from(split.bob));
+    }
+    let tail = sim.hold(packet!(Nodes { part: 2.., .. }).from(split.bob));
+
+    let lookup = sim.look_up(split.ada, split.target);
+    sim.wait(tail.caught(1)).within(secs(1))?;
+    sim.run_for(millis(200))?;
+    sim.release(tail);
+
+    split.finds_everyone(&mut sim, lookup)
+}
+
+finding!(lookup_with_late_tail, duplicate_part_counted => "the lookup misses no node in the reply",
+    a_lookup_waits_for_a_late_part);
+
+fn request_behind_handshake(sim: &mut Sim<Discv5>, overtakes: bool) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    let handshake = overtakes.then(|| sim.hold(packet!(Handshake)));
+
+    sim.ping(ada, bob);
+    let second = sim.ping(ada, bob);
+    if let Some(handshake) = handshake {
+        sim.wait(delivered!(Ping).to(bob)).within(secs(1))?;
+        sim.release(handshake);
+    }
+
+    let reply = sim.wait(second.finished()).within(secs(5))?;
+    sim.check("a request succeeds when nothing is lost", reply.is_complete())
+}
+
+finding!(request_behind_handshake, request_overtakes_handshake => "a request succeeds when nothing is lost",
+    a_request_in_order_behind_its_handshake_succeeds);

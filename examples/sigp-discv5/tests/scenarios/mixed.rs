@@ -1,0 +1,61 @@
+//! The `discv5` crate and the reference node in one network.
+
+use larkspur::Larkspur;
+use seedbed::discovery::kind::Nodes;
+use seedbed::discovery::{Command, Event, Identity, Kit, Network, NodeType, Record};
+use seedbed::prelude::*;
+use sigp_discv5::Keyring;
+
+use crate::Discv5;
+use crate::split::{self, Split};
+
+/// The stock scenario, with the two kinds of node in turn.
+#[seedbed::scenario(params(sends = 1, ..Network::STOCK.parameters()))]
+fn mixed(sim: &mut Sim<Discv5>) -> Outcome {
+    let network = Network::read(sim)?;
+    let sigp = Keyring::of(sim, network.nodes).nodes(sim.param("sends")?);
+    network.run(sim, &[NodeType::of::<Discv5>(sigp), NodeType::of::<Larkspur>(larkspur::Config::new)])
+}
+
+/// The other stock checks fail on the crate's own defects, with any peer.
+#[seedbed::test(seeds = 4, params(sends = 1, nodes = 12, duration = "30s",
+    checks = "recovers,reply-matches-request,valid-handshake-accepted,nonce-unique,datagram-fits",
+    ..Network::STOCK.parameters()))]
+fn a_mixed_network_recovers_from_every_fault(sim: &mut Sim<Discv5>) -> Outcome {
+    mixed(sim)
+}
+
+fn quiet(identity: Identity, bootnodes: Vec<Record>) -> larkspur::Config {
+    larkspur::Config::new(identity, bootnodes).quiet()
+}
+
+#[seedbed::test(seeds = 10)]
+fn larkspur_opens_a_session_and_reads_a_split_reply(sim: &mut Sim<Discv5>) -> Outcome {
+    let sigp = Keyring::of(sim, 2).nodes(1);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start_as::<Larkspur>("ada", quiet), sim.start("bob", sigp));
+    let records = sim.strangers(12);
+    sim.command(bob, Command::Learn(records.clone()));
+    let accepted = sim.watch(event!(Event::HandshakeAccepted { .. }).on(bob));
+    let split = sim.watch(delivered!(Nodes { part: 2, .. }).from(bob));
+
+    let query = sim.find_nodes(ada, bob);
+
+    let reply = sim.wait(query.ok()).within(secs(1))?;
+    sim.wait(accepted.and(split)).within(secs(1))?;
+    sim.check("the reply has every record", records.iter().all(|record| reply.contains(record.tag())))
+}
+
+/// Only a lookup reads every part; see `findings`. It returns only nodes that answer, so Bob's table holds real ones.
+#[seedbed::test(seeds = 10)]
+fn sigp_opens_a_session_and_reads_a_split_reply(sim: &mut Sim<Discv5>) -> Outcome {
+    let sigp = Keyring::of(sim, split::NODES).nodes(1);
+    let mut sim = Kit::new(sim);
+    let split = Split::start::<Larkspur>(&mut sim, sigp, quiet)?;
+    let accepted = sim.watch(event!(Event::HandshakeAccepted { .. }).on(split.bob));
+
+    let lookup = sim.look_up(split.ada, split.target);
+
+    sim.wait(accepted.and(delivered!(Nodes { part: 2, .. }).from(split.bob))).within(secs(1))?;
+    split.finds_everyone(&mut sim, lookup)
+}

@@ -78,7 +78,9 @@ async fn first_part_only() {
         bob.service.add_enr(stranger).unwrap();
     }
 
-    let reply = connected(&ada, &bob, ada.service.find_node_designated_peer(bob.service.local_enr(), distances)).await;
+    let reply =
+        connected(&ada, &bob, ada.service.find_node_designated_peer(bob.service.local_enr(), distances))
+            .await;
 
     assert_eq!(reply.unwrap().len(), 8, "of Bob's 12 records, 8 fit in the first part");
 }
@@ -100,7 +102,10 @@ async fn request_stranded() {
     })
     .await;
 
-    assert!(!queued.is_finished(), "order is kept, so had it been sent, it would have ended before the later ping");
+    assert!(
+        !queued.is_finished(),
+        "order is kept, so had it been sent, it would have ended before the later ping"
+    );
 }
 
 #[tokio::test]

@@ -27,7 +27,11 @@ const CROWD: Network = Network {
     update_interval: Duration::ZERO,
     churn: 0,
     rolling: 5,
-    faults: Faults::DROP.union(Faults::DUPLICATE).union(Faults::REORDER).union(Faults::DELAY).union(Faults::PAUSE),
+    faults: Faults::DROP
+        .union(Faults::DUPLICATE)
+        .union(Faults::REORDER)
+        .union(Faults::DELAY)
+        .union(Faults::PAUSE),
     ..Network::STOCK
 };
 
@@ -40,7 +44,10 @@ fn crowd(sim: &mut Sim<Discv5>) -> Outcome {
 
     let (view, counts) = (sim.view(), progress.0.borrow());
     let live: Vec<_> = view.nodes().filter(|&node| view.is_up(node)).collect();
-    let late = live.iter().filter(|node| !counts.bootstrapped.contains(node)).map(|&node| view.name(node).to_owned());
+    let late = live
+        .iter()
+        .filter(|node| !counts.bootstrapped.contains(node))
+        .map(|&node| view.name(node).to_owned());
     let (late, some_are_full): (Vec<_>, _) = (late.collect(), counts.full > 0);
     drop(counts);
     sim.sometimes("a lookup returns 16 nodes", some_are_full);

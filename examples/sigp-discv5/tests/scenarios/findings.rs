@@ -3,13 +3,13 @@
 //! Each makes two tests. With the trigger, it must fail the named check, so a release that fixes the defect turns that
 //! test red. Without, it must pass, which shows that the trigger is the cause.
 
-use seedbed::discovery::kind::{Handshake, Nodes, Opener, Ping};
+use seedbed::discovery::kind::{Challenge, Handshake, Nodes, Opener, Ping};
 use seedbed::discovery::{Command, Event, Kit, Query, Ticket};
 use seedbed::prelude::*;
 use sigp_discv5::Keyring;
 
 use crate::Discv5;
-use crate::split::{self, Split};
+use crate::split::look_up_through;
 
 macro_rules! finding {
     ($script:ident, $fails:ident => $check:literal, $holds:ident) => {
@@ -101,30 +101,54 @@ fn handshake_with_old_record(sim: &mut Sim<Discv5>, stale: bool) -> Outcome {
     let to = if stale { old } else { new };
     sim.command(ada, Command::Request { ticket: Ticket(0), to, query: Query::Ping });
 
-    sim.wait(event!(Event::RequestEnded { reply, .. } if reply.is_complete()).on(ada)).within(secs(1)).map(drop)
+    sim.wait(event!(Event::RequestEnded { reply, .. } if reply.is_complete()).on(ada))
+        .within(secs(1))
+        .map(drop)
 }
 
 finding!(handshake_with_old_record, old_record_overwrites_new => "record-monotonic",
     a_handshake_with_the_current_record_keeps_it);
 
-fn lookup_with_late_tail(sim: &mut Sim<Discv5>, duplicate: bool) -> Outcome {
-    let node = Keyring::of(sim, split::NODES).nodes(1);
-    let mut sim = Kit::new(sim);
-    let split = Split::start::<Discv5>(&mut sim, &node, &node)?;
-    if duplicate {
-        sim.duplicate(packet!(Nodes { part: 1, .. }).from(split.bob));
-    }
-    let tail = sim.hold(packet!(Nodes { part: 2.., .. }).from(split.bob));
+fn stale_handshake(sim: &mut Sim<Discv5>, arrives: bool) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    // Bob holds Ada's record, so her handshake leaves it out. His next boot does not.
+    let adas = sim.record(ada);
+    sim.command(bob, Command::Learn(vec![adas]));
+    let stale = sim.hold(packet!(Handshake).first(1));
+    sim.ping(ada, bob);
+    sim.wait(stale.caught(1)).within(secs(1))?;
+    sim.crash(bob);
+    sim.restart(bob);
+    sim.wait(event!(Event::Bootstrapped).on(bob)).within(secs(1))?;
 
-    let lookup = sim.look_up(split.ada, split.target);
+    let ping = sim.ping(ada, bob);
+    sim.wait(sent!(Challenge).from(bob)).within(secs(1))?;
+    if arrives {
+        sim.release(stale);
+    }
+
+    sim.wait(ping.ok()).within(secs(1)).map(drop)
+}
+
+finding!(stale_handshake, stale_handshake_burns_challenge => "valid-handshake-accepted",
+    a_handshake_after_a_restart_is_accepted);
+
+fn lookup_with_late_tail(sim: &mut Sim<Discv5>, duplicate: bool) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    if duplicate {
+        sim.duplicate(packet!(Nodes { part: 1, .. }).from(bob));
+    }
+    let tail = sim.hold(packet!(Nodes { part: 2.., .. }).from(bob));
+
+    let tries_everyone = look_up_through(&mut sim, ada, bob)?;
     sim.wait(tail.caught(1)).within(secs(1))?;
     sim.run_for(millis(200))?;
     sim.release(tail);
 
-    split.finds_everyone(&mut sim, lookup)
+    tries_everyone(&mut sim)
 }
 
-finding!(lookup_with_late_tail, duplicate_part_counted => "the lookup misses no node in the reply",
+finding!(lookup_with_late_tail, duplicate_part_counted => "the lookup tries every node in the reply",
     a_lookup_waits_for_a_late_part);
 
 fn request_behind_handshake(sim: &mut Sim<Discv5>, overtakes: bool) -> Outcome {
@@ -138,9 +162,8 @@ fn request_behind_handshake(sim: &mut Sim<Discv5>, overtakes: bool) -> Outcome {
         sim.release(handshake);
     }
 
-    let reply = sim.wait(second.finished()).within(secs(5))?;
-    sim.check("a request succeeds when nothing is lost", reply.is_complete())
+    sim.wait(second.ok()).within(secs(5)).map(drop)
 }
 
-finding!(request_behind_handshake, request_overtakes_handshake => "a request succeeds when nothing is lost",
+finding!(request_behind_handshake, request_overtakes_handshake => "undisturbed-request-succeeds",
     a_request_in_order_behind_its_handshake_succeeds);

@@ -7,7 +7,7 @@ use seedbed::prelude::*;
 use sigp_discv5::Keyring;
 
 use crate::Discv5;
-use crate::split::{self, Split};
+use crate::split::look_up_through;
 
 /// The stock scenario, with the two kinds of node in turn.
 #[seedbed::scenario(params(sends = 1, ..Network::STOCK.parameters()))]
@@ -19,7 +19,7 @@ fn mixed(sim: &mut Sim<Discv5>) -> Outcome {
 
 /// The other stock checks fail on the crate's own defects, with any peer.
 #[seedbed::test(seeds = 4, params(sends = 1, nodes = 12, duration = "30s",
-    checks = "recovers,reply-matches-request,valid-handshake-accepted,nonce-unique,datagram-fits",
+    checks = "recovers,reply-matches-request,nonce-unique,datagram-fits",
     ..Network::STOCK.parameters()))]
 fn a_mixed_network_recovers_from_every_fault(sim: &mut Sim<Discv5>) -> Outcome {
     mixed(sim)
@@ -46,16 +46,15 @@ fn larkspur_opens_a_session_and_reads_a_split_reply(sim: &mut Sim<Discv5>) -> Ou
     sim.check("the reply has every record", records.iter().all(|record| reply.contains(record.tag())))
 }
 
-/// Only a lookup reads every part; see `findings`. It returns only nodes that answer, so Bob's table holds real ones.
 #[seedbed::test(seeds = 10)]
 fn sigp_opens_a_session_and_reads_a_split_reply(sim: &mut Sim<Discv5>) -> Outcome {
-    let sigp = Keyring::of(sim, split::NODES).nodes(1);
+    let sigp = Keyring::of(sim, 2).nodes(1);
     let mut sim = Kit::new(sim);
-    let split = Split::start::<Larkspur>(&mut sim, sigp, quiet)?;
-    let accepted = sim.watch(event!(Event::HandshakeAccepted { .. }).on(split.bob));
+    let (ada, bob) = (sim.start("ada", sigp), sim.start_as::<Larkspur>("bob", quiet));
+    let accepted = sim.watch(event!(Event::HandshakeAccepted { .. }).on(bob));
 
-    let lookup = sim.look_up(split.ada, split.target);
+    let tries_everyone = look_up_through(&mut sim, ada, bob)?;
 
-    sim.wait(accepted.and(delivered!(Nodes { part: 2, .. }).from(split.bob))).within(secs(1))?;
-    split.finds_everyone(&mut sim, lookup)
+    sim.wait(accepted.and(delivered!(Nodes { part: 2, .. }).from(bob))).within(secs(1))?;
+    tries_everyone(&mut sim)
 }

@@ -1,51 +1,58 @@
-//! The fixture for a lookup whose result hangs on one split reply.
+//! The fixture for a lookup that hangs on one split reply. Only a lookup makes the crate read every part.
+
+use std::cell::Cell;
+use std::rc::Rc;
 
 use larkspur::id::Id;
-use seedbed::Watch;
-use seedbed::discovery::{Command, DiscoveryNode, Event, Identity, Kit, PeerId, Record, RecordTags};
+use seedbed::discovery::{Command, Event, Kit, Record};
 use seedbed::prelude::*;
+use seedbed::{Happening, Monitor, Review, Seen};
 
 use crate::Discv5;
 
-/// How many nodes it starts: enough that some `NAMED` lie at the distances asked for.
-pub const NODES: u32 = 30;
-/// More than fit in one part, and fewer than a lookup returns.
+/// More than fit in one part, and fewer than a lookup asks before it is content.
 const NAMED: usize = 12;
 
-/// Ada knows only Bob, and Bob alone knows the others.
-pub struct Split {
-    pub ada: NodeId,
-    pub bob: NodeId,
-    /// A lookup for this asks Bob for his three farthest buckets.
-    pub target: PeerId,
-    named: Vec<Record>,
+/// Has Ada, who knows only Bob, start a lookup. His reply names `NAMED` nodes that do not exist.
+///
+/// The result runs the lookup to its end, and checks that she tried them all.
+pub fn look_up_through(
+    sim: &mut Kit<'_, Discv5>,
+    ada: NodeId,
+    bob: NodeId,
+) -> Outcome<impl FnOnce(&mut Kit<'_, Discv5>) -> Outcome + use<>> {
+    // A lookup asks for the target's distance and its two neighbours: here, Bob's three farthest buckets.
+    let bobs = sim.record(bob);
+    let mut target = bobs.id;
+    target.0[0] ^= 0x40;
+    let is_far = |record: &Record| Id(record.id.0).log_distance(&Id(bobs.id.0)) >= 254;
+    let named = sim.strangers(3 * NAMED as u16).into_iter().filter(is_far).take(NAMED).collect();
+
+    // The lookups with which nodes join must be over, or they would use these records too.
+    sim.run_for(secs(1))?;
+    sim.command(bob, Command::Learn(named));
+    sim.command(ada, Command::Learn(vec![bobs]));
+    let tried = Rc::default();
+    sim.monitor(Tries { by: ada, count: Rc::clone(&tried) });
+    let lookup = sim.look_up(ada, target);
+
+    Ok(move |sim: &mut Kit<'_, Discv5>| {
+        sim.wait(lookup).within(secs(30))?;
+        sim.check_eq("the lookup tries every node in the reply", tried.get(), NAMED)
+    })
 }
 
-impl Split {
-    /// Ada is the crate, and the rest are of type `M`.
-    pub fn start<M: DiscoveryNode>(
-        sim: &mut Kit<'_, Discv5>,
-        ada: impl Fn(Identity, Vec<Record>) -> sigp_discv5::Config,
-        rest: impl Fn(Identity, Vec<Record>) -> M::Config,
-    ) -> Outcome<Split> {
-        let (ada, bob) = (sim.start("ada", ada), sim.start_as::<M>("bob", &rest));
-        let others: Vec<_> = (2..NODES).map(|number| sim.start_as::<M>(&format!("n{number}"), &rest)).collect();
-        let bobs = sim.record(bob);
-        let is_far = |record: &Record| Id(record.id.0).log_distance(&Id(bobs.id.0)) >= 254;
-        let named: Vec<_> = others.iter().map(|&node| sim.record(node)).filter(is_far).take(NAMED).collect();
-        let mut target = bobs.id;
-        target.0[0] ^= 0x40;
+/// Counts a node's datagrams to addresses that nobody has. The crate sends each such peer one.
+struct Tries {
+    by: NodeId,
+    count: Rc<Cell<usize>>,
+}
 
-        // Ada's first lookup must be over, or it would ask Bob too.
-        sim.wait(event!(Event::Bootstrapped).on(ada)).within(secs(1))?;
-        sim.command(bob, Command::Learn(named.clone()));
-        sim.command(ada, Command::Learn(vec![bobs]));
-        Ok(Split { ada, bob, target, named })
-    }
-
-    pub fn finds_everyone(&self, sim: &mut Kit<'_, Discv5>, lookup: Watch<Event, RecordTags>) -> Outcome {
-        let found = sim.wait(lookup).within(secs(5))?;
-        let missed = self.named.iter().filter(|record| !found.contains(record.tag())).count();
-        sim.check_eq("the lookup misses no node in the reply", missed, 0)
+impl Monitor<Event> for Tries {
+    fn observe(&mut self, seen: &Seen<'_, Event>, _: &mut Review<'_>) {
+        if matches!(seen.what, Happening::Sent(datagram, _) if datagram.from == self.by && datagram.to.is_none())
+        {
+            self.count.update(|count| count + 1);
+        }
     }
 }

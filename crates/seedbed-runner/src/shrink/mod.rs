@@ -16,6 +16,8 @@ use trial::{Case, Trials};
 /// A result this small is easy to read, so no more of the budget goes on looking for another.
 const READABLE_NODES: u32 = 5;
 const READABLE_DECISIONS: usize = 12;
+/// How much of the budget may go on that.
+const SECOND_OPINION_EVENTS: u64 = 1_500_000;
 
 /// The smallest schedule found that fails as `failed` did. `attempt` gives `None` for one that did not finish.
 pub(crate) fn shrink<E>(
@@ -28,14 +30,21 @@ pub(crate) fn shrink<E>(
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
     let mut best = nodes::narrow(trials, original).and_then(|case| polish(trials, case))?;
     let mut search = nodes::Search::default();
-    while best.nodes > READABLE_NODES || best.schedule.decisions.len() > READABLE_DECISIONS {
-        let Some(another) = search.next(trials, &best, u64::MAX)? else { break };
+    let floor = trials.events.saturating_sub(SECOND_OPINION_EVENTS);
+    while !is_readable(&best) {
+        let events = trials.events.saturating_sub(floor);
+        let Some(another) = search.next(trials, &best, events)? else { break };
         let another = polish(trials, another)?;
         if another.is_simpler_than(&best) {
             best = another;
         }
     }
     Ok(best.schedule)
+}
+
+fn is_readable(case: &Case) -> bool {
+    (case.nodes <= READABLE_NODES || case.removable.is_empty())
+        && case.schedule.decisions.len() <= READABLE_DECISIONS
 }
 
 fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {

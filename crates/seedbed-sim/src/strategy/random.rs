@@ -39,14 +39,14 @@ pub(super) const PLAIN: Rates = Rates {
 
 /// Found by the same search as `guided`'s odds, on the same defects.
 pub(super) const DENSE: Rates = Rates {
-    drop: 47,
-    duplicate: 660,
-    delay: 740,
-    lateness: millis(26)..secs(2),
-    restart_gap: millis(3300),
-    pause_gap: Some(secs(24)),
-    partition_gap: Some(secs(70)),
-    outage: millis(1)..millis(470),
+    drop: 74,
+    duplicate: 640,
+    delay: 950,
+    lateness: millis(28)..secs(2),
+    restart_gap: millis(3600),
+    pause_gap: Some(secs(7)),
+    partition_gap: Some(secs(54)),
+    outage: millis(1)..millis(1200),
 };
 
 pub(super) struct Random {

@@ -37,7 +37,8 @@ impl Challenges {
 
     /// The unexpired challenge to `peer`.
     pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&Challenge> {
-        while self.queue.pop_front_if(|oldest| now - oldest.issued_at > CHALLENGE_LIFETIME).is_some() {}
+        let expired = self.queue.partition_point(|challenge| now - challenge.issued_at > CHALLENGE_LIFETIME);
+        self.queue.drain(..expired);
         self.queue.iter().find(|challenge| challenge.peer == *peer)
     }
 
@@ -52,11 +53,18 @@ impl Challenges {
         if self.defects.has(Defect::ChallengeKeyedByTime) {
             self.queue.retain(|other| other.issued_at != challenge.issued_at);
         }
+        if self.defects.has(Defect::ChallengeKeyedById) {
+            self.queue.retain(|other| other.peer.id != challenge.peer.id);
+        }
         self.queue.push_back(challenge);
     }
 
     /// Withdraws the challenge to `peer`.
     pub fn remove(&mut self, peer: &Peer) {
-        self.queue.retain(|challenge| challenge.peer != *peer);
+        let Some(position) = self.queue.iter().position(|challenge| challenge.peer == *peer) else { return };
+        match self.defects.has(Defect::ChallengeOrderLost) {
+            true => self.queue.swap_remove_back(position),
+            false => self.queue.remove(position),
+        };
     }
 }

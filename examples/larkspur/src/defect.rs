@@ -80,6 +80,18 @@ defects! {
     PongRestoresAddress = "pong-restores-address",
     /// A part is filed under the session's newest keys, even if it came under the ones before.
     PartsDatedOnArrival = "parts-dated-on-arrival",
+    /// The wait for an attempt's end is an unsigned difference, so an end that has passed is waited for again.
+    LateTimerWaitsAgain = "late-timer-waits-again",
+    /// A request id is the time plus the number of open requests, which can fall and rise in one instant.
+    RequestIdFromClock = "request-id-from-clock",
+    /// A challenge replaces any other to the same id, even one to another address.
+    ChallengeKeyedById = "challenge-keyed-by-id",
+    /// The newest challenge fills the place of an answered one, and then expires with an older one behind it.
+    ChallengeOrderLost = "challenge-order-lost",
+    /// A record fetched from its owner counts as the newest, however long the reply took.
+    FetchedRecordOverwrites = "fetched-record-overwrites",
+    /// A challenge that returns after another brings back its keys, with the nonce that they had at first.
+    EarlierAnswerRewindsNonce = "earlier-answer-rewinds-nonce",
 }
 
 /// A set of defects, written `none` or as names joined by commas.

@@ -31,6 +31,7 @@ pub enum Role {
 }
 
 /// The outcome of one handshake.
+#[derive(Clone)]
 pub struct Keys {
     pub write: Key,
     pub read: Key,

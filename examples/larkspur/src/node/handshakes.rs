@@ -25,6 +25,7 @@ const CHALLENGES_ANSWERED_MAX: usize = 4;
 pub struct Answered {
     challenge: Vec<u8>,
     handshake: Vec<u8>,
+    keys: Keys,
 }
 
 /// What a valid handshake establishes.
@@ -86,6 +87,11 @@ impl Larkspur {
         // would leave us with keys that the peer never accepts. And each new answer sends every other request
         // again, which draws more challenges: copies of two, arriving in turn, would multiply without end.
         if let Some(answered) = request.answered.iter().find(|answered| answered.challenge == data) {
+            if self.defects.has(Defect::EarlierAnswerRewindsNonce)
+                && request.answered.last().is_some_and(|last| last.challenge != data)
+            {
+                self.sessions.get_or_begin(peer, cx.now()).install(answered.keys.clone(), self.defects);
+            }
             return cx.send(from, &answered.handshake, label);
         }
         if request.answered.len() == CHALLENGES_ANSWERED_MAX {
@@ -104,7 +110,7 @@ impl Larkspur {
         let handshake =
             Writer::new(&peer.id, &mut keys).seal(cx, auth, &request.message(&mut Vec::new())).to_vec();
         cx.send(from, &handshake, label);
-        request.answered.push(Answered { challenge: data.to_vec(), handshake });
+        request.answered.push(Answered { challenge: data.to_vec(), handshake, keys: keys.clone() });
 
         let carried = request.id;
         let session = self.sessions.get_or_begin(peer, cx.now());

@@ -97,6 +97,8 @@ impl Larkspur {
         // Random, so that a late reply to an earlier boot's request matches nothing.
         let wire_id = if self.defects.has(Defect::RequestIdReused) {
             u64::from(id.0).to_be_bytes()
+        } else if self.defects.has(Defect::RequestIdFromClock) {
+            (cx.now().elapsed().as_nanos() as u64 + self.requests.len() as u64).to_be_bytes()
         } else {
             cx.random()
         };
@@ -180,7 +182,11 @@ impl Larkspur {
         let request = &mut self.requests[index];
         request.attempt += 1;
         if request.attempt <= ATTEMPTS {
-            request.set_timer(cx, ATTEMPT_TIMEOUT);
+            let wait = match self.defects.has(Defect::LateTimerWaitsAgain) {
+                true => request.attempt_ends_at().elapsed().abs_diff(cx.now().elapsed()),
+                false => ATTEMPT_TIMEOUT,
+            };
+            request.set_timer(cx, wait);
             return self.transmit(cx, index);
         }
         let mut request = self.requests.remove(index);
@@ -251,6 +257,9 @@ impl Larkspur {
             false => {}
         }
         records.iter().for_each(|record| self.table.hear_of(cx, record));
+        if request.origin == Origin::Upkeep && self.defects.has(Defect::FetchedRecordOverwrites) {
+            records.iter().for_each(|record| self.table.overwrite(cx, record));
+        }
         if is_complete || !self.defects.has(Defect::HandshakeStateStuck) {
             self.stop_opening(cx, request);
         }

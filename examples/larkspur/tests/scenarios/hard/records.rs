@@ -3,8 +3,8 @@
 use super::{SYNC, greet, start};
 use crate::race;
 use larkspur::Larkspur;
-use seedbed::discovery::Command;
-use seedbed::discovery::kind::Pong;
+use seedbed::discovery::kind::{Nodes, Pong};
+use seedbed::discovery::{Command, Event, Reply};
 use seedbed::prelude::*;
 
 fn crash_between_two_syncs(sim: &mut Sim<Larkspur>) -> Outcome {
@@ -41,3 +41,29 @@ fn pong_outlives_a_move(sim: &mut Sim<Larkspur>) -> Outcome {
 
 race!(pong_outlives_a_move, [], a_pong_from_the_old_address_changes_nothing, a_late_pong_exposes_restoring_the_old_address,
     "pong-restores-address" => "record-monotonic");
+
+fn hearsay_overtakes_a_fetch(sim: &mut Sim<Larkspur>) -> Outcome {
+    let (mut sim, [ada, bob, cal]) = start(sim, ["ada", "bob", "cal"])?;
+    for (node, peer) in [(ada, bob), (ada, cal), (cal, bob)] {
+        greet(&mut sim, node, peer)?;
+    }
+    let fetch = sim.hold(packet!(Nodes).from(bob).to(ada));
+
+    sim.command(bob, Command::UpdateRecord(b"older".into()));
+    sim.ping(ada, bob);
+    sim.wait(fetch.caught(1)).within(secs(1))?;
+
+    // Bob's next record reaches Ada through Cal.
+    sim.command(bob, Command::UpdateRecord(b"newer".into()));
+    sim.ping(cal, bob);
+    sim.wait(event!(Event::Stored { seq: 3, .. }).on(cal)).within(secs(1))?;
+    sim.find_nodes(ada, cal);
+    sim.wait(event!(Event::Stored { seq: 3, .. }).on(ada)).within(secs(1))?;
+    sim.release(fetch);
+
+    sim.wait(event!(Event::RequestEnded { reply: Reply::Complete(_), .. }).on(ada)).within(secs(1))?;
+    sim.run_for(millis(1))
+}
+
+race!(hearsay_overtakes_a_fetch, [], a_slow_fetch_does_not_undo_newer_hearsay, a_slow_fetch_exposes_trusting_the_owner,
+    "fetched-record-overwrites" => "record-monotonic");

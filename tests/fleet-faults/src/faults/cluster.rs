@@ -156,19 +156,13 @@ impl<'a> Cluster<'a> {
         chosen.try_for_each(|(party, process)| act(process).with_context(|| format!("{party:?}")))
     }
 
-    /// Sends SIGKILL to all of these at once, and waits until they are gone.
+    /// Sends SIGKILL to all of these at once, and waits until they are gone. Mounted disks lose their unsynced writes.
     pub async fn kill(&self, parties: &[Party]) -> Result<()> {
         self.recorder.note(format!("kill {parties:?}"))?;
         self.each_running(parties, |process| process.signal(Signal::KILL))?;
         let killed: Vec<_> =
             parties.iter().filter_map(|party| self.running.borrow_mut().remove(party)).collect();
-        futures_util::future::try_join_all(killed.into_iter().map(Process::ended)).await.map(drop)
-    }
-
-    /// Kills these, and loses their unsynced writes.
-    pub async fn cut_power(&self, parties: &[Party]) -> Result<()> {
-        self.kill(parties).await?;
-        self.recorder.note("and lose their unsynced writes")?;
+        futures_util::future::try_join_all(killed.into_iter().map(Process::ended)).await?;
         parties.iter().try_for_each(|&party| self.with_disk(party, Disk::power_off))?;
         parties.iter().try_for_each(|&party| self.with_disk(party, Disk::power_on))
     }

@@ -96,9 +96,9 @@ impl Disk {
         Ok(format!("{} {how} at byte {at}", path.display()))
     }
 
-    /// Stops every write that has not reached the image yet. [`Disk::power_on`] must follow.
+    /// Stops every write that has not reached the image yet, if there is one. [`Disk::power_on`] must follow.
     pub fn power_off(&self) -> Result<()> {
-        let image = self.image.as_ref().context("only a mounted disk can lose power")?;
+        let Some(image) = &self.image else { return Ok(()) };
         let root = File::open(&self.root)?;
         // On anything but our own mount, the call below would stop one of the machine's file systems.
         ensure!(root.metadata()?.dev() != image.metadata()?.dev(), "{} is not mounted", image.display());
@@ -108,8 +108,9 @@ impl Disk {
 
     /// Mounts what the image holds.
     pub fn power_on(&self) -> Result<()> {
+        let Some(image) = &self.image else { return Ok(()) };
         run(Command::new("umount").arg(&self.root))?;
-        self.mount(self.image.as_ref().context("only a mounted disk can lose power")?)
+        self.mount(image)
     }
 }
 

@@ -57,8 +57,6 @@ pub enum Episode {
     SnapshotLag,
     /// A dozen faults overlap
     Storm,
-    /// All coordinators lose power. It needs --power-cuts
-    PowerCut,
 }
 
 /// One playing of an episode.
@@ -102,7 +100,6 @@ impl Scene<'_> {
                 self.carries_on(followers).await
             }
             Episode::KillAll => cluster.kill(&order).await,
-            Episode::PowerCut => cluster.cut_power(&order).await,
             Episode::Partition => {
                 cluster.cut(minority, majority, Cut::Both)?;
                 self.carries_on(majority).await?;

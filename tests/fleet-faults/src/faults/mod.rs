@@ -41,7 +41,7 @@ pub struct Setup {
     /// Leave the workers alone. Otherwise one of them is broken at all times
     #[arg(long)]
     pub spare_workers: bool,
-    /// Put each coordinator on a mounted image that can lose its unsynced writes. It needs root
+    /// Make every kill of a coordinator lose its unsynced writes. It mounts images, so it needs root
     #[arg(long)]
     pub power_cuts: bool,
     /// The coordinators' `log_kib`. The snapshot episodes wait for this much to be written
@@ -50,13 +50,11 @@ pub struct Setup {
 }
 
 impl Setup {
-    fn schedule(&self, rng: &mut Rng) -> Result<Vec<Episode>> {
-        let possible = |episode: &Episode| self.power_cuts || *episode != Episode::PowerCut;
-        ensure!(self.only.iter().all(possible), "power-cut needs --power-cuts");
-        let all: Vec<_> = Episode::value_variants().iter().copied().filter(possible).collect();
-        let mut schedule = if self.only.is_empty() { &all } else { &self.only }.repeat(self.rounds);
+    fn schedule(&self, rng: &mut Rng) -> Vec<Episode> {
+        let mut schedule =
+            if self.only.is_empty() { Episode::value_variants() } else { &self.only }.repeat(self.rounds);
         rng.shuffle(&mut schedule);
-        Ok(schedule)
+        schedule
     }
 }
 
@@ -70,7 +68,7 @@ pub async fn run(setup: &Setup, workload: &Workload, directory: &Path, history: 
         "use 3 or 5 coordinators, and 2 workers or more"
     );
     let mut rng = Rng::with_seed(workload.seed);
-    let schedule = setup.schedule(&mut rng)?;
+    let schedule = setup.schedule(&mut rng);
     let suite = Suite::read(&workload.suite)?;
     let recorder = Recorder::create(history, &suite)?;
     let cluster = Cluster::create(setup, workload, directory, &recorder).await?;

@@ -58,6 +58,8 @@ pub struct State {
 struct Directory {
     path: PathBuf,
     keep: AtomicBool,
+    /// The store is not closed until the removal is done.
+    _open: TaskTrackerToken,
 }
 
 impl Drop for Directory {
@@ -73,8 +75,8 @@ impl State {
     /// Opens or creates one generation under `root`.
     pub fn open(root: &Path, generation: u64, open: TaskTrackerToken) -> Result<State, StoreError> {
         let path = State::directory(root, generation);
-        let database = Database::open(&path, &TREES, open)?;
-        let directory = Directory { path, keep: AtomicBool::new(true) };
+        let database = Database::open(&path, &TREES, open.clone())?;
+        let directory = Directory { path, keep: AtomicBool::new(true), _open: open };
         Ok(State { database, generation, removed_bytes: AtomicU64::new(0), directory })
     }
 

@@ -4,7 +4,7 @@ mod releases;
 
 use releases::{v0_7, v0_8, v0_11, v0_12};
 use seedbed::discovery::kind::Challenge;
-use seedbed::discovery::{DiscoveryNode, Event, Kit, Query};
+use seedbed::discovery::{DiscoveryNode, Event, Kit};
 use seedbed::prelude::*;
 use sigp_discv5::{Config, Keyring};
 
@@ -13,7 +13,7 @@ fn moved_peer_calls<Release: DiscoveryNode<Config = Config>>(sim: &mut Sim<Relea
     let node = Keyring::of(sim, 2).nodes(1);
     let mut sim = Kit::new(sim);
     let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
-    let before = sim.request(ada, bob, Query::Talk);
+    let before = sim.find_nodes(ada, bob);
     sim.wait(before.ok()).within(secs(1))?;
     sim.run_for(secs(10))?;
 
@@ -23,7 +23,7 @@ fn moved_peer_calls<Release: DiscoveryNode<Config = Config>>(sim: &mut Sim<Relea
     sim.restart(ada);
     sim.run_for(secs(10))?;
 
-    let after = sim.request(ada, bob, Query::Talk);
+    let after = sim.find_nodes(ada, bob);
     sim.wait(after.ok()).within(secs(5)).map(drop)
 }
 
@@ -48,7 +48,7 @@ fn challenge_is_lost<Release: DiscoveryNode<Config = Config>>(sim: &mut Sim<Rele
     // A request and a challenge last equally long, so the retry has to travel faster than the first try.
     let latency = sim.view().links().latency.clone();
     sim.delay(Packets::any().from(ada).first(1), latency.end);
-    let request = sim.request(ada, bob, Query::Talk);
+    let request = sim.find_nodes(ada, bob);
     sim.wait(sent!(Challenge)).within(secs(1))?;
     sim.delay(Packets::any().from(ada).first(1), latency.start);
 

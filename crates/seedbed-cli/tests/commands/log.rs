@@ -85,7 +85,9 @@ fn the_printed_command_writes_a_page_with_both_schedules() {
     assert_eq!(shrunk["windows"].as_array().unwrap().len(), 1);
     let events = shrunk["events"].as_array().unwrap();
     let cause = events.last().unwrap()["cause"].as_u64().unwrap();
-    assert_eq!(events[cause as usize]["text"], "Answer delivered");
+    // Either of the two may arrive second.
+    let text = events[cause as usize]["text"].as_str().unwrap();
+    assert!(["Answer delivered", "copy of Answer delivered"].contains(&text), "{text}");
 }
 
 #[test]

@@ -1,9 +1,12 @@
 //! The application around the crate: commands become calls, and results become events.
 //!
 //! This file is compiled once for each release under test, which its parent module names in `release`. It retries
-//! nothing and repairs nothing, so what the checks judge is the crate.
+//! no request and repairs nothing, so what the checks judge is the crate.
 
 use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use seedbed::discovery::{
     Command, Event, LookupId, Origin, PeerId, Query, Record, RecordTags, Reply, RequestId, Ticket,
@@ -16,15 +19,17 @@ use super::release::discv5::{self, ConfigBuilder, Discv5, Enr};
 use super::release::enr::{CombinedKey, NodeId};
 use super::release::talk_target;
 
+/// The wait before a node whose lookup found nobody tries again to join. The crate leaves joining to its application.
+const JOIN_INTERVAL: Duration = Duration::from_secs(3);
+
 /// A running `Discv5` service. Start it as `Tokio<Sigp>`.
+#[derive(Clone)]
 pub struct Sigp {
-    service: Discv5,
+    service: Arc<Discv5>,
     link: Link<Sigp>,
     request_ids: RequestIds,
-    /// The table, as last reported.
-    table: HashMap<NodeId, Enr>,
     /// How many requests and lookups have begun.
-    calls: u32,
+    calls: Arc<AtomicU32>,
 }
 
 impl TokioNode for Sigp {
@@ -41,17 +46,18 @@ impl TokioNode for Sigp {
         service.start().await.expect("the address is the node's own");
         let mut news = service.event_stream().await.expect("the service has started");
 
-        let mut node =
-            Sigp { service, link, request_ids: RequestIds::listen(), table: HashMap::new(), calls: 0 };
-        node.learn(&config.bootnodes);
-        node.look_up(None, PeerId(node.service.local_enr().node_id().raw()));
+        let (service, request_ids) = (Arc::new(service), RequestIds::listen());
+        let node = Sigp { service, link, request_ids, calls: Arc::default() };
+        let mut table = Table { node: node.clone(), reported: HashMap::new() };
+        table.learn(&config.bootnodes);
+        tokio::spawn(node.clone().join(!config.bootnodes.is_empty()));
         loop {
             tokio::select! {
-                Some(event) = news.recv() => node.hear(event),
+                Some(event) = news.recv() => table.hear(event),
                 command = link.command() => match command {
                     Command::Request { ticket, to, query } => node.request(ticket, &to, query),
-                    Command::Lookup { ticket, target } => node.look_up(Some(ticket), target),
-                    Command::Learn(records) => node.learn(&records),
+                    Command::Lookup { ticket, target } => _ = tokio::spawn(node.clone().look_up(Some(ticket), target)),
+                    Command::Learn(records) => table.learn(&records),
                     Command::UpdateRecord(payload) => {
                         let record = records::publish(link, &config.identity, Some(&payload)).await;
                         *node.service.external_enr().write() = decode(&record);
@@ -63,9 +69,12 @@ impl TokioNode for Sigp {
 }
 
 impl Sigp {
-    fn request(&mut self, ticket: Ticket, to: &Record, query: Query) {
-        self.calls += 1;
-        let (link, request, record) = (self.link, RequestId(self.calls), decode(&to.bytes));
+    fn next_call(&self) -> u32 {
+        self.calls.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
+    fn request(&self, ticket: Ticket, to: &Record, query: Query) {
+        let (link, request, record) = (self.link, RequestId(self.next_call()), decode(&to.bytes));
         let (origin, peer, to, asked) = (Origin::Command(ticket), to.id.tag(), to.addr, query.clone());
         self.request_ids.expect(to, &query, move |wire_id| {
             link.emit(&Event::RequestStarted {
@@ -105,26 +114,39 @@ impl Sigp {
         });
     }
 
-    /// The lookup without a ticket is the one with which the node joins.
-    fn look_up(&mut self, ticket: Option<Ticket>, target: PeerId) {
-        self.calls += 1;
-        let (link, lookup) = (self.link, LookupId(self.calls));
-        link.emit(&Event::LookupStarted { lookup, ticket, target: target.tag() });
-        let call = self.service.find_node(NodeId::new(&target.0));
-        tokio::spawn(async move {
-            link.emit(&Event::LookupEnded { lookup, found: tags(&call.await.unwrap_or_default()) });
-            if ticket.is_none() {
-                link.emit(&Event::Bootstrapped);
-            }
-        });
+    /// Returns whether it found anyone.
+    async fn look_up(self, ticket: Option<Ticket>, target: PeerId) -> bool {
+        let lookup = LookupId(self.next_call());
+        self.link.emit(&Event::LookupStarted { lookup, ticket, target: target.tag() });
+        let found = self.service.find_node(NodeId::new(&target.0)).await.unwrap_or_default();
+        self.link.emit(&Event::LookupEnded { lookup, found: tags(&found) });
+        !found.is_empty()
     }
 
+    async fn join(self, has_bootnodes: bool) {
+        let own_id = PeerId(self.service.local_enr().node_id().raw());
+        let mut joined = self.clone().look_up(None, own_id).await;
+        self.link.emit(&Event::Bootstrapped);
+        while has_bootnodes && !joined {
+            tokio::time::sleep(JOIN_INTERVAL).await;
+            joined = self.clone().look_up(None, own_id).await;
+        }
+    }
+}
+
+/// Reports the changes to a node's table.
+struct Table {
+    node: Sigp,
+    reported: HashMap<NodeId, Enr>,
+}
+
+impl Table {
     fn learn(&mut self, records: &[Record]) {
         for record in records {
             let id = NodeId::new(&record.id.0);
             // `add_enr` replaces whatever is stored. It refuses a record whose bucket is full, as it should.
-            if self.service.find_enr(&id).is_none_or(|held| held.seq() < record.seq) {
-                _ = self.service.add_enr(decode(&record.bytes));
+            if self.node.service.find_enr(&id).is_none_or(|held| held.seq() < record.seq) {
+                _ = self.node.service.add_enr(decode(&record.bytes));
                 self.look_at(id);
             }
         }
@@ -145,13 +167,13 @@ impl Sigp {
 
     /// Reports any change in what the table holds for a peer.
     fn look_at(&mut self, id: NodeId) {
-        match self.service.find_enr(&id) {
-            Some(record) if self.table.get(&id) != Some(&record) => {
-                self.link.emit(&summary(&record).stored());
-                self.table.insert(id, record);
+        match self.node.service.find_enr(&id) {
+            Some(record) if self.reported.get(&id) != Some(&record) => {
+                self.node.link.emit(&summary(&record).stored());
+                self.reported.insert(id, record);
             }
-            None if self.table.remove(&id).is_some() => {
-                self.link.emit(&Event::Evicted { peer: PeerId(id.raw()).tag() });
+            None if self.reported.remove(&id).is_some() => {
+                self.node.link.emit(&Event::Evicted { peer: PeerId(id.raw()).tag() });
             }
             _ => {}
         }

@@ -123,7 +123,7 @@ impl Network {
             checks: sim.param("checks")?,
             sharing: sim.param("sharing")?,
         };
-        Ok(network)
+        network.objection().map_or(Ok(network), |objection| Err(sim.reject(objection)))
     }
 
     /// Why these values cannot be run, if they cannot.

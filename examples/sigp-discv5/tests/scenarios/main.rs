@@ -5,6 +5,8 @@ mod findings;
 mod mixed;
 mod split;
 
+use std::num::NonZeroU8;
+
 use seedbed::Tokio;
 use seedbed::discovery::{Network, NodeType};
 use seedbed::prelude::*;
@@ -15,7 +17,12 @@ type Discv5 = Tokio<Sigp>;
 /// The stock scenario with every stock check. Nearly every seed fails, on a defect in `docs/findings.md`.
 #[seedbed::scenario(params(sends = 1, ..Network::STOCK.parameters()))]
 fn network(sim: &mut Sim<Discv5>) -> Outcome {
-    let network = Network::read(sim)?;
-    let node = Keyring::of(sim, network.nodes).nodes(sim.param("sends")?);
-    network.run(sim, &[NodeType::of::<Discv5>(node)])
+    let (network, sigp) = stock(sim)?;
+    network.run(sim, &[sigp])
+}
+
+fn stock(sim: &mut Sim<Discv5>) -> Outcome<(Network, NodeType<Discv5>)> {
+    let (network, sends): (_, NonZeroU8) = (Network::read(sim)?, sim.param("sends")?);
+    let sigp = NodeType::of::<Discv5>(Keyring::of(sim, network.nodes).nodes(sends.get()));
+    Ok((network, sigp))
 }

@@ -6,15 +6,14 @@ use seedbed::discovery::{Command, Event, Identity, Kit, Network, NodeType, Recor
 use seedbed::prelude::*;
 use sigp_discv5::Keyring;
 
-use crate::Discv5;
 use crate::split::look_up_through;
+use crate::{Discv5, stock};
 
 /// The stock scenario, with the two kinds of node in turn.
 #[seedbed::scenario(params(sends = 1, ..Network::STOCK.parameters()))]
 fn mixed(sim: &mut Sim<Discv5>) -> Outcome {
-    let network = Network::read(sim)?;
-    let sigp = Keyring::of(sim, network.nodes).nodes(sim.param("sends")?);
-    network.run(sim, &[NodeType::of::<Discv5>(sigp), NodeType::of::<Larkspur>(larkspur::Config::new)])
+    let (network, sigp) = stock(sim)?;
+    network.run(sim, &[sigp, NodeType::of::<Larkspur>(larkspur::Config::new)])
 }
 
 /// The other stock checks fail on the crate's own defects, with any peer.

@@ -27,7 +27,7 @@ fn moved_peer_calls<Release: DiscoveryNode<Config = Config>>(sim: &mut Sim<Relea
     sim.wait(after.ok()).within(secs(5)).map(drop)
 }
 
-#[seedbed::test(seeds = 1, fails = "undisturbed-request-succeeds")]
+#[seedbed::test(seeds = 1, fails = "valid-handshake-accepted")]
 fn release_0_7_ignores_a_moved_peer(sim: &mut Sim<v0_7::Node>) -> Outcome {
     moved_peer_calls(sim)
 }

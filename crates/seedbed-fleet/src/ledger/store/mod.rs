@@ -92,7 +92,7 @@ impl Store {
         let root = data.join(LEDGER);
         fs::create_dir_all(&root)?;
         let (log, log_bytes) = Log::open(&root.join(LOG), open.token())?;
-        let state = open_state(&root, &log, &open)?;
+        let state = open_state(data, &log, &open)?;
         sync_directory(&root)?;
         sync_directory(data)?;
         let store = Store {
@@ -195,12 +195,19 @@ impl Store {
 }
 
 /// Opens and checks the generation that the log names, removes any others, and fits the log to it.
-fn open_state(root: &Path, log: &Log, open: &TaskTracker) -> Result<State, StoreError> {
+fn open_state(data: &Path, log: &Log, open: &TaskTracker) -> Result<State, StoreError> {
+    let root = &data.join(LEDGER);
     let named = log.view()?.generation()?;
     let generation = named.unwrap_or_else(|| fastrand::u64(..));
     let directory = State::directory(root, generation);
     if named.is_some() && !directory.exists() {
         return Err(StoreError::Damaged(format!("{} is missing", directory.display())));
+    }
+    let mut others = fs::read_dir(root)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    others.retain(|path| path.is_dir() && *path != directory && *path != root.join(LOG));
+    // Only a first start that was cut short leaves a state that no log has named, and a founder's is empty.
+    if named.is_none() && !others.is_empty() && !data.join(FOUNDER).exists() {
+        return Err(StoreError::Damaged("the log is missing".into()));
     }
     let state = State::open(root, generation, open.token())?;
     state.view().read_all(|_, _| true)?;
@@ -213,12 +220,7 @@ fn open_state(root: &Path, log: &Log, open: &TaskTracker) -> Result<State, Store
     if named.is_none() {
         log.save_generation(generation)?;
     }
-    for entry in fs::read_dir(root)? {
-        let path = entry?.path();
-        if path.is_dir() && path != directory && path != root.join(LOG) {
-            remove_if_present(&path)?;
-        }
-    }
+    others.iter().try_for_each(|path| remove_if_present(path))?;
     Ok(state)
 }
 

@@ -212,16 +212,22 @@ async fn a_write_torn_by_a_power_cut_is_not_damage() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_only_copy_is_left_alone_when_it_is_damaged() {
-    let cluster = Cluster::new(1).await;
-    cluster.save(0..100).await;
-    cluster.stop(1).await;
-    let journal = cluster.data(1).join("ledger/log/0.jnl");
-    flip_byte(&journal, 0.5);
+    let flip = |log: &Path| flip_byte(&log.join("0.jnl"), 0.5);
+    let remove = |log: &Path| fs::remove_dir_all(log).unwrap();
+    for damage in [flip, remove] {
+        let cluster = Cluster::new(1).await;
+        cluster.save(0..100).await;
+        cluster.stop(1).await;
+        let log = cluster.data(1).join("ledger/log");
+        damage(&log);
+        let state: Vec<_> =
+            files_under(&cluster.data(1)).into_iter().filter(|file| !file.starts_with(&log)).collect();
 
-    let stopped = soon("the refusal", cluster.start(1).stopped()).await;
+        let stopped = soon("the refusal", cluster.start(1).stopped()).await;
 
-    assert!(stopped.to_string().contains("is damaged, and there is no other copy"), "{stopped}");
-    assert!(journal.exists());
+        assert!(stopped.to_string().contains("is damaged, and there is no other copy"), "{stopped}");
+        assert!(!state.is_empty() && state.iter().all(|file| file.exists()));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

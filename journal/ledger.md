@@ -48,6 +48,19 @@ million verdicts takes about three seconds.
 - Removing rows frees nothing until new writes push the removals down the tree, so "delete some sweeps" would not have helped a
   full disk. The state is compacted once a quarter of it has been removed.
 
+Thirty rounds of damaging a random file passed. A longer run hung within fifty: without its `version` file fjall tries to create a
+database, trips over the old one, and reports an ordinary I/O error, which we retried for ever. It also showed that a journal's
+sequence numbers have no checksum. Both now count as damage.
+
+## Two stalls
+
+- **Slow disks never elected anyone.** With 250 ms added to every sync, a first election took ten terms; with 500 ms there was
+  no leader after 20 s. An election needs several syncs in a row, and the next timeout kept interrupting it. Longer timeouts would
+  have cost the 2 s failover, so a coordinator instead waits 4 to 8 times as long as its last vote took to store before it
+  campaigns. In one try each, 250, 500 and 900 ms then elected in terms 1, 3 and 1.
+- **A lone coordinator deposed itself** after two idle seconds, since "a quorum answered lately" was fed by heartbeats that it had
+  nobody to send to. Every test had been too quick to notice.
+
 ## Speed
 
 `cargo bench -p seedbed-fleet --bench ledger` runs real coordinators against stand-in workers.
@@ -55,5 +68,3 @@ million verdicts takes about three seconds.
 We expected syncs or the tree to be the limit. The profile's top entries were `malloc` and `free`: a verdict's coverage is some
 thirty small strings, and every coordinator rebuilt them only to encode them again, the leader several times. The ledger now
 keeps a verdict encoded, beside the three fields that it acts on, and compresses them on disk.
-
-SPEEDFIGURES

@@ -35,7 +35,8 @@ A "clean shutdown" marker would not help, since a backup contains it too.
 
 That first model was a separate program and had no snapshots, so it could drift from the product. The one in
 `ledger/rejoin/model` drives the product's own `Gate`, adds purging and snapshot installs, and takes seeded random walks of 600
-steps, in which any number of restarts and bad disks may occur. MODELFIGURES
+steps, in which any number of restarts and bad disks may occur. Ten million walks each on three and on five voters, with 34 million
+snapshot installs, found nothing. Nor did 1,000 seeded faults against real stores and sockets (`a_thousand_faults`).
 
 How soon a walk catches each shortcut says how much such silence is worth:
 

@@ -80,6 +80,10 @@ pub struct DatabaseView {
 impl Database {
     /// Opens or creates the database in `directory`. It holds `open` until its files are closed.
     pub fn open(directory: &Path, trees: &[Tree], open: TaskTrackerToken) -> Result<Database, StoreError> {
+        // fjall would take the directory for a new one, and fail for ever on the files that are in its way.
+        if directory.join("keyspaces").exists() && !directory.join("version").exists() {
+            return Err(StoreError::Damaged(format!("{} lacks its version file", directory.display())));
+        }
         let try_open = || {
             fjall::Database::builder(directory)
                 .worker_threads(WORKER_THREADS)
@@ -92,6 +96,10 @@ impl Database {
             Err(fjall::Error::JournalRecovery(_)) if cut_torn_write(directory)? => try_open()?,
             opened => opened?,
         };
+        // A batch's checksum does not cover its sequence number, and with an absurd one every write panics.
+        if database.seqno() > u64::MAX / 4 {
+            return Err(StoreError::Damaged("a journal has an impossible sequence number".into()));
+        }
         let trees = trees.iter().map(|tree| {
             // A large table's filter, in one piece, does not stay in the cache and is read again for every key.
             let options = KeyspaceCreateOptions::default()

@@ -153,11 +153,10 @@ async fn cluster_with_tables() -> (Cluster, u64) {
     (cluster, saved + 10)
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn damage_to_any_file_is_repaired_from_a_peer() {
+async fn damage_random_files(rounds: u32) {
     let (cluster, mut saved) = cluster_with_tables().await;
     let mut random = fastrand::Rng::with_seed(1);
-    for round in 0..30 {
+    for round in 0..rounds {
         cluster.stop(3).await;
         let files = files_under(&cluster.data(3));
         let file = random.choice(&files).unwrap();
@@ -171,6 +170,35 @@ async fn damage_to_any_file_is_repaired_from_a_peer() {
         cluster.save(saved..saved + 5).await;
         saved += 5;
         cluster.assert_saved(3, saved).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_any_file_is_repaired_from_a_peer() {
+    damage_random_files(30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "takes several minutes"]
+async fn a_thousand_damaged_files() {
+    damage_random_files(1000).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_that_fjall_does_not_recognise_is_repaired() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    let lose_version = |log: &Path| fs::remove_file(log.join("version")).unwrap();
+    let spoil_sequence_number = |log: &Path| {
+        let journal = OpenOptions::new().write(true).open(log.join("0.jnl")).unwrap();
+        journal.write_all_at(&[0xff], 12).unwrap();
+    };
+    for (damage, saved) in [(lose_version as fn(&Path), 10), (spoil_sequence_number, 20)] {
+        cluster.stop(3).await;
+        damage(&cluster.data(3).join("ledger/log"));
+        cluster.start(3);
+        cluster.save(saved..saved + 10).await;
+        cluster.assert_saved(3, saved + 10).await;
     }
 }
 

@@ -30,10 +30,10 @@ pub(crate) fn owner(address: SocketAddr) -> Option<NodeId> {
 
 /// The address as 64 bits, for the log hash.
 #[inline]
-pub(crate) fn bits(address: SocketAddr) -> u64 {
-    let host = match address.ip() {
-        IpAddr::V4(ip) => u64::from(ip.to_bits()),
-        IpAddr::V6(ip) => twox_hash::XxHash3_64::oneshot(&ip.octets()),
+pub(crate) fn bits(address: &SocketAddr) -> u64 {
+    let host = match address {
+        SocketAddr::V4(address) => u64::from(address.ip().to_bits()),
+        SocketAddr::V6(address) => twox_hash::XxHash3_64::oneshot(&address.ip().octets()),
     };
     host << 16 | u64::from(address.port())
 }

@@ -76,7 +76,7 @@ pub enum Happening<'a, E> {
 
 impl<'a, E> Seen<'a, E> {
     /// The fact as monitors see it; `None` for the entries that checks themselves make.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn of(fact: &Fact, event: Option<&'a E>, world: &'a World) -> Option<Self> {
         let datagram = |slot| &world.network.flight(slot).datagram;
         let payload = |slot| world.network.flight(slot).payload.as_slice();

@@ -74,7 +74,7 @@ impl Queue {
         self.len
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, due: Due) {
         self.len += 1;
         let number = due.time.0 >> BUCKET_SHIFT;
@@ -133,7 +133,11 @@ impl Queue {
         self.occupied[bucket / 64] &= !(1 << (bucket % 64));
         let entries = std::mem::take(&mut self.buckets[bucket]);
         self.spare.push(std::mem::replace(&mut self.sorted, entries));
-        self.sorted.sort_unstable_by(|one, other| other.cmp(one));
+        // Comparing times alone needs no branches, and ties are rare.
+        self.sorted.sort_unstable_by_key(|due| Reverse(due.time));
+        for tied in self.sorted.chunk_by_mut(|one, other| one.time == other.time) {
+            tied.sort_unstable_by(|one, other| other.cmp(one));
+        }
     }
 }
 

@@ -173,19 +173,19 @@ impl World {
     }
 
     /// Adds an entry to the log.
-    #[inline]
+    #[inline(always)] // Each caller then keeps one arm, and builds its fact in place.
     pub fn record(&mut self, id: EventId, cause: Option<EventId>, node: NodeId, decided: bool, deed: Deed) {
         let of = |span: Span| self.outbox.get(span);
         let detail = match deed {
             Deed::Send(slot) => {
                 let Flight { datagram, payload, .. } = self.network.flight(slot);
-                fold(address::bits(datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
+                fold(address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
             }
             Deed::Lose(_, loss) => loss as u64,
             Deed::Delay(_, latency) => latency.as_nanos() as u64,
             Deed::Timer(token, _) | Deed::Synced(token) => token,
             Deed::Publish(name, value) => fold(fold(0, of(name)), of(value)),
-            Deed::Boot(address) => address::bits(address),
+            Deed::Boot(address) => address::bits(&address),
             Deed::Command(bytes)
             | Deed::Event(bytes)
             | Deed::WindowOpen(bytes)

@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 cargo build --release -p seedbed-cli
-cargo build --release --manifest-path benches/madsim-echo/Cargo.toml
+(cd benches/madsim-echo && cargo build --release) # Its cfg flag is found only from there.
 seedbed=target/release/seedbed
 larkspur=$("$seedbed" build --package larkspur)
 canaries=$("$seedbed" build --package canaries)

@@ -59,6 +59,19 @@ once and crowd the top of the tree. So a source with nothing to send sends heart
 beneath the stall hear silence. They resume from the chunk that they had reached. A source that sends nothing but
 heartbeats is left after 20 s.
 
+## A slow first packet
+
+Some networks set up a path when it is first used. On the overlay network of our large fleet, the first packet to a peer
+that has been quiet for half a minute can take seconds when many machines start at once. That is exactly how a sweep
+begins, and every edge of the tree is such a pair. To a caller it looks like a frozen source.
+
+We first hung up after 1.5 s and called the next source up. That throws away a path that is nearly ready for one that is
+just as cold. With a delay of 5 s, a worker would give up after 1.5, 3 and 4.5 s, and connect 14 s after its first call,
+three levels higher, where eight times as many share each link. A longer limit would have made every frozen source cost as
+much. So the call now stays open while the next is made, and the first answer wins: 5 s in that example, and no change when
+the network is quick or the source really is frozen. These are worked figures; we found the problem by reading, before any
+run on that network.
+
 ## With real processes
 
 `seedbed cluster up --workers N` on four cores of a busy machine, sweeping 20,000 short runs from cold caches:

@@ -4,14 +4,18 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use seedbed_format::Digest;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
-use super::transfer::{self, Relay, SILENCE_MAX};
+use super::transfer::{self, Relay};
 use super::{Cache, CachedBuild, Manifest, Pack, PackError, Source, TREE_LIFETIME};
-use crate::wire::{Endpoint, Listener};
+use crate::wire::{Connection, Endpoint, Listener, Service};
+
+/// How long a source may send nothing. It grows by this much with each source that fails.
+const PATIENCE_STEP: Duration = Duration::from_millis(1500);
+const PATIENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Grows with each source that fails, so that a worker which reaches none does not hammer the leader.
 const RETRY_STEP_MS: u64 = 20;
@@ -77,10 +81,23 @@ impl Depot {
     {
         // The leader may offer this worker to others from the moment that it asks.
         let relay = self.offer(file);
+        let mut calls = JoinSet::new();
         let mut failures = 0;
         loop {
             let (manifest, source) = ask(failures > 0).await;
-            match self.receive(&relay, source, file, &manifest, failures).await {
+            calls.spawn(call(self.endpoint.clone(), source));
+            // After several silent sources, the likelier cause is a slow network.
+            let patience = PATIENCE_MAX.min(PATIENCE_STEP * (1 + failures));
+            let receive = async {
+                // A frozen machine and a slow first packet look alike. So an unanswered call stays open
+                // beside the next, and whichever source answers first is used.
+                let answer = timeout(patience, calls.join_next()).await;
+                let answer = answer.with_context(|| format!("{source} has not answered in {patience:?}"))?;
+                let (source, connection) = answer.expect("a call was just made")??;
+                calls = JoinSet::new();
+                relay.receive(connection, file, &manifest, patience).await.context(source)
+            };
+            match receive.await {
                 Ok(pack) => {
                     tokio::spawn(async move {
                         let _offered = relay;
@@ -88,9 +105,7 @@ impl Depot {
                     });
                     return pack;
                 }
-                Err(error) => {
-                    tracing::info!("cannot get build {:.8} from {source}: {error:#}", manifest.digest)
-                }
+                Err(error) => tracing::info!("cannot get build {:.8} yet: {error:#}", manifest.digest),
             }
             let retry_ms = RETRY_MS_MAX.min(RETRY_STEP_MS * u64::from(failures));
             sleep(Duration::from_millis(fastrand::u64(retry_ms / 2..=retry_ms))).await;
@@ -106,24 +121,12 @@ impl Depot {
         relays.insert(file, Arc::downgrade(&relay));
         relay
     }
+}
 
-    async fn receive(
-        &self,
-        relay: &Relay,
-        source: Source,
-        file: Digest,
-        manifest: &Manifest,
-        failures: u32,
-    ) -> Result<Pack> {
-        let connect = async {
-            match source {
-                Source::Coordinator(id) => self.endpoint.connect(id, crate::wire::Service::Builds).await,
-                Source::Worker(address) => self.endpoint.connect_worker(address).await,
-            }
-        };
-        // A paused machine accepts the connection and then says nothing. After several such sources, the
-        // likelier cause is a slow network.
-        let connection = timeout(SILENCE_MAX * (1 + failures), connect).await??;
-        relay.receive(connection, file, manifest).await
-    }
+async fn call(endpoint: Endpoint, source: Source) -> Result<(Source, Connection)> {
+    let connection = match source {
+        Source::Coordinator(id) => endpoint.connect(id, Service::Builds).await,
+        Source::Worker(address) => endpoint.connect_worker(address).await,
+    };
+    Ok((source, connection.context(source)?))
 }

@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use seedbed_format::Digest;
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::*;
 use crate::config::{self, CoordinatorConfig, Layout, WorkerConfig};
@@ -148,6 +150,29 @@ async fn a_source_that_never_finishes_the_handshake_is_left() {
     fleet.choose(frozen.address(), false);
     fleet.deliver_to(2).await;
     assert_eq!(fleet.abandoned(), [Source::Worker(frozen.address())]);
+}
+
+#[tokio::test]
+async fn a_source_that_answers_only_after_another_was_called_is_still_used() {
+    let fleet = Fleet::new();
+    let (mut slow, frozen) = (listen(&fleet.worker), listen(&fleet.worker));
+    let (slow_address, moved_on) = (slow.address(), Notify::new());
+    let ask = |failed| {
+        if failed {
+            moved_on.notify_one();
+        }
+        let source = Source::Worker(if failed { frozen.address() } else { slow_address });
+        std::future::ready((fleet.pack.manifest().clone(), source))
+    };
+    let answer_late = async {
+        moved_on.notified().await;
+        serve_pack(slow.accept().await.connection, async |_| Some(fleet.pack.clone())).await
+    };
+
+    let depot = Depot::new(fleet.worker.clone(), Cache::new(fleet.directory.path().join("cache"), u64::MAX));
+    let both = async { tokio::join!(depot.obtain(fleet.pack.manifest().digest, FILE, ask), answer_late) };
+    let (cached, _) = timeout(Duration::from_secs(60), both).await.expect("the first call was given up");
+    assert!(std::fs::read(cached.unwrap().path()).unwrap() == fleet.build);
 }
 
 #[tokio::test]

@@ -19,9 +19,6 @@ use crate::wire::{Connection, Sender};
 
 const BEAT_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A source that sends no byte for this long is given up.
-pub(super) const SILENCE_MAX: Duration = Duration::from_millis(1500);
-
 /// Either end gives up on a chunk that takes this long, heartbeats or not.
 const CHUNK_TIME_MAX: Duration = Duration::from_secs(20);
 
@@ -87,10 +84,16 @@ struct Progress {
 
 impl Relay {
     /// Pulls the missing chunks. After an error the good ones are kept, and another source can carry on.
-    pub async fn receive(&self, mut source: Connection, file: Digest, manifest: &Manifest) -> Result<Pack> {
+    pub async fn receive(
+        &self,
+        mut source: Connection,
+        file: Digest,
+        manifest: &Manifest,
+        silence_max: Duration,
+    ) -> Result<Pack> {
         let from_chunk = self.0.borrow().chunks.len();
         source.send(&Pull { file, from_chunk }).await?;
-        source.receiver.limit_silence(SILENCE_MAX);
+        source.receiver.limit_silence(silence_max);
         for name in manifest.chunks.iter().skip(from_chunk) {
             let chunk: Bytes = timeout(CHUNK_TIME_MAX, source.recv()).await.context("no progress")??;
             ensure!(ChunkName::of(&chunk) == *name, "a chunk arrived damaged");

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustix::net::sockopt;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
@@ -19,6 +20,7 @@ use crate::config::Membership;
 /// Long enough for a one-core coordinator that a thousand workers call at once.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const BACKLOG: u32 = 4096;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// One process's identity, and its way to each coordinator. Clones are cheap.
 #[derive(Clone)]
@@ -105,7 +107,7 @@ impl Endpoint {
         let name = ServerName::try_from(expected.certificate_name()).expect("a role's name is a DNS name");
         within_handshake_limit(async {
             let socket = TcpStream::connect(address).await?;
-            socket.set_nodelay(true)?;
+            tune(&socket)?;
             let connector = self.connector.with_alpn(vec![service.protocol().to_vec()]);
             Ok(Connection::new(connector.connect(name, socket).await?.into()))
         })
@@ -178,7 +180,7 @@ impl Listener {
 }
 
 async fn admit(acceptor: TlsAcceptor, socket: TcpStream, address: SocketAddr) -> Result<Accepted, WireError> {
-    socket.set_nodelay(true)?;
+    tune(&socket)?;
     let stream = acceptor.accept(socket).await?;
     let (_, session) = stream.get_ref();
     let certificates = session.peer_certificates().expect("the verifier demands a certificate");
@@ -191,6 +193,15 @@ async fn admit(acceptor: TlsAcceptor, socket: TcpStream, address: SocketAddr) ->
         Some(service) => Err(WireError::Untrusted(format!("a {role} may not use the {service:?} service"))),
         None => Err(WireError::Untrusted("the caller named no service".into())),
     }
+}
+
+/// Followers have nothing to say to each other until an election, which must not wait for a tunnel or a NAT
+/// that has forgotten them. The probes also free the connection of a client whose machine has vanished.
+fn tune(socket: &TcpStream) -> std::io::Result<()> {
+    sockopt::set_socket_keepalive(socket, true)?;
+    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
+    socket.set_nodelay(true)
 }
 
 async fn within_handshake_limit<T>(work: impl Future<Output = Result<T, WireError>>) -> Result<T, WireError> {

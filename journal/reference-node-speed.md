@@ -15,7 +15,8 @@ their ranges. `benches/one-run.sh` runs the same commands.
 | `network`, four seeds (the strategy also changed) | 28.3 (27.6 to 30.4) | 3.04 (2.79 to 3.31) |
 
 Every other figure here is from a busy EPYC machine with AVX-512, usually from one run, so trust only large differences.
-None of the changes altered a log hash.
+One later round there gave 11.3 s for madsim, 1.24 s for `echo` and 26.7 s and 488 MiB for `storm`. None of the changes
+altered a log hash.
 
 ## Curve operations
 

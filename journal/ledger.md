@@ -50,7 +50,8 @@ million verdicts takes about three seconds.
 
 Thirty rounds of damaging a random file passed. A longer run hung within fifty: without its `version` file fjall tries to create a
 database, trips over the old one, and reports an ordinary I/O error, which we retried for ever. It also showed that a journal's
-sequence numbers have no checksum. Both now count as damage.
+sequence numbers have no checksum. With those fixed, round 297 aborted the process: fjall allocated 283 GB for a count in a
+manifest whose checksum it stores but never compares. `store/inspect.rs` looks for such damage before fjall does.
 
 ## Two stalls
 

@@ -16,6 +16,7 @@ use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOption
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::inspect::find_fatal_damage;
 use super::journal::cut_torn_write;
 use crate::ledger::machine::rows::{Rows, Scan, StoreError, Writes};
 
@@ -80,9 +81,8 @@ pub struct DatabaseView {
 impl Database {
     /// Opens or creates the database in `directory`. It holds `open` until its files are closed.
     pub fn open(directory: &Path, trees: &[Tree], open: TaskTrackerToken) -> Result<Database, StoreError> {
-        // fjall would take the directory for a new one, and fail for ever on the files that are in its way.
-        if directory.join("keyspaces").exists() && !directory.join("version").exists() {
-            return Err(StoreError::Damaged(format!("{} lacks its version file", directory.display())));
+        if let Some(file) = find_fatal_damage(directory)? {
+            return Err(StoreError::Damaged(format!("{} is missing or corrupt", file.display())));
         }
         let try_open = || {
             fjall::Database::builder(directory)

@@ -13,6 +13,8 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::inspect::list;
+
 const SECTOR_BYTES: usize = 512;
 
 /// A tag, the number of items, and a sequence number.
@@ -28,14 +30,9 @@ const ITEM_TAG: u8 = 2;
 /// Truncates the newest journal in `directory` before its first bad batch, if that has an unwritten sector.
 /// Returns whether it did.
 pub fn cut_torn_write(directory: &Path) -> io::Result<bool> {
-    let mut journals = Vec::new();
-    for entry in fs::read_dir(directory)? {
-        let path = entry?.path();
-        let number =
-            path.file_name().and_then(|name| name.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok());
-        journals.extend(number.map(|number| (number, path)));
-    }
-    let Some((_, path)) = journals.into_iter().max() else { return Ok(false) };
+    let number = |path: &Path| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
+    let journals = list(directory)?.into_iter().filter_map(|path| Some((number(&path)?, path)));
+    let Some((_, path)) = journals.max() else { return Ok(false) };
     let journal = fs::read(&path)?;
     let mut start = 0;
     while let Some((end, is_sound)) = batch_at(&journal, start) {

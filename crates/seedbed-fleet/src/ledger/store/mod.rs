@@ -11,6 +11,7 @@
 //! is acknowledged from it.
 
 mod database;
+mod inspect;
 mod journal;
 mod log;
 mod state;
@@ -203,7 +204,7 @@ fn open_state(data: &Path, log: &Log, open: &TaskTracker) -> Result<State, Store
     if named.is_some() && !directory.exists() {
         return Err(StoreError::Damaged(format!("{} is missing", directory.display())));
     }
-    let mut others = fs::read_dir(root)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    let mut others = inspect::list(root)?;
     others.retain(|path| path.is_dir() && *path != directory && *path != root.join(LOG));
     // Only a first start that was cut short leaves a state that no log has named, and a founder's is empty.
     if named.is_none() && !others.is_empty() && !data.join(FOUNDER).exists() {

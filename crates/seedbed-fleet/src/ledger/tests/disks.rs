@@ -136,8 +136,11 @@ fn flip_byte(path: &Path, share: f64) {
     let contents = fs::read(path).unwrap();
     let Some(used) = contents.iter().rposition(|&byte| byte != 0) else { return };
     let offset = (used as f64 * share) as usize;
-    let file = OpenOptions::new().write(true).open(path).unwrap();
-    file.write_all_at(&[!contents[offset]], offset as u64).unwrap();
+    overwrite(path, offset, &[!contents[offset]]);
+}
+
+fn overwrite(path: &Path, offset: usize, bytes: &[u8]) {
+    OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset as u64).unwrap();
 }
 
 /// A cluster in which coordinator 3 has data in tables, which came from a snapshot, and in journals.
@@ -185,20 +188,25 @@ async fn a_thousand_damaged_files() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn damage_that_fjall_does_not_recognise_is_repaired() {
-    let cluster = Cluster::new(3).await;
-    cluster.save(0..10).await;
+async fn damage_that_fjall_does_not_report_is_repaired() {
+    let (cluster, mut saved) = cluster_with_tables().await;
     let lose_version = |log: &Path| fs::remove_file(log.join("version")).unwrap();
-    let spoil_sequence_number = |log: &Path| {
-        let journal = OpenOptions::new().write(true).open(log.join("0.jnl")).unwrap();
-        journal.write_all_at(&[0xff], 12).unwrap();
+    let spoil_sequence_number = |log: &Path| overwrite(&log.join("0.jnl"), 12, &[0xff]);
+    let spoil_section_count = |file: &Path| {
+        let contents = fs::read(file).unwrap().windows(4).rposition(|bytes| bytes == b"TOC!").unwrap();
+        overwrite(file, contents + 4, &[0xff; 4]);
     };
-    for (damage, saved) in [(lose_version as fn(&Path), 10), (spoil_sequence_number, 20)] {
+    let spoil_tables = |log: &Path| {
+        files_under(&log.join("keyspaces/0/tables")).iter().for_each(|file| spoil_section_count(file))
+    };
+    let spoil_manifest = |log: &Path| spoil_section_count(&log.join("keyspaces/1/v0"));
+    for damage in [&lose_version as &dyn Fn(&Path), &spoil_sequence_number, &spoil_tables, &spoil_manifest] {
         cluster.stop(3).await;
         damage(&cluster.data(3).join("ledger/log"));
         cluster.start(3);
         cluster.save(saved..saved + 10).await;
-        cluster.assert_saved(3, saved + 10).await;
+        saved += 10;
+        cluster.assert_saved(3, saved).await;
     }
 }
 
@@ -229,8 +237,7 @@ async fn a_write_torn_by_a_power_cut_is_not_damage() {
     let journals = files_under(&cluster.data(1)).into_iter().filter(|path| path.ends_with("0.jnl"));
     let sectors_lost = journals.map(|path| {
         let at = fs::read(&path).unwrap().windows(64).position(|bytes| bytes == &torn[..64]).unwrap();
-        let file = OpenOptions::new().write(true).open(path).unwrap();
-        file.write_all_at(&[0; 4096], at.next_multiple_of(4096) as u64).unwrap();
+        overwrite(&path, at.next_multiple_of(4096), &[0; 4096]);
     });
     assert_eq!(sectors_lost.count(), 2);
 

@@ -1,0 +1,55 @@
+# Checking the fleet from outside
+
+The ledger's own tests share its author's picture of what can go wrong. So the fault tester was written from the
+documentation and `--help`, without reading the fleet's source, and it sees only what the `seedbed` command prints.
+
+## A checker without a search
+
+A general linearizability checker searches over orderings, and a history here has hundreds of thousands of writes that no
+client makes. But a sweep is a set that only grows, of values that never change. It is enough to note when each verdict was
+first seen by anyone, and to require it, unchanged, in every read that began later. That takes one pass, and one clock.
+
+Determinism gives a second oracle for nothing. Every sweep submits the same suite, so every run must have one hash in all of
+them and on the tester's own machine.
+
+Determinism also hides faults. A verdict that is lost and run again comes back with the same outcome, hash and checksum. What
+betrays it is the processor time, so verdicts are compared as whole lines. Against the mutant without catch-up, that
+comparison fired 11,314 times, and the reads that happened to fall in the gap 3,075 times.
+
+## The mutant that got through
+
+The first checker accepted the mutant without create-if-absent. We had expected a run to be printed twice. The ledger did
+hold over 300 extra verdicts in each sweep of 2,002, but the client dropped repeats and counted its own summary, so
+every read was perfect. The only signs were that the sweeps never finished their audits, which the checker did not look at,
+and the totals in `seedbed sweeps`, which it did not record.
+
+It now checks both, and the client reports a repeat as an error. The lesson is that a forgiving client stands between a
+black-box checker and the store. Nineteen tests with doctored histories had passed and could not have shown this, since they
+doctor only what is recorded. It took a mutant of the real system.
+
+## Making faults
+
+| Fault | Chosen | Passed over |
+| --- | --- | --- |
+| Partition | A proxy for each caller and coordinator, which holds bytes and closes nothing | Firewall rules need root. Closing connections is too kind: the process learns at once |
+| Full disk | `prlimit` sets a running process's file size limit to zero, with SIGXFSZ ignored | A small file system needs root |
+| Power cut | ext4 in a file, shut down without flushing its journal, and mounted again | A preloaded library misses raw system calls. Copying a mounted image is not atomic |
+| During a snapshot | The proxies let about 1 MB reach the receiver and hold the rest, so the fault lands inside the transfer | Polling the status races with a transfer that is over in a moment |
+
+Only the chosen ones were built. The power cut is the one that needs root, and nothing else exposes the mutant without sync:
+a killed process's writes are still in the kernel. With it, that mutant lost verdicts and a whole sweep within four seconds.
+
+The dangerous case for a bad disk has five steps in order: a minority lags, the majority confirms, the majority dies, one of
+it returns with a bad disk, and the rest stay away. Random faults would seldom line those up, so it is an episode of its own,
+and the seed only shuffles episodes and fills in their details. `storm` is there for what nobody thought of.
+
+## What it found
+
+No violation in the real fleet, in twelve schedules with 260 episodes and 296,000 verdicts: three and five coordinators,
+with and without power cuts, and one with the reference node in which half the runs failed.
+
+With three coordinators on four cores of a busy machine, clients saw no new verdict for 0.97 to 1.79 s after the leader was
+killed, and for 1.01 to 1.65 s after it was paused (15 times each; both medians 1.2 s).
+
+One process for each fetch cost 16 ms of processor time, or nearly an hour for 200,000 traces. That is why `fetch` takes a
+range. With it, reading back 200,000 traces took 96 s on the same four cores.

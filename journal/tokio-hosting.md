@@ -40,7 +40,8 @@ let the runtime ask again if it wakes too soon.
 
 ## Speed: a miss
 
-The target was twice madsim's rate on the echo storm. We reach **1.2 times** at 500 nodes. These are wall seconds for a million
+The target was twice madsim's rate on the echo storm. We reach **1.2 times** at 500 nodes, and reached 1.1 times in a
+separate run of the full five million datagrams. These are wall seconds for a million
 datagrams, as whole processes on an otherwise idle AMD EPYC virtual machine: the median and range of six interleaved runs of
 [`experiments/tokio-switching`](../experiments/tokio-switching).
 

@@ -1,4 +1,4 @@
-//! A node that returns each datagram with the result of one of the [`cases`](crate::cases).
+//! A node that returns each datagram with the result of one of the [`cases`].
 
 use std::net::SocketAddr;
 use std::time::Duration;

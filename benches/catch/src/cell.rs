@@ -10,7 +10,7 @@ use seedbed_runner::{Build, Error, Options, Runner};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 
 /// A cell stops once this many of its trials have been capped.
 const CAPPED_MAX: usize = 5;
@@ -26,10 +26,7 @@ pub struct Limits {
     #[arg(long, default_value_t = 1_000_000)]
     first_seed: u64,
     #[arg(long, default_value_t = std::thread::available_parallelism().map_or(1, Into::into))]
-    jobs: usize,
-    /// Measure only the catch
-    #[arg(long)]
-    no_shrink: bool,
+    pub jobs: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,7 +73,7 @@ impl Cell {
                     let mut runner = Runner::start(build, options.clone()).expect("the build starts");
                     loop {
                         let seed = next_seed.fetch_add(1, Relaxed);
-                        if results.send((seed, cell.try_seed(&mut runner, seed, limits))).is_err() {
+                        if results.send((seed, cell.try_seed(&mut runner, seed))).is_err() {
                             break;
                         }
                     }
@@ -90,22 +87,40 @@ impl Cell {
         Ok(())
     }
 
+    /// Shrinks the failure that ended each trial.
+    pub fn shrink_catches(&mut self, build: &Build, jobs: usize) -> Result<()> {
+        let mut trials = std::mem::take(&mut self.trials);
+        let catches = Mutex::new(trials.iter_mut().filter_map(|trial| trial.catch.as_mut()));
+        let work = || -> Result<()> {
+            let mut runner = Runner::start(build, Options::default())?;
+            while let Some(catch) = { catches.lock().expect("no holder panics").next() } {
+                catch.shrinking = Some(self.shrink(&mut runner, &self.run(catch.seed, &self.defect))?);
+            }
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let workers: Vec<_> = (0..jobs).map(|_| scope.spawn(work)).collect();
+            workers.into_iter().try_for_each(|worker| worker.join().expect("no worker panics"))
+        })?;
+        self.trials = trials;
+        Ok(())
+    }
+
     fn run(&self, seed: u64, defect: &str) -> Run {
         let parameters = [("nodes".into(), self.nodes.to_string()), ("defect".into(), defect.into())].into();
         Run { scenario: "network".into(), parameters, strategy: self.strategy, seed }
     }
 
-    fn try_seed(&self, runner: &mut Runner, seed: u64, limits: &Limits) -> Result<Trial> {
+    fn try_seed(&self, runner: &mut Runner, seed: u64) -> Result<Trial> {
         let (run, before) = (self.run(seed, &self.defect), runner.cpu());
-        let ending = runner.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop);
+        let ending = runner.attempt(&Attempt::new(run, Choices::Strategy), drop);
         let seconds = (runner.cpu() - before).as_secs_f64();
         let failure = match ending.map(|ending| ending.conclusion) {
             Ok(Conclusion::Failed(failure)) => failure,
             Ok(_) | Err(Error::Unfinished(_)) => return Ok(Trial { seconds, catch: None }),
             Err(error) => return Err(error.into()),
         };
-        let shrinking = if limits.no_shrink { None } else { Some(self.shrink(runner, &run)?) };
-        let catch = Catch { seed, check: failure.check, culprits: failure.nodes.len(), shrinking };
+        let catch = Catch { seed, check: failure.check, culprits: failure.nodes.len(), shrinking: None };
         Ok(Trial { seconds, catch: Some(catch) })
     }
 

@@ -33,51 +33,55 @@ struct Arguments {
     /// ...of which this is the one with this number, from 0
     #[arg(long, default_value_t = 0)]
     shard: usize,
-    /// Measure nothing, and tabulate the JSON lines in this file
+    /// Take the catches from the JSON lines in this file, instead of searching for them
     #[arg(long)]
-    tabulate: Option<PathBuf>,
+    caught: Option<PathBuf>,
+    /// Shrink nothing. With --caught, this only prints the tables
+    #[arg(long)]
+    no_shrink: bool,
+}
+
+impl Arguments {
+    fn cells(&self) -> Result<Vec<Cell>> {
+        if let Some(path) = &self.caught {
+            let text =
+                std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+            return Ok(text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?);
+        }
+        let all = || Defect::ALL.iter().map(|defect| defect.name().into()).collect();
+        let defects = if self.defects.is_empty() { all() } else { self.defects.clone() };
+        let mut cells = Vec::new();
+        for &strategy in &self.strategies {
+            for &nodes in &self.nodes {
+                cells.extend(defects.iter().cloned().map(|defect| Cell {
+                    defect,
+                    strategy,
+                    nodes,
+                    trials: Vec::new(),
+                }));
+            }
+        }
+        Ok(cells)
+    }
 }
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let cells = match &arguments.tabulate {
-        Some(path) => {
-            let text =
-                std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-            text.lines().map(serde_json::from_str).collect::<Result<_, _>>()?
-        }
-        None => measure(arguments)?,
-    };
-    eprint!("{}", table::render(&cells));
-    Ok(())
-}
-
-fn measure(
-    Arguments { build, mut defects, strategies, nodes, limits, shards, shard, .. }: Arguments,
-) -> Result<Vec<Cell>> {
-    let build = match build {
-        Some(path) => Build::open(&path)?,
+    let build = match &arguments.build {
+        Some(path) => Build::open(path)?,
         None => Target::package("larkspur").compile()?,
     };
-    if defects.is_empty() {
-        defects = Defect::ALL.iter().map(|defect| defect.name().into()).collect();
-    }
-    let mut cells = Vec::new();
-    for &strategy in &strategies {
-        for &nodes in &nodes {
-            cells.extend(defects.iter().map(|defect| Cell {
-                defect: defect.clone(),
-                strategy,
-                nodes,
-                trials: Vec::new(),
-            }));
+    let mut cells: Vec<_> =
+        arguments.cells()?.into_iter().skip(arguments.shard).step_by(arguments.shards).collect();
+    for cell in &mut cells {
+        if cell.trials.is_empty() {
+            cell.measure(&build, &arguments.limits)?;
         }
+        if !arguments.no_shrink {
+            cell.shrink_catches(&build, arguments.limits.jobs)?;
+        }
+        println!("{}", serde_json::to_string(cell)?);
     }
-    let mine = cells.into_iter().skip(shard).step_by(shards);
-    mine.map(|mut cell| {
-        cell.measure(&build, &limits)?;
-        println!("{}", serde_json::to_string(&cell)?);
-        Ok(cell)
-    })
-    .collect()
+    eprint!("{}", table::render(&cells));
+    Ok(())
 }

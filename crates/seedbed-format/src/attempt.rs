@@ -164,6 +164,9 @@ pub struct Survey {
     pub stand_ins: Vec<Step>,
     /// For each datagram between them that kept its base latency, that latency as a decision.
     pub latencies: Vec<Decision>,
+    /// The decisions that concern them, with plain times and latencies in place of the events that
+    /// they waited for.
+    pub timed: Vec<Decision>,
     /// The other nodes that sent them datagrams, the most recent first.
     pub contacts: Vec<NodeId>,
 }

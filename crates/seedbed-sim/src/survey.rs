@@ -1,11 +1,12 @@
 //! Describes the conversation among a few nodes, for the shrinker.
 
-use crate::StandIn;
 use crate::dice::{Branch, follow};
-use crate::fact::{Deed, Fact};
+use crate::fact::{Deed, Fact, NOBODY};
 use crate::world::World;
+use crate::{Datagram, StandIn};
+use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{NodeId, Survey, VirtualTime};
+use seedbed_format::{EventId, NodeId, Survey, VirtualTime};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,16 +15,20 @@ pub(crate) struct Surveyor {
     nodes: Vec<NodeId>,
     survey: Survey,
     last_heard: BTreeMap<NodeId, VirtualTime>,
+    /// When each step was taken, and how long each datagram took.
+    moments: FxHashMap<EventId, VirtualTime>,
+    flights: FxHashMap<EventId, Duration>,
 }
 
 impl Surveyor {
     pub fn new(mut nodes: Vec<NodeId>) -> Self {
         nodes.sort_unstable();
-        Self { nodes, survey: Survey::default(), last_heard: BTreeMap::new() }
+        let (survey, last_heard, moments, flights) = Default::default();
+        Self { nodes, survey, last_heard, moments, flights }
     }
 
     pub fn covers(&self, node: NodeId) -> bool {
-        self.nodes.binary_search(&node).is_ok()
+        node == NOBODY || self.nodes.binary_search(&node).is_ok()
     }
 
     /// Takes in a fact that happened at one of the nodes.
@@ -39,10 +44,15 @@ impl Surveyor {
                 }
             }
             Deed::Deliver(slot) => {
-                let from = world.network.flight(slot).datagram.from;
-                if !self.covers(from) {
+                let Datagram { from, sent, .. } = world.network.flight(slot).datagram;
+                if self.covers(from) {
+                    self.flights.insert(fact.id, world.now - sent);
+                } else {
                     self.last_heard.insert(from, world.now);
                 }
+            }
+            Deed::Command(_) | Deed::Crash | Deed::Pause | Deed::Partition(_) if fact.decided => {
+                self.moments.insert(fact.id, world.now);
             }
             _ => {}
         }
@@ -59,7 +69,32 @@ impl Surveyor {
         }
     }
 
-    pub fn finish(mut self) -> Survey {
+    /// The decision with a plain time or latency, if it concerns these nodes.
+    fn timed(&self, decision: &Decision) -> Option<Decision> {
+        let mut decision = decision.clone();
+        match &mut decision {
+            Decision::Datagram { from, to, .. } if !self.covers(*from) || !self.covers(*to) => return None,
+            Decision::Datagram { fate: Fate::Drop, .. } => {}
+            Decision::Datagram { id, fate: fate @ Fate::Arrive(_), .. } => match self.flights.get(id) {
+                Some(&latency) => *fate = Fate::Arrive(Arrival::After(latency)),
+                None => *fate = Fate::Drop,
+            },
+            Decision::Datagram { id, fate, .. } => {
+                *fate = Fate::Duplicate(Arrival::After(*self.flights.get(&World::copy_id(*id))?));
+            }
+            Decision::Step(Step { when: Trigger::InPlaceOf { .. }, .. }) => {}
+            Decision::Step(Step { id, when, .. }) => {
+                // A step that followed an event at once must still come after it.
+                let tie =
+                    Duration::from_nanos(matches!(when, Trigger::After { delay: Duration::ZERO, .. }).into());
+                *when = Trigger::At(*self.moments.get(id)? + tie);
+            }
+        }
+        Some(decision)
+    }
+
+    pub fn finish(mut self, applied: &[Decision]) -> Survey {
+        self.survey.timed = applied.iter().filter_map(|decision| self.timed(decision)).collect();
         self.survey.contacts = self.last_heard.keys().copied().collect();
         self.survey.contacts.sort_by_key(|node| Reverse(self.last_heard[node]));
         self.survey

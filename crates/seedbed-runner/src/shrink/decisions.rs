@@ -19,6 +19,20 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
     )
 }
 
+/// Replaces each wait for an event by its plain time. Decisions that served only to bring those
+/// events about can then go. Returns the case as it was unless that makes it smaller.
+pub(super) fn untie<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
+    let decisions = trials.survey(&case, &case.present())?.timed;
+    if decisions == case.schedule.decisions {
+        return Ok(case);
+    }
+    let Some(untied) = trials.replay(&case, Schedule { decisions, ..case.schedule.clone() })? else {
+        return Ok(case);
+    };
+    let untied = super::nodes::delete(trials, untied).and_then(|untied| delete(trials, untied))?;
+    Ok(if untied.size() < case.size() { untied } else { case })
+}
+
 /// Drops the wipes and moves that a failure does not need, then the idle time before its steps.
 pub(super) fn simplify<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
     for index in 0..case.schedule.decisions.len() {

@@ -52,6 +52,7 @@ fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
         let before = case.size();
         case = nodes::delete(trials, case)?;
         case = decisions::delete(trials, case)?;
+        case = decisions::untie(trials, case)?;
         case = latency::make_constant(trials, case)?;
         if case.size() == before {
             break;

@@ -8,7 +8,7 @@
 use super::deletion;
 use super::trial::{Case, Trials};
 use seedbed_format::schedule::{Action, Decision, Prompt, Step, Trigger};
-use seedbed_format::{NodeId, Schedule};
+use seedbed_format::{NodeId, Schedule, Survey};
 use std::time::Duration;
 
 /// With this few removable nodes, deletion is as quick as anything.
@@ -30,7 +30,7 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
         return Ok(case);
     }
     let survey = trials.survey(&case, &suspects)?;
-    if let Some(small) = extract(trials, &case, &suspects, &survey.stand_ins)? {
+    if let Some(small) = extract(trials, &case, &suspects, &survey)? {
         return Ok(small);
     }
     let mut search = Search::default();
@@ -39,9 +39,9 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
     }
     let with_contacts =
         |count: usize| [&suspects[..], &survey.contacts[..count.min(survey.contacts.len())]].concat();
-    let stand_ins = trials.survey(&case, &with_contacts(CONTACTS[CONTACTS.len() - 1]))?.stand_ins;
+    let wider = trials.survey(&case, &with_contacts(CONTACTS[CONTACTS.len() - 1]))?;
     for count in CONTACTS {
-        if let Some(small) = extract(trials, &case, &with_contacts(count), &stand_ins)? {
+        if let Some(small) = extract(trials, &case, &with_contacts(count), &wider)? {
             return Ok(small);
         }
     }
@@ -67,17 +67,20 @@ fn extract<E>(
     trials: &mut Trials<'_, E>,
     case: &Case,
     kept: &[NodeId],
-    stand_ins: &[Step],
+    survey: &Survey,
 ) -> Result<Option<Case>, E> {
     let mut whole = keeping(case, kept);
     let absent = whole.absent.clone();
+    // The events that its decisions waited for may have come from the others.
+    whole.decisions =
+        survey.timed.iter().filter_map(|decision| confined(decision.clone(), &absent)).collect();
     // Among few nodes, a lookup would send them requests that it never did among many.
     let mut direct = whole.clone();
     direct.decisions.retain(|decision| {
         !matches!(decision, Decision::Step(Step { action: Action::Prompt(Prompt { peer: None, .. }), .. }))
     });
     for schedule in [&mut whole, &mut direct] {
-        let stand_ins = stand_ins.iter().cloned().map(Decision::Step);
+        let stand_ins = survey.stand_ins.iter().cloned().map(Decision::Step);
         schedule.decisions.extend(stand_ins.filter_map(|stand_in| confined(stand_in, &absent)));
     }
     let mut tried = Vec::new();

@@ -120,7 +120,10 @@ impl<'a, E> Trials<'a, E> {
         let ending = (self.attempt)(attempt)?;
         // An attempt that hung took a whole time limit; a few of those must use up the budget.
         let cost = ending.as_ref().map_or(self.events / 2 + 1_000_000, |ending| ending.events);
-        self.events = self.events.saturating_sub(cost + ATTEMPT_COST);
+        // A schedule must be sent and loaded, however soon the attempt ends.
+        let decisions =
+            if let Choices::Recorded(schedule) = &attempt.choices { schedule.decisions.len() } else { 0 };
+        self.events = self.events.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / 4);
         Ok(ending)
     }
 }

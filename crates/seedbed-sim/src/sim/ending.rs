@@ -3,7 +3,6 @@
 use super::Sim;
 use crate::Launch;
 use crate::fact::{COUNTED, SEND_TAG};
-use crate::survey::Surveyor;
 use seedbed_format::{Conclusion, Ending, Participant, Schedule};
 
 impl<L: Launch> Sim<L> {
@@ -25,6 +24,7 @@ impl<L: Launch> Sim<L> {
         let participants = participants.collect();
         let world = &mut self.world;
         let (log_hash, checkpoints) = world.hash.finish();
+        let survey = self.surveyor.take().map(|surveyor| surveyor.finish(&world.applied));
         Ending {
             conclusion,
             log_hash,
@@ -43,7 +43,7 @@ impl<L: Launch> Sim<L> {
                 decisions: std::mem::take(&mut world.applied),
             }),
             coverage,
-            survey: self.surveyor.take().map(Surveyor::finish),
+            survey,
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use seedbed_format::protocol::Origin;
 use seedbed_format::{Setting, Trace, Which};
 use seedbed_report::say;
 use seedbed_runner::{Build, Error, Options, Runner, Target};
@@ -47,7 +48,7 @@ impl BuildArgs {
         // A test target's name belongs to its package.
         let same_package = self.package.is_none() || self.package == default.package;
         let test = self.test.clone().or(default.test.filter(|_| same_package));
-        Target { package: self.package.clone().or(default.package), test }.compile()
+        Target { package: self.package.clone().or(default.package), test, ..default }.compile()
     }
 
     /// The build that was named, or else the one kept beside `file`, or else this project's.
@@ -66,6 +67,11 @@ impl BuildArgs {
             other => Ok(other?),
         }
     }
+}
+
+/// Where `build` got the scenario of `trace`.
+pub fn origin(build: &Build, trace: &Trace) -> Result<Origin, Error> {
+    Ok(Runner::start(build, Options::default())?.scenario(&trace.run.scenario)?.origin.clone())
 }
 
 /// FILE [--shrunk] [BUILD]: a stored run, and what executes it again.

@@ -1,7 +1,8 @@
 //! `seedbed init`.
 //!
-//! A build and the command that drives it must speak one protocol, so the new dependency points at
-//! the very source that this command was installed from.
+//! A build and the command that drives it must speak one protocol, so the new dependencies point at
+//! the very source that this command was installed from. Both are added here, because cargo takes two
+//! spellings of one git source for different crates, and a node of one is no `Node` to the other.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -12,6 +13,7 @@ use anyhow::Context;
 use seedbed_format::write_whole;
 use seedbed_report::say;
 use seedbed_runner::Package;
+use toml_edit::{DocumentMut, InlineTable, Table};
 
 use crate::exit::BadInput;
 
@@ -58,12 +60,16 @@ impl Args {
             .into());
         }
         let source = match (self.git, self.path) {
-            (Some(url), _) => vec!["seedbed".into(), "--git".into(), url.into()],
-            (_, Some(path)) => from_checkout(&[path.join("crates/seedbed"), path])?,
-            _ => installed_from()?,
+            (Some(url), _) => Source::Git { url, commit: None },
+            (_, Some(path)) => Source::Checkout(path),
+            _ => Source::of_this_command(),
         };
-        add_dev_dependency(&package, &source)?;
-        add_dev_dependency(&package, &["serde".into(), "--features=derive".into()])?;
+        let (library, node) = (source.arguments("seedbed")?, source.arguments("seedbed-node")?);
+        add_dependency(&package, &[library, vec!["--dev".into()]].concat())?;
+        add_dependency(&package, &node)?;
+        add_dependency(&package, &["serde".into(), "--features=derive".into()])?;
+        say("Added seedbed for tests, and seedbed-node and serde for a node in src/");
+        optimise_tests(&package.workspace_root.join("Cargo.toml"))?;
         for (name, template) in FILES {
             let text = template.replace("PACKAGE", &package.name);
             write_whole(&root.join(name), 0o666, |file| std::io::Write::write_all(file, text.as_bytes()))
@@ -75,9 +81,36 @@ impl Args {
     }
 }
 
-fn add_dev_dependency(package: &Package, arguments: &[OsString]) -> anyhow::Result<()> {
+fn optimise_tests(manifest: &Path) -> anyhow::Result<()> {
+    let edit = || {
+        if let Some(text) = with_optimised_tests(&fs::read_to_string(manifest)?)? {
+            fs::write(manifest, text)?;
+            say("Set `opt-level = 1` in [profile.test], which keeps debug assertions and speeds runs up");
+        }
+        anyhow::Ok(())
+    };
+    edit().with_context(|| format!("cannot set a test profile in {}", manifest.display()))
+}
+
+/// The manifest with the cheapest level at which simulations are fast, or `None` if it chooses a level itself.
+/// Optimising only dependencies would miss the node, and the simulator's generic code.
+fn with_optimised_tests(manifest: &str) -> anyhow::Result<Option<String>> {
+    let mut manifest: DocumentMut = manifest.parse()?;
+    let level = |profile: &str| manifest.get("profile")?.get(profile)?.get("opt-level");
+    if level("dev").or(level("test")).is_some() {
+        return Ok(None);
+    }
+    let mut implicit = Table::new();
+    implicit.set_implicit(true);
+    let profiles = manifest["profile"].or_insert(implicit.into());
+    let empty = if profiles.is_table() { toml_edit::table() } else { InlineTable::new().into() };
+    profiles["test"].or_insert(empty)["opt-level"] = toml_edit::value(1);
+    Ok(Some(manifest.to_string()))
+}
+
+fn add_dependency(package: &Package, arguments: &[OsString]) -> anyhow::Result<()> {
     let mut cargo = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    cargo.args(["add", "--quiet", "--dev", "--package", &package.name]).args(arguments);
+    cargo.args(["add", "--quiet", "--package", &package.name]).args(arguments);
     if cargo.status().context("cannot start cargo")?.success() {
         return Ok(());
     }
@@ -85,13 +118,59 @@ fn add_dev_dependency(package: &Package, arguments: &[OsString]) -> anyhow::Resu
         .into())
 }
 
-/// The arguments of `cargo add` for the source of this executable.
-fn installed_from() -> Result<Vec<OsString>, BadInput> {
-    let version = env!("CARGO_PKG_VERSION");
-    installation_record().and_then(|record| from_record(&record)).map(Ok).unwrap_or_else(|| {
-        let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap_or(Path::new(""));
-        from_checkout(&[crates.join("seedbed"), crates.join(format!("seedbed-{version}"))])
-    })
+/// Where seedbed's crates come from.
+enum Source {
+    Git {
+        url: String,
+        commit: Option<String>,
+    },
+    Registry,
+    /// A checkout, or a directory of unpacked packages.
+    Checkout(PathBuf),
+}
+
+impl Source {
+    fn of_this_command() -> Self {
+        installation_record().and_then(|record| Self::from_record(&record)).unwrap_or_else(|| {
+            Self::Checkout(Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap_or(Path::new("")).into())
+        })
+    }
+
+    /// `None` for an installation from a path.
+    fn from_record(record: &str) -> Option<Self> {
+        let (_, source) = record.strip_suffix(')')?.split_once(" (")?;
+        match source.split_once('+')? {
+            ("git", location) => {
+                let (url, commit) = location.rsplit_once('#')?;
+                Some(Self::Git { url: url.split('?').next()?.into(), commit: Some(commit.into()) })
+            }
+            ("registry" | "sparse", _) => Some(Self::Registry),
+            _ => None,
+        }
+    }
+
+    /// The arguments of `cargo add` for the crate called `name`.
+    fn arguments(&self, name: &str) -> Result<Vec<OsString>, BadInput> {
+        let version = env!("CARGO_PKG_VERSION");
+        match self {
+            Self::Git { url, commit } => {
+                let pin = commit.iter().flat_map(|commit| ["--rev", commit]);
+                Ok([name, "--git", url].into_iter().chain(pin).map(Into::into).collect())
+            }
+            Self::Registry => Ok(vec![format!("{name}@{version}").into()]),
+            Self::Checkout(root) => [format!("crates/{name}"), name.into(), format!("{name}-{version}")]
+                .map(|place| root.join(place))
+                .into_iter()
+                .find(|directory| directory.join("Cargo.toml").exists())
+                .map(|directory| vec![name.into(), "--path".into(), directory.into()])
+                .ok_or_else(|| {
+                    let root = root.display();
+                    BadInput(format!(
+                        "seedbed's source is not at {root}; say where it is with --git or --path"
+                    ))
+                }),
+        }
+    }
 }
 
 /// What `cargo install` noted about this executable, such as `seedbed-cli 0.1.0 (git+URL#COMMIT)`.
@@ -103,33 +182,20 @@ fn installation_record() -> Option<String> {
     records["installs"].as_object()?.keys().find(|record| record.starts_with(ours)).cloned()
 }
 
-/// `None` for an installation from a path.
-fn from_record(record: &str) -> Option<Vec<OsString>> {
-    let (_, source) = record.strip_suffix(')')?.split_once(" (")?;
-    let words = match source.split_once('+')? {
-        ("git", location) => {
-            let (url, commit) = location.rsplit_once('#')?;
-            vec!["seedbed", "--git", url.split('?').next()?, "--rev", commit]
-        }
-        ("registry" | "sparse", _) => vec![concat!("seedbed@", env!("CARGO_PKG_VERSION"))],
-        _ => return None,
-    };
-    Some(words.into_iter().map(Into::into).collect())
-}
-
-fn from_checkout(candidates: &[PathBuf]) -> Result<Vec<OsString>, BadInput> {
-    match candidates.iter().find(|directory| directory.join("Cargo.toml").exists()) {
-        Some(directory) => Ok(vec!["seedbed".into(), "--path".into(), directory.into()]),
-        None => Err(BadInput(format!(
-            "seedbed's source is not at {}; say where it is with --git or --path",
-            candidates[0].display()
-        ))),
-    }
+#[test]
+fn tests_are_optimised_unless_the_manifest_chooses_a_level() {
+    let after = |manifest| with_optimised_tests(manifest).unwrap();
+    assert_eq!(after("[package] # mine\n").unwrap(), "[package] # mine\n\n[profile.test]\nopt-level = 1\n");
+    assert_eq!(after("[profile.test]\ndebug = 0\n").unwrap(), "[profile.test]\ndebug = 0\nopt-level = 1\n");
+    assert!(after("profile = { dev = { debug = 0 } }").unwrap().contains("test = { opt-level = 1 }"));
+    assert_eq!(after("[profile.dev]\nopt-level = 3\n"), None);
 }
 
 #[test]
 fn an_installation_from_git_pins_its_commit() {
-    let arguments = from_record("seedbed-cli 0.1.0 (git+file:///src/seedbed?branch=main#5be0c41a)").unwrap();
-    assert_eq!(arguments, ["seedbed", "--git", "file:///src/seedbed", "--rev", "5be0c41a"]);
-    assert_eq!(from_record("seedbed-cli 0.1.0 (path+file:///src/seedbed/crates/seedbed-cli)"), None);
+    let source =
+        Source::from_record("seedbed-cli 0.1.0 (git+file:///src/seedbed?branch=main#5be0c41a)").unwrap();
+    let arguments = source.arguments("seedbed-node").unwrap();
+    assert_eq!(arguments, ["seedbed-node", "--git", "file:///src/seedbed", "--rev", "5be0c41a"]);
+    assert!(Source::from_record("seedbed-cli 0.1.0 (path+file:///src/seedbed/crates/seedbed-cli)").is_none());
 }

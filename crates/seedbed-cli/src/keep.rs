@@ -7,21 +7,24 @@ use seedbed_format::Trace;
 use seedbed_report::{json, say};
 use seedbed_runner::{Package, Regressions};
 
+use crate::args::{BuildArgs, origin};
+
 /// Turn a failure into a regression that `cargo test` tries before any seed
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  seedbed keep target/seedbed/network-17-5be0c41a.seedbed")]
 pub struct Args {
     /// The failure's artifact
     file: PathBuf,
-    /// The package that holds its scenario, in a workspace with several
-    #[arg(long, short, value_name = "NAME")]
-    package: Option<String>,
+    #[command(flatten)]
+    build: BuildArgs,
 }
 
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let trace = Trace::read(&self.file)?;
-        let kept = Regressions::of(Package::find(self.package.as_deref())?.directory()).keep(&trace)?;
+        let origin = origin(&self.build.resolve_for(&self.file, &trace)?, &trace)?;
+        let package = Package::find(origin.package.as_deref())?;
+        let kept = Regressions::of(package.directory(), &origin.target).keep(&trace)?;
         say(&format!(
             "Kept {}\nCommit it. `cargo test` now applies its schedule before any seed.",
             kept.display()

@@ -26,7 +26,7 @@ impl Args {
                 Error::NoScenario("the build has no scenarios; add a `#[seedbed::test]`".into()).into()
             );
         }
-        for ScenarioListing { name, parameters } in runner.scenarios() {
+        for ScenarioListing { name, parameters, .. } in runner.scenarios() {
             let defaults = parameters.iter().map(|parameter| (&parameter.name, &parameter.default));
             if json {
                 let parameters: BTreeMap<_, _> = defaults.collect();

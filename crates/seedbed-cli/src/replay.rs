@@ -5,9 +5,9 @@ use std::process::ExitCode;
 use seedbed_format::{Conclusion, End, Ending, Outcome, Trace};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
-use seedbed_runner::{Adapted, Build, Package, Runner};
+use seedbed_runner::{Adapted, Build, Package, Runner, Target};
 
-use crate::args::{SetArgs, TraceArgs};
+use crate::args::{SetArgs, TraceArgs, origin};
 use crate::exit::BadInput;
 
 const EXAMPLES: &str = "\
@@ -16,10 +16,6 @@ Examples:
   RUST_LOG=debug seedbed replay FILE --shrunk      With the nodes' own logging
   seedbed replay FILE --shrunk --adapt             Did my change fix it?
   seedbed replay FILE --adapt --set defect=none    Does it depend on this parameter?";
-
-const OPTIMISED: &str = "\
-note: optimised builds skip `debug_assert!` and overflow checks. If plain `cargo test` found this panic,
-      confirm the fix there, with `seedbed keep`.";
 
 /// Replay a trace or artifact, with the build that made it
 #[derive(clap::Args)]
@@ -121,9 +117,6 @@ impl Args {
             }
             Adapted::Pass(ending) => {
                 say("PASS every decision of the schedule took effect, and every check held.");
-                if recorded == Some("no-panic") {
-                    say(OPTIMISED);
-                }
                 ("pass".into(), Status::Passed, ending)
             }
             Adapted::Stale(ending) => {
@@ -141,14 +134,25 @@ impl Args {
         Ok(status.into())
     }
 
-    /// The code as it is now, if it is clear which that is. With only parameters to change, the kept build will do.
+    /// The code as it is now, compiled as the failure's build was: an optimised build would skip the
+    /// `debug_assert!` that a debug one failed. Away from that code, the kept build will do for changing parameters.
     fn changed_build(&self, trace: &Trace) -> anyhow::Result<Build> {
         let TraceArgs { file, build, .. } = &self.stored;
-        if build.is_given() || self.set.settings().is_empty() || Package::find(None).is_ok() {
+        let Some(kept) = Build::beside(file, trace)?.filter(|_| build.build.is_none()) else {
+            if !build.is_given() {
+                say("note: the failure's build is not beside it, so this project is compiled, optimised");
+            }
             return Ok(build.resolve()?);
+        };
+        let target = Target::from(origin(&kept, trace)?);
+        if build.is_given()
+            || self.set.settings().is_empty()
+            || Package::find(target.package.as_deref()).is_ok()
+        {
+            return Ok(build.resolve_or(target)?);
         }
-        say("note: using the build that made the file; name a package with --package to try changed code");
-        build.resolve_for(file, trace)
+        say("note: using the build that made the file; run this in its project to try changed code");
+        Ok(kept)
     }
 }
 

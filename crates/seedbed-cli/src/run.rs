@@ -88,6 +88,9 @@ impl Args {
                 anyhow::Ok(())
             },
         )?;
+        if self.out.is_none() {
+            build.prune(directory);
+        }
         Ok(reporter.finish()?.into())
     }
 }

@@ -1,6 +1,6 @@
 //! A small node to start from: it pings a peer, and retries until the peer answers.
 //!
-//! Your own node belongs in `src/`, where it needs only the `seedbed-node` crate.
+//! Your own node belongs in `src/`, where it takes these names from `seedbed_node`.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

@@ -31,7 +31,7 @@ pub use run::{Parameter, Run, Strategy};
 pub use schedule::Schedule;
 pub use seedbed_node::{Kind, Label, VirtualTime};
 pub use setting::{Seeds, Setting, SettingError};
-pub use suggest::suggest;
+pub use suggest::{suggest, suggest_scenario};
 pub use suite::{Suite, SuiteError};
 pub use trace::{End, LogSummary, Trace};
 pub use verdict::{FailureSummary, Outcome, Shrunk, Verdict};

@@ -49,6 +49,19 @@ pub struct ScenarioListing {
     pub name: String,
     /// Its parameters, in the order declared.
     pub parameters: Vec<Parameter>,
+    /// Where cargo compiled it.
+    pub origin: Origin,
+}
+
+/// Where a scenario was compiled, so that commands can compile it again without being told.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The package, unless it was compiled without cargo.
+    pub package: Option<String>,
+    /// The name of the test target's crate.
+    pub target: String,
+    /// Whether debug assertions were on.
+    pub debug: bool,
 }
 
 /// A part of the seal that needs the kernel's consent. It displays as a sentence for the user.

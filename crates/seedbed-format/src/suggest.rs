@@ -1,5 +1,7 @@
 //! Hints for misspelt names, so that every "unknown name" error reads the same way.
 
+use crate::protocol::ScenarioListing;
+
 /// Says what the user probably meant by `wrong`: the nearest of `known`, or else all of them.
 ///
 /// ```
@@ -9,19 +11,8 @@
 pub fn suggest<'a>(wrong: &str, known: impl IntoIterator<Item = &'a str>) -> String {
     const LISTED_MAX: usize = 12;
     let known: Vec<&str> = known.into_iter().collect();
-    let wrong = wrong.to_lowercase();
-    let nearest = known
-        .iter()
-        .map(|name| {
-            // Test names carry their module's path, which people leave out.
-            let last = name.rsplit("::").next().unwrap_or(name).to_lowercase();
-            let distance = |name: &str| strsim::damerau_levenshtein(&wrong, name);
-            (distance(&last).min(distance(name)), name)
-        })
-        .filter(|(distance, _)| *distance <= wrong.chars().count().div_ceil(3))
-        .min();
-    match nearest {
-        Some((_, name)) => format!("did you mean `{name}`?"),
+    match nearest(wrong, &known) {
+        Some(name) => format!("did you mean `{name}`?"),
         None if known.is_empty() => "there are none".to_owned(),
         None if known.len() > LISTED_MAX => {
             format!(
@@ -32,6 +23,32 @@ pub fn suggest<'a>(wrong: &str, known: impl IntoIterator<Item = &'a str>) -> Str
         }
         None => format!("expected one of `{}`", known.join("`, `")),
     }
+}
+
+/// As [`suggest`], for a scenario. A name like no other is probably in another of the package's test targets.
+pub fn suggest_scenario(wrong: &str, scenarios: &[ScenarioListing]) -> String {
+    let known: Vec<_> = scenarios.iter().map(|scenario| scenario.name.as_str()).collect();
+    let hint = suggest(wrong, known.iter().copied());
+    match (nearest(wrong, &known), scenarios.first()) {
+        (None, Some(ScenarioListing { origin, .. })) => {
+            format!("{hint}; for a test target other than `{}`, add --test NAME", origin.target)
+        }
+        _ => hint,
+    }
+}
+
+fn nearest<'a>(wrong: &str, known: &[&'a str]) -> Option<&'a str> {
+    let wrong = wrong.to_lowercase();
+    let distances = known.iter().map(|&name| {
+        // Test names carry their module's path, which people leave out.
+        let last = name.rsplit("::").next().unwrap_or(name).to_lowercase();
+        let distance = |name: &str| strsim::damerau_levenshtein(&wrong, name);
+        (distance(&last).min(distance(name)), name)
+    });
+    distances
+        .filter(|(distance, _)| *distance <= wrong.chars().count().div_ceil(3))
+        .min()
+        .map(|(_, name)| name)
 }
 
 #[cfg(test)]

@@ -111,12 +111,12 @@ impl Suite {
 
     /// Checks its names against a build's `scenarios`.
     pub fn check(&self, scenarios: &[ScenarioListing]) -> Result<(), SuiteError> {
-        let scenarios: BTreeMap<_, _> =
+        let by_name: BTreeMap<_, _> =
             scenarios.iter().map(|one| (one.name.as_str(), &one.parameters)).collect();
         for ((_, Series { scenario, .. }), names) in self.plan.series().zip(&self.names) {
-            let Some(parameters) = scenarios.get(scenario.as_str()) else {
+            let Some(parameters) = by_name.get(scenario.as_str()) else {
                 let title = format!("the build has no scenario `{scenario}`");
-                let hint = suggest(scenario, scenarios.keys().copied());
+                let hint = crate::suggest_scenario(scenario, scenarios);
                 return Err(self.source.error(names.scenario.clone(), &title, &hint));
             };
             let known = || parameters.iter().map(|parameter| parameter.name.as_str());

@@ -28,6 +28,7 @@ fn mistake(right: &str, wrong: &str) -> String {
     let listing = |name: &str| ScenarioListing {
         name: name.into(),
         parameters: ["nodes", "duration", "defect"].map(|name| Parameter::new(name, "")).into(),
+        origin: Default::default(),
     };
     Suite::parse("night.toml", &CLEAN.replacen(right, wrong, 1))
         .and_then(|suite| suite.check(&["network", "storm"].map(listing)))

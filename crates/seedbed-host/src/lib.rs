@@ -28,4 +28,4 @@ mod server;
 
 pub use hosted::{Classifier, Link, Private, Tokio, TokioNode};
 #[doc(hidden)]
-pub use {linkme, registry::SCENARIOS, seedbed_sim::Scenario};
+pub use {linkme, registry::Registered, registry::SCENARIOS};

@@ -1,12 +1,30 @@
 //! The scenarios of a build, gathered by the linker.
 
-use seedbed_format::protocol::ScenarioListing;
+use seedbed_format::protocol::{Origin, ScenarioListing};
 use seedbed_sim::Scenario;
 
 /// Everything that [`register!`](crate::register) has added, in no particular order.
 #[doc(hidden)]
 #[linkme::distributed_slice]
-pub static SCENARIOS: [fn() -> Scenario];
+pub static SCENARIOS: [Registered];
+
+/// A scenario, and where it was compiled.
+#[doc(hidden)]
+pub struct Registered {
+    pub scenario: fn() -> Scenario,
+    pub package: Option<&'static str>,
+    pub module: &'static str,
+    pub debug: bool,
+}
+
+impl Registered {
+    fn listing(&self) -> ScenarioListing {
+        let Scenario { name, parameters, .. } = (self.scenario)();
+        let target = self.module.split("::").next().unwrap_or_default().into();
+        let origin = Origin { package: self.package.map(Into::into), target, debug: self.debug };
+        ScenarioListing { name: name.into(), parameters: parameters(), origin }
+    }
+}
 
 /// Adds a [`Scenario`](seedbed_sim::Scenario) to the build. `#[seedbed::test]` expands to this.
 #[macro_export]
@@ -15,18 +33,19 @@ macro_rules! register {
         const _: () = {
             #[$crate::linkme::distributed_slice($crate::SCENARIOS)]
             #[linkme(crate = $crate::linkme)]
-            static REGISTERED: fn() -> $crate::Scenario = || $scenario;
+            static REGISTERED: $crate::Registered = $crate::Registered {
+                scenario: || $scenario,
+                package: ::core::option_env!("CARGO_PKG_NAME"),
+                module: ::core::module_path!(),
+                debug: ::core::cfg!(debug_assertions),
+            };
         };
     };
 }
 
 /// Every scenario's name and parameters, sorted by name.
 pub(crate) fn listing() -> Result<Vec<ScenarioListing>, String> {
-    let mut listing: Vec<_> = SCENARIOS
-        .iter()
-        .map(|scenario| scenario())
-        .map(|scenario| ScenarioListing { name: scenario.name.into(), parameters: (scenario.parameters)() })
-        .collect();
+    let mut listing: Vec<_> = SCENARIOS.iter().map(Registered::listing).collect();
     listing.sort_by(|one, other| one.name.cmp(&other.name));
     match listing.windows(2).find(|pair| pair[0].name == pair[1].name) {
         Some(pair) => Err(format!("two scenarios are called `{}`; rename one", pair[0].name)),
@@ -35,6 +54,7 @@ pub(crate) fn listing() -> Result<Vec<ScenarioListing>, String> {
 }
 
 pub(crate) fn find(name: &str) -> Result<Scenario, String> {
-    let found = SCENARIOS.iter().map(|scenario| scenario()).find(|scenario| scenario.name == name);
+    let found =
+        SCENARIOS.iter().map(|registered| (registered.scenario)()).find(|scenario| scenario.name == name);
     found.ok_or_else(|| format!("the build has no scenario `{name}`"))
 }

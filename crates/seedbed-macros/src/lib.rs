@@ -95,13 +95,7 @@ fn as_scenario(options: Options, function: ItemFn) -> Result<Tokens> {
 }
 
 fn describe(Options { name, .. }: &Options) -> Tokens {
-    quote! {
-        ::seedbed::harness::Test {
-            scenario: #name,
-            package: ::core::option_env!("CARGO_PKG_NAME"),
-            release: !::core::cfg!(debug_assertions),
-        }
-    }
+    quote!(::seedbed::harness::Test { scenario: #name })
 }
 
 fn register(Options { name, faults, parameters, inherited, .. }: &Options, function: &ItemFn) -> Tokens {

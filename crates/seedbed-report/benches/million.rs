@@ -1,4 +1,4 @@
-//! Reports a sweep of a million runs, of which one in ten fails, and prints the time and memory taken.
+//! Reports a sweep of a million runs, or `$RUNS`, of which one in ten fails, and prints the time and memory taken.
 //!
 //! `cargo bench -p seedbed-report >/dev/null` includes printing every JSON line and writing the files.
 
@@ -6,9 +6,9 @@ use seedbed_format::{Coverage, Digest, FailureSummary, Outcome, Run, Shrunk, Str
 use seedbed_report::{Output, Reporter, Saved, Tally};
 use std::time::{Duration, Instant};
 
-const RUNS: u64 = 1_000_000;
-
 fn main() -> std::io::Result<()> {
+    let runs: u64 =
+        std::env::var("RUNS").map_or(Ok(1_000_000), |text| text.parse()).map_err(std::io::Error::other)?;
     let named = |what: &str, count| (0..count).map(|number| (format!("{what} number {number}"), 3)).collect();
     let coverage =
         Coverage { reached: named("race", 20), exercised: named("check", 12), ..Coverage::default() };
@@ -38,10 +38,10 @@ fn main() -> std::io::Result<()> {
 
     let (folder, started) = (tempfile::tempdir()?, Instant::now());
     let output = Output { sweep: None, json: true, folder: Some(folder.path().into()) };
-    let mut reporter = Reporter::start(Tally::new(RUNS), output);
-    for step in 0..RUNS {
+    let mut reporter = Reporter::start(Tally::new(runs), output);
+    for step in 0..runs {
         // A prime stride visits every run once, out of order.
-        let number = step * 7919 % RUNS;
+        let number = step * 7919 % runs;
         let verdict = if number.is_multiple_of(10) { &fail } else { &pass };
         reporter.verdict(Saved { number, run: &run, verdict, artifact: None })?;
     }
@@ -49,6 +49,6 @@ fn main() -> std::io::Result<()> {
 
     let status = std::fs::read_to_string("/proc/self/status")?;
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim();
-    eprintln!("{RUNS} verdicts in {:.2?}; peak memory {peak}", started.elapsed());
+    eprintln!("{runs} verdicts in {:.2?}; peak memory {peak}", started.elapsed());
     Ok(())
 }

@@ -3,6 +3,7 @@
 //! The next `cargo build` overwrites the executable, and a trace means nothing without it. So a copy
 //! is kept in `builds/`, beside the files that need it.
 
+use std::cmp::Reverse;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -11,6 +12,11 @@ use std::time::SystemTime;
 use seedbed_format::{Digest, Trace, write_whole};
 
 use crate::Error;
+
+const KEPT: &str = "builds";
+
+/// How many builds [`Build::prune`] leaves. Every failing edit adds one, and a debug build has 50 MB or more.
+const KEPT_MAX: usize = 20;
 
 /// An executable that holds scenarios.
 #[derive(Clone, Debug)]
@@ -51,7 +57,7 @@ impl Build {
 
     /// Where the build with this digest is kept for the files in `directory`.
     pub fn kept_path(directory: &Path, digest: Digest) -> PathBuf {
-        directory.join("builds").join(digest.to_string())
+        directory.join(KEPT).join(digest.to_string())
     }
 
     /// The executable's absolute path.
@@ -82,6 +88,20 @@ impl Build {
         let path = trace.save_in(directory).map_err(|error| Error::Io(directory.into(), error))?;
         self.keep_in(directory)?;
         Ok(path)
+    }
+
+    /// Removes the oldest of the builds kept for `directory`, but never this one. Their artifacts stay, and can
+    /// still be adapted and kept. This is for cargo's target directory, and not for one that the user chose.
+    pub fn prune(&self, directory: &Path) {
+        let own = Self::kept_path(directory, self.digest);
+        // Another test may be pruning too, and a file left behind costs only space, so errors are ignored.
+        let files = fs::read_dir(directory.join(KEPT)).into_iter().flatten().flatten();
+        let mut others: Vec<_> = files
+            .filter(|file| file.path() != own)
+            .filter_map(|file| Some((Reverse(file.metadata().ok()?.modified().ok()?), file.path())))
+            .collect();
+        others.sort();
+        others.iter().skip(KEPT_MAX - 1).for_each(|(_, path)| _ = fs::remove_file(path));
     }
 
     /// Guards against a rebuild in mid-run, which would otherwise look like a divergence.

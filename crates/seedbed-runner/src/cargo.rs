@@ -4,7 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
-use seedbed_format::protocol::ProtocolError;
+use seedbed_format::protocol::{Origin, ProtocolError};
 use seedbed_format::suggest;
 use serde::Deserialize;
 
@@ -20,6 +20,14 @@ pub struct Target {
     pub package: Option<String>,
     /// Its test target.
     pub test: Option<String>,
+    /// Whether to compile as plain `cargo test` does, rather than optimised.
+    pub debug: bool,
+}
+
+impl From<Origin> for Target {
+    fn from(Origin { package, target, debug }: Origin) -> Self {
+        Self { package, test: Some(target), debug }
+    }
 }
 
 /// A member of the cargo workspace around the current directory.
@@ -29,6 +37,9 @@ pub struct Package {
     pub name: String,
     /// Its `Cargo.toml`.
     pub manifest_path: PathBuf,
+    /// The directory of its workspace's manifest, which may be its own.
+    #[serde(skip)]
+    pub workspace_root: PathBuf,
     targets: Vec<CargoTarget>,
 }
 
@@ -42,6 +53,7 @@ struct CargoTarget {
 #[derive(Deserialize)]
 struct Metadata {
     packages: Vec<Package>,
+    workspace_root: PathBuf,
 }
 
 /// The part of cargo's `compiler-artifact` message that announces an executable.
@@ -61,7 +73,7 @@ impl Package {
     /// The package called `name`; without one, the only package, or else the one around the current directory.
     pub fn find(name: Option<&str>) -> Result<Self, Error> {
         let output = cargo(&["metadata", "--no-deps", "--format-version=1"], Stdio::piped())?;
-        let Ok(Metadata { packages }) = serde_json::from_slice(&output.stdout) else {
+        let Ok(Metadata { packages, workspace_root }) = serde_json::from_slice(&output.stdout) else {
             let why = String::from_utf8_lossy(&output.stderr);
             return Err(Error::Input(format!(
                 "cargo cannot read a project here: {}",
@@ -83,7 +95,7 @@ impl Package {
                 })
             }
         };
-        found.cloned().map_err(Error::Input)
+        found.map(|package| Self { workspace_root, ..package.clone() }).map_err(Error::Input)
     }
 
     /// The directory of its manifest.
@@ -91,19 +103,18 @@ impl Package {
         self.manifest_path.parent().expect("cargo gives a manifest's absolute path")
     }
 
-    /// Cargo's flags for the test target called `name`.
-    fn select<'a>(&self, name: &'a str) -> Result<Vec<&'a str>, Error> {
+    /// Cargo's flags for the test target called `name`, or whose crate is.
+    fn select(&self, name: &str) -> Result<Vec<&str>, Error> {
         let tested = || self.targets.iter().filter(|target| target.test);
-        let is = |kind: &str| tested().any(|target| target.name == name && target.kind == [kind]);
-        if is("test") {
-            Ok(vec!["--test", name])
-        } else if tested().any(|target| target.name == name && target.kind != ["bin"]) {
-            Ok(vec!["--lib"])
-        } else if is("bin") {
-            Ok(vec!["--bin", name])
-        } else {
-            let hint = suggest(name, tested().map(|target| target.name.as_str()));
-            Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)))
+        let named = tested().filter(|target| target.name == name || target.name.replace('-', "_") == name);
+        match named.min_by_key(|target| (target.kind != ["test"], target.kind == ["bin"])) {
+            Some(target) if target.kind == ["test"] => Ok(vec!["--test", &target.name]),
+            Some(target) if target.kind == ["bin"] => Ok(vec!["--bin", &target.name]),
+            Some(_) => Ok(vec!["--lib"]),
+            None => {
+                let hint = suggest(name, tested().map(|target| target.name.as_str()));
+                Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)))
+            }
         }
     }
 }
@@ -111,17 +122,18 @@ impl Package {
 impl Target {
     /// The test target of `package` that holds its scenarios.
     pub fn package(package: &str) -> Self {
-        Self { package: Some(package.into()), test: None }
+        Self { package: Some(package.into()), ..Self::default() }
     }
 
-    /// Compiles it, optimised. Cargo's progress and diagnostics go to stderr.
+    /// Compiles it. Cargo's progress and diagnostics go to stderr.
     pub fn compile(&self) -> Result<Build, Error> {
         let package = Package::find(self.package.as_deref())?;
         let selection = match &self.test {
             Some(test) => package.select(test)?,
             None => package.select(USUAL_TARGET).unwrap_or_else(|_| vec!["--tests"]),
         };
-        let command = ["test", "--no-run", "--release", "--message-format=json-render-diagnostics"];
+        let profile = if self.debug { "--profile=test" } else { "--release" };
+        let command = ["test", "--no-run", profile, "--message-format=json-render-diagnostics"];
         let output =
             cargo(&[&command[..], &["--package", &package.name], &selection].concat(), Stdio::inherit())?;
         if !output.status.success() {

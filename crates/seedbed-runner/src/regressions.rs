@@ -12,16 +12,17 @@ use seedbed_format::{Artifact, End, Trace};
 use crate::Error;
 use crate::replay::only_failures;
 
-/// A package's `seedbed-regressions` directory.
+/// One test target's directory in a package's `seedbed-regressions`. Each target has its own, so that a test can
+/// tell a file whose scenario is gone from one that another target will try.
 #[derive(Clone, Debug)]
 pub struct Regressions {
     directory: PathBuf,
 }
 
 impl Regressions {
-    /// Those of the package whose manifest is in `package_directory`.
-    pub fn of(package_directory: &Path) -> Self {
-        Self { directory: package_directory.join("seedbed-regressions") }
+    /// Those of the test target whose crate is called `target`, in the package whose manifest is in `package_directory`.
+    pub fn of(package_directory: &Path, target: &str) -> Self {
+        Self { directory: package_directory.join("seedbed-regressions").join(target) }
     }
 
     /// Keeps a failure's shrunk schedule, and returns the new file's path. The original schedule,

@@ -86,6 +86,14 @@ impl Runner {
         &self.hello.scenarios
     }
 
+    /// The build's scenario of this name.
+    pub fn scenario(&self, name: &str) -> Result<&ScenarioListing, Error> {
+        self.scenarios().iter().find(|listing| listing.name == name).ok_or_else(|| {
+            let hint = seedbed_format::suggest_scenario(name, self.scenarios());
+            Error::NoScenario(format!("the build has no scenario `{name}`; {hint}"))
+        })
+    }
+
     /// The guards that this kernel withholds. If there are any, every run is repeated.
     pub fn withheld(&self) -> &[Guard] {
         &self.hello.withheld
@@ -109,10 +117,7 @@ impl Runner {
         scenario: &str,
         parameters: impl IntoIterator<Item = &'a String>,
     ) -> Result<(), Error> {
-        let Some(listing) = self.scenarios().iter().find(|listing| listing.name == scenario) else {
-            let hint = suggest(scenario, self.scenarios().iter().map(|listing| listing.name.as_str()));
-            return Err(Error::NoScenario(format!("the build has no scenario `{scenario}`; {hint}")));
-        };
+        let listing = self.scenario(scenario)?;
         let known = || listing.parameters.iter().map(|parameter| parameter.name.as_str());
         match parameters.into_iter().find(|name| known().all(|known| known != *name)) {
             Some(name) => Err(Error::Input(format!(

@@ -76,8 +76,11 @@ impl Args {
         let suite = Suite::read(&self.suite)?;
         // A wrong file is reported before a long compilation rather than after it.
         self.cluster.as_deref().map(seedbed_fleet::config::ClientConfig::load).transpose()?;
-        let build =
-            self.build.resolve_or(Target { package: suite.package.clone(), test: suite.test.clone() })?;
+        let build = self.build.resolve_or(Target {
+            package: suite.package.clone(),
+            test: suite.test.clone(),
+            debug: false,
+        })?;
         suite.check(self.limits.start(&build)?.scenarios())?;
         self.check_values(suite.plan(), &build)?;
         if let Some(out) = &self.out {

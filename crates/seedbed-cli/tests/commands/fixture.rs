@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 use serde_json::Value;
 use tempfile::TempDir;
 
-/// A cargo project whose build, `./build`, is this executable.
+/// A cargo project whose build, `./build`, is this executable. It has this package's name, as the build says.
 pub struct Project(TempDir);
 
 /// What a command did.
@@ -22,7 +22,7 @@ impl Project {
     pub fn new() -> Self {
         let project = Self(TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
         let manifest =
-            "[package]\nname = \"scratch\"\nedition = \"2024\"\n[lib]\npath = \"lib.rs\"\n[workspace]\n";
+            "[package]\nname = \"seedbed-cli\"\nedition = \"2024\"\n[lib]\npath = \"lib.rs\"\n[workspace]\n";
         // The tag makes this the target directory, where the build's tests put their artifacts.
         for (name, text) in [("Cargo.toml", manifest), ("lib.rs", ""), ("CACHEDIR.TAG", "")] {
             fs::write(project.path(name), text).unwrap();

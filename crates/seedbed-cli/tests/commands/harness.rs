@@ -59,6 +59,43 @@ fn a_kept_failure_runs_before_any_seed() {
 }
 
 #[test]
+fn keep_finds_the_package_from_the_root_of_a_workspace() {
+    let project = Project::new();
+    let said = project.test("", "red");
+    let nest = "mkdir ours other && sed -i /workspace/d Cargo.toml && cp Cargo.toml lib.rs ours && \
+                sed s/seedbed-cli/other/ Cargo.toml > other/Cargo.toml && cp lib.rs other";
+    project.sh(nest).exits(0);
+    fs::write(project.path("Cargo.toml"), "[workspace]\nmembers = ['ours', 'other']").unwrap();
+    project.sh(said.offered("keep")).exits(0).says("/ours/seedbed-regressions/commands/red-");
+}
+
+#[test]
+fn a_kept_failure_whose_scenario_is_gone_is_not_skipped_in_silence() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    trace.run.scenario = "old_name".into();
+    Regressions::of(&project.path(""), "another_target").keep(&trace).unwrap();
+    assert!(!project.test("", "lucky").exits(0).stderr.contains("old_name"));
+    Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
+    project.test("", "lucky").exits(0).says("is not tried, because there is no scenario `old_name`");
+}
+
+#[test]
+fn old_builds_are_pruned_unless_the_user_chose_the_directory() {
+    let project = Project::new();
+    let litter = "mkdir -p $d/builds && for n in $(seq 30); do touch -d @$n $d/builds/$n; done";
+    project.sh(&format!("for d in seedbed target/seedbed chosen; do {litter}; done")).exits(0);
+    let said = project.test("", "red");
+    project.catch("");
+    project.catch("--out chosen");
+
+    let count = |directory: &str| fs::read_dir(project.path(directory).join("builds")).unwrap().count();
+    assert_eq!(["seedbed", "target/seedbed", "chosen"].map(count), [20, 20, 31]);
+    assert!(project.path("seedbed/builds/12").exists() && !project.path("seedbed/builds/11").exists());
+    project.sh(said.offered("replay")).exits(100);
+}
+
+#[test]
 fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
     let project = Project::new();
     let caught = Trace::read(&project.path(project.catch("").1)).unwrap();
@@ -66,7 +103,7 @@ fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
     let after_setting = |name: &str, value: &str| {
         let mut trace = caught.clone();
         trace.run.parameters.insert(name.into(), value.into());
-        let kept = Regressions::of(&project.path("")).keep(&trace).unwrap();
+        let kept = Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
         let said = project.test("", "kept_regressions_of_duplicate");
         fs::remove_file(kept).unwrap();
         said
@@ -76,6 +113,6 @@ fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
     after_setting("asks", "false").exits(0).says("is stale: 1 of its decisions found no event");
     after_setting("retired", "1").exits(0).says("is stale: `duplicate` has no parameter `retired`");
 
-    fs::write(project.path("seedbed-regressions/cut.seedbed"), "seed").unwrap();
+    fs::write(project.path("seedbed-regressions/commands/cut.seedbed"), "seed").unwrap();
     project.test("", "kept_regressions_of_duplicate").exits(RED).says("truncated");
 }

@@ -90,11 +90,15 @@ impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
                 .next()
                 .is_some_and(|name| self.description.contains(name))
         };
-        match self.misses.iter().rfind(same_variant).or(self.misses.last()) {
+        let nearest = match self.misses.iter().rfind(same_variant).or(self.misses.last()) {
             Some(miss) => {
                 format!("the nearest was {:?} on {} at {}", miss.event, view.name(miss.node), miss.time)
             }
             None => "no node emitted anything".into(),
+        };
+        match self.nodes.as_deref() {
+            Some(&[node]) => format!("it was expected on {}; {nearest}", view.name(node)),
+            _ => nearest,
         }
     }
 }

@@ -148,7 +148,10 @@ impl<L: Launch> Sim<L> {
     /// As [`param`](Self::param).
     #[track_caller]
     pub fn duration_param(&mut self, name: &str) -> Outcome<Duration> {
-        self.param::<humantime::Duration>(name).map(Into::into)
+        let text: String = self.param(name)?;
+        humantime::parse_duration(&text).map_err(|_| {
+            self.reject(format!("`{name}` cannot be `{text}`: write a duration, such as 500ms, 90s or 2m"))
+        })
     }
 
     /// Ends the run because its parameters make no sense. This is bad input, not a verdict.

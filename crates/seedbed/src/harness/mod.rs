@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
 
+use seedbed_format::protocol::Origin;
 use seedbed_format::{Outcome, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
 use seedbed_report::{Saved, Tally, shell_word, story};
-use seedbed_runner::{Adapted, Error, Jobs, Judged, Options, Regressions, Runner};
+use seedbed_runner::{Adapted, Error, Jobs, Judged, Options, Runner};
 
 use environment::Environment;
 pub use seedbed_host::register;
@@ -37,10 +38,6 @@ pub fn parameters<const N: usize>(lists: [Vec<Parameter>; N]) -> Vec<Parameter> 
 pub struct Test {
     /// The scenario's name.
     pub scenario: &'static str,
-    /// The package that holds it.
-    pub package: Option<&'static str>,
-    /// Whether it was compiled without debug assertions.
-    pub release: bool,
 }
 
 /// Why a test is red, as it is shown.
@@ -80,12 +77,11 @@ impl Test {
     }
 
     fn try_regressions(self, environment: &Environment) -> Result<(), Red> {
-        let mut kept = Regressions::of(&environment.package_directory).load()?;
-        kept.retain(|(_, trace)| trace.run.scenario == self.scenario);
+        let kept = environment.regressions.iter().filter(|(_, trace)| trace.run.scenario == self.scenario);
         for (file, trace) in kept {
             let mut runner = Runner::start(&environment.build, Options::from_environment())?;
             let name = file.display();
-            let why_stale = match runner.adapt(&trace, Which::Shrunk, &BTreeMap::new()) {
+            let why_stale = match runner.adapt(trace, Which::Shrunk, &BTreeMap::new()) {
                 Ok(Adapted::Pass(_)) => continue,
                 Ok(Adapted::Stale(ending)) => format!("{} of its decisions found no event", ending.unmatched),
                 Err(Error::Input(reason)) => reason,
@@ -129,7 +125,8 @@ impl Test {
         stopped_at: Option<Judged>,
     ) -> Result<(), Red> {
         if let Some(Judged { trace, .. }) = stopped_at {
-            let (story, rerun) = (self.tell(environment, &trace)?, self.rerun(path, trace.run.seed));
+            let (story, rerun) =
+                (self.tell(environment, &trace)?, self.rerun(environment, path, trace.run.seed));
             return Err(Red(format!(
                 "{story}  rerun     {rerun}\n\nEarlier seeds that passed: {}",
                 tally.totals().pass
@@ -159,6 +156,7 @@ impl Test {
 
     /// Saves a trace with this build, and returns its story.
     fn tell(self, environment: &Environment, trace: &Trace) -> Result<String, Red> {
+        environment.build.prune(&environment.out);
         match environment.build.save_with(trace, &environment.out) {
             Ok(file) => Ok(story(trace, Some(&file))),
             Err(error) => {
@@ -167,9 +165,10 @@ impl Test {
         }
     }
 
-    fn rerun(self, path: &str, seed: u64) -> String {
-        let release = if self.release { " --release" } else { "" };
-        let package = self.package.map(|name| format!(" --package {name}")).unwrap_or_default();
+    fn rerun(self, environment: &Environment, path: &str, seed: u64) -> String {
+        let Origin { package, debug, .. } = &environment.origins[self.scenario];
+        let release = if *debug { "" } else { " --release" };
+        let package = package.as_ref().map(|name| format!(" --package {name}")).unwrap_or_default();
         let test = path.split_once("::").map_or(path, |(_crate, test)| test);
         format!("SEEDBED_SEED={seed} cargo test{release}{package} -- --exact {}", shell_word(test))
     }

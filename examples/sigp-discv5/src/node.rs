@@ -76,6 +76,7 @@ impl Sigp {
     fn request(&self, ticket: Ticket, to: &Record, query: Query) {
         let (link, request, record) = (self.link, RequestId(self.next_call()), decode(&to.bytes));
         let (origin, peer, to, asked) = (Origin::Command(ticket), to.id.tag(), to.addr, query.clone());
+        let query = RequestIds::distinctive(query);
         self.request_ids.expect(to, &query, move |wire_id| {
             link.emit(&Event::RequestStarted {
                 request,

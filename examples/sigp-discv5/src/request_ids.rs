@@ -32,6 +32,15 @@ impl RequestIds {
         ids
     }
 
+    /// A query with the same meaning that no lookup makes, since one may ask the same peer at the same instant.
+    /// Its last distance is given twice.
+    pub fn distinctive(mut query: Query) -> Query {
+        if let Query::FindNodes(distances) = &mut query {
+            distances.extend(distances.last().copied());
+        }
+        query
+    }
+
     /// Calls `report` with a digest of the id of the next such request.
     pub fn expect(&self, to: SocketAddr, query: &Query, report: impl FnOnce(Digest) + Send + 'static) {
         let body = match query {

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use secp256k1::{All, Message, Scalar, Secp256k1, SecretKey, ecdh, ecdsa};
+use secp256k1::{All, Message, Secp256k1, SecretKey, ecdh, ecdsa};
 use sha2::{Digest, Sha256};
 use sha3::Keccak256;
 
@@ -56,13 +56,6 @@ impl KeyPair {
         let mut shared = [2 + (coordinates[63] & 1); 33];
         shared[1..].copy_from_slice(&coordinates[..32]);
         Some(shared)
-    }
-
-    /// The same point as [`agree`](Self::agree), from the other secret. Multiplying the generator by the product
-    /// of the two uses precomputed tables, and takes under half as long as multiplying an arbitrary point.
-    pub(crate) fn agree_knowing(&self, their_secret: [u8; 32]) -> Option<PublicKey> {
-        let product = self.secret.mul_tweak(&Scalar::from_be_bytes(their_secret).ok()?).ok()?;
-        Some(product.public_key(&CURVE).serialize())
     }
 }
 

@@ -12,6 +12,7 @@ mod bucket;
 mod challenge;
 mod config;
 mod defect;
+mod exposed;
 mod lookup;
 mod node;
 mod outgoing;

@@ -6,6 +6,7 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use crate::curve::{self, KeyPair, PublicKey, Signature};
+use crate::exposed;
 use crate::id::Id;
 use crate::node::Context;
 use crate::wire::record::Record;
@@ -40,7 +41,9 @@ pub fn vouch_for(cx: &mut Context, record: &Record) {
 
 /// Signs `digest` with the node key.
 pub fn sign(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
-    let signature = key.sign(digest);
+    let known = cx.recall(SECRET_KEY, &[&key.public()]);
+    let signature =
+        known.and_then(|secret| exposed::sign(secret, digest)).unwrap_or_else(|| key.sign(digest));
     cx.supply(SIGNATURE, &[&key.public(), digest, &signature], &[true.into()]);
     signature
 }
@@ -51,11 +54,20 @@ pub fn verify(cx: &mut Context, key: &PublicKey, digest: &[u8; 32], signature: &
     cx.shared(SIGNATURE, &[key, digest, signature], compute) == [true.into()]
 }
 
+/// The public half of an ephemeral `secret`, and the point that it shares with the holder of `theirs`.
+pub fn initiate(cx: &mut Context, secret: [u8; 32], theirs: &PublicKey) -> Option<[PublicKey; 2]> {
+    let known = cx.recall(SECRET_KEY, &[theirs]);
+    let [ours, point] = known.and_then(|known| exposed::key_and_agreement(secret, known)).or_else(|| {
+        let ours = KeyPair::new(secret);
+        Some([ours.public(), ours.agree(theirs)?])
+    })?;
+    Some([ours, cx.shared_symmetric(AGREEMENT, [&ours, theirs], || point)])
+}
+
 /// The point shared with the holder of `theirs`, unless that is not on the curve.
 pub fn agree(cx: &mut Context, ours: &KeyPair, theirs: &PublicKey) -> Option<PublicKey> {
-    let their_secret = cx.recall(SECRET_KEY, &[theirs]);
-    let compute = || their_secret.map_or_else(|| ours.agree(theirs), |secret| ours.agree_knowing(secret));
-    let point = cx.shared_symmetric(AGREEMENT, [&ours.public(), theirs], || compute().unwrap_or(NO_POINT));
+    let compute = || ours.agree(theirs).unwrap_or(NO_POINT);
+    let point = cx.shared_symmetric(AGREEMENT, [&ours.public(), theirs], compute);
     (point != NO_POINT).then_some(point)
 }
 

@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 use super::{Context, Larkspur};
 use crate::challenge::Challenge;
 use crate::cipher::{self, Nonce};
-use crate::curve::{self, KeyPair};
+use crate::curve;
 use crate::outgoing::Writer;
 use crate::session::{Keys, Peer, Role};
 use crate::wire::packet::{Auth, ChallengeData, Handshake, Header, Packet};
@@ -98,11 +98,10 @@ impl Larkspur {
             return;
         }
 
-        let ephemeral = KeyPair::new(cx.random());
-        let Some(shared) = shared::agree(cx, &ephemeral, &request.record.key) else { return };
+        let secret = cx.random();
+        let Some([ephemeral, shared]) = &shared::initiate(cx, secret, &request.record.key) else { return };
         let mut keys =
-            Keys::new(Role::Initiator, cipher::derive_keys(&shared, data, &self.id, &peer.id), id_nonce);
-        let ephemeral = &ephemeral.public();
+            Keys::new(Role::Initiator, cipher::derive_keys(shared, data, &self.id, &peer.id), id_nonce);
         let signature = &shared::sign(cx, &self.key, &curve::identity_proof(data, ephemeral, &peer.id));
         let own = self.record.get();
         let record = if known_seq < own.seq { &own.bytes[..] } else { &[] };

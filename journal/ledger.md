@@ -36,13 +36,13 @@ cannot delete a month of sweeps.
 
 **There is one way to recover.** A full disk, a failed sync and a bad checksum all close the store and rejoin. We first meant to
 repair a damaged row by fetching just that row, but the same damage can be in an index, a filter or a journal, and copying a
-million verdicts takes about three seconds.
+million verdicts takes about four seconds.
 
 ## What reading fjall's source changed
 
 - A journal that is damaged in the middle can be cut short **without an error**. If a later journal is intact, the state has a
   hole while claiming to be up to date, and no row's checksum shows it. So the state keeps a sum of all its rows' checksums, and
-  a start reads everything: under two seconds for a million verdicts.
+  a start reads everything: about two seconds for a million verdicts.
 - The reverse also happens: a batch torn by a power cut, with its end on disk but not its middle, **is** an error. We treated that
   as damage, which after one power cut could have blanked two disks and stalled the cluster. `store/journal.rs` now cuts it off.
 - Removing rows frees nothing until new writes push the removals down the tree, so "delete some sweeps" would not have helped a
@@ -69,3 +69,22 @@ manifest whose checksum it stores but never compares. `store/inspect.rs` looks f
 We expected syncs or the tree to be the limit. The profile's top entries were `malloc` and `free`: a verdict's coverage is some
 thirty small strings, and every coordinator rebuilt them only to encode them again, the leader several times. The ledger now
 keeps a verdict encoded, beside the three fields that it acts on, and compresses them on disk.
+
+That saved a fifth of the processor time, halved the disk and the time to read a sweep back, and **did not raise the rate**: we had
+optimised the widest part of the profile, not the narrowest part of the pipeline. Timing each stage showed the single thread that
+applies entries slowing fivefold for seconds at a time, all in look-ups. The likely cause was that a large table's filter, in one
+piece, does not stay in a 16 MiB cache; partitioning the filters removed those spells. Each replaced row was also being looked up
+twice, and a 2 MiB batch made its first write wait for its last.
+
+Three coordinators and 200 stand-ins on one idle machine with 32 cores and one disk; 1,000,000 verdicts of 745 bytes, each with a
+trace of 298; medians and ranges of three runs:
+
+| Version | Verdicts a second | 99th percentile | Leader's, follower's processor time | Disk | Reading back |
+| --- | --- | --- | --- | --- | --- |
+| First | 22,700 (20,500 to 26,900) | 730 ms | 94 s, 53 s | 1,296 MiB | 16.1 s |
+| Verdicts stay encoded | 24,100 (21,300 to 24,400) | 790 ms | 78 s, 41 s | 580 MiB | 6.9 s |
+| Partitioned filters, one look-up, 512 KiB batches | 45,100 (42,900 to 47,700) | 290 ms | 77 s, 31 s | 628 MiB | 7.1 s |
+
+The last row's stand-ins also keep 40 reports unconfirmed rather than 20, so not all of that step is the ledger's. The fairer
+comparison offers a fixed 25,000 a second and kills the leader halfway. Before, the cluster never worked off the backlog, and the
+median wait in the next five seconds was 1.3 s. After, it was 65 ms.

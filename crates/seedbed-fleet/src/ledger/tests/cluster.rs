@@ -211,10 +211,19 @@ impl Cluster {
         let read = self.ask(async |leader| leader.read(Position::default(), saved_runs).await);
         let (runs, position) = read.await.unwrap();
         assert_eq!(runs, Vec::from_iter(0..count));
-        self.until(id, Phase::has_rejoined).await;
         let ledger = self.ledger(id);
-        soon("a follower to apply", ledger.changes().wait_for(|applied| *applied >= position)).await.unwrap();
-        assert_eq!(ledger.read_local(saved_runs).await.unwrap(), runs);
+        // Damage to a filter is found only by a look-up. That read then fails, and the disk is repaired.
+        let read_own_copy = async {
+            loop {
+                self.until(id, Phase::has_rejoined).await;
+                ledger.changes().wait_for(|applied| *applied >= position).await.unwrap();
+                match ledger.read_local(saved_runs).await {
+                    Err(LedgerError::NotLeader) => tokio::task::yield_now().await,
+                    read => return read.unwrap(),
+                }
+            }
+        };
+        assert_eq!(soon("a follower's copy", read_own_copy).await, runs);
     }
 }
 

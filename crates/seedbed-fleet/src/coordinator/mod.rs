@@ -160,7 +160,8 @@ impl Coordinator {
                 connection.send(&Standing::Leading { term: term.number }).await?;
                 return Ok(term);
             }
-            connection.send(&Standing::Waiting(self.ledger.status().phase.to_string())).await?;
+            let phase = self.ledger.phase().borrow().to_string();
+            connection.send(&Standing::Waiting(phase)).await?;
             let _beat_is_due = timeout(BEAT_INTERVAL, terms.changed()).await;
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -183,11 +184,9 @@ impl Ledger {
 
     /// This coordinator's account of itself.
     pub fn status(&self) -> Status {
-        let phase = self.0.phase.borrow().clone();
-        let mut status =
-            Status { id: self.0.config.id, phase, term: 0, applied: 0, purged: 0, disk_bytes: 0 };
+        let (phase, disk_bytes) = (self.0.phase.borrow().clone(), space_taken_by(&self.0.config.data));
+        let mut status = Status { id: self.0.config.id, phase, term: 0, applied: 0, purged: 0, disk_bytes };
         let Some(life) = self.0.life() else { return status };
-        status.disk_bytes = life.store.log.disk_bytes() + life.store.state().disk_bytes();
         if let Some(metrics) = life.raft.get().map(Raft::metrics) {
             let metrics = metrics.borrow_watched();
             status.term = metrics.current_term;
@@ -259,4 +258,11 @@ fn require_room(data: &Path, divisor: u64) -> Result<(), LedgerError> {
         return Err(LedgerError::DiskFull { free_bytes });
     }
     Ok(())
+}
+
+/// Counts blocks, because a journal has its full length before anything is written to it. Files come and go
+/// meanwhile, and those that cannot be read count for nothing.
+fn space_taken_by(directory: &Path) -> u64 {
+    let files = walkdir::WalkDir::new(directory).into_iter().filter_map(|file| file.ok()?.metadata().ok());
+    files.map(|file| file.blocks() * 512).sum()
 }

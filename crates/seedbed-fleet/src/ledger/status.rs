@@ -142,7 +142,7 @@ pub struct Status {
     pub applied: u64,
     /// How many of them it has purged from its log.
     pub purged: u64,
-    /// The size of its log and state, without what is still only in their journals.
+    /// The space that its data directory takes.
     pub disk_bytes: u64,
 }
 

@@ -100,3 +100,16 @@ fn a_deleted_sweep_is_revived_by_nothing() {
         assert!(client.sweeps().await.unwrap().is_empty());
     });
 }
+
+#[test]
+fn the_space_that_a_coordinator_reports_includes_what_was_just_written() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let build: Vec<u8> = std::iter::repeat_with(|| fastrand::u8(..)).take(1 << 20).collect();
+        cluster.client().submit(SweepId(7), SweepSpec::default(), plan(1), &build).await.unwrap();
+
+        let (_, status) = seedbed_fleet::client::status(&cluster.submitter()).await.remove(0);
+        let bytes = status.unwrap().ledger.disk_bytes;
+        assert!((1 << 20..32 << 20).contains(&bytes), "{bytes}");
+    });
+}

@@ -99,10 +99,6 @@ impl Log {
         Ok(LogView { head: view.rows().row(&head_key())?.unwrap_or_default(), view })
     }
 
-    pub fn disk_bytes(&self) -> u64 {
-        self.0.disk_bytes()
-    }
-
     pub fn save_vote(&self, vote: Vote) -> Result<(), StoreError> {
         self.change_head(|head, _| head.vote = Some(vote))
     }

@@ -51,9 +51,8 @@ the runs that never need it. Instead the checkpoints choose a window, and a fres
 may part earlier, so its own checkpoints are consulted before any difference is called the first. The verdict rests on the
 original mismatch either way.
 
-This cannot work when two kinds of machine disagree and each is consistent: no pair on one machine differs. The audit then stores
-its side of the window, for a machine of the other kind to compare. No test has two such machines, so that path has not been
-exercised.
+This cannot work when two kinds of machine disagree and each is consistent: no pair on one machine differs.
+[Audits](audit-mismatches.md) therefore go back and forth between the two.
 
 ## Wrong guesses
 

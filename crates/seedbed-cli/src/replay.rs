@@ -78,8 +78,8 @@ impl Args {
     }
 
     /// A diverged or inconclusive run has no one log to replay. Shows what was stored, and runs it anew.
-    fn rerun(&self, mut trace: Trace, runner: &mut Runner, json: bool) -> anyhow::Result<ExitCode> {
-        let again = runner.rerun(&mut trace)?;
+    fn rerun(&self, trace: Trace, runner: &mut Runner, json: bool) -> anyhow::Result<ExitCode> {
+        let again = runner.rerun(&trace)?;
         say(&story(&trace, Some(&self.stored.file)));
         let reproduced = again.verdict.outcome == trace.outcome();
         if reproduced {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use seedbed_fleet::builds::{Pack, Source, serve_pack};
 use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{Finding, SweepId};
-use seedbed_fleet::protocol::work::{FromWorker, Job, JobResult, Lease, Report, ToWorker};
+use seedbed_fleet::protocol::work::{Audited, FromWorker, Job, JobResult, Lease, Report, ToWorker};
 use seedbed_fleet::wire::{Connection, Service, Standing};
 use seedbed_format::{Digest, End, Outcome, Seeds, Series, Trace};
 use seedbed_runner::{Build, Options, Runner, Target};
@@ -222,7 +222,7 @@ async fn an_audit_tells_a_true_trace_from_a_false_one() {
     let mut trace = passed(leader.have_done(canary(0, "map-order")).await);
     let audit = |trace: &Trace| Lease {
         job: Job { audit: true, ..job(0) },
-        audited: Some(trace.encode().into()),
+        audited: Some(Audited::Trace(trace.encode().into())),
         ..canary(0, "map-order")
     };
     assert!(matches!(leader.have_done(audit(&trace)).await, JobResult::Audited(Finding::Match)));
@@ -231,7 +231,7 @@ async fn an_audit_tells_a_true_trace_from_a_false_one() {
     let true_hash = std::mem::take(&mut log.hash);
     let result = leader.have_done(audit(&trace)).await;
     assert!(
-        matches!(result, JobResult::Audited(Finding::Mismatch { log_hash, .. }) if log_hash == true_hash)
+        matches!(result, JobResult::Disputed(dispute) if dispute.divergence.second.log.hash == true_hash)
     );
 }
 

@@ -2,7 +2,7 @@
 
 use crate::tally::{Example, Group};
 use crate::text::{counted, grouped, printable, rounded};
-use crate::{Status, Tally};
+use crate::{Audits, Status, Tally};
 use seedbed_format::Outcome;
 use std::fmt;
 
@@ -36,14 +36,15 @@ impl Tally {
 
     /// The audits in one line, if there are any.
     pub(crate) fn audit_line(&self) -> Option<String> {
-        let (done, pending, mismatched) = (self.audits.done, self.audits.pending, self.mismatch_count);
-        (done + pending + mismatched > 0).then(|| {
-            format!(
+        let (Audits { done, pending, abandoned }, mismatched) = (self.audits, self.mismatch_count);
+        (done + pending + abandoned + mismatched > 0).then(|| {
+            let line = format!(
                 "{} done, {} mismatched, {} pending",
                 grouped(done),
                 grouped(mismatched),
                 grouped(pending)
-            )
+            );
+            if abandoned > 0 { format!("{line}, {} abandoned", grouped(abandoned)) } else { line }
         })
     }
 
@@ -100,6 +101,10 @@ impl fmt::Display for Tally {
             difference.lines().try_for_each(|line| writeln!(f, "  {}", printable(line)))?;
             writeln!(f)
         })?;
+        if self.audits.abandoned > 0 {
+            let audits = counted(self.audits.abandoned, "audit");
+            writeln!(f, "INCONCLUSIVE {audits} hung or died on every try; the workers' logs say why\n")?;
+        }
         writeln!(f, "{} {}", self.status().word(), self.headline())
     }
 }

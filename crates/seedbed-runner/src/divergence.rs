@@ -17,8 +17,7 @@ use crate::{Error, Runner};
 const PAIRS: usize = 6;
 /// Entries kept on either side of the first difference.
 const CONTEXT: usize = 20;
-/// Entries kept from the window when the difference does not recur here. A machine that gives the
-/// other hash can compare its own log with them.
+/// Entries kept from the window when the difference does not recur here.
 const UNLOCATED_ENTRIES_MAX: usize = 20_000;
 
 /// An attempt, and the event log that it had.
@@ -32,6 +31,17 @@ pub(crate) struct Seen {
 impl Seen {
     pub(crate) fn new(description: &'static str, attempt: &Attempt, log: impl Into<LogSummary>) -> Self {
         Self { description, attempt: attempt.clone(), log: log.into() }
+    }
+
+    /// What the hashes and checkpoints say of how a later attempt's log differs, if it does.
+    pub(crate) fn divergence_from(&self, second: &Seen) -> Option<Divergence> {
+        (self.log.hash != second.log.hash).then(|| Divergence {
+            first: self.side(),
+            second: second.side(),
+            window: window(&self.log, &second.log),
+            at: None,
+            participants: Vec::new(),
+        })
     }
 
     fn side(&self) -> Side {
@@ -53,23 +63,15 @@ impl Runner {
 
     /// Describes how the logs of two attempts differ, if they do.
     pub(crate) fn compare(&mut self, first: &Seen, second: &Seen) -> Result<Option<Box<Divergence>>, Error> {
-        if first.log.hash == second.log.hash {
-            return Ok(None);
-        }
-        let mut divergence = Divergence {
-            first: first.side(),
-            second: second.side(),
-            window: window(&first.log, &second.log),
-            at: None,
-            participants: Vec::new(),
-        };
+        let Some(mut divergence) = first.divergence_from(second) else { return Ok(None) };
         match self.locate(&mut divergence, &first.attempt, &second.attempt) {
             Ok(()) | Err(Error::Unfinished(_)) => Ok(Some(Box::new(divergence))),
             Err(error) => Err(error),
         }
     }
 
-    fn locate(
+    /// Looks for the first difference in fresh pairs of attempts on this machine.
+    pub(crate) fn locate(
         &mut self,
         divergence: &mut Divergence,
         first: &Attempt,

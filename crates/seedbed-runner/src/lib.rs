@@ -17,6 +17,7 @@
 
 mod build;
 mod cargo;
+mod dispute;
 mod divergence;
 mod error;
 mod jobs;
@@ -29,6 +30,7 @@ mod shrink;
 
 pub use build::Build;
 pub use cargo::{Package, Target};
+pub use dispute::{Dispute, Party};
 pub use error::Error;
 pub use jobs::Jobs;
 pub use judge::{Judged, TRIES};

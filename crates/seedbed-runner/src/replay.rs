@@ -1,4 +1,4 @@
-//! Executing a stored trace again: to audit it, to show it, to regenerate its log, or to try a fix.
+//! Executing a stored trace again: to show it, to regenerate its log, or to try a fix.
 //!
 //! All but [`Runner::adapt`] refuse any build but the trace's own.
 
@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Choices, Divergence, End, Ending, LogSummary, Trace, Which};
 
-use crate::divergence::{Pinpoint, Seen};
-use crate::runner::On;
+use crate::dispute::expect_log;
+use crate::divergence::Seen;
 use crate::{Error, Judged, Runner};
 
 /// What a replay showed.
@@ -34,18 +34,6 @@ pub enum Adapted {
 }
 
 impl Runner {
-    /// Repeats a trace's run from its seed. If the event log differs, returns a diverged trace that says how.
-    pub fn audit(&mut self, trace: &Trace) -> Result<Option<Trace>, Error> {
-        self.check_build(trace)?;
-        let log =
-            trace.log().ok_or_else(|| Error::Input("an inconclusive run has no log to audit".into()))?;
-        let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
-        let ending = self.attempt(&attempt, drop)?;
-        let (saved, audit) =
-            (Seen::new("the run", &attempt, log.clone()), Seen::new("its audit", &attempt, &ending));
-        Ok(self.compare(&saved, &audit)?.map(|divergence| self.trace(&trace.run, End::Diverged(divergence))))
-    }
-
     /// Replays a pass from its seed, or a failure from its recorded decisions.
     pub fn replay(&mut self, trace: &Trace, which: Which) -> Result<Replay, Error> {
         let (attempt, log) = self.recorded(trace, which)?;
@@ -69,10 +57,7 @@ impl Runner {
     ) -> Result<Ending, Error> {
         let (attempt, log) = self.recorded(trace, which)?;
         let ending = self.attempt(&Attempt { log: Some(filter), ..attempt }, on_entry)?;
-        if ending.log_hash != log.hash {
-            return Err(Error::LogMismatch { expected: log.hash, found: ending.log_hash });
-        }
-        Ok(ending)
+        expect_log(log.hash, ending.log_hash).map(|()| ending)
     }
 
     /// Applies a failure's schedule to this build, whichever it is, with some parameters changed.
@@ -96,23 +81,9 @@ impl Runner {
     }
 
     /// Executes the run of a diverged or inconclusive trace anew, and repeats it if it passes.
-    ///
-    /// When two machines disagree and each is consistent, an audit can store only its own side's
-    /// entries. If this machine gives the other side's hash, their first difference is filled in.
-    pub fn rerun(&mut self, trace: &mut Trace) -> Result<Judged, Error> {
+    pub fn rerun(&mut self, trace: &Trace) -> Result<Judged, Error> {
         self.check_build(trace)?;
         let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
-        if let End::Diverged(divergence) = &mut trace.end
-            && divergence.at.is_none()
-        {
-            let (ending, mut ours) = self.log_window(On::First, &attempt, &divergence.window)?;
-            let theirs = divergence.second.entries.clone();
-            // Their entries may have been cut short, which is no difference.
-            ours.truncate(theirs.len());
-            if ending.log_hash == divergence.first.log.hash {
-                divergence.pinpoint(&ours, &theirs);
-            }
-        }
         let judged = self.run(&trace.run)?;
         let End::Passed(log) = &judged.trace.end else { return Ok(judged) };
         Ok(match self.repeat(&Seen::new("the run", &attempt, log.clone()), "its repeat", &attempt)? {
@@ -121,7 +92,7 @@ impl Runner {
         })
     }
 
-    fn check_build(&self, trace: &Trace) -> Result<(), Error> {
+    pub(crate) fn check_build(&self, trace: &Trace) -> Result<(), Error> {
         let (expected, found) = (trace.build, self.build.digest());
         if expected == found { Ok(()) } else { Err(Error::WrongBuild { expected, found }) }
     }

@@ -100,6 +100,7 @@ pub async fn follow(
         reporter.audits(Audits {
             done: totals.audit_matches + totals.audit_mismatches,
             pending: totals.audits_pending,
+            abandoned: totals.audits_abandoned,
         });
         if news.load.workers > news.load.workers_benched {
             staffed_at = Some(Instant::now());
@@ -122,9 +123,6 @@ fn remark_on_end(reporter: &mut Reporter, News { sweep, mismatches, .. }: &News)
         }
     }
     reporter.unlisted_mismatches(sweep.totals.audit_mismatches.saturating_sub(mismatches.len() as u64));
-    if sweep.totals.audits_abandoned > 0 {
-        reporter.say(&format!("warning: {} audits could not be finished", sweep.totals.audits_abandoned));
-    }
     match sweep.state {
         SweepState::Cancelled => reporter.say("The sweep was cancelled."),
         SweepState::Stopped => reporter.say("The sweep stopped at its limit on failures."),

@@ -45,7 +45,8 @@ impl ListArgs {
                     "fail": totals.fail, "diverged": totals.diverged, "inconclusive": totals.inconclusive,
                     "pending": totals.pending(), "unfinished_attempts": totals.unfinished_attempts,
                     "audits_pending": totals.audits_pending, "audit_matches": totals.audit_matches,
-                    "audit_mismatches": totals.audit_mismatches, "trace_bytes": totals.trace_bytes,
+                    "audit_mismatches": totals.audit_mismatches, "audits_abandoned": totals.audits_abandoned,
+                    "trace_bytes": totals.trace_bytes,
                 }))?;
             }
         }

@@ -13,6 +13,8 @@ enum Flaw {
     CountsDuplicates,
     /// Puts the processor's own random bits, which no seal can intercept, in its answer.
     Leaks,
+    /// Puts the number of its core in its answer, which is steady on a worker that has only one.
+    LeaksCore,
     /// Needs more memory than any limit allows.
     Hoards,
 }
@@ -40,6 +42,7 @@ impl Node for Asker {
         match (payload, self.flaw) {
             (b"?", Flaw::Hoards) => drop(std::hint::black_box(vec![1u8; 1 << 40])),
             (b"?", Flaw::Leaks) => cx.send(from, &hardware_random().to_le_bytes(), Answer),
+            (b"?", Flaw::LeaksCore) => cx.send(from, &core_number().to_le_bytes(), Answer),
             (b"?", _) => cx.send(from, b"!", Answer),
             _ if self.answers == 0 || self.flaw == Flaw::CountsDuplicates => {
                 self.answers += 1;
@@ -55,6 +58,13 @@ fn hardware_random() -> u64 {
     // SAFETY: every x86-64 processor made since 2015 has RDRAND.
     while unsafe { std::arch::x86_64::_rdrand64_step(&mut bits) } == 0 {}
     bits
+}
+
+fn core_number() -> u32 {
+    let limit;
+    // SAFETY: this only reads the limit of the segment in which Linux keeps the core's number.
+    unsafe { std::arch::asm!("lsl {:e}, {:e}", out(reg) limit, in(reg) 0x7b) };
+    limit
 }
 
 /// Ada asks Bob once, if `asks`, and must not count more than `answers_max` answers.
@@ -79,6 +89,14 @@ fn duplicate(sim: &mut Sim<Asker>) -> Outcome {
 fn leak(sim: &mut Sim<Asker>) -> Outcome {
     let fails: bool = sim.param("fails")?;
     ask(sim, Flaw::Leaks, true, u32::from(!fails))
+}
+
+/// The leak comes so late that the checkpoints leave thousands of events to search.
+#[seedbed::scenario]
+fn leak_core(sim: &mut Sim<Asker>) -> Outcome {
+    let chatty = [sim.start("cy", Flaw::None), sim.start("di", Flaw::None)];
+    (0..10_000).for_each(|_| sim.command(chatty[0], sim.view().address(chatty[1])));
+    ask(sim, Flaw::LeaksCore, true, 1)
 }
 
 #[seedbed::scenario]

@@ -4,7 +4,7 @@ use std::fs;
 
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
 use seedbed_format::{Digest, End, Trace};
-use seedbed_runner::{Build, Error, Options, Runner};
+use seedbed_runner::{Build, Error, Options, Party, Runner};
 
 use crate::fixture::Project;
 
@@ -91,9 +91,7 @@ fn an_audit_catches_a_leak_in_a_run_that_passed_and_clears_a_sound_one() {
         runner.audit(&Trace::read(&project.path(verdict["artifact"].as_str().unwrap())).unwrap()).unwrap()
     };
     assert!(audit("duplicate --set fixed=true").is_none());
-    assert!(
-        matches!(audit("leak --set fails=false").unwrap().end, End::Diverged(found) if found.at.is_some())
-    );
+    assert_eq!(audit("leak --set fails=false").unwrap().turn(), Some(Party::Dissenter));
 }
 
 #[test]

@@ -16,6 +16,7 @@ const FIXED: &str = "scenario = 'duplicate'\nseeds = '0..60'\nset = { fixed = tr
 struct Fleet {
     launcher: Child,
     project: Project,
+    workers: Vec<Value>,
 }
 
 impl Fleet {
@@ -24,9 +25,21 @@ impl Fleet {
         let mut up = Command::new(env!("CARGO_BIN_EXE_seedbed"));
         up.args(["cluster", "up", "--json", &format!("--workers={workers}")]).arg(project.path("cluster"));
         let mut launcher = up.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        let mut lines = BufReader::new(launcher.stdout.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap() == r#"{"type":"ready"}"#));
-        Self { launcher, project }
+        let lines = BufReader::new(launcher.stdout.take().unwrap()).lines();
+        let lines = lines.map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
+        let processes = lines.take_while(|line| line["type"] != "ready");
+        Self { launcher, project, workers: processes.filter(|line| line["role"] == "worker").collect() }
+    }
+
+    fn give_each_worker_its_own_core(&self) {
+        let allowed = rustix::thread::sched_getaffinity(None).unwrap();
+        let mut cores = (0..rustix::thread::CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core));
+        for worker in &self.workers {
+            let core = cores.next().expect("this test needs a core for each worker");
+            self.project
+                .sh(&format!("taskset --all-tasks --cpu-list --pid {core} {}", worker["pid"]))
+                .exits(0);
+        }
     }
 
     fn seedbed(&self, arguments: &str) -> Said {
@@ -89,9 +102,22 @@ fn an_audit_catches_a_leak_that_every_run_passes_with() {
         "scenario = 'leak'\nseeds = '0..4'\nset = { fails = false }",
         "--audit 100",
     )
-    .exits(107);
+    .exits(107)
+    .says(", on bob");
     let summary = said.last("summary");
     assert_eq!((&summary["pass"], &summary["audit_mismatches"]), (&4.into(), &4.into()));
+}
+
+#[test]
+fn two_workers_that_each_repeat_their_own_log_find_the_first_event_that_differs() {
+    let fleet = Fleet::start(2);
+    fleet.give_each_worker_its_own_core();
+    let id = fleet.submit("scenario = 'leak_core'\nseeds = '0..3'", "--audit 100");
+
+    let said = fleet.seedbed(&format!("wait {id}")).exits(107);
+    assert_eq!(said.stderr.matches(", on bob").count(), 3, "{}", said.stderr);
+    assert_eq!(said.stderr.matches("4 bytes; from byte").count(), 6, "both sides of each are shown");
+    assert_eq!(said.last("summary")["audits_pending"], 0);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use super::BEAT_INTERVAL;
 use super::term::Term;
 use crate::ledger::{CHUNK_BYTES, Command, LedgerError, Position, ReadError, SweepId, SweepSpec, View};
 use crate::protocol::sweeps::{Ask, PAGE_LENGTH, Rejection, Reply, Request, Response};
-use crate::wire::Connection;
+use crate::wire::{Connection, encoded_size};
 
 /// Lets a build's chunks arrive while earlier ones are being synced and replicated.
 const REQUESTS_AT_ONCE: usize = 6;
@@ -165,7 +165,7 @@ fn one_reply_of<T: serde::Serialize>(
     let (mut taken, mut bytes) = (Vec::new(), 0);
     for item in items {
         let item = item?;
-        bytes += super::commits::encoded_size(&item);
+        bytes += encoded_size(&item);
         taken.push(item);
         if bytes >= REPLY_BYTES {
             break;

@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use metrics::histogram;
-use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::ledger::{Answer, Command, Ledger, LedgerError};
+use crate::wire::encoded_size;
 
 /// One for each stage of a write: syncing here, sending, syncing at the followers, and applying.
 const WRITES_IN_FLIGHT: usize = 4;
@@ -82,8 +82,4 @@ async fn write(ledger: &Ledger, batch: Vec<Queued>) {
     for (reply, answer) in replies.into_iter().zip(answers) {
         let _caller_may_be_gone = reply.send(answer);
     }
-}
-
-pub(super) fn encoded_size(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("messages encode")
 }

@@ -10,13 +10,16 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use metrics::counter;
 use seedbed_format::{Digest, End, Outcome, Trace, Verdict};
+use seedbed_runner::{Dispute, Party};
 
-use super::commits::encoded_size;
 use super::term::{OpenSweep, Term, UNSAVED_BYTES_MAX};
 use super::workers::Worker;
-use crate::ledger::{Answer, Applied, Audit, Command, Finding, INLINE_BYTES_MAX, Refusal, Unfinished};
+use crate::dispatch::Origin;
+use crate::ledger::{
+    Answer, Applied, Audit, Command, Finding, INLINE_BYTES_MAX, ReadError, Refusal, SweepId, Unfinished, View,
+};
 use crate::protocol::work::{Job, JobResult, Report, ToWorker};
-use crate::wire::WireError;
+use crate::wire::{WireError, encoded_size};
 
 /// A run that hangs or dies this often closes as inconclusive, and an audit is abandoned.
 const TRIES: u32 = 3;
@@ -44,7 +47,9 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
         for Report { job, result } in &mut reports {
             match result {
                 JobResult::Verdict { verdict, .. } => desk.dispatcher.finished(key, *job, Some(verdict), now),
-                JobResult::Audited(_) => desk.dispatcher.finished(key, *job, None, now),
+                JobResult::Audited(_) | JobResult::Disputed(_) => {
+                    desk.dispatcher.finished(key, *job, None, now)
+                }
                 JobResult::Unfinished { reason, uses_try, .. } => {
                     // The ledger counts a run's tries. An audit's are not worth a write.
                     if desk.dispatcher.unfinished(key, *job, *uses_try, now) >= TRIES as usize && job.audit {
@@ -61,14 +66,20 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
         let jobs: Vec<Job> = reports.iter().map(|report| report.job).collect();
         let (term, worker) = (&*leader, &worker);
         let records = reports.into_iter().zip(sweeps).map(|(Report { job, result }, open)| async move {
-            let Some(open) = &open else { return false };
+            let Some(open) = &open else { return Next::Retire };
             Recorder { term, worker, open, job }.record(result).await
         });
-        let again = join_all(records).await;
+        let next = join_all(records).await;
         drop(room);
         term.at_desk(|desk, now| {
-            for (&job, again) in jobs.iter().zip(again) {
-                if again { desk.dispatcher.requeue(job) } else { desk.dispatcher.retire(job, now) }
+            for (&job, next) in jobs.iter().zip(next) {
+                match next {
+                    Next::Retire => desk.dispatcher.retire(job, now),
+                    Next::Requeue => desk.dispatcher.requeue(job),
+                    Next::Summon(witness, dispute) => {
+                        desk.dispatcher.summon(job, witness, Some(dispute), now)
+                    }
+                }
             }
             desk.sessions.tell(key, ToWorker::Confirmed(jobs));
         });
@@ -92,16 +103,9 @@ async fn list(term: &Term, worker: &Worker, job: Job, id: u64, reason: String, u
 
 /// Bounds a report's text, and turns one that is not a true result of its job into an unfinished attempt.
 fn vet(Report { job, result }: &mut Report, open: &OpenSweep) {
-    let clip = |text: &mut String, bytes| text.truncate(text.floor_char_boundary(bytes));
     let (objection, uses_try) = match result {
         JobResult::Unfinished { reason, .. } => return clip(reason, REASON_BYTES_MAX),
-        JobResult::Audited(finding) if job.audit => {
-            if let Finding::Mismatch { difference: text, .. } | Finding::Abandoned { reason: text } = finding
-            {
-                clip(text, DIFFERENCE_BYTES_MAX);
-            }
-            return;
-        }
+        JobResult::Audited(Finding::Match) | JobResult::Disputed(_) if job.audit => return,
         JobResult::Verdict { verdict, .. } if encoded_size(verdict) > VERDICT_BYTES_MAX => {
             (format!("its failure message and counts take more than {VERDICT_BYTES_MAX} bytes"), true)
         }
@@ -111,6 +115,10 @@ fn vet(Report { job, result }: &mut Report, open: &OpenSweep) {
         _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
     };
     *result = JobResult::Unfinished { id: fastrand::u64(..), reason: objection, uses_try };
+}
+
+fn clip(text: &mut String, bytes: usize) {
+    text.truncate(text.floor_char_boundary(bytes));
 }
 
 /// Whether `file` is a trace of this very run that says what `verdict` says.
@@ -125,6 +133,29 @@ fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, open: &OpenSweep) -> bo
         })
 }
 
+/// What becomes of a job once its result is recorded.
+enum Next {
+    Retire,
+    Requeue,
+    Summon(Origin, Box<Dispute>),
+}
+
+/// The workers that have given a log for one run.
+pub(super) struct Parties {
+    pub(super) author: Origin,
+    /// The first whose log was not the author's.
+    pub(super) dissenter: Option<Origin>,
+}
+
+impl Parties {
+    /// `None` if the run has no verdict.
+    pub(super) fn read(view: &View, sweep: SweepId, run: u64) -> Result<Option<Parties>, ReadError> {
+        let mismatch = view.audit(sweep, run)?.filter(Audit::is_mismatch);
+        let dissenter = mismatch.map(|audit| Origin::named(&audit.worker));
+        Ok(view.verdict(sweep, run)?.map(|saved| Parties { author: Origin::named(&saved.worker), dissenter }))
+    }
+}
+
 /// Writes one job's result to the ledger.
 struct Recorder<'a> {
     term: &'a Term,
@@ -134,16 +165,22 @@ struct Recorder<'a> {
 }
 
 impl Recorder<'_> {
-    /// Returns whether the job must be attempted again.
-    async fn record(self, result: JobResult) -> bool {
+    async fn record(self, result: JobResult) -> Next {
         let Self { term, worker, job, .. } = self;
         let answer = match result {
             JobResult::Verdict { verdict, trace } => self.save(*verdict, trace).await,
             JobResult::Audited(finding) => self.save_audit(finding).await,
-            JobResult::Unfinished { .. } if job.audit => return true,
+            JobResult::Disputed(dispute) => {
+                let saved = self.save_audit(mismatch(&dispute)).await;
+                match self.witness(&dispute).await {
+                    Some(witness) if saved.is_ok() => return Next::Summon(witness, dispute),
+                    _ => saved,
+                }
+            }
+            JobResult::Unfinished { .. } if job.audit => return Next::Requeue,
             JobResult::Unfinished { id, reason, uses_try } => {
                 match list(term, worker, job, id, reason, uses_try).await {
-                    Ok(Applied::Listed { tries: ..TRIES }) => return true,
+                    Ok(Applied::Listed { tries: ..TRIES }) => return Next::Requeue,
                     Ok(Applied::Listed { .. }) => self.close_as_inconclusive().await,
                     other => other,
                 }
@@ -154,7 +191,7 @@ impl Recorder<'_> {
             Err(Refusal::Ended(_) | Refusal::Deleted(_)) => term.sweeps_changed.notify_one(),
             Err(refusal) => tracing::warn!("the ledger refused a result from {}: {refusal}", worker.name),
         }
-        false
+        Next::Retire
     }
 
     async fn save(&self, verdict: Verdict, file: Bytes) -> Answer {
@@ -174,7 +211,7 @@ impl Recorder<'_> {
         let applied = term.commits.commit(save).await?;
         if applied == Applied::New {
             counter!("seedbed_verdicts_total", "outcome" => outcome.to_string()).increment(1);
-            if outcome != Outcome::Inconclusive && self.open.sweep.audits(run) {
+            if matches!(outcome, Outcome::Pass | Outcome::Fail) && self.open.sweep.audits(run) {
                 term.at_desk(|desk, _| desk.dispatcher.audit(sweep, run, worker.origin));
             }
         }
@@ -184,12 +221,24 @@ impl Recorder<'_> {
     async fn save_audit(&self, finding: Finding) -> Answer {
         let label = match finding {
             Finding::Match => "match",
+            Finding::Mismatch { provisional: true, .. } => "disputed",
             Finding::Mismatch { .. } => "mismatch",
             Finding::Abandoned { .. } => "abandoned",
         };
         counter!("seedbed_audits_total", "finding" => label).increment(1);
         let audit = Audit { run: self.job.run, worker: self.worker.name.to_string(), finding };
         self.term.commits.commit(Command::Audit { sweep: self.job.sweep, audit }).await
+    }
+
+    /// Whose turn it is in a dispute, unless that has ended.
+    async fn witness(&self, dispute: &Dispute) -> Option<Origin> {
+        let (turn, Job { sweep, run, .. }) = (dispute.turn()?, self.job);
+        let parties =
+            self.term.ledger.read_local(move |view| Parties::read(view, sweep, run)).await.ok()??;
+        match turn {
+            Party::Author => Some(parties.author),
+            Party::Dissenter => parties.dissenter,
+        }
     }
 
     async fn close_as_inconclusive(&self) -> Answer {
@@ -206,4 +255,12 @@ impl Recorder<'_> {
         let (verdict, file) = trace.verdict();
         self.save(verdict, file.into()).await
     }
+}
+
+/// What is known of a dispute so far, as the ledger keeps it.
+fn mismatch(dispute: &Dispute) -> Finding {
+    let mut difference = seedbed_report::difference(&dispute.divergence);
+    clip(&mut difference, DIFFERENCE_BYTES_MAX);
+    let log_hash = dispute.divergence.second.log.hash;
+    Finding::Mismatch { log_hash, difference, provisional: dispute.turn().is_some() }
 }

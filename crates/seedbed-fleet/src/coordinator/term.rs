@@ -17,10 +17,12 @@ use tokio_util::sync::CancellationToken;
 use super::Coordinator;
 use super::commits::Commits;
 use super::packs::Packs;
+use super::results::Parties;
 use super::workers::Sessions;
 use crate::builds::Sources;
-use crate::dispatch::{Backlog, Dispatcher, Load, Origin, TICK};
+use crate::dispatch::{Backlog, Dispatcher, Load, TICK};
 use crate::ledger::{Ledger, LedgerError, Position, Sweep, SweepId, SweepState, Totals};
+use crate::protocol::work::Job;
 
 /// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
 const GRACE: Duration = Duration::from_millis(500);
@@ -170,7 +172,7 @@ impl Term {
             let (plan, pending) = (Arc::new(view.plan(id)?), view.pending(id)?);
             let mut audits = Vec::new();
             for &run in &pending.audits {
-                audits.extend(view.verdict(id, run)?.map(|saved| (run, Origin::named(&saved.worker))));
+                audits.extend(Parties::read(view, id, run)?.map(|parties| (run, parties)));
             }
             Ok((Backlog::new(id, plan.clone(), &pending), plan, audits))
         });
@@ -179,7 +181,14 @@ impl Term {
         self.at_desk(|desk, now| {
             desk.sweeps.insert(id, Arc::new(OpenSweep { sweep, plan }));
             desk.dispatcher.open(backlog, now);
-            audits.into_iter().for_each(|(run, author)| desk.dispatcher.audit(id, run, author));
+            for (run, Parties { author, dissenter }) in audits {
+                match dissenter {
+                    Some(dissenter) => {
+                        desk.dispatcher.summon(Job { sweep: id, run, audit: true }, dissenter, None, now)
+                    }
+                    None => desk.dispatcher.audit(id, run, author),
+                }
+            }
             desk.dispatcher.tick(now);
         });
         Ok(())

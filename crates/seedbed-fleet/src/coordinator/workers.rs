@@ -16,8 +16,8 @@ use tokio::sync::mpsc;
 use super::term::{OpenSweep, Term};
 use super::{BEAT_INTERVAL, results};
 use crate::dispatch::{Order, Origin, WorkerKey};
-use crate::ledger::{SweepId, SweepSpec};
-use crate::protocol::work::{FromWorker, Job, Join, Lease, ToWorker};
+use crate::ledger::{LedgerError, SweepId, SweepSpec};
+use crate::protocol::work::{Audited, FromWorker, Job, Join, Lease, ToWorker};
 use crate::wire::{Connection, Receiver, Sender, WireError};
 
 /// Workers send a heartbeat each second.
@@ -165,11 +165,7 @@ async fn speak(
 async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<OpenSweep>)>) -> Vec<Lease> {
     let mut leases = Vec::with_capacity(grants.len());
     for (job, memory, open) in grants {
-        let audited = match job.audit {
-            // The verdict was applied here before its audit was queued, so a local read finds it.
-            true => term.ledger.read_local(move |view| view.trace(job.sweep, job.run)).await.map(Some),
-            false => Ok(None),
-        };
+        let audited = if job.audit { audited(term, job).await.map(Some) } else { Ok(None) };
         let Ok(audited) = audited else {
             // The sweep was deleted, or this copy is being repaired. Either way the ledger is asked again.
             term.at_desk(|desk, now| desk.dispatcher.retire(job, now));
@@ -180,4 +176,12 @@ async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<OpenSweep>)>) -> Vec<Le
         leases.push(Lease { job, build, build_file, run, wall_limit, memory_limit, memory, audited });
     }
     leases
+}
+
+async fn audited(term: &Term, job: Job) -> Result<Audited, LedgerError> {
+    match term.at_desk(|desk, _| desk.dispatcher.dispute(job)) {
+        Some(dispute) => Ok(Audited::Dispute(dispute)),
+        // The verdict was applied here before its audit was queued, so a local read finds it.
+        None => term.ledger.read_local(move |view| view.trace(job.sweep, job.run)).await.map(Audited::Trace),
+    }
 }

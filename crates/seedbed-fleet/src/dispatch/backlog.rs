@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seedbed_format::Plan;
+use seedbed_runner::Dispute;
 
 use super::costs::{Class, Cost, Costs};
 use super::holder::{Origin, WorkerKey};
@@ -40,6 +41,10 @@ pub(super) struct Progress {
     pub(super) failed_on: Vec<Origin>,
     /// For an audit, who gave the verdict.
     pub(super) author: Option<Origin>,
+    /// For an audit that has found a mismatch, whose log is needed next.
+    pub(super) witness: Option<Origin>,
+    /// What the witness is to go on from.
+    pub(super) dispute: Option<Box<Dispute>>,
 }
 
 /// What is left of one sweep.

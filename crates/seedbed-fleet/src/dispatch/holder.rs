@@ -161,11 +161,13 @@ impl Holder {
     pub(super) fn fitness(&self, progress: &Progress, cost: Cost) -> Fitness {
         let earlier = || progress.failed_on.iter().chain(&progress.author);
         [
+            progress.witness.is_none_or(|witness| witness.machine == self.origin.machine),
             self.memory >= cost.memory,
             earlier().all(|origin| origin.worker != self.origin.worker),
             // Broken workers fail quickly and so are often free. Left alone they would take every try.
             progress.failed_on.is_empty() || !self.stumbled,
             earlier().all(|origin| origin.machine != self.origin.machine),
+            progress.witness.is_none_or(|witness| witness == self.origin),
         ]
     }
 
@@ -198,5 +200,5 @@ impl Holder {
 }
 
 /// Merits in falling order of importance.
-pub(super) type Fitness = [bool; 4];
-pub(super) const FITNESS_BEST: Fitness = [true; 4];
+pub(super) type Fitness = [bool; 6];
+pub(super) const FITNESS_BEST: Fitness = [true; 6];

@@ -20,6 +20,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use seedbed_format::{Run, Verdict};
+use seedbed_runner::Dispute;
 
 pub use backlog::Backlog;
 use backlog::Progress;
@@ -177,6 +178,27 @@ impl Dispatcher {
             progress.author = Some(author);
             self.requeue(job);
         }
+    }
+
+    /// Asks for the next step in a mismatch of a run, from the `witness` or else from whoever is most like
+    /// it. Without a `dispute` to go on from, that step is an audit.
+    pub fn summon(&mut self, job: Job, witness: Origin, dispute: Option<Box<Dispute>>, now: Instant) {
+        self.settle(job, now);
+        let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.begin(job)) else {
+            return;
+        };
+        (progress.witness, progress.dispute) = (Some(witness), dispute);
+        // Among the urgent jobs, it would hold up the others until its one worker had a free slot.
+        if self.holders.contains_key(&witness.worker) {
+            self.lease(witness.worker, job, now);
+        } else {
+            self.requeue(job);
+        }
+    }
+
+    /// What was given to [`summon`](Self::summon), while the job lacks its result.
+    pub fn dispute(&self, job: Job) -> Option<Box<Dispute>> {
+        self.backlogs.get(&job.sweep)?.progress(job)?.dispute.clone()
     }
 
     /// Gives one worker what it needs now. Call it after each message from the worker.

@@ -199,6 +199,11 @@ impl Audit {
     pub fn is_mismatch(&self) -> bool {
         matches!(self.finding, Finding::Mismatch { .. })
     }
+
+    /// Whether they differed, and where is still being looked for.
+    pub fn is_provisional(&self) -> bool {
+        matches!(self.finding, Finding::Mismatch { provisional: true, .. })
+    }
 }
 
 /// How a second attempt compares with the verdict.
@@ -212,6 +217,8 @@ pub enum Finding {
         log_hash: Digest,
         /// Where the two logs first differ, for people.
         difference: String,
+        /// Whether the first differing event is still being looked for. The audit is pending until then.
+        provisional: bool,
     },
     /// No second attempt could be finished.
     Abandoned {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Run, Verdict};
+use seedbed_runner::Dispute;
 use serde::{Deserialize, Serialize};
 
 use crate::builds::{Manifest, Source};
@@ -86,8 +87,10 @@ pub enum JobResult {
         /// The trace or artifact that its checksum names, of at most [`TRACE_BYTES_MAX`].
         trace: Bytes,
     },
-    /// An audit ended.
+    /// An audit ended without a mismatch.
     Audited(Finding),
+    /// An audit gave another log hash, or took a step towards the first event that differs.
+    Disputed(Box<Dispute>),
     /// A run or an audit did not end.
     Unfinished {
         /// Drawn at random, and kept when the report is sent again, so that it counts once.
@@ -136,6 +139,15 @@ pub struct Lease {
     pub memory_limit: u64,
     /// How many bytes the attempt is expected to use.
     pub memory: u64,
-    /// For an audit, the saved trace or artifact to compare with.
-    pub audited: Option<Bytes>,
+    /// Present for an audit.
+    pub audited: Option<Audited>,
+}
+
+/// What an audit starts from.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Audited {
+    /// The saved trace or artifact, to compare with.
+    Trace(Bytes),
+    /// A mismatch in which it is this worker's turn.
+    Dispute(Box<Dispute>),
 }

@@ -24,6 +24,11 @@ const READ_BYTES: usize = 4 << 10;
 /// Queued messages share a write up to about this size, and larger buffers are not kept.
 const BUFFER_BYTES: usize = 256 << 10;
 
+/// How many bytes `value` takes in a message.
+pub(crate) fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("messages encode")
+}
+
 /// An authenticated connection. Its halves can be moved to separate tasks.
 pub struct Connection {
     /// The half that writes.

@@ -11,6 +11,7 @@ mod leader;
 mod role;
 
 pub use endpoint::{Accepted, Endpoint, Listener};
+pub(crate) use frame::encoded_size;
 pub use frame::{Connection, FRAME_BYTES_MAX, Receiver, Sender};
 pub use leader::{LeaderEvent, LeaderLink, SILENCE_MAX, Standing};
 pub use role::{CoordinatorId, Role, Service};

@@ -10,6 +10,7 @@ use seedbed_format::Digest;
 
 use super::Capacity;
 use crate::protocol::work::{Job, JobResult, Lease, Report};
+use crate::wire::encoded_size;
 
 /// Nothing starts while the unconfirmed reports take more than this.
 const REPORT_BYTES_MAX: usize = 64 << 20;
@@ -131,6 +132,7 @@ impl Jobs {
 pub(super) fn size_of_report(report: &Report) -> usize {
     match &report.result {
         JobResult::Verdict { trace, .. } => REPORT_OVERHEAD + trace.len(),
+        JobResult::Disputed(dispute) => encoded_size(dispute),
         JobResult::Audited(_) | JobResult::Unfinished { .. } => REPORT_OVERHEAD,
     }
 }

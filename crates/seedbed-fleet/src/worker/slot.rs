@@ -8,14 +8,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use seedbed_format::Trace;
 use seedbed_format::protocol::{Limits, Terms};
-use seedbed_format::{End, Trace};
-use seedbed_runner::{Cancel, Error, Options, Runner};
+use seedbed_runner::{Cancel, Dispute, Error, Options, Runner};
 
 use super::stock::Executable;
 use super::unfinished;
 use crate::ledger::Finding;
-use crate::protocol::work::{JobResult, Lease, TRACE_BYTES_MAX};
+use crate::protocol::work::{Audited, JobResult, Lease, TRACE_BYTES_MAX};
 
 /// An idle slot stops its build after this long, which lets the cache evict it.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -109,7 +109,10 @@ fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString]) -> Job
             None => Started::new(task, wrapper)?,
         };
         let result = match &task.lease.audited {
-            Some(saved) => audit(&mut started.runner, saved)?,
+            Some(Audited::Trace(saved)) => audit(&mut started.runner, saved)?,
+            Some(Audited::Dispute(dispute)) => {
+                JobResult::Disputed(started.runner.pursue(&task.lease.run, Dispute::clone(dispute))?.into())
+            }
             None => run(&mut started.runner, &task.lease)?,
         };
         *kept = Some(started);
@@ -143,12 +146,6 @@ fn run(runner: &mut Runner, lease: &Lease) -> Result<JobResult, Error> {
 
 fn audit(runner: &mut Runner, saved: &[u8]) -> Result<JobResult, Error> {
     let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
-    Ok(JobResult::Audited(match runner.audit(&saved)?.map(|trace| trace.end) {
-        None => Finding::Match,
-        Some(End::Diverged(divergence)) => Finding::Mismatch {
-            log_hash: divergence.second.log.hash,
-            difference: seedbed_report::difference(&divergence),
-        },
-        Some(_) => unreachable!("an audit returns only diverged traces"),
-    }))
+    let dispute = runner.audit(&saved)?;
+    Ok(dispute.map_or(JobResult::Audited(Finding::Match), |dispute| JobResult::Disputed(dispute.into())))
 }

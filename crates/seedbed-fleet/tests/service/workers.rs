@@ -1,6 +1,6 @@
 use seedbed_fleet::client::Until;
 use seedbed_fleet::ledger::{Finding, SweepSpec, SweepState};
-use seedbed_fleet::protocol::work::{JobResult, Lease};
+use seedbed_fleet::protocol::work::{Audited, JobResult, Lease};
 use seedbed_format::{Digest, End, Outcome, Trace};
 
 use crate::fixture::{Cluster, passed, story, unfinished};
@@ -101,15 +101,40 @@ fn a_sweep_stays_open_for_its_audit_through_a_failover() {
 
         let mut auditor = cluster.worker("auditor").await;
         let lease = auditor.lease().await;
-        let finding = Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "at event 7".into() };
-        auditor.report(&lease, JobResult::Audited(finding.clone())).await;
+        auditor.report(&lease, JobResult::Audited(Finding::Match)).await;
 
         let news = cluster.read(sweep, Until::Ended).await;
-        assert_eq!(Digest::of(&lease.audited.unwrap()), news.verdicts[0].verdict.checksum);
-        assert_eq!(
-            (news.verdicts[0].verdict.outcome, &news.mismatches[0].finding),
-            (Outcome::Pass, &finding)
-        );
+        let checksum = news.verdicts[0].verdict.checksum;
+        assert!(matches!(lease.audited, Some(Audited::Trace(trace)) if Digest::of(&trace) == checksum));
+        assert_eq!(news.sweep.totals.audit_matches, 1);
+    });
+}
+
+#[test]
+fn a_mismatch_goes_back_to_its_dissenter_after_a_failover_and_stands_if_it_does_not_recur() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        let sweep = cluster.submit(2).await;
+        let mut author = cluster.worker("author").await;
+        let lease = author.lease().await;
+        author.report(&lease, passed(&lease, "first")).await;
+        let last = author.lease().await;
+        let mut dissenter = cluster.worker("dissenter").await;
+        dissenter.report(&lease, passed(&lease, "second")).await;
+        author.report(&last, passed(&last, "log")).await;
+        cluster.stop_leader().await;
+
+        let audit = loop {
+            let lease = dissenter.lease().await;
+            if lease.job.audit {
+                break lease;
+            }
+        };
+        assert_eq!(audit.job.run, lease.job.run);
+        dissenter.report(&audit, JobResult::Audited(Finding::Match)).await;
+
+        let news = cluster.read(sweep, Until::Ended).await;
+        assert_eq!((news.sweep.totals.audit_matches, news.mismatches.len()), (0, 1));
     });
 }
 

@@ -70,7 +70,7 @@ fn sweep_cases(tally: &Tally) -> Vec<TestCase> {
     let mismatch = |(number, difference): &(u64, String)| {
         red(&format!("audit of run {number}"), Status::Diverged, "it gave another hash", difference)
     };
-    let pending = [(tally.pending(), "run"), (tally.audits.pending, "audit")]
+    let pending = [(tally.pending(), "run"), (tally.audits.pending + tally.audits.abandoned, "audit")]
         .into_iter()
         .filter(|&(count, _)| count > 0);
     let pending = pending.map(|(count, noun)| {

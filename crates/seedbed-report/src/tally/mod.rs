@@ -84,6 +84,8 @@ pub struct Audits {
     pub done: u64,
     /// Audits that are still owed.
     pub pending: u64,
+    /// Audits that hung or died on every try, although their runs had finished.
+    pub abandoned: u64,
 }
 
 /// One scenario's share of the sweep.
@@ -221,7 +223,8 @@ impl Tally {
             Status::Diverged
         } else if self.totals.fail > 0 || !self.unmet().is_empty() {
             Status::Failed
-        } else if self.totals.inconclusive > 0 || self.pending() > 0 || self.audits.pending > 0 {
+        } else if self.totals.inconclusive + self.pending() + self.audits.pending + self.audits.abandoned > 0
+        {
             Status::Inconclusive
         } else {
             Status::Passed

@@ -52,10 +52,13 @@ fn passes_are_not_green_until_every_run_and_audit_agrees() {
     tally.unfinished(1, "the worker was lost");
     assert_eq!(tally.status(), Status::Passed);
 
-    tally.audits(Audits { done: 0, pending: 1 });
+    tally.audits(Audits { pending: 1, ..Audits::default() });
     assert_eq!(tally.status(), Status::Inconclusive);
 
-    tally.audits(Audits { done: 1, pending: 0 });
+    tally.audits(Audits { abandoned: 1, ..Audits::default() });
+    assert_eq!(tally.status(), Status::Inconclusive);
+
+    tally.audits(Audits { done: 1, ..Audits::default() });
     tally.mismatch(1, "event 7 differs");
     assert_eq!(tally.status(), Status::Diverged);
 }

@@ -233,8 +233,14 @@ fn a_leak_that_the_seal_cannot_stop_is_caught_by_a_replay_or_an_audit() {
     assert!(matches!(failing.trace.end, End::Diverged(_)));
 
     let passing = runner.run(&canary("hardware-random", "native")).unwrap().trace;
-    let audited = if runner.withheld().is_empty() { runner.audit(&passing).unwrap() } else { Some(passing) };
-    assert!(matches!(audited.unwrap().end, End::Diverged(divergence) if divergence.at.is_some()));
+    let divergence = match passing.end {
+        End::Diverged(divergence) if !runner.withheld().is_empty() => *divergence,
+        _ => {
+            let dispute = runner.audit(&passing).unwrap().unwrap();
+            runner.pursue(&passing.run, dispute).unwrap().divergence
+        }
+    };
+    assert!(divergence.at.is_some());
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl<'a> Machine<'a> {
                 self.save(sweep, run, verdict, worker, trace)
             }
             Command::Unfinished { sweep, attempt } => self.list_unfinished(sweep, &attempt),
-            Command::Audit { sweep, audit } => self.audit(sweep, &audit),
+            Command::Audit { sweep, audit } => self.audit(sweep, audit),
             Command::Cancel(sweep) => self.cancel(sweep),
             Command::Delete(sweep) => self.delete(sweep),
             Command::Tidy { elapsed, keep_for, keep_sweeps } => self.tidy(elapsed, keep_for, keep_sweeps),

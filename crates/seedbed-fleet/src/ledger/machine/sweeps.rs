@@ -98,8 +98,8 @@ impl Machine<'_> {
             && sweep.state == SweepState::Open
         {
             let difference = format!("a second copy of the run ended as `{}`", second.outcome);
-            let finding = Finding::Mismatch { log_hash, difference };
-            self.audit(sweep.id, &Audit { run, worker, finding })?;
+            let finding = Finding::Mismatch { log_hash, difference, provisional: true };
+            self.audit(sweep.id, Audit { run, worker, finding })?;
         }
         Ok(Applied::Repeat)
     }
@@ -126,22 +126,30 @@ impl Machine<'_> {
         Ok(Applied::Listed { tries: row.tries })
     }
 
-    /// The first result stands, except that a mismatch replaces any other: it must never be hidden.
-    pub(super) fn audit(&mut self, id: SweepId, audit: &Audit) -> Result<Applied, ReadError> {
+    /// The first result stands, except that a mismatch replaces any other: it must never be hidden. A
+    /// provisional mismatch is closed by the next other result, and takes its description if it has one.
+    pub(super) fn audit(&mut self, id: SweepId, mut audit: Audit) -> Result<Applied, ReadError> {
         let (mut sweep, mut row) = self.view().run(id, audit.run)?;
         if row.cursor.is_none() {
             return Err(Refusal::NoVerdict(audit.run).into());
         }
         if let Some(earlier) = self.view().audit(id, audit.run)? {
-            if earlier.is_mismatch() || !audit.is_mismatch() {
-                return Ok(Applied::Repeat);
-            }
             *count_of(&earlier.finding, &mut sweep.totals) -= 1;
+            audit = match earlier.finding {
+                Finding::Mismatch { log_hash, difference, provisional: true } if !audit.is_provisional() => {
+                    let as_it_was = Finding::Mismatch { log_hash, difference, provisional: false };
+                    Audit { finding: if audit.is_mismatch() { audit.finding } else { as_it_was }, ..earlier }
+                }
+                Finding::Match | Finding::Abandoned { .. } if audit.is_mismatch() => audit,
+                _ => return Ok(Applied::Repeat),
+            };
         }
         require_open(&sweep)?;
         *count_of(&audit.finding, &mut sweep.totals) += 1;
-        sweep.totals.audits_pending -= u64::from(std::mem::take(&mut row.audit_pending));
-        self.changes.put(schema::audits(id).at(audit.run), audit);
+        sweep.totals.audits_pending -= u64::from(row.audit_pending);
+        row.audit_pending = audit.is_provisional();
+        sweep.totals.audits_pending += u64::from(row.audit_pending);
+        self.changes.put(schema::audits(id).at(audit.run), &audit);
         self.changes.put(schema::runs(id).at(audit.run), &row);
         self.update(sweep);
         Ok(Applied::New)

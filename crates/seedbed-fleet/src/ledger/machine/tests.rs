@@ -93,7 +93,11 @@ fn audit(run: u64, finding: Finding) -> Command {
 }
 
 fn mismatch() -> Finding {
-    Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "event 3".into() }
+    Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "event 3".into(), provisional: false }
+}
+
+fn dispute(provisional: bool) -> Finding {
+    Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "events 0 to 9".into(), provisional }
 }
 
 fn save_as_file(run: u64, trace: &[u8]) -> Command {
@@ -217,6 +221,22 @@ fn a_sweep_finishes_only_after_its_audits_and_a_mismatch_is_never_hidden() {
 }
 
 #[test]
+fn a_provisional_mismatch_counts_at_once_and_keeps_its_sweep_open_until_the_search_ends() {
+    let abandoned = Finding::Abandoned { reason: "died".into() };
+    for (end, kept) in
+        [(mismatch(), mismatch()), (Finding::Match, dispute(false)), (abandoned, dispute(false))]
+    {
+        let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 1);
+        ledger.apply_all([pass(0), audit(0, dispute(true)), audit(0, dispute(true))]);
+        assert_eq!((ledger.sweep().state, ledger.sweep().totals.audit_mismatches), (SweepState::Open, 1));
+
+        ledger.apply(audit(0, end)).unwrap();
+        assert_eq!((ledger.sweep().state, ledger.sweep().totals.audit_mismatches), (SweepState::Finished, 1));
+        assert_eq!(ledger.view().mismatches(SWEEP, 10).unwrap()[0].finding, kept);
+    }
+}
+
+#[test]
 fn the_share_of_audits_is_the_one_asked_for() {
     for (share, expected) in [(0, 0..=0), (50, 98..=102), (1000, 2000..=2000)] {
         let sweep = Memory::with_sweep(SweepSpec { audits_per_thousand: share, ..spec() }, 2000).sweep();
@@ -289,7 +309,7 @@ fn random_command(random: &mut fastrand::Rng) -> Command {
         10..30 => Command::upload(noise(variant, 10)).nth(random.usize(0..2)).unwrap(),
         30..40 => save_as_file(run, &noise(variant, 10)),
         40..80 => unfinished(run, variant, random.bool()),
-        80..120 => audit(run, if variant == 0 { mismatch() } else { Finding::Match }),
+        80..120 => audit(run, if variant == 0 { dispute(random.bool()) } else { Finding::Match }),
         _ => save(SWEEP, run, outcome, noise(variant, 20)),
     }
 }

@@ -151,11 +151,17 @@ async fn speak(
     let (ready, mut messages) = mpsc::unbounded_channel();
     let prepare = async move {
         while let Some(next) = outgoing.recv().await {
-            let message = match next {
-                Outgoing::Message(message) => message,
-                Outgoing::Leases(leases) => ToWorker::Leases(fill_in(term, leases).await),
+            let messages = match next {
+                Outgoing::Message(message) => vec![message],
+                // An audit carries its trace, and several artifacts together may be too large for a message.
+                Outgoing::Leases(leases) => (fill_in(term, leases).await)
+                    .split_inclusive(|lease| lease.audited.is_some())
+                    .map(|leases| ToWorker::Leases(leases.to_vec()))
+                    .collect(),
             };
-            let _the_session_may_be_ending = ready.send(message);
+            for message in messages {
+                let _the_session_may_be_ending = ready.send(message);
+            }
         }
         Ok(())
     };

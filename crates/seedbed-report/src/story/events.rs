@@ -63,6 +63,8 @@ pub(super) fn tell(artifact: &Artifact) -> String {
 fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<usize> {
     let chain: HashSet<_> = std::iter::successors(entries.len().checked_sub(1), |&at| links[at]).collect();
     let chatter = chatter::mark(entries, links, &failure.nodes);
+    let actors: HashSet<_> = chain.iter().filter_map(|&at| entries[at].node).collect();
+    let idle = idle_timers(entries, links);
     // Where shrinking left many decisions, most have nothing to do with the failure.
     let few_decisions = entries.iter().filter(|entry| entry.decided).count() <= LINES_MAX / 2;
     let weigh = |at: usize| match &entries[at].what {
@@ -76,6 +78,11 @@ fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<
         }
         What::Boot(_) if entries[at].boot <= 1 => None,
         _ if chain.contains(&at) => Some(Weight::Plot),
+        _ if idle.contains(&at) => None,
+        // One end of a race is on the chain of causes. What began the other is often asked of the same node.
+        What::Command(_) if entries[at].node.is_some_and(|node| actors.contains(&node)) => {
+            Some(Weight::Setting)
+        }
         _ if !concerns(failure, &entries[at]) => None,
         What::Synced => None,
         What::Event(_) if links[at].is_some_and(|activation| !concerns(failure, &entries[activation])) => {
@@ -89,6 +96,15 @@ fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<
     let mut shown: Vec<_> = weighed.into_iter().take(LINES_MAX).map(|(_, at)| at).collect();
     shown.sort_unstable();
     shown
+}
+
+/// The timers that did nothing but set the next, as a node's tick does while a deadline runs out.
+fn idle_timers(entries: &[Entry], links: &[Option<usize>]) -> HashSet<usize> {
+    let is_timer = |at: usize| matches!(entries[at].what, What::Timer(..));
+    let causes_of = |timers: bool| -> HashSet<_> {
+        (0..entries.len()).filter(|&at| is_timer(at) == timers).filter_map(|at| links[at]).collect()
+    };
+    causes_of(true).difference(&causes_of(false)).copied().filter(|&at| is_timer(at)).collect()
 }
 
 /// Whether an entry stays among the nodes that the failure names. A lone node keeps all its traffic.

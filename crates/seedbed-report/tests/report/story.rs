@@ -1,4 +1,5 @@
 use crate::fixture::*;
+use seedbed_format::log::What;
 use seedbed_format::{End, Location};
 use seedbed_report::{shell_word, story};
 use std::path::Path;
@@ -54,4 +55,33 @@ fn a_shell_reads_a_quoted_word_back_unchanged() {
     let printed =
         Command::new("sh").arg("-c").arg(format!("printf %s {}", shell_word(word))).output().unwrap();
     assert_eq!(printed.stdout, word.as_bytes());
+}
+
+/// The story of `log`, as a failure that names only Ada.
+fn story_of(log: Log) -> String {
+    let End::Failed(mut artifact) = failed("whole", 0) else { unreachable!() };
+    (artifact.last_events, artifact.shrunk.failure.nodes) = (log.entries, vec![ADA]);
+    story(&trace("replies", 0, End::Failed(artifact)), None)
+}
+
+#[test]
+fn a_tick_that_only_sets_the_next_is_told_once() {
+    let mut log = Log::default();
+    (0..10).for_each(|_| _ = log.add(ADA, What::Timer(7, None)));
+    log.at(1).add(None, What::CheckFailed("whole".into()));
+    assert_eq!(story_of(log).matches("timer 7").count(), 1);
+}
+
+#[test]
+fn both_commands_of_a_race_are_told_though_only_one_caused_the_failure() {
+    let mut log = Log::default();
+    let [first, second] = ["Set(1)", "Set(2)"].map(|command| {
+        log.at(0).add(BOB, What::Command(command.into()));
+        log.send(BOB, ADA, label("Update"))
+    });
+    log.at(1).then(second, What::Deliver);
+    log.at(2).then(first, What::Deliver);
+    log.add(None, What::CheckFailed("whole".into()));
+    let text = story_of(log);
+    assert!(text.contains("asked: Set(1)") && text.contains("asked: Set(2)"), "{text}");
 }

@@ -22,6 +22,10 @@ use super::release::talk_target;
 /// The wait before a node whose lookup found nobody tries again to join. The crate leaves joining to its application.
 const JOIN_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Joining ends once this many of the closest nodes have answered. Waiting for 16, as other lookups do, costs 500
+/// nodes more than a run's time limit in signature checks.
+const JOIN_PEERS: usize = 4;
+
 /// A running `Discv5` service. Start it as `Tokio<Sigp>`.
 #[derive(Clone)]
 pub struct Sigp {
@@ -115,11 +119,16 @@ impl Sigp {
         });
     }
 
-    /// Returns whether it found anyone.
+    /// Returns whether it found anyone. One without a ticket is the node joining.
     async fn look_up(self, ticket: Option<Ticket>, target: PeerId) -> bool {
         let lookup = LookupId(self.next_call());
         self.link.emit(&Event::LookupStarted { lookup, ticket, target: target.tag() });
-        let found = self.service.find_node(NodeId::new(&target.0)).await.unwrap_or_default();
+        let target = NodeId::new(&target.0);
+        let found = match ticket {
+            Some(_) => self.service.find_node(target).await,
+            None => self.service.find_node_predicate(target, Box::new(|_| true), JOIN_PEERS).await,
+        };
+        let found = found.unwrap_or_default();
         self.link.emit(&Event::LookupEnded { lookup, found: tags(&found) });
         !found.is_empty()
     }

@@ -23,7 +23,7 @@ const CROWD: Network = Network {
     nodes: 500,
     duration: secs(40),
     calm: 50,
-    lookup_interval: secs(150),
+    lookup_interval: secs(60),
     request_interval: Duration::ZERO,
     update_interval: Duration::ZERO,
     churn: 0,

@@ -2,10 +2,11 @@
 
 use crate::log::Filter;
 use crate::schedule::{Decision, Step};
-use crate::{Digest, NodeId, Run, Schedule, VirtualTime};
+use crate::{Digest, EventId, Label, NodeId, Run, Schedule, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
+use std::time::Duration;
 
 /// One execution of a run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,52 @@ pub enum Choices {
         /// Varies the strategy's choices while the nodes stay the same.
         salt: u64,
     },
+    /// A schedule whose decisions about datagrams may pass to others like them.
+    Sketched(Sketch),
+}
+
+impl Choices {
+    /// The schedule that they follow, closely or loosely.
+    pub fn schedule(&self) -> Option<&Schedule> {
+        match self {
+            Self::Recorded(schedule) | Self::Sketched(Sketch { schedule, .. }) => Some(schedule),
+            Self::Strategy | Self::Search { .. } => None,
+        }
+    }
+}
+
+/// A schedule for the shrinker to try when ids will not survive its changes.
+///
+/// A datagram whose id is unknown takes the place of the one in `sends` that has its link, kind and
+/// part and was sent nearest in time. The attempt reports the decisions under their new ids, as an
+/// ordinary schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sketch {
+    /// The decisions.
+    pub schedule: Schedule,
+    /// The datagrams that are expected, whether or not there are decisions about them.
+    pub sends: Vec<Sending>,
+    /// How much earlier or later than expected a datagram may be sent.
+    pub slack: Duration,
+    /// Whether one that is early or late keeps the time of arrival, as opposed to the latency.
+    pub keep_arrivals: bool,
+    /// Whether unexpected datagrams are dropped.
+    pub drop_others: bool,
+}
+
+/// How a datagram can be recognised without its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sending {
+    /// The id that it had.
+    pub id: EventId,
+    /// Its sender.
+    pub from: NodeId,
+    /// Its receiver.
+    pub to: NodeId,
+    /// The sender's description.
+    pub label: Label,
+    /// When it left.
+    pub at: VirtualTime,
 }
 
 /// How an attempt ended. It is the same for every execution of the same attempt and build.
@@ -162,6 +209,8 @@ pub struct Coverage {
 pub struct Survey {
     /// Prompts that would cause what these nodes were led to do.
     pub stand_ins: Vec<Step>,
+    /// The datagrams between them, in order.
+    pub sends: Vec<Sending>,
     /// For each datagram between them that kept its base latency, that latency as a decision.
     pub latencies: Vec<Decision>,
     /// The decisions that concern them, with plain times and latencies in place of the events that

@@ -4,9 +4,9 @@ use crate::dice::{Branch, follow};
 use crate::fact::{Deed, Fact, NOBODY};
 use crate::world::World;
 use crate::{Datagram, StandIn};
-use rustc_hash::FxHashMap;
-use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{EventId, NodeId, Survey, VirtualTime};
+use rustc_hash::{FxHashMap, FxHashSet};
+use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Prompt, Step, Trigger};
+use seedbed_format::{EventId, NodeId, Sending, Survey, VirtualTime};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,9 +36,10 @@ impl Surveyor {
         match fact.deed {
             Deed::Send(slot) => {
                 let flight = world.network.flight(slot);
-                if let (Some(to), Some(arrival)) = (flight.datagram.to, flight.base_arrival)
-                    && self.covers(to)
-                {
+                let Some(to) = flight.datagram.to.filter(|&to| self.covers(to)) else { return };
+                let label = flight.datagram.label;
+                self.survey.sends.push(Sending { id: fact.id, from: fact.node, to, label, at: world.now });
+                if let Some(arrival) = flight.base_arrival {
                     let fate = Fate::Arrive(Arrival::After(arrival - world.now));
                     self.survey.latencies.push(Decision::Datagram { id: fact.id, from: fact.node, to, fate });
                 }
@@ -70,7 +71,8 @@ impl Surveyor {
     }
 
     /// The decision with a plain time or latency, if it concerns these nodes.
-    fn timed(&self, decision: &Decision) -> Option<Decision> {
+    /// `latest` is the time given to the step before.
+    fn timed(&self, decision: &Decision, latest: &mut VirtualTime) -> Option<Decision> {
         let mut decision = decision.clone();
         match &mut decision {
             Decision::Datagram { from, to, .. } if !self.covers(*from) || !self.covers(*to) => return None,
@@ -84,19 +86,42 @@ impl Surveyor {
             }
             Decision::Step(Step { when: Trigger::InPlaceOf { .. }, .. }) => {}
             Decision::Step(Step { id, when, .. }) => {
-                // A step that followed an event at once must still come after it.
-                let tie =
-                    Duration::from_nanos(matches!(when, Trigger::After { delay: Duration::ZERO, .. }).into());
-                *when = Trigger::At(*self.moments.get(id)? + tie);
+                let moment = *self.moments.get(id)?;
+                // Steps that followed an event at once must still come after it, and in their order.
+                *latest = match when {
+                    Trigger::After { delay: Duration::ZERO, .. } => {
+                        moment.max(*latest) + Duration::from_nanos(1)
+                    }
+                    _ => moment,
+                };
+                *when = Trigger::At(*latest);
             }
         }
         Some(decision)
     }
 
     pub fn finish(mut self, applied: &[Decision]) -> Survey {
-        self.survey.timed = applied.iter().filter_map(|decision| self.timed(decision)).collect();
+        let mut latest = VirtualTime::ZERO;
+        self.survey.timed = applied.iter().filter_map(|decision| self.timed(decision, &mut latest)).collect();
+        // A request that was prompted needs nothing to stand in for it.
+        let prompted: FxHashSet<_> = applied.iter().filter_map(request_of).collect();
+        let stand_ins = &mut self.survey.stand_ins;
+        stand_ins.retain(|step| match (step.when, &step.action) {
+            (Trigger::InPlaceOf { event, .. }, Action::Prompt(prompt)) => {
+                !prompted.contains(&(event, prompt.peer))
+            }
+            _ => true,
+        });
         self.survey.contacts = self.last_heard.keys().copied().collect();
         self.survey.contacts.sort_by_key(|node| Reverse(self.last_heard[node]));
         self.survey
     }
+}
+
+/// The id that a prompt gives its effects, and its peer.
+fn request_of(decision: &Decision) -> Option<(EventId, Option<NodeId>)> {
+    let Decision::Step(Step { id, when, action: Action::Prompt(Prompt { peer, .. }) }) = decision else {
+        return None;
+    };
+    Some((if let Trigger::InPlaceOf { event, .. } = when { *event } else { *id }, *peer))
 }

@@ -1,8 +1,9 @@
 //! Removing decisions, and making those that remain plainer and earlier.
 
 use super::deletion;
+use super::draft::time_of;
 use super::trial::{Case, Trials};
-use seedbed_format::schedule::{Action, Decision, Step, Trigger};
+use seedbed_format::schedule::{Action, Decision, Step};
 use seedbed_format::{Schedule, VirtualTime};
 use std::time::Duration;
 
@@ -17,20 +18,6 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
             schedule
         },
     )
-}
-
-/// Replaces each wait for an event by its plain time. Decisions that served only to bring those
-/// events about can then go. Returns the case as it was unless that makes it smaller.
-pub(super) fn untie<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
-    let decisions = trials.survey(&case, &case.present())?.timed;
-    if decisions == case.schedule.decisions {
-        return Ok(case);
-    }
-    let Some(untied) = trials.replay(&case, Schedule { decisions, ..case.schedule.clone() })? else {
-        return Ok(case);
-    };
-    let untied = super::nodes::delete(trials, untied).and_then(|untied| delete(trials, untied))?;
-    Ok(if untied.size() < case.size() { untied } else { case })
 }
 
 /// Drops the wipes and moves that a failure does not need, then the idle time before its steps.
@@ -66,8 +53,5 @@ fn first_time(schedule: &mut Schedule) -> Option<VirtualTime> {
 }
 
 fn times(schedule: &mut Schedule) -> impl Iterator<Item = &mut VirtualTime> {
-    schedule.decisions.iter_mut().filter_map(|decision| match decision {
-        Decision::Step(Step { when: Trigger::At(at) | Trigger::InPlaceOf { at, .. }, .. }) => Some(at),
-        _ => None,
-    })
+    schedule.decisions.iter_mut().filter_map(time_of)
 }

@@ -6,9 +6,12 @@
 
 mod decisions;
 mod deletion;
+mod draft;
+mod extraction;
 mod latency;
 mod nodes;
 mod trial;
+mod wander;
 
 use seedbed_format::{Attempt, Ending, Run, Schedule};
 use trial::{Case, Trials};
@@ -28,35 +31,41 @@ pub(crate) fn shrink<E>(
 ) -> Result<Schedule, E> {
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
-    let mut best = nodes::narrow(trials, original).and_then(|case| polish(trials, case))?;
+    let rng = &mut fastrand::Rng::with_seed(run.seed);
+    trials.dbg("orig", &original);
+    let mut best = nodes::narrow(trials, original).and_then(|case| polish(trials, case, rng))?;
     let mut search = nodes::Search::default();
-    let floor = trials.events.saturating_sub(SECOND_OPINION_EVENTS);
+    let floor = trials.events.saturating_sub(knob("SO", SECOND_OPINION_EVENTS));
     while !is_readable(&best) {
         let events = trials.events.saturating_sub(floor);
         let Some(another) = search.next(trials, &best, events)? else { break };
-        let another = polish(trials, another)?;
-        if another.is_simpler_than(&best) {
+        let another = polish(trials, another, rng)?;
+        if another.weight() < best.weight() {
             best = another;
         }
     }
+    trials.dbg("end", &best);
     Ok(best.schedule)
 }
+
+fn knob(name: &str, default: u64) -> u64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
 
 fn is_readable(case: &Case) -> bool {
     (case.nodes <= READABLE_NODES || case.removable.is_empty())
         && case.schedule.decisions.len() <= READABLE_DECISIONS
 }
 
-fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
-    loop {
-        let before = case.size();
-        case = nodes::delete(trials, case)?;
-        case = decisions::delete(trials, case)?;
-        case = decisions::untie(trials, case)?;
-        case = latency::make_constant(trials, case)?;
-        if case.size() == before {
-            break;
-        }
-    }
+fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut fastrand::Rng) -> Result<Case, E> {
+    trials.dbg("narrowed", &case);
+    case = nodes::delete(trials, case)?;
+    case = decisions::delete(trials, case)?;
+    trials.dbg("deleted", &case);
+    case = latency::make_constant(trials, case)?;
+    trials.dbg("constant", &case);
+    let patience = |case: &Case| case.schedule.decisions.len().min(16).pow(2) as u64 * knob("PAT", 2000);
+    case = wander::wander(trials, case, rng, patience)?;
+    trials.dbg("wandered", &case);
+    case = nodes::delete(trials, case)?;
+    case = decisions::delete(trials, case)?;
     decisions::simplify(trials, case)
 }

@@ -6,18 +6,15 @@
 //! failure again, which is cheap because they are few.
 
 use super::deletion;
+use super::extraction::extract;
 use super::trial::{Case, Trials};
-use seedbed_format::schedule::{Action, Decision, Prompt, Step, Trigger};
-use seedbed_format::{NodeId, Schedule, Survey};
-use std::time::Duration;
+use seedbed_format::schedule::{Action, Decision};
+use seedbed_format::{NodeId, Schedule};
 
 /// With this few removable nodes, deletion is as quick as anything.
 const FEW: usize = 4;
 /// How many of the failing nodes' latest contacts are kept with them, in successive tries.
 const CONTACTS: [usize; 4] = [1, 3, 8, 24];
-/// How far before the failure a conversation is taken from, in successive tries.
-const LOOKBACKS: [Duration; 4] =
-    [Duration::MAX, Duration::from_secs(12), Duration::from_secs(5), Duration::from_secs(2)];
 
 /// Gets from a large network to a small one in a few attempts, or returns the case as it is.
 pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
@@ -25,18 +22,20 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
         return Ok(case);
     }
     let suspects = [&case.fixed[..], &case.failure.nodes].concat();
-    let alone = keeping(&case, &suspects);
-    if trials.improve(&mut case, alone)? {
-        return Ok(case);
-    }
     let survey = trials.survey(&case, &suspects)?;
     if let Some(small) = extract(trials, &case, &suspects, &survey)? {
         return Ok(small);
+    }
+    trials.dbg("noextract", &case);
+    let alone = keeping(&case, &suspects);
+    if trials.improve(&mut case, alone)? {
+        return Ok(case);
     }
     let mut search = Search::default();
     if let Some(small) = search.next(trials, &case, case.events.max(50_000))? {
         return Ok(small);
     }
+    trials.dbg("nosearch", &case);
     let with_contacts =
         |count: usize| [&suspects[..], &survey.contacts[..count.min(survey.contacts.len())]].concat();
     let wider = trials.survey(&case, &with_contacts(CONTACTS[CONTACTS.len() - 1]))?;
@@ -45,6 +44,7 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
             return Ok(small);
         }
     }
+    trials.dbg("nowider", &case);
     let share = trials.events / 2;
     Ok(search.next(trials, &case, share)?.unwrap_or(case))
 }
@@ -60,49 +60,6 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
             keeping(case, &kept)
         },
     )
-}
-
-/// Tries the kept nodes alone, with stand-ins for what the others led them to do.
-fn extract<E>(
-    trials: &mut Trials<'_, E>,
-    case: &Case,
-    kept: &[NodeId],
-    survey: &Survey,
-) -> Result<Option<Case>, E> {
-    let mut whole = keeping(case, kept);
-    let absent = whole.absent.clone();
-    // The events that its decisions waited for may have come from the others.
-    whole.decisions =
-        survey.timed.iter().filter_map(|decision| confined(decision.clone(), &absent)).collect();
-    // Among few nodes, a lookup would send them requests that it never did among many.
-    let mut direct = whole.clone();
-    direct.decisions.retain(|decision| {
-        !matches!(decision, Decision::Step(Step { action: Action::Prompt(Prompt { peer: None, .. }), .. }))
-    });
-    for schedule in [&mut whole, &mut direct] {
-        let stand_ins = survey.stand_ins.iter().cloned().map(Decision::Step);
-        schedule.decisions.extend(stand_ins.filter_map(|stand_in| confined(stand_in, &absent)));
-    }
-    let mut tried = Vec::new();
-    for lookback in LOOKBACKS {
-        for schedule in [&whole, &direct] {
-            let mut schedule = schedule.clone();
-            schedule.decisions.retain(|decision| match decision {
-                Decision::Step(Step { when: Trigger::At(at) | Trigger::InPlaceOf { at, .. }, .. }) => {
-                    case.time - *at <= lookback
-                }
-                _ => true,
-            });
-            if tried.contains(&schedule) {
-                continue;
-            }
-            tried.push(schedule.clone());
-            if let Some(small) = trials.replay(case, schedule)? {
-                return Ok(Some(small));
-            }
-        }
-    }
-    Ok(None)
 }
 
 /// Looks for the same failure among the failing nodes and up to three others.
@@ -140,7 +97,7 @@ impl Search {
     }
 }
 
-fn absent_but(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {
+pub(super) fn absent_but(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {
     let removed = case.removable.iter().filter(|node| !kept.contains(node));
     let mut absent: Vec<_> = case.schedule.absent.iter().chain(removed).copied().collect();
     absent.sort_unstable();
@@ -156,7 +113,7 @@ fn keeping(case: &Case, kept: &[NodeId]) -> Schedule {
 }
 
 /// What is left of a decision once these nodes are gone.
-fn confined(mut decision: Decision, absent: &[NodeId]) -> Option<Decision> {
+pub(super) fn confined(mut decision: Decision, absent: &[NodeId]) -> Option<Decision> {
     let present = |node: &NodeId| absent.binary_search(node).is_err();
     let applies = match &mut decision {
         Decision::Datagram { from, to, .. } => present(from) && present(to),

@@ -1,7 +1,7 @@
 //! Trying candidates within the budget.
 
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Ending, Failure, NodeId, Run, Schedule, Strategy, Survey, VirtualTime,
+    Attempt, Choices, Conclusion, Ending, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey, VirtualTime,
 };
 use std::time::Duration;
 
@@ -44,14 +44,9 @@ impl Case {
         })
     }
 
-    pub fn size(&self) -> (usize, bool, usize) {
-        (self.removable.len(), self.schedule.latency.is_none(), self.schedule.decisions.len())
-    }
-
-    /// Compares unrelated cases. A node is about as much to read as four decisions.
-    pub fn is_simpler_than(&self, other: &Self) -> bool {
-        let weight = |case: &Self| 4 * case.nodes as usize + case.schedule.decisions.len();
-        weight(self) < weight(other)
+    /// How much there is to read. A node is about as much as four decisions.
+    pub fn weight(&self) -> usize {
+        4 * self.nodes as usize + self.schedule.decisions.len()
     }
 
     /// The participants, the removable ones last.
@@ -63,6 +58,7 @@ impl Case {
 pub(super) struct Trials<'a, E> {
     run: &'a Run,
     wanted: Failure,
+    t0: std::time::Instant,
     /// What is left of the budget.
     pub events: u64,
     attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
@@ -76,16 +72,26 @@ impl<'a, E> Trials<'a, E> {
         attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
     ) -> Self {
         let events = budget.saturating_add(ORIGINAL_REPLAYS * original.events);
-        Self { run, wanted: original.failure.clone(), events, attempt }
+        Self { t0: std::time::Instant::now(), run, wanted: original.failure.clone(), events, attempt }
     }
 
+    pub fn dbg(&self, what: &str, case: &Case) { if std::env::var_os("SD").is_some() { eprintln!("  {what} n={} d={} t={} ev={} left={}k {:?}", case.nodes, case.schedule.decisions.len(), case.time, case.events, self.events/1000, self.t0.elapsed()); } } //DBG
     pub fn is_spent(&self) -> bool {
         self.events == 0
     }
 
     /// The case that `schedule`, a variation of `parent`'s, gives if it fails in the same way.
     pub fn replay(&mut self, parent: &Case, schedule: Schedule) -> Result<Option<Case>, E> {
-        let mut attempt = Attempt::new(self.run.clone(), Choices::Recorded(schedule));
+        self.vary(parent, Choices::Recorded(schedule))
+    }
+
+    /// Likewise for a sketch.
+    pub fn follow(&mut self, parent: &Case, sketch: Sketch) -> Result<Option<Case>, E> {
+        self.vary(parent, Choices::Sketched(sketch))
+    }
+
+    fn vary(&mut self, parent: &Case, choices: Choices) -> Result<Option<Case>, E> {
+        let mut attempt = Attempt::new(self.run.clone(), choices);
         attempt.give_up_at = parent.time + SLACK;
         self.judge(&attempt)
     }
@@ -122,7 +128,7 @@ impl<'a, E> Trials<'a, E> {
         let cost = ending.as_ref().map_or(self.events / 2 + 1_000_000, |ending| ending.events);
         // A schedule must be sent and loaded, however soon the attempt ends.
         let decisions =
-            if let Choices::Recorded(schedule) = &attempt.choices { schedule.decisions.len() } else { 0 };
+attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
         self.events = self.events.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / 4);
         Ok(ending)
     }

@@ -21,7 +21,9 @@ use crate::survey::Surveyor;
 use crate::world::{Origin, World};
 use crate::{Dice, Launch, View, strategy};
 use seedbed_format::schedule::{Decision, Trigger};
-use seedbed_format::{Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, VirtualTime};
+use seedbed_format::{
+    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Sketch, VirtualTime,
+};
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
 use std::str::FromStr;
@@ -80,11 +82,14 @@ impl<L: Launch> Sim<L> {
             actions: 0,
             declarations: 0,
         };
-        if let Choices::Recorded(schedule) | Choices::Search { network: schedule, .. } = &attempt.choices {
+        if let Choices::Recorded(schedule)
+        | Choices::Sketched(Sketch { schedule, .. })
+        | Choices::Search { network: schedule, .. } = &attempt.choices
+        {
             sim.absent.clone_from(&schedule.absent);
             sim.world.network.constant_latency = schedule.latency;
         }
-        if let Choices::Recorded(schedule) = &attempt.choices {
+        if let Some(schedule) = attempt.choices.schedule() {
             sim.load(&schedule.decisions);
         }
         for (name, value) in &run.parameters {

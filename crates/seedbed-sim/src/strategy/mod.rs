@@ -8,6 +8,7 @@ mod holds;
 mod pct;
 mod random;
 mod recorded;
+mod sketched;
 
 use crate::Dice;
 use crate::world::{Flight, Handled, World};
@@ -46,6 +47,7 @@ pub(crate) fn of(run: &Run, choices: &Choices) -> Box<dyn Strategy> {
     let dice = Dice::new(run.seed, "strategy");
     let dice = match choices {
         Choices::Recorded(schedule) => return Box::new(recorded::Recorded::new(schedule)),
+        Choices::Sketched(sketch) => return Box::new(sketched::Sketched::new(sketch)),
         Choices::Strategy => dice,
         Choices::Search { salt, .. } => dice.fork(*salt),
     };

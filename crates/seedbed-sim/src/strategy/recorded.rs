@@ -18,10 +18,15 @@ impl Recorded {
         }
         Self(fates)
     }
+
+    /// The fates of a datagram, which are given out once.
+    pub fn take(&mut self, id: EventId) -> impl Iterator<Item = Fate> + use<> {
+        self.0.remove(&id).into_iter().flatten()
+    }
 }
 
 impl Strategy for Recorded {
     fn on_send(&mut self, _: &World, flight: &Flight, _: EventId, moves: &mut Vec<Move>) {
-        moves.extend(self.0.remove(&flight.id).into_iter().flatten().map(Move::Fate));
+        moves.extend(self.take(flight.id).map(Move::Fate));
     }
 }

@@ -1,0 +1,81 @@
+//! A conversation as a list of timed decisions, which can be cut and retimed without regard to ids.
+
+use super::nodes::{absent_but, confined};
+use super::trial::Case;
+use seedbed_format::schedule::{Decision, Step, Trigger};
+use seedbed_format::{NodeId, Schedule, Sending, Sketch, Survey, VirtualTime};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+#[derive(Clone)]
+pub(super) struct Draft {
+    /// In order of time: that of a step, or of a datagram's send.
+    pub decisions: Vec<(VirtualTime, Decision)>,
+    pub sends: Vec<Sending>,
+    pub latency: Option<Duration>,
+    absent: Vec<NodeId>,
+}
+
+impl Draft {
+    /// The surveyed decisions of a case, and `more`.
+    pub fn new(case: &Case, survey: &Survey, more: impl IntoIterator<Item = Decision>) -> Self {
+        let sent: BTreeMap<_, _> = survey.sends.iter().map(|send| (send.id, send.at)).collect();
+        let dated = |mut decision| {
+            let at = match &mut decision {
+                Decision::Datagram { id, .. } => *sent.get(id)?,
+                step => *time_of(step)?,
+            };
+            Some((at, decision))
+        };
+        let mut decisions: Vec<_> = survey.timed.iter().cloned().chain(more).filter_map(dated).collect();
+        decisions.sort_by_key(|(at, _)| *at);
+        let Schedule { latency, absent, .. } = &case.schedule;
+        Self { decisions, sends: survey.sends.clone(), latency: *latency, absent: absent.clone() }
+    }
+
+    /// Leaves out every other background node of the case.
+    pub fn keep(&mut self, case: &Case, kept: &[NodeId]) {
+        self.absent = absent_but(case, kept);
+        let decisions = std::mem::take(&mut self.decisions).into_iter();
+        self.decisions = decisions.filter_map(|(at, each)| Some((at, confined(each, &self.absent)?))).collect();
+        self.sends.retain(|send| [send.from, send.to].iter().all(|node| self.absent.binary_search(node).is_err()));
+    }
+
+    /// Forgets everything before `start`.
+    pub fn begin_at(&mut self, start: VirtualTime) {
+        self.decisions.retain(|(at, _)| *at >= start);
+        self.sends.retain(|send| send.at >= start);
+    }
+
+    /// Makes everything from `start` on happen earlier.
+    pub fn hasten(&mut self, start: VirtualTime, by: Duration) {
+        for (at, decision) in self.decisions.iter_mut().filter(|(at, _)| *at >= start) {
+            move_to(*at - by, at, decision);
+        }
+        for send in self.sends.iter_mut().filter(|send| send.at >= start) {
+            send.at = send.at - by;
+        }
+    }
+
+    pub fn sketch(self, slack: Duration) -> Sketch {
+        let decisions = self.decisions.into_iter().map(|(_, decision)| decision).collect();
+        let schedule = Schedule { latency: self.latency, absent: self.absent, decisions };
+        Sketch { schedule, sends: self.sends, slack, keep_arrivals: true, drop_others: false }
+    }
+}
+
+/// Changes the time of one of a draft's decisions.
+pub(super) fn move_to(time: VirtualTime, at: &mut VirtualTime, decision: &mut Decision) {
+    *at = time;
+    if let Some(at) = time_of(decision) {
+        *at = time;
+    }
+}
+
+/// The time of a step that has one.
+pub(super) fn time_of(decision: &mut Decision) -> Option<&mut VirtualTime> {
+    match decision {
+        Decision::Step(Step { when: Trigger::At(at) | Trigger::InPlaceOf { at, .. }, .. }) => Some(at),
+        _ => None,
+    }
+}

@@ -1,0 +1,69 @@
+//! Taking the end of a conversation out of the history and the network that led to it.
+//!
+//! Plain deletion stalls once behaviour depends on routing tables: without the others, the nodes
+//! that failed never talk. So prompts stand in for whatever led them to, and every datagram between
+//! them is asked to arrive when it did.
+
+use super::draft::Draft;
+use super::trial::{Case, Trials};
+use seedbed_format::schedule::{Action, Decision, Prompt, Step};
+use seedbed_format::{NodeId, Sketch, Survey};
+use std::time::Duration;
+
+/// How far before the failure the first try begins. Each further one begins half as far back again.
+const LOOKBACK_MIN: Duration = Duration::from_millis(300);
+/// How far from its old time a datagram is still recognised.
+const SLACK: Duration = Duration::from_millis(150);
+
+/// The shortest end of the kept nodes' conversation that fails without the other nodes.
+pub(super) fn extract<E>(
+    trials: &mut Trials<'_, E>,
+    case: &Case,
+    kept: &[NodeId],
+    survey: &Survey,
+) -> Result<Option<Case>, E> {
+    let stand_ins = survey.stand_ins.iter().cloned().map(Decision::Step);
+    let latencies = survey.latencies.iter().filter(|_| case.schedule.latency.is_none()).cloned();
+    let mut whole = Draft::new(case, survey, stand_ins.chain(latencies));
+    whole.keep(case, kept);
+    // Among few nodes, a lookup would send them requests that it never did among many.
+    let mut direct = whole.clone();
+    direct.decisions.retain(|(_, decision)| prompt_of(decision).is_none_or(|prompt| prompt.peer.is_some()));
+    direct.decisions.extend(Draft::new(case, &Survey::default(), survey.stand_ins.iter().cloned().map(Decision::Step)).decisions.into_iter().filter(|(_, d)| prompt_of(d).is_some_and(|p| p.peer.is_none() && kept.contains(&p.node))));
+
+    let (mut lookback, mut tried) = (LOOKBACK_MIN, 0);
+    while tried < whole.decisions.len() && !trials.is_spent() {
+        let start = case.time - lookback;
+        lookback += lookback / 2;
+        let earlier = whole.decisions.partition_point(|(at, _)| *at < start);
+        if whole.decisions.len() - earlier == tried {
+            continue;
+        }
+        tried = whole.decisions.len() - earlier;
+        // One request from before gives the pair the session that they had.
+        let greets = |decision| prompt_of(decision).is_some_and(|prompt| prompt.peer.is_some());
+        let greeting = whole.decisions[..earlier].iter().rfind(|(at, each)| *at + SLACK < start && greets(each));
+        let mut sketches: Vec<Sketch> = Vec::new();
+        for (draft, drop_others) in [(&whole, false), (&direct, false), (&direct, true)] {
+            for greeting in [None, greeting] {
+                let mut draft = draft.clone();
+                draft.begin_at(start);
+                draft.decisions.extend(greeting.cloned());
+                let sketch = Sketch { drop_others: drop_others && greeting.is_none(), ..draft.sketch(SLACK) };
+                if !sketches.contains(&sketch) {
+                    sketches.push(sketch);
+                }
+            }
+        }
+        for sketch in sketches {
+            if let Some(small) = trials.follow(case, sketch)? {
+                return Ok(Some(small));
+            }
+        }
+    }
+    Ok(None)
+}
+
+pub(super) fn prompt_of(decision: &Decision) -> Option<&Prompt> {
+    if let Decision::Step(Step { action: Action::Prompt(prompt), .. }) = decision { Some(prompt) } else { None }
+}

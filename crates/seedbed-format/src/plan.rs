@@ -39,6 +39,20 @@ impl Series {
             seed,
         }
     }
+
+    /// The runs that draw the least and the greatest value of each range, among the first 100,000 seeds.
+    /// If a scenario rejects any run's values, it most likely rejects one of these.
+    pub fn extremes(&self) -> impl Iterator<Item = Run> {
+        const SEEDS_MAX: u64 = 100_000;
+        let count = self.seeds.count().map_or(SEEDS_MAX, |count| count.min(SEEDS_MAX));
+        let seeds = self.settings.iter().filter_map(move |(name, setting)| {
+            let Setting::Drawn { spread, .. } = *setting else { return None };
+            let seeds = (0..count).map(|offset| self.seeds.first() + offset);
+            let draws: Vec<_> = seeds.map(|seed| (crate::setting::draw(name, seed, spread), seed)).collect();
+            Some([draws.iter().min()?.1, draws.iter().max()?.1])
+        });
+        seeds.flatten().map(|seed| self.run(seed))
+    }
 }
 
 /// A plan would have more than [`Plan::RUNS_MAX`] runs.

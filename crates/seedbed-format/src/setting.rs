@@ -102,17 +102,21 @@ impl Setting {
         match self {
             Self::Fixed(text) => text.clone(),
             Self::Drawn { least, spread, unit } => {
-                let hash = blake3::Hasher::new_derive_key("seedbed 1 parameter draw")
-                    .update(&seed.to_le_bytes())
-                    .update(name.as_bytes())
-                    .finalize();
-                let (bits, _) = hash.as_bytes().split_first_chunk().expect("a hash has 32 bytes");
-                // Reducing 128 bits to at most 64 leaves a bias below 2^-64.
-                let offset = u128::from_le_bytes(*bits) % (u128::from(*spread) + 1);
-                format!("{}{unit}", u128::from(*least) + offset)
+                format!("{}{unit}", u128::from(*least) + draw(name, seed, *spread))
             }
         }
     }
+}
+
+/// How far above its least value the parameter `name` lies in the run with this seed.
+pub(crate) fn draw(name: &str, seed: u64, spread: u64) -> u128 {
+    let hash = blake3::Hasher::new_derive_key("seedbed 1 parameter draw")
+        .update(&seed.to_le_bytes())
+        .update(name.as_bytes())
+        .finalize();
+    let (bits, _) = hash.as_bytes().split_first_chunk().expect("a hash has 32 bytes");
+    // Reducing 128 bits to at most 64 leaves a bias below 2^-64.
+    u128::from_le_bytes(*bits) % (u128::from(spread) + 1)
 }
 
 /// Reads a range of whole numbers (`50..91`, `50..=90`) or of durations (`30s..2m`); other text is fixed.

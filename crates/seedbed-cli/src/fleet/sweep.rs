@@ -105,21 +105,31 @@ impl Args {
         }
     }
 
-    /// Only a scenario knows which values its parameters take, so this starts one run of each table and
-    /// gives it no virtual time. Otherwise a typing mistake would close every run as inconclusive.
+    /// Only a scenario knows which values its parameters take, so this starts each table's first run, and
+    /// those at the ends of its ranges, and gives them no virtual time. Otherwise a typing mistake would
+    /// close runs as inconclusive.
     fn check_values(&self, plan: &Plan, build: &Build) -> anyhow::Result<()> {
         let mut runner = Runner::start(
             build,
             LimitArgs { wall_limit: Some(CHECK_TIME), ..self.limits.clone() }.options(),
         )?;
         let started = Instant::now();
-        let with_values = plan.series().zip(1..).filter(|((_, series), _)| !series.settings.is_empty());
-        for ((_, series), table) in with_values.take_while(|_| started.elapsed() < CHECK_TIME) {
-            let attempt = Attempt::new(series.run(series.seeds.first()), Choices::Strategy);
+        let tables = || (1..).zip(plan.series()).map(|(table, (_, series))| (table, series));
+        let with_values = tables().filter(|(_, series)| !series.settings.is_empty());
+        let firsts = with_values.map(|(table, series)| (table, series.run(series.seeds.first())));
+        let extremes = tables().flat_map(|(table, series)| series.extremes().map(move |run| (table, run)));
+        for (table, run) in firsts.chain(extremes).take_while(|_| started.elapsed() < CHECK_TIME) {
+            let values: Vec<_> =
+                run.parameters.iter().map(|(name, value)| format!("{name}={value}")).collect();
+            let attempt = Attempt::new(run, Choices::Strategy);
             if let Err(error @ Error::Input(_)) =
                 runner.attempt(&Attempt { give_up_at: VirtualTime::default(), ..attempt }, drop)
             {
-                return Err(error).context(format!("{}, [[runs]] table {table}", self.suite.display()));
+                return Err(error).context(format!(
+                    "{}, [[runs]] table {table}, with {}",
+                    self.suite.display(),
+                    values.join(" ")
+                ));
             }
         }
         Ok(())

@@ -96,6 +96,14 @@ fn a_bad_value_is_refused_before_anything_is_submitted() {
 }
 
 #[test]
+fn a_range_that_reaches_a_bad_value_is_refused_before_anything_is_submitted() {
+    // Only the greatest value does not fit the scenario's 32 bits.
+    let runs = "scenario = 'duplicate'\nseeds = '0..2000'\nset = { size = '4294967200..=4294967296' }";
+    let said = sweep_locally(&Project::new(), runs, "").exits(2).says("table 1, with size=4294967296");
+    assert!(!said.stderr.contains("submitted"));
+}
+
+#[test]
 fn an_audit_catches_a_leak_that_every_run_passes_with() {
     let said = sweep_locally(
         &Project::new(),

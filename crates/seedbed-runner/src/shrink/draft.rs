@@ -37,8 +37,10 @@ impl Draft {
     pub fn keep(&mut self, case: &Case, kept: &[NodeId]) {
         self.absent = absent_but(case, kept);
         let decisions = std::mem::take(&mut self.decisions).into_iter();
-        self.decisions = decisions.filter_map(|(at, each)| Some((at, confined(each, &self.absent)?))).collect();
-        self.sends.retain(|send| [send.from, send.to].iter().all(|node| self.absent.binary_search(node).is_err()));
+        self.decisions =
+            decisions.filter_map(|(at, each)| Some((at, confined(each, &self.absent)?))).collect();
+        self.sends
+            .retain(|send| [send.from, send.to].iter().all(|node| self.absent.binary_search(node).is_err()));
     }
 
     /// Forgets everything before `start`.

@@ -29,7 +29,12 @@ pub(super) fn extract<E>(
     // Among few nodes, a lookup would send them requests that it never did among many.
     let mut direct = whole.clone();
     direct.decisions.retain(|(_, decision)| prompt_of(decision).is_none_or(|prompt| prompt.peer.is_some()));
-    direct.decisions.extend(Draft::new(case, &Survey::default(), survey.stand_ins.iter().cloned().map(Decision::Step)).decisions.into_iter().filter(|(_, d)| prompt_of(d).is_some_and(|p| p.peer.is_none() && kept.contains(&p.node))));
+    direct.decisions.extend(
+        Draft::new(case, &Survey::default(), survey.stand_ins.iter().cloned().map(Decision::Step))
+            .decisions
+            .into_iter()
+            .filter(|(_, d)| prompt_of(d).is_some_and(|p| p.peer.is_none() && kept.contains(&p.node))),
+    );
 
     let (mut lookback, mut tried) = (LOOKBACK_MIN, 0);
     while tried < whole.decisions.len() && !trials.is_spent() {
@@ -42,7 +47,8 @@ pub(super) fn extract<E>(
         tried = whole.decisions.len() - earlier;
         // One request from before gives the pair the session that they had.
         let greets = |decision| prompt_of(decision).is_some_and(|prompt| prompt.peer.is_some());
-        let greeting = whole.decisions[..earlier].iter().rfind(|(at, each)| *at + SLACK < start && greets(each));
+        let greeting =
+            whole.decisions[..earlier].iter().rfind(|(at, each)| *at + SLACK < start && greets(each));
         let mut sketches: Vec<Sketch> = Vec::new();
         for (draft, drop_others) in [(&whole, false), (&direct, false), (&direct, true)] {
             for greeting in [None, greeting] {
@@ -65,5 +71,9 @@ pub(super) fn extract<E>(
 }
 
 pub(super) fn prompt_of(decision: &Decision) -> Option<&Prompt> {
-    if let Decision::Step(Step { action: Action::Prompt(prompt), .. }) = decision { Some(prompt) } else { None }
+    if let Decision::Step(Step { action: Action::Prompt(prompt), .. }) = decision {
+        Some(prompt)
+    } else {
+        None
+    }
 }

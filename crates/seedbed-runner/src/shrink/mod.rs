@@ -32,10 +32,9 @@ pub(crate) fn shrink<E>(
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
     let rng = &mut fastrand::Rng::with_seed(run.seed);
-    trials.dbg("orig", &original);
     let mut best = nodes::narrow(trials, original).and_then(|case| polish(trials, case, rng))?;
     let mut search = nodes::Search::default();
-    let floor = trials.events.saturating_sub(knob("SO", SECOND_OPINION_EVENTS));
+    let floor = trials.events.saturating_sub(SECOND_OPINION_EVENTS);
     while !is_readable(&best) {
         let events = trials.events.saturating_sub(floor);
         let Some(another) = search.next(trials, &best, events)? else { break };
@@ -44,11 +43,8 @@ pub(crate) fn shrink<E>(
             best = another;
         }
     }
-    trials.dbg("end", &best);
     Ok(best.schedule)
 }
-
-fn knob(name: &str, default: u64) -> u64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
 
 fn is_readable(case: &Case) -> bool {
     (case.nodes <= READABLE_NODES || case.removable.is_empty())
@@ -56,15 +52,11 @@ fn is_readable(case: &Case) -> bool {
 }
 
 fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut fastrand::Rng) -> Result<Case, E> {
-    trials.dbg("narrowed", &case);
     case = nodes::delete(trials, case)?;
     case = decisions::delete(trials, case)?;
-    trials.dbg("deleted", &case);
     case = latency::make_constant(trials, case)?;
-    trials.dbg("constant", &case);
-    let patience = |case: &Case| case.schedule.decisions.len().min(16).pow(2) as u64 * knob("PAT", 2000);
+    let patience = |case: &Case| case.schedule.decisions.len().min(16).pow(2) as u64 * 2000;
     case = wander::wander(trials, case, rng, patience)?;
-    trials.dbg("wandered", &case);
     case = nodes::delete(trials, case)?;
     case = decisions::delete(trials, case)?;
     decisions::simplify(trials, case)

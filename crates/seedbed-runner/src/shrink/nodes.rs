@@ -26,7 +26,6 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
     if let Some(small) = extract(trials, &case, &suspects, &survey)? {
         return Ok(small);
     }
-    trials.dbg("noextract", &case);
     let alone = keeping(&case, &suspects);
     if trials.improve(&mut case, alone)? {
         return Ok(case);
@@ -35,7 +34,6 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
     if let Some(small) = search.next(trials, &case, case.events.max(50_000))? {
         return Ok(small);
     }
-    trials.dbg("nosearch", &case);
     let with_contacts =
         |count: usize| [&suspects[..], &survey.contacts[..count.min(survey.contacts.len())]].concat();
     let wider = trials.survey(&case, &with_contacts(CONTACTS[CONTACTS.len() - 1]))?;
@@ -44,7 +42,6 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
             return Ok(small);
         }
     }
-    trials.dbg("nowider", &case);
     let share = trials.events / 2;
     Ok(search.next(trials, &case, share)?.unwrap_or(case))
 }

@@ -1,7 +1,8 @@
 //! Trying candidates within the budget.
 
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Ending, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey, VirtualTime,
+    Attempt, Choices, Conclusion, Ending, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey,
+    VirtualTime,
 };
 use std::time::Duration;
 
@@ -58,7 +59,6 @@ impl Case {
 pub(super) struct Trials<'a, E> {
     run: &'a Run,
     wanted: Failure,
-    t0: std::time::Instant,
     /// What is left of the budget.
     pub events: u64,
     attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
@@ -72,10 +72,9 @@ impl<'a, E> Trials<'a, E> {
         attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
     ) -> Self {
         let events = budget.saturating_add(ORIGINAL_REPLAYS * original.events);
-        Self { t0: std::time::Instant::now(), run, wanted: original.failure.clone(), events, attempt }
+        Self { run, wanted: original.failure.clone(), events, attempt }
     }
 
-    pub fn dbg(&self, what: &str, case: &Case) { if std::env::var_os("SD").is_some() { eprintln!("  {what} n={} d={} t={} ev={} left={}k {:?}", case.nodes, case.schedule.decisions.len(), case.time, case.events, self.events/1000, self.t0.elapsed()); } } //DBG
     pub fn is_spent(&self) -> bool {
         self.events == 0
     }
@@ -127,8 +126,7 @@ impl<'a, E> Trials<'a, E> {
         // An attempt that hung took a whole time limit; a few of those must use up the budget.
         let cost = ending.as_ref().map_or(self.events / 2 + 1_000_000, |ending| ending.events);
         // A schedule must be sent and loaded, however soon the attempt ends.
-        let decisions =
-attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
+        let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
         self.events = self.events.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / 4);
         Ok(ending)
     }

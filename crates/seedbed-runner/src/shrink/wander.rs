@@ -21,9 +21,10 @@ pub(super) fn wander<E>(
     let (mut here, mut gained_at) = (best.clone(), trials.events);
     let mut survey = trials.survey(&here, &here.present())?;
     while gained_at - trials.events < patience(&best) && !trials.is_spent() {
-        let sketch = Editor { draft: Draft::new(&here, &survey, []), case: &here, survey: &survey, rng }.vary();
+        let sketch =
+            Editor { draft: Draft::new(&here, &survey, []), case: &here, survey: &survey, rng }.vary();
         let Some(next) = trials.follow(&here, sketch)? else { continue };
-        if next.weight() > here.weight().max(best.weight() + super::knob("UP", 1) as usize) {
+        if next.weight() > here.weight().max(best.weight() + 1) {
             continue;
         }
         survey = trials.survey(&next, &next.present())?;
@@ -44,12 +45,19 @@ struct Editor<'a> {
 
 impl Editor<'_> {
     fn vary(mut self) -> Sketch {
-        let (removals, changes) = [(1, 0), (1, 0), (1, 1), (1, 1), (1, 2), (2, 0), (2, 1), (0, 1), (0, 1), (0, 2)][self.rng.usize(..10)];
+        let (removals, changes) =
+            [(1, 0), (1, 0), (1, 1), (1, 1), (1, 2), (2, 0), (2, 1), (0, 1), (0, 1), (0, 2)]
+                [self.rng.usize(..10)];
         (0..changes).for_each(|_| _ = self.change());
         (0..removals).for_each(|_| _ = self.remove());
         if self.rng.bool() {
             // With nothing else expected, a decision passes to the first datagram that comes near.
-            let decided = |id| self.draft.decisions.iter().any(|(_, each)| matches!(each, Decision::Datagram { id: its, .. } if *its == id));
+            let decided = |id| {
+                self.draft
+                    .decisions
+                    .iter()
+                    .any(|(_, each)| matches!(each, Decision::Datagram { id: its, .. } if *its == id))
+            };
             self.draft.sends = self.draft.sends.iter().filter(|send| decided(send.id)).copied().collect();
         }
         let slack = self.span();
@@ -79,7 +87,8 @@ impl Editor<'_> {
             }
             _ => {
                 // What a delay held up now comes earlier, so the rest may have to as well.
-                if let (at, Decision::Datagram { fate: Fate::Arrive(Arrival::After(delay)), .. }) = decisions.remove(index)
+                if let (at, Decision::Datagram { fate: Fate::Arrive(Arrival::After(delay)), .. }) =
+                    decisions.remove(index)
                     && self.rng.bool()
                 {
                     self.draft.hasten(at + delay, delay.saturating_sub(self.draft.latency?));
@@ -124,18 +133,24 @@ impl Editor<'_> {
         };
         let place = self.draft.sends.partition_point(|send| send.at < at);
         let send = self.draft.sends.get((place + self.rng.usize(..9)).saturating_sub(4))?;
-        self.draft.decisions[index] = (send.at, Decision::Datagram { id: send.id, from: send.from, to: send.to, fate });
+        self.draft.decisions[index] =
+            (send.at, Decision::Datagram { id: send.id, from: send.from, to: send.to, fate });
         Some(())
     }
 
     /// Changes one time or duration, or what becomes of a datagram.
     fn adjust(&mut self, index: usize) {
         let (span, shorter, timing) = (self.span(), self.rng.bool(), self.rng.u8(..3) > 0);
-        let vary = |duration: Duration| if shorter { duration.checked_sub(span).unwrap_or(duration / 2) } else { duration + span };
+        let vary = |duration: Duration| {
+            if shorter { duration.checked_sub(span).unwrap_or(duration / 2) } else { duration + span }
+        };
         let last = self.draft.decisions[self.draft.decisions.len() - 1].0;
         let (at, decision) = &mut self.draft.decisions[index];
         match decision {
-            Decision::Datagram { fate: Fate::Arrive(Arrival::After(latency)) | Fate::Duplicate(Arrival::After(latency)), .. } if timing => *latency = vary(*latency),
+            Decision::Datagram {
+                fate: Fate::Arrive(Arrival::After(latency)) | Fate::Duplicate(Arrival::After(latency)),
+                ..
+            } if timing => *latency = vary(*latency),
             Decision::Datagram { fate, .. } => {
                 *fate = match *fate {
                     Fate::Drop => Fate::Arrive(Arrival::After(span)),
@@ -145,7 +160,13 @@ impl Editor<'_> {
                 }
             }
             // Nothing checks a timed step against what the scenario allows, so faults only get shorter.
-            Decision::Step(Step { action: Action::Restart { downtime: Some(duration), .. } | Action::Pause { duration, .. } | Action::Partition { duration, .. }, .. }) if !timing && shorter => *duration = vary(*duration),
+            Decision::Step(Step {
+                action:
+                    Action::Restart { downtime: Some(duration), .. }
+                    | Action::Pause { duration, .. }
+                    | Action::Partition { duration, .. },
+                ..
+            }) if !timing && shorter => *duration = vary(*duration),
             // For the same reason, no step moves past the last decision.
             Decision::Step(_) => move_to(last.min(VirtualTime::ZERO + vary(at.elapsed())), at, decision),
         }

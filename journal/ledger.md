@@ -52,6 +52,7 @@ Thirty rounds of damaging a random file passed. A longer run hung within fifty: 
 database, trips over the old one, and reports an ordinary I/O error, which we retried for ever. It also showed that a journal's
 sequence numbers have no checksum. With those fixed, round 297 aborted the process: fjall allocated 283 GB for a count in a
 manifest whose checksum it stores but never compares. `store/inspect.rs` looks for such damage before fjall does.
+A thousand rounds then passed (`a_thousand_damaged_files`).
 
 ## Two stalls
 

@@ -34,10 +34,12 @@ mod context;
 mod driver;
 mod label;
 mod node;
+mod prefetch;
 mod time;
 
 pub use context::Context;
 pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transport};
 pub use label::{Kind, Label};
 pub use node::{Message, Node};
+pub use prefetch::{Stage, prefetch, prefetch_start};
 pub use time::{VirtualTime, micros, millis, secs};

@@ -119,6 +119,11 @@ pub trait Monitor<E>: 'static {
     /// Called for every event of every life of every node.
     fn observe(&mut self, seen: &Seen<'_, E>, review: &mut Review<'_>);
 
+    /// Whether it needs sends and deliveries, which are most events. If nothing does, they are not shown.
+    fn needs_traffic(&self) -> bool {
+        true
+    }
+
     /// Called when an alarm that this monitor set is due, before any event of that instant.
     fn on_alarm(&mut self, _token: u64, _review: &mut Review<'_>) {}
 

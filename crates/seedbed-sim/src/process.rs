@@ -1,7 +1,7 @@
 //! A node as the simulator sees it: bytes in, bytes out.
 
 use crate::Port;
-use seedbed_node::{Context, Message, Node, Transport};
+use seedbed_node::{Context, Message, Node, Stage, Transport};
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 
@@ -34,6 +34,14 @@ pub trait Process {
 
     /// Forgets the present life without running any of its code. The next input is a boot.
     fn crash(&mut self);
+
+    /// Whether to call [`prefetch`](Self::prefetch).
+    fn prefetches(&self) -> bool {
+        false
+    }
+
+    /// See [`Node::prefetch`].
+    fn prefetch(&self, _from: SocketAddr, _stage: Stage) {}
 }
 
 /// A type of node that a scenario can start. Every [`Node`] is one.
@@ -94,6 +102,14 @@ impl<N: Node> Process for Hosted<N> {
 
     fn crash(&mut self) {
         self.life = None;
+    }
+
+    fn prefetches(&self) -> bool {
+        N::PREFETCHES
+    }
+
+    fn prefetch(&self, from: SocketAddr, stage: Stage) {
+        self.life.iter().for_each(|node| node.prefetch(from, stage));
     }
 }
 

@@ -5,6 +5,7 @@
 //! Later ones wait in a heap.
 
 use seedbed_format::{EventId, NodeId, VirtualTime};
+use seedbed_node::prefetch;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -12,6 +13,8 @@ use std::collections::BinaryHeap;
 const BUCKET_SHIFT: u32 = 18;
 const BUCKETS: usize = 4096;
 const WORDS: usize = BUCKETS / 64;
+/// How many entries [`Queue::upcoming`] shows when events are dense.
+pub(crate) const FORESIGHT: usize = 8;
 
 /// Something that is due. Entries are never removed early: a stale one is recognised by its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,7 +45,7 @@ pub(crate) enum Task {
 pub(crate) struct Queue {
     /// The number of the bucket that has been reached.
     reached: u64,
-    /// That bucket's entries, sorted with the first one last.
+    /// The entries of the buckets up to it, sorted with the first one last.
     sorted: Vec<Due>,
     /// Entries beyond the calendar, or pushed into a bucket that had been reached already.
     others: BinaryHeap<Reverse<Due>>,
@@ -95,6 +98,10 @@ impl Queue {
     pub fn pop_before(&mut self, limit: VirtualTime) -> Option<Due> {
         if self.sorted.is_empty() {
             self.reach_next_bucket(limit);
+        } else if self.sorted.len() <= FORESIGHT
+            && !self.buckets[(self.reached + 1) as usize % BUCKETS].is_empty()
+        {
+            self.unpack(self.reached + 1);
         }
         let other = self.others.peek().map(|first| &first.0);
         let first = match self.sorted.last() {
@@ -131,13 +138,15 @@ impl Queue {
         let bucket = number as usize % BUCKETS;
         self.reached = number;
         self.occupied[bucket / 64] &= !(1 << (bucket % 64));
-        let entries = std::mem::take(&mut self.buckets[bucket]);
-        self.spare.push(std::mem::replace(&mut self.sorted, entries));
+        let mut entries = std::mem::take(&mut self.buckets[bucket]);
         // Comparing times alone needs no branches, and ties are rare.
-        self.sorted.sort_unstable_by_key(|due| Reverse(due.time));
-        for tied in self.sorted.chunk_by_mut(|one, other| one.time == other.time) {
+        entries.sort_unstable_by_key(|due| Reverse(due.time));
+        for tied in entries.chunk_by_mut(|one, other| one.time == other.time) {
             tied.sort_unstable_by(|one, other| other.cmp(one));
         }
+        entries.append(&mut self.sorted);
+        self.spare.push(std::mem::replace(&mut self.sorted, entries));
+        prefetch(self.buckets[(bucket + 1) % BUCKETS].as_slice());
     }
 }
 

@@ -4,8 +4,8 @@
 //! With hundreds of nodes in a process a bucket is never in the cache. So both read a short list and one run of
 //! bytes, and neither follows a pointer for each entry.
 
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{PeerTag, RecordTag};
+use seedbed_node::{VirtualTime, prefetch};
 
 use crate::id::Id;
 use crate::wire::record::Record;
@@ -67,6 +67,11 @@ impl Bucket {
             let bytes = rest.split_off(..usize::from(brief.len))?;
             brief.live.then(|| Listing { tag: RecordTag::new(brief.tag, brief.seq), bytes })
         })
+    }
+
+    pub fn prefetch_listings(&self) {
+        prefetch(self.briefs.as_slice());
+        prefetch(self.bytes.as_slice());
     }
 
     /// Adds an entry that is not yet live, and returns its position.

@@ -20,6 +20,7 @@ mod own_record;
 mod parts;
 mod report;
 mod session;
+mod sessions;
 mod shared;
 mod table;
 

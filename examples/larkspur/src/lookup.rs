@@ -3,8 +3,8 @@
 //! A lookup asks the closest nodes that it has heard of, three at a time, until the 16 closest that have not
 //! failed have all answered.
 
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{LookupId, PeerTag, RecordTag};
+use seedbed_node::{VirtualTime, prefetch};
 
 use crate::id::Id;
 use crate::wire::record::Record;
@@ -104,6 +104,10 @@ impl Lookup {
                 false => Progress::Unasked,
             };
         }
+    }
+
+    pub fn prefetch(&self) {
+        prefetch(self.candidates.as_slice());
     }
 
     /// Whether no request is outstanding. With nobody left to ask, that is the end.

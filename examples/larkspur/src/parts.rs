@@ -3,6 +3,7 @@
 //! Parts carry a total and no index, so a repeated part can be told only by its content.
 
 use seedbed_node::discovery::Digest;
+use seedbed_node::prefetch;
 use smallvec::SmallVec;
 
 use crate::bucket::Listing;
@@ -76,6 +77,15 @@ impl Assembly {
             self.records.extend_from_slice(part.records.0);
         }
         self.seen.len() as u64 == self.parts_expected(defects)
+    }
+
+    /// Fetches the records so far if one more part will make the answer whole, and says whether it will.
+    pub fn prefetch_for_next(&self) -> bool {
+        let is_last = self.seen.len() as u64 + 1 == self.total;
+        if is_last {
+            prefetch(self.records.as_slice());
+        }
+        is_last
     }
 
     /// Whether any part has arrived.

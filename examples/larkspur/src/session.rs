@@ -5,16 +5,12 @@
 
 use std::net::SocketAddr;
 
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::RequestId;
 
 use crate::cipher::{Key, Nonce};
 use crate::id::Id;
 use crate::wire::packet::Packet;
 use crate::{Defect, Defects};
-
-/// Beyond this many sessions, the one that has been idle longest is forgotten.
-const SESSIONS_MAX: usize = 4096;
 
 /// A node at an address. The same node at another address must shake hands again.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,7 +69,6 @@ pub struct Session {
     pub out_of_step: bool,
     /// How many handshakes there have been.
     pub handshakes: u32,
-    used_at: VirtualTime,
 }
 
 impl Session {
@@ -105,28 +100,5 @@ impl Session {
     /// The keys to answer under. An answer cannot be challenged and sent again, so the peer must hold them.
     pub fn answering_keys(&mut self) -> Option<&mut Keys> {
         self.current.iter_mut().chain(self.previous.as_deref_mut()).find(|keys| keys.confirmed)
-    }
-}
-
-#[derive(Default)]
-pub struct Sessions(foldhash::HashMap<Peer, Session>);
-
-impl Sessions {
-    /// The session with `peer`, if there is one.
-    pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&mut Session> {
-        let session = self.0.get_mut(peer)?;
-        session.used_at = now;
-        Some(session)
-    }
-
-    /// The session with `peer`, begun without keys if there is none.
-    pub fn get_or_begin(&mut self, peer: Peer, now: VirtualTime) -> &mut Session {
-        if self.0.len() >= SESSIONS_MAX && !self.0.contains_key(&peer) {
-            let idlest = self.0.iter().map(|(peer, session)| (session.used_at, *peer)).min();
-            self.0.remove(&idlest.expect("the map is full").1);
-        }
-        let session = self.0.entry(peer).or_default();
-        session.used_at = now;
-        session
     }
 }

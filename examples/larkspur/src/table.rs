@@ -2,8 +2,8 @@
 //!
 //! Only live entries are handed on. A stored sequence number never falls, and every change is reported.
 
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Event;
+use seedbed_node::{VirtualTime, prefetch};
 
 use crate::bucket::{Brief, Bucket, Listing};
 use crate::id::Id;
@@ -122,6 +122,20 @@ impl Table {
         let (_, (index, position)) = self.entries().min_by_key(|(brief, _)| brief.checked_at)?;
         self.buckets[index].brief_mut(position).checked_at = now;
         Some(self.buckets[index].record(position).clone())
+    }
+
+    pub fn prefetch_buckets(&self) {
+        prefetch(self.buckets.as_slice());
+    }
+
+    /// Fetches what is needed to find `id`'s entry. The records that it relays mostly fall in the same bucket.
+    pub fn prefetch_bucket_of(&self, id: &Id) {
+        self.buckets.get(self.index(id)).into_iter().for_each(|bucket| prefetch(bucket.briefs()));
+    }
+
+    /// Fetches what [`live_at`](Self::live_at) will read.
+    pub fn prefetch_at(&self, distance: u16) {
+        self.buckets.get(usize::from(256 - distance)).into_iter().for_each(Bucket::prefetch_listings);
     }
 
     /// Every entry, with its bucket's index and its position there.

@@ -79,6 +79,10 @@ impl<E, C: Condition<E>> Condition<E> for Each<C> {
         format!("{} at each node", self.condition.describe())
     }
 
+    fn needs_traffic(&self) -> bool {
+        self.condition.needs_traffic()
+    }
+
     fn nearest_miss(&self, view: View<'_>) -> String {
         let names: Vec<_> = self.missing.iter().take(8).map(|&node| view.name(node)).collect();
         format!("{} nodes are missing, among them {}", self.missing.len(), names.join(", "))

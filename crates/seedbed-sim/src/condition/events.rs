@@ -74,6 +74,10 @@ impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
         self.description.clone()
     }
 
+    fn needs_traffic(&self) -> bool {
+        false
+    }
+
     #[inline]
     fn note_miss(&mut self, seen: &Seen<'_, E>) {
         if let &Seen { node, time, what: Happening::Event(event), .. } = seen {

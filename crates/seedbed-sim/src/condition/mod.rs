@@ -29,6 +29,11 @@ pub trait Condition<E>: 'static {
     /// A short phrase that is the same in every run.
     fn describe(&self) -> String;
 
+    /// Whether a send or a delivery can matter to it. See [`Monitor::needs_traffic`](crate::Monitor::needs_traffic).
+    fn needs_traffic(&self) -> bool {
+        true
+    }
+
     /// When it will hold if nothing happens first.
     fn deadline(&self) -> Option<VirtualTime> {
         None

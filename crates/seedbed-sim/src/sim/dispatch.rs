@@ -16,6 +16,8 @@ pub(super) struct Monitors<E> {
     /// In the order of their numbers.
     active: Vec<(u32, Box<dyn Monitor<E>>)>,
     added: u32,
+    /// Whether any of them needs sends and deliveries.
+    need_traffic: bool,
     alarms: BinaryHeap<Reverse<(VirtualTime, u32, u64)>>,
     effects: Vec<Effect>,
     /// How many of the world's facts the monitors have seen.
@@ -28,7 +30,7 @@ pub(super) struct Monitors<E> {
 impl<E> Default for Monitors<E> {
     fn default() -> Self {
         let (active, alarms, effects) = Default::default();
-        Self { active, added: 0, alarms, effects, dispatched: 0, consumed: 0 }
+        Self { active, added: 0, need_traffic: false, alarms, effects, dispatched: 0, consumed: 0 }
     }
 }
 
@@ -46,7 +48,7 @@ fn event_of<E: Message>(fact: &Fact, world: &World) -> Option<E> {
 impl<L: Launch> Sim<L> {
     /// Adds a monitor for the rest of the run. It first sees the events since time last passed.
     pub fn monitor(&mut self, mut monitor: impl Monitor<L::Event>) {
-        let Monitors { active, added, effects, consumed, dispatched, .. } = &mut self.monitors;
+        let Monitors { active, added, need_traffic, effects, consumed, dispatched, .. } = &mut self.monitors;
         *added += 1;
         let mut review = Review { view: View(&self.world), effects, monitor: *added, position: *consumed };
         monitor.start(&mut review);
@@ -56,6 +58,7 @@ impl<L: Launch> Sim<L> {
                 monitor.observe(&seen, &mut review);
             }
         }
+        *need_traffic |= monitor.needs_traffic();
         active.push((*added, Box::new(monitor)));
         self.apply_effects();
         self.dispatch();
@@ -116,6 +119,19 @@ impl<L: Launch> Sim<L> {
     /// Shows the new facts to the monitors, the prompter and whoever asked for the log.
     #[inline]
     pub(super) fn dispatch(&mut self) {
+        let watched = self.monitors.need_traffic
+            || self.entries.is_some()
+            || self.surveyor.is_some()
+            || self.prompting.prompter.is_some();
+        let is_traffic = |fact: &Fact| matches!(fact.deed, Deed::Send(_) | Deed::Deliver(_));
+        if watched || !self.world.facts[self.monitors.dispatched..].iter().all(is_traffic) {
+            self.show_facts();
+        } else {
+            self.monitors.dispatched = self.world.facts.len();
+        }
+    }
+
+    fn show_facts(&mut self) {
         while let Some(fact) = self.world.facts.get(self.monitors.dispatched) {
             let (world, Monitors { active, effects, dispatched, .. }) = (&self.world, &mut self.monitors);
             *dispatched += 1;
@@ -179,7 +195,7 @@ impl<L: Launch> Sim<L> {
     }
 
     fn apply_effects(&mut self) {
-        let Monitors { active, alarms, effects, .. } = &mut self.monitors;
+        let Monitors { active, alarms, effects, need_traffic, .. } = &mut self.monitors;
         for effect in effects.drain(..) {
             match effect {
                 Effect::Alarm { monitor, time, token } => alarms.push(Reverse((time, monitor, token))),
@@ -191,6 +207,7 @@ impl<L: Launch> Sim<L> {
                 Effect::Retire(monitor) => {
                     if let Ok(index) = active.binary_search_by_key(&monitor, |(number, _)| *number) {
                         active.remove(index).1.report(&mut self.coverage);
+                        *need_traffic = active.iter().any(|(_, monitor)| monitor.needs_traffic());
                     }
                 }
             }

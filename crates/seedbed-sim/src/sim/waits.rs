@@ -49,6 +49,10 @@ impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
         self.check(Some(seen), review);
     }
 
+    fn needs_traffic(&self) -> bool {
+        self.0.borrow().condition.inner.needs_traffic()
+    }
+
     fn on_alarm(&mut self, _: u64, review: &mut Review<'_>) {
         self.check(None, review);
     }

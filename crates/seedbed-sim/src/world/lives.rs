@@ -42,6 +42,7 @@ impl World {
         assert!(self.nodes.len() < address::NODES_MAX, "a run has room for {} nodes", address::NODES_MAX);
         let node = NodeId(self.nodes.len() as u32);
         self.timers.add_node();
+        self.nodes_prefetch |= process.as_ref().is_some_and(|process| process.prefetches());
         self.nodes.push(NodeState {
             process,
             up: false,

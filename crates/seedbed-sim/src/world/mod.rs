@@ -56,6 +56,8 @@ pub(crate) struct World {
     /// Whether the latest input was a stand-in for another event.
     pub standing_in: bool,
     pub has_prompter: bool,
+    /// Whether any node wants to hear of its datagrams in advance.
+    nodes_prefetch: bool,
     queue: Queue,
     /// Inputs of nodes that have just resumed, in the order in which they fell due.
     resumed: VecDeque<lives::Deferred>,
@@ -90,6 +92,7 @@ impl World {
             conclusion: None,
             standing_in: false,
             has_prompter: false,
+            nodes_prefetch: false,
             queue: Queue::default(),
             resumed: VecDeque::new(),
             steps: steps::Steps::default(),

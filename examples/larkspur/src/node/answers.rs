@@ -14,6 +14,8 @@ use crate::{Defect, outgoing, parts};
 
 /// The most records in one answer.
 const ANSWER_RECORDS_MAX: usize = 16;
+/// How many distances a lookup asks for.
+const DISTANCES_USUAL: usize = 3;
 
 impl Larkspur {
     pub(super) fn answer_ping(&mut self, cx: &mut Context, peer: Peer, request_id: &[u8]) {
@@ -33,9 +35,11 @@ impl Larkspur {
         request_id: &[u8],
         asked: Distances,
     ) {
+        let distances = asked.iter().filter(|&distance| distance <= 256);
+        distances.clone().take(DISTANCES_USUAL).for_each(|distance| self.table.prefetch_at(distance as u16));
         let mut records = SmallVec::<[Listing; ANSWER_RECORDS_MAX]>::new();
         let mut served = [false; 257];
-        for distance in asked.iter().filter(|&distance| distance <= 256) {
+        for distance in distances {
             let room = ANSWER_RECORDS_MAX - records.len();
             if room == 0 || std::mem::replace(&mut served[distance as usize], true) {
                 continue;

@@ -3,6 +3,7 @@
 //! Each sibling module adds one concern's methods to [`Larkspur`].
 
 mod answers;
+mod foresight;
 mod handshakes;
 mod lookups;
 mod requests;
@@ -11,7 +12,7 @@ mod upkeep;
 use std::net::SocketAddr;
 
 use seedbed_node::discovery::{self, Command, DiscoveryConfig, Event, Identity, Origin, Profile, Reports};
-use seedbed_node::{Node, VirtualTime};
+use seedbed_node::{Node, Stage, VirtualTime};
 
 use self::lookups::LOOKUP_DEADLINE;
 use self::requests::{REQUEST_DEADLINE, Request};
@@ -23,7 +24,8 @@ use crate::id::Id;
 use crate::lookup::{LOOKUP_SIZE, Lookup};
 use crate::own_record::OwnRecord;
 use crate::parts::Part;
-use crate::session::{Peer, Sessions};
+use crate::session::Peer;
+use crate::sessions::Sessions;
 use crate::table::Table;
 use crate::wire::message::{Body, Message};
 use crate::wire::packet::{Auth, Packet};
@@ -58,6 +60,8 @@ impl Node for Larkspur {
     type Config = Config;
     type Command = Command;
     type Event = Event;
+
+    const PREFETCHES: bool = true;
 
     fn boot(config: &Config, cx: &mut Context) -> Self {
         let key = shared::node_key(cx, config.identity.secret);
@@ -135,6 +139,10 @@ impl Node for Larkspur {
             Command::Learn(records) => learn(cx, &mut self.table, &records),
             Command::UpdateRecord(payload) => self.record.update(cx, &self.key, &payload),
         }
+    }
+
+    fn prefetch(&self, from: SocketAddr, stage: Stage) {
+        self.prefetch_for(from, stage);
     }
 }
 

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use seedbed_node::discovery::{Digest, Event, Origin, Query, RecordTags, Reply, RequestId};
-use seedbed_node::{TimerId, VirtualTime, millis, secs};
+use seedbed_node::{TimerId, VirtualTime, millis, prefetch, prefetch_start, secs};
 use smallvec::SmallVec;
 
 use super::handshakes::Answered;
@@ -62,6 +62,18 @@ impl Request {
             Query::Talk => Body::TalkRequest { protocol: b"larkspur", request: &[] },
         };
         Message { request_id: &self.wire_id, body }
+    }
+
+    /// Fetches what the next part of the reply will touch, and says whether that is likely to be the last.
+    pub fn prefetch_for_reply(&self) -> bool {
+        let is_last = self.parts.prefetch_for_next();
+        if is_last {
+            prefetch_start(&*self.record.bytes, 1);
+            if let Query::FindNodes(distances) = &self.query {
+                prefetch(distances.as_slice());
+            }
+        }
+        is_last
     }
 
     /// When the present attempt ends, if no timer has been late.

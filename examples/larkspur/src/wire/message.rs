@@ -71,7 +71,7 @@ impl<'a> Distances<'a> {
     }
 
     /// The distances, up to the first item that is not a number.
-    pub fn iter(self) -> impl Iterator<Item = u64> + 'a {
+    pub fn iter(self) -> impl Iterator<Item = u64> + Clone + 'a {
         let mut items = Items(self.0);
         std::iter::from_fn(move || items.value().ok())
     }

@@ -1,0 +1,135 @@
+//! All of a node's sessions: a list, and an index of it by address.
+//!
+//! It is no `HashMap` because a map cannot say where an entry lies without waiting for memory, and is half empty.
+
+use std::hash::BuildHasher;
+use std::net::SocketAddr;
+
+use foldhash::fast::RandomState;
+use seedbed_node::{VirtualTime, prefetch};
+
+use crate::session::{Peer, Session};
+
+/// Beyond this many sessions, the one that has been idle longest is forgotten.
+const SESSIONS_MAX: usize = 4096;
+
+struct Entry {
+    peer: Peer,
+    session: Session,
+    used_at: VirtualTime,
+}
+
+/// The hash of an entry's address, and its position in the list.
+#[derive(Clone, Copy, PartialEq)]
+struct Slot(u16, u16);
+
+const EMPTY: Slot = Slot(0, u16::MAX);
+
+pub struct Sessions {
+    entries: Vec<Entry>,
+    /// A power of two of them, at most half in use. An entry has the first that was empty, from its hash on.
+    slots: Vec<Slot>,
+    hasher: RandomState,
+}
+
+impl Default for Sessions {
+    fn default() -> Self {
+        Sessions { entries: Vec::new(), slots: vec![EMPTY; 16], hasher: RandomState::default() }
+    }
+}
+
+impl Sessions {
+    /// The session with `peer`, if there is one.
+    pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&mut Session> {
+        let position = self.position(peer)?;
+        Some(self.touch(position, now))
+    }
+
+    /// The session with `peer`, begun without keys if there is none.
+    pub fn get_or_begin(&mut self, peer: Peer, now: VirtualTime) -> &mut Session {
+        let position = self.position(&peer).unwrap_or_else(|| self.begin(peer, now));
+        self.touch(position, now)
+    }
+
+    pub fn prefetch_slot(&self, addr: SocketAddr) {
+        prefetch(&self.slots[usize::from(self.hash(addr)) & (self.slots.len() - 1)]);
+    }
+
+    pub fn prefetch_session(&self, addr: SocketAddr) {
+        self.candidates(addr).take(1).for_each(|position| prefetch(&self.entries[position]));
+    }
+
+    fn touch(&mut self, position: usize, now: VirtualTime) -> &mut Session {
+        self.entries[position].used_at = now;
+        &mut self.entries[position].session
+    }
+
+    fn position(&self, peer: &Peer) -> Option<usize> {
+        self.candidates(peer.addr).find(|&position| self.entries[position].peer == *peer)
+    }
+
+    /// The positions of the entries whose addresses hash as `addr` does.
+    fn candidates(&self, addr: SocketAddr) -> impl Iterator<Item = usize> {
+        let hash = self.hash(addr);
+        let used = self.probe(hash).map(|index| self.slots[index]).take_while(|&slot| slot != EMPTY);
+        used.filter(move |slot| slot.0 == hash).map(|slot| slot.1.into())
+    }
+
+    fn probe(&self, hash: u16) -> impl Iterator<Item = usize> + use<> {
+        let mask = self.slots.len() - 1;
+        (usize::from(hash)..).map(move |index| index & mask)
+    }
+
+    fn hash(&self, addr: SocketAddr) -> u16 {
+        self.hasher.hash_one(addr) as u16
+    }
+
+    fn begin(&mut self, peer: Peer, now: VirtualTime) -> usize {
+        if self.entries.len() == SESSIONS_MAX {
+            let idlest =
+                (0..SESSIONS_MAX).min_by_key(|&at| (self.entries[at].used_at, &self.entries[at].peer));
+            self.entries.swap_remove(idlest.expect("the list is full"));
+            self.reindex(self.slots.len());
+        } else if 2 * self.entries.len() == self.slots.len() {
+            self.reindex(2 * self.slots.len());
+        }
+        self.entries.push(Entry { peer, session: Session::default(), used_at: now });
+        self.index(self.entries.len() - 1);
+        self.entries.len() - 1
+    }
+
+    fn reindex(&mut self, slots: usize) {
+        self.slots = vec![EMPTY; slots];
+        (0..self.entries.len()).for_each(|position| self.index(position));
+    }
+
+    fn index(&mut self, position: usize) {
+        let hash = self.hash(self.entries[position].peer.addr);
+        let index = self.probe(hash).find(|&index| self.slots[index] == EMPTY).expect("half are empty");
+        self.slots[index] = Slot(hash, position as u16);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::id::Id;
+
+    /// Four peers share each address.
+    fn peer(number: u32) -> Peer {
+        Peer { id: Id([number as u8; 32]), addr: ([127, 0, 0, 1], (number / 4) as u16).into() }
+    }
+
+    #[test]
+    fn each_peer_keeps_its_own_session_until_it_is_the_idlest_of_too_many() {
+        let (mut sessions, count) = (Sessions::default(), SESSIONS_MAX as u32 + 10);
+        for number in 0..count {
+            sessions.get_or_begin(peer(number), VirtualTime(number.into())).handshakes = number;
+            sessions.get(&peer(0), VirtualTime(number.into())).expect("it is in use");
+        }
+        for number in 0..count {
+            let found = sessions.get(&peer(number), VirtualTime::NEVER).map(|session| session.handshakes);
+            assert_eq!(found, (!(1..=10).contains(&number)).then_some(number));
+        }
+    }
+}

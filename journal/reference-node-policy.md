@@ -38,10 +38,21 @@ A repeated challenge is either a duplicate or a sign that our handshake was lost
 handshake is wrong for a duplicate, and silence is wrong for a loss. Sending the same datagram again is right for both,
 and costs no curve operation.
 
-At first a request remembered only the last challenge that it had answered. That was the one real bug that sweeps found
+At first a request remembered only the last challenge that it had answered. That was the first real bug that sweeps found
 in the node, once in about 37,000 runs. Copies of two challenges arrived in turn, so each looked new. Each new handshake
 resent every other open request to that peer, and each of those drew another challenge. One pair went from 40 to 200,000
 datagrams per half second. A request now remembers every challenge, and answers at most four.
+
+## A challenge outlives what drew it
+
+The specification says to ignore a challenge that matches no pending request, and also to repeat an outstanding challenge
+to every later opener. Together they make a trap, which `guided` found three times in 54,000 runs, as failures of
+`undisturbed-request-succeeds`. A request's last opener draws a challenge and the request ends. For 2 s the next request gets only
+that challenge, ignores it and fails; and its own last opener can draw the challenge that fails the one after. One loss
+then breaks a healthy link for as long as requests keep that rhythm. A challenge drawn by one of our answers does the same once.
+
+Widening the check's excuse was not an option: nothing had disturbed the pair for longer than the node claims to need. The
+node now takes on a challenge that echoes any packet which it knows that it sent. A forged challenge still has to guess a nonce.
 
 ## Parts have no index
 

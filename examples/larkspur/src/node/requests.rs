@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::handshakes::Answered;
 use super::{Context, Larkspur};
+use crate::challenge::CHALLENGE_LIFETIME;
 use crate::cipher::Nonce;
 use crate::outgoing::Writer;
 use crate::parts::{Assembly, Part};
@@ -48,6 +49,11 @@ impl Request {
     /// Whether a challenge from `from` that echoes `nonce` is meant for this request.
     pub fn drew(&self, from: SocketAddr, nonce: &Nonce) -> bool {
         self.peer.addr == from && self.nonces.contains(nonce)
+    }
+
+    /// Whether an attempt has timed out.
+    pub fn is_retrying(&self) -> bool {
+        self.attempt > 1
     }
 
     /// Whether nothing has been sent, because another request is opening the session.
@@ -157,7 +163,7 @@ impl Larkspur {
         let (id, peer) = (request.id, request.peer);
         let session = self.sessions.get_or_begin(peer, cx.now());
         // The peer can read us but we cannot read it: only a new handshake ends that.
-        let start_over = session.out_of_step && request.attempt > 1;
+        let start_over = session.out_of_step && request.is_retrying();
         let nonce = if let Some(keys) = session.current.as_mut().filter(|_| !start_over) {
             let mut scratch = Vec::new();
             let message = request.message(&mut scratch);
@@ -263,6 +269,11 @@ impl Larkspur {
         };
         cx.emit(&Event::RequestEnded { request: request.id, reply });
 
+        if !was_answered {
+            let now = cx.now();
+            self.orphans.retain(|&(_, until)| until > now);
+            self.orphans.extend(request.nonces.iter().map(|&nonce| (nonce, now + 2 * CHALLENGE_LIFETIME)));
+        }
         match request.record.addr == Some(request.peer.addr) {
             true if was_answered => self.table.add_live(cx, &request.record),
             true => self.table.note_failure(cx, &request.record),

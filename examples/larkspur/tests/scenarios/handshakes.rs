@@ -2,7 +2,7 @@
 
 use crate::{quiet, race};
 use larkspur::Larkspur;
-use seedbed::discovery::kind::{Challenge, Handshake};
+use seedbed::discovery::kind::{Challenge, Handshake, Opener};
 use seedbed::discovery::{Event, Kit};
 use seedbed::prelude::*;
 
@@ -68,4 +68,21 @@ fn a_challenge_that_returns_after_another_gets_its_first_answer(sim: &mut Sim<La
     sim.never("a third answer is made", event!(Event::Encrypted { .. }).on(ada))
         .witnessed_by(sent!(Handshake))
         .during(millis(10))
+}
+
+/// Bob repeats a challenge that echoes a request which has ended, and Ada's next request once ignored it for 2 s.
+#[seedbed::test(seeds = 20, faults = [], params(defect = "none"))]
+fn a_request_takes_on_the_challenge_that_an_ended_one_drew(sim: &mut Sim<Larkspur>) -> Outcome {
+    let node = quiet(sim)?;
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", node), sim.start("bob", node));
+    sim.drop(packet!(Opener).first(2));
+    sim.drop(packet!(Challenge).first(1));
+
+    let first = sim.ping(ada, bob);
+    sim.wait(first.finished()).within(secs(2))?;
+    let second = sim.ping(ada, bob);
+
+    sim.wait(second.ok()).within(millis(400))?;
+    Ok(())
 }

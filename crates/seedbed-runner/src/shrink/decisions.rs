@@ -23,6 +23,9 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
 /// Drops the wipes and moves that a failure does not need, then the idle time before its steps.
 pub(super) fn simplify<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
     for index in 0..case.schedule.decisions.len() {
+        if trials.is_spent() {
+            return Ok(case);
+        }
         for [keep_wipe, keep_move] in [[false, true], [true, false]] {
             let mut schedule = case.schedule.clone();
             if let Some(Decision::Step(Step { action: Action::Restart { wiped, moved, .. }, .. })) =

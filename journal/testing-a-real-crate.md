@@ -26,10 +26,14 @@ the wrong address.
 One fact is not on the wire in time: which request id belongs to which call. The adapter takes it from one log line, which
 is the same in all four releases.
 
-**That was our one false alarm.** The adapter matched the line by peer and query. In 1 run of 200, a lookup asked the same
+**That gave our first false alarm.** The adapter matched the line by peer and query. In 1 run of 200, a lookup asked the same
 peer for the same distances at the same instant, took the command's id, and `reply-matches-request` failed. Commands now
 repeat their last distance, which no lookup does. A script written to force the mix-up passed without the fix, so it was
 deleted, and the recorded schedule is kept instead. Then 1,000 runs gave no alarm.
+
+**The second hid among real failures.** Of 13 refused handshakes, the crate's log explained 12. In the last, the adapter was
+waiting for its disk, and answered a TALKREQ 5 ms late, so the handshake looked refused. The crate's events now have a loop of
+their own. A check that fails for a known reason still needs every failure read.
 
 ## What it found
 
@@ -38,7 +42,7 @@ scenario, and one from reading the source, in a place where the stock checks are
 
 Common defects hide rare ones. With every check on, 100 runs of 20 nodes ended at `reply-whole` (76),
 `undisturbed-request-succeeds` (16) and `record-monotonic` (8). The worst defect, a request that never ends, showed only with
-its check alone, in 2 runs of 12. The refused handshake took 13 of 150. We had listed that check as one that the crate keeps, on
+its check alone, in 2 runs of 12. The refused handshake took 12 of 150. We had listed that check as one that the crate keeps, on
 the strength of 12 runs, until a mixed network failed it.
 
 `network` keeps every check on, and so nearly always fails. A default that passed would say something untrue of the crate.

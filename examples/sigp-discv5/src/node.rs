@@ -3,6 +3,7 @@
 //! This file is compiled once for each release under test, which its parent module names in `release`. It retries
 //! no request and repairs nothing, so what the checks judge is the crate.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -52,23 +53,32 @@ impl TokioNode for Sigp {
 
         let (service, request_ids) = (Arc::new(service), RequestIds::listen());
         let node = Sigp { service, link, request_ids, calls: Arc::default() };
-        let mut table = Table { node: node.clone(), reported: HashMap::new() };
-        table.learn(&config.bootnodes);
+        let table = RefCell::new(Table { node: node.clone(), reported: HashMap::new() });
+        table.borrow_mut().learn(&config.bootnodes);
         tokio::spawn(node.clone().join(!config.bootnodes.is_empty()));
-        loop {
-            tokio::select! {
-                Some(event) = news.recv() => table.hear(event),
-                command = link.command() => match command {
+
+        // Apart from the commands, so that the crate never waits for the disk.
+        let listen = async {
+            while let Some(event) = news.recv().await {
+                table.borrow_mut().hear(event);
+            }
+        };
+        let obey = async {
+            loop {
+                match link.command().await {
                     Command::Request { ticket, to, query } => node.request(ticket, &to, query),
-                    Command::Lookup { ticket, target } => _ = tokio::spawn(node.clone().look_up(Some(ticket), target)),
-                    Command::Learn(records) => table.learn(&records),
+                    Command::Lookup { ticket, target } => {
+                        _ = tokio::spawn(node.clone().look_up(Some(ticket), target))
+                    }
+                    Command::Learn(records) => table.borrow_mut().learn(&records),
                     Command::UpdateRecord(payload) => {
                         let record = records::publish(link, &config.identity, Some(&payload)).await;
                         *node.service.external_enr().write() = decode(&record);
                     }
-                },
+                }
             }
-        }
+        };
+        tokio::join!(listen, obey);
     }
 }
 

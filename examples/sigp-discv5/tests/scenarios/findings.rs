@@ -4,12 +4,11 @@
 //! test red. Without, it must pass, which shows that the trigger is the cause.
 
 use seedbed::discovery::kind::{Challenge, Handshake, Nodes, Opener, Ping};
-use seedbed::discovery::{Command, Event, Kit, Query, Ticket};
+use seedbed::discovery::{Command, Event, Query, Ticket};
 use seedbed::prelude::*;
-use sigp_discv5::Keyring;
 
-use crate::Discv5;
 use crate::split::look_up_through;
+use crate::{Discv5, pair};
 
 macro_rules! finding {
     ($script:ident, $fails:ident => $check:literal, $holds:ident) => {
@@ -23,15 +22,6 @@ macro_rules! finding {
             $script(sim, false)
         }
     };
-}
-
-/// Two nodes that are ready, and have never met.
-fn pair(sim: &mut Sim<Discv5>) -> Outcome<(Kit<'_, Discv5>, NodeId, NodeId)> {
-    let node = Keyring::of(sim, 2).nodes(1);
-    let mut sim = Kit::new(sim);
-    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
-    sim.wait(event!(Event::Bootstrapped).on(ada).and(event!(Event::Bootstrapped).on(bob))).within(secs(1))?;
-    Ok((sim, ada, bob))
 }
 
 fn direct_query(sim: &mut Sim<Discv5>, split: bool) -> Outcome {

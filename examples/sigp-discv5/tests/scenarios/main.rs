@@ -8,7 +8,8 @@ mod split;
 use std::num::NonZeroU8;
 
 use seedbed::Tokio;
-use seedbed::discovery::{Network, NodeType};
+use seedbed::discovery::kind::Handshake;
+use seedbed::discovery::{Command, Event, Kit, Network, NodeType, Query};
 use seedbed::prelude::*;
 use sigp_discv5::{Keyring, Sigp};
 
@@ -25,4 +26,28 @@ fn stock(sim: &mut Sim<Discv5>) -> Outcome<(Network, NodeType<Discv5>)> {
     let (network, sends): (_, NonZeroU8) = (Network::read(sim)?, sim.param("sends")?);
     let sigp = NodeType::of::<Discv5>(Keyring::of(sim, network.nodes).nodes(sends.get()));
     Ok((network, sigp))
+}
+
+/// Two nodes that are ready, and have never met.
+fn pair(sim: &mut Sim<Discv5>) -> Outcome<(Kit<'_, Discv5>, NodeId, NodeId)> {
+    let node = Keyring::of(sim, 2).nodes(1);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    sim.wait(event!(Event::Bootstrapped).on(ada).and(event!(Event::Bootstrapped).on(bob))).within(secs(1))?;
+    Ok((sim, ada, bob))
+}
+
+/// The adapter answers a `Talk`, and must not keep it waiting on the disk: only an answer shows acceptance.
+#[seedbed::test(seeds = 3)]
+fn a_handshake_is_accepted_while_the_record_is_being_saved(sim: &mut Sim<Discv5>) -> Outcome {
+    let (mut sim, ada, bob) = pair(sim)?;
+    let handshake = sim.hold(packet!(Handshake));
+    let talk = sim.request(ada, bob, Query::Talk);
+    sim.wait(handshake.caught(1)).within(secs(1))?;
+
+    sim.command(bob, Command::UpdateRecord(b"new".to_vec()));
+    sim.run_for(millis(1))?;
+    sim.release(handshake);
+
+    sim.wait(talk.ok()).within(secs(1)).map(drop)
 }

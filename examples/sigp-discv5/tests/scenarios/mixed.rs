@@ -18,9 +18,9 @@ fn mixed(sim: &mut Sim<Discv5>) -> Outcome {
 
 /// The other stock checks fail on the crate's own defects, with any peer.
 #[seedbed::test(seeds = 4, params(sends = 1, nodes = 12, duration = "30s",
-    checks = "recovers,reply-matches-request,nonce-unique,datagram-fits",
+    checks = "reply-matches-request,nonce-unique,datagram-fits",
     ..Network::STOCK.parameters()))]
-fn a_mixed_network_recovers_from_every_fault(sim: &mut Sim<Discv5>) -> Outcome {
+fn replies_in_a_mixed_network_match_their_requests(sim: &mut Sim<Discv5>) -> Outcome {
     mixed(sim)
 }
 

@@ -2,7 +2,7 @@
 
 use crate::dice::{Branch, follow};
 use crate::fact::{Deed, Fact, NOBODY};
-use crate::world::World;
+use crate::world::{Flight, World};
 use crate::{Datagram, StandIn};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Prompt, Step, Trigger};
@@ -45,9 +45,10 @@ impl Surveyor {
                 }
             }
             Deed::Deliver(slot) => {
-                let Datagram { from, sent, .. } = world.network.flight(slot).datagram;
+                let Flight { datagram: Datagram { from, sent, .. }, arrival, .. } =
+                    *world.network.flight(slot);
                 if self.covers(from) {
-                    self.flights.insert(fact.id, world.now - sent);
+                    self.flights.insert(fact.id, arrival - sent);
                 } else {
                     self.last_heard.insert(from, world.now);
                 }
@@ -76,7 +77,10 @@ impl Surveyor {
         let mut decision = decision.clone();
         match &mut decision {
             Decision::Datagram { from, to, .. } if !self.covers(*from) || !self.covers(*to) => return None,
-            Decision::Datagram { fate: Fate::Drop, .. } => {}
+            Decision::Datagram {
+                fate: Fate::Drop | Fate::Arrive(Arrival::After(_)) | Fate::Duplicate(Arrival::After(_)),
+                ..
+            } => {}
             Decision::Datagram { id, fate: fate @ Fate::Arrive(_), .. } => match self.flights.get(id) {
                 Some(&latency) => *fate = Fate::Arrive(Arrival::After(latency)),
                 None => *fate = Fate::Drop,

@@ -27,14 +27,14 @@ pub(super) fn simplify<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<
             return Ok(case);
         }
         for [keep_wipe, keep_move] in [[false, true], [true, false]] {
-            let mut schedule = case.schedule.clone();
-            if let Some(Decision::Step(Step { action: Action::Restart { wiped, moved, .. }, .. })) =
-                schedule.decisions.get_mut(index)
-            {
+            let Some(mut plainer) = case.schedule.decisions.get(index).cloned() else { break };
+            if let Decision::Step(Step { action: Action::Restart { wiped, moved, .. }, .. }) = &mut plainer {
                 *wiped &= keep_wipe;
                 *moved &= keep_move;
             }
-            if schedule != case.schedule {
+            if plainer != case.schedule.decisions[index] {
+                let mut schedule = case.schedule.clone();
+                schedule.decisions[index] = plainer;
                 trials.improve(&mut case, schedule)?;
             }
         }

@@ -33,6 +33,22 @@ impl Draft {
         Self { decisions, sends: survey.sends.clone(), latency: *latency, absent: absent.clone() }
     }
 
+    /// Lets the steps that followed an event at once do so again, which no plain time can express.
+    pub fn tie(&mut self, case: &Case) {
+        let immediate = case.schedule.decisions.iter().filter_map(|decision| match decision {
+            Decision::Step(Step {
+                id, when: when @ Trigger::After { delay: Duration::ZERO, .. }, ..
+            }) => Some((*id, *when)),
+            _ => None,
+        });
+        let immediate: BTreeMap<_, _> = immediate.collect();
+        for (_, decision) in &mut self.decisions {
+            if let Decision::Step(Step { id, when, .. }) = decision {
+                *when = *immediate.get(id).unwrap_or(when);
+            }
+        }
+    }
+
     /// Leaves out every other background node of the case.
     pub fn keep(&mut self, case: &Case, kept: &[NodeId]) {
         self.absent = absent_but(case, kept);

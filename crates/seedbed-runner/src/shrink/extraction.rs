@@ -8,6 +8,7 @@ use super::draft::Draft;
 use super::trial::{Case, Trials};
 use seedbed_format::schedule::{Action, Decision, Prompt, Step};
 use seedbed_format::{NodeId, Sketch, Survey};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How far before the failure the first try begins. Each further one begins half as far back again.
@@ -28,13 +29,15 @@ pub(super) fn extract<E>(
     whole.keep(case, kept);
     // Among few nodes, a lookup would send them requests that it never did among many.
     let mut direct = whole.clone();
-    direct.decisions.retain(|(_, decision)| prompt_of(decision).is_none_or(|prompt| prompt.peer.is_some()));
-    direct.decisions.extend(
-        Draft::new(case, &Survey::default(), survey.stand_ins.iter().cloned().map(Decision::Step))
-            .decisions
-            .into_iter()
-            .filter(|(_, d)| prompt_of(d).is_some_and(|p| p.peer.is_none() && kept.contains(&p.node))),
-    );
+    let stand_ins: BTreeSet<_> = survey.stand_ins.iter().map(|step| step.id).collect();
+    direct.decisions.retain(|(_, decision)| match decision {
+        Decision::Step(Step { id, action: Action::Prompt(Prompt { peer: None, .. }), .. }) => {
+            stand_ins.contains(id)
+        }
+        _ => true,
+    });
+    let mut tied = whole.clone();
+    tied.tie(case);
 
     let (mut lookback, mut tried) = (LOOKBACK_MIN, 0);
     while tried < whole.decisions.len() && !trials.is_spent() {
@@ -50,7 +53,7 @@ pub(super) fn extract<E>(
         let greeting =
             whole.decisions[..earlier].iter().rfind(|(at, each)| *at + SLACK < start && greets(each));
         let mut sketches: Vec<Sketch> = Vec::new();
-        for (draft, drop_others) in [(&whole, false), (&direct, false), (&direct, true)] {
+        for (draft, drop_others) in [(&whole, false), (&tied, false), (&direct, false), (&direct, true)] {
             for greeting in [None, greeting] {
                 let mut draft = draft.clone();
                 draft.begin_at(start);
@@ -62,7 +65,9 @@ pub(super) fn extract<E>(
             }
         }
         for sketch in sketches {
-            if let Some(small) = trials.follow(case, sketch)? {
+            if let Some(found) = trials.follow(case, sketch)?
+                && let Some(small) = trials.replay(case, found.schedule)?
+            {
                 return Ok(Some(small));
             }
         }

@@ -2,8 +2,8 @@
 
 use super::decisions;
 use super::trial::{Case, Trials};
-use seedbed_format::Schedule;
 use seedbed_format::schedule::{Arrival, Decision, Fate};
+use seedbed_format::{Schedule, Survey};
 use std::time::Duration;
 
 /// Listing the latencies of a longer run would cost more than deleting them again could gain.
@@ -14,7 +14,9 @@ pub(super) fn make_constant<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Re
     if case.schedule.latency.is_some() || case.events > EVENTS_MAX {
         return Ok(case);
     }
-    let overrides = trials.survey(&case, &case.present())?.latencies;
+    let Some(Survey { latencies: overrides, .. }) = trials.survey(&case, &case.present())? else {
+        return Ok(case);
+    };
     let constants = typical(&overrides);
     for latency in constants.iter().copied().map(Some) {
         let schedule = Schedule { latency, ..case.schedule.clone() };

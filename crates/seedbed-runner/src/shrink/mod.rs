@@ -32,12 +32,11 @@ pub(crate) fn shrink<E>(
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
     let rng = &mut fastrand::Rng::with_seed(run.seed);
-    let mut best = nodes::narrow(trials, original).and_then(|case| polish(trials, case, rng))?;
-    let mut search = nodes::Search::default();
-    let floor = trials.events.saturating_sub(SECOND_OPINION_EVENTS);
-    while !is_readable(&best) {
-        let events = trials.events.saturating_sub(floor);
-        let Some(another) = search.next(trials, &best, events)? else { break };
+    let search = &mut nodes::Search::default();
+    let mut best = nodes::narrow(trials, search, original).and_then(|case| polish(trials, case, rng))?;
+    while !is_readable(&best)
+        && let Some(another) = trials.within(SECOND_OPINION_EVENTS, |trials| search.next(trials, &best))?
+    {
         let another = polish(trials, another, rng)?;
         if another.weight() < best.weight() {
             best = another;
@@ -52,10 +51,25 @@ fn is_readable(case: &Case) -> bool {
 }
 
 fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut fastrand::Rng) -> Result<Case, E> {
-    case = nodes::delete(trials, case)?;
-    case = decisions::delete(trials, case)?;
+    if case.schedule.decisions.len() > 500
+        && case.nodes <= READABLE_NODES
+        && let Some(survey) = trials.survey(&case, &case.present())?
+    {
+        let end = trials.within(trials.events / 16, |trials| {
+            extraction::extract(trials, &case, &case.present(), &survey)
+        })?;
+        case = end.filter(|end| end.weight() < case.weight()).unwrap_or(case);
+    }
+    let patience = |case: &Case| case.schedule.decisions.len().min(14).pow(2) as u64 * 3000;
+    let share = trials.events / 2;
+    case = trials.within(share, |trials| nodes::delete(trials, case))?;
+    let share = (trials.events / 2).min(300000.max(case.events * 20));
+    case = trials.within(share, |trials| decisions::delete(trials, case))?;
+    if case.schedule.latency.is_none() && !is_readable(&case) {
+        case =
+            wander::wander(trials, case, rng, |case| if is_readable(case) { 0 } else { patience(case) / 2 })?;
+    }
     case = latency::make_constant(trials, case)?;
-    let patience = |case: &Case| case.schedule.decisions.len().min(16).pow(2) as u64 * 2000;
     case = wander::wander(trials, case, rng, patience)?;
     case = nodes::delete(trials, case)?;
     case = decisions::delete(trials, case)?;

@@ -17,12 +17,12 @@ const FEW: usize = 4;
 const CONTACTS: [usize; 4] = [1, 3, 8, 24];
 
 /// Gets from a large network to a small one in a few attempts, or returns the case as it is.
-pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
+pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, search: &mut Search, mut case: Case) -> Result<Case, E> {
     if case.removable.len() <= FEW {
         return Ok(case);
     }
     let suspects = [&case.fixed[..], &case.failure.nodes].concat();
-    let survey = trials.survey(&case, &suspects)?;
+    let Some(survey) = trials.survey(&case, &suspects)? else { return Ok(case) };
     if let Some(small) = extract(trials, &case, &suspects, &survey)? {
         return Ok(small);
     }
@@ -30,20 +30,26 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Ca
     if trials.improve(&mut case, alone)? {
         return Ok(case);
     }
-    let mut search = Search::default();
-    if let Some(small) = search.next(trials, &case, case.events.max(50_000))? {
+    if let Some(small) =
+        trials.within(case.events.max(super::knob("S1", 100_000)), |trials| search.next(trials, &case))?
+    {
         return Ok(small);
     }
     let with_contacts =
         |count: usize| [&suspects[..], &survey.contacts[..count.min(survey.contacts.len())]].concat();
-    let wider = trials.survey(&case, &with_contacts(CONTACTS[CONTACTS.len() - 1]))?;
+    let Some(wider) = trials.survey(&case, &with_contacts(CONTACTS[CONTACTS.len() - 1]))? else {
+        return Ok(case);
+    };
     for count in CONTACTS {
-        if let Some(small) = extract(trials, &case, &with_contacts(count), &wider)? {
+        let share = trials.events / 16;
+        if let Some(small) =
+            trials.within(share, |trials| extract(trials, &case, &with_contacts(count), &wider))?
+        {
             return Ok(small);
         }
     }
     let share = trials.events / 2;
-    Ok(search.next(trials, &case, share)?.unwrap_or(case))
+    Ok(trials.within(share, |trials| search.next(trials, &case))?.unwrap_or(case))
 }
 
 pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
@@ -66,15 +72,9 @@ pub(super) struct Search {
 }
 
 impl Search {
-    /// The next case that it finds within `events`.
-    pub fn next<E>(
-        &mut self,
-        trials: &mut Trials<'_, E>,
-        case: &Case,
-        events: u64,
-    ) -> Result<Option<Case>, E> {
-        let floor = trials.events.saturating_sub(events);
-        while trials.events > floor {
+    /// The next case that it finds before the budget is spent.
+    pub fn next<E>(&mut self, trials: &mut Trials<'_, E>, case: &Case) -> Result<Option<Case>, E> {
+        while !trials.is_spent() {
             self.salt += 1;
             // The first nodes declared are the likeliest to be those that the others start from.
             let others = case.removable.iter().filter(|node| !case.failure.nodes.contains(node));

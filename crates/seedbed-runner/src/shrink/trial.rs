@@ -7,7 +7,7 @@ use seedbed_format::{
 use std::time::Duration;
 
 /// What starting an attempt costs, in events.
-const ATTEMPT_COST: u64 = 300;
+const ATTEMPT_COST: u64 = 600;
 /// The budget grows by this many replays of the original, so that a long run can be surveyed at all.
 const ORIGINAL_REPLAYS: u64 = 4;
 /// How much later than the original a candidate may fail.
@@ -106,18 +106,27 @@ impl<'a, E> Trials<'a, E> {
         self.judge(&Attempt::new(run, Choices::Search { network, salt }))
     }
 
-    pub fn survey(&mut self, case: &Case, nodes: &[NodeId]) -> Result<Survey, E> {
+    /// Replays a case to describe the conversation among `nodes`. `None` if it did not fail in the same way.
+    pub fn survey(&mut self, case: &Case, nodes: &[NodeId]) -> Result<Option<Survey>, E> {
         let mut attempt = Attempt::new(self.run.clone(), Choices::Recorded(case.schedule.clone()));
         attempt.survey = Some(nodes.into());
-        Ok(self.execute(&attempt)?.and_then(|ending| ending.survey).unwrap_or_default())
+        Ok(self.execute(&attempt)?.and_then(|ending| ending.survey))
+    }
+
+    /// Lets `pass` use at most this many events of the budget.
+    pub fn within<T>(&mut self, events: u64, pass: impl FnOnce(&mut Self) -> T) -> T {
+        let saved = self.events.saturating_sub(events);
+        self.events -= saved;
+        let result = pass(self);
+        self.events += saved;
+        result
     }
 
     fn judge(&mut self, attempt: &Attempt) -> Result<Option<Case>, E> {
-        let case = self.execute(attempt)?.and_then(Case::of);
-        let wanted = (&self.wanted.check, &self.wanted.cause, &self.wanted.location);
-        Ok(case.filter(|Case { failure, .. }| (&failure.check, &failure.cause, &failure.location) == wanted))
+        Ok(self.execute(attempt)?.and_then(Case::of))
     }
 
+    /// The attempt's ending, if it failed in the same way.
     fn execute(&mut self, attempt: &Attempt) -> Result<Option<Ending>, E> {
         if self.is_spent() {
             return Ok(None);
@@ -128,6 +137,7 @@ impl<'a, E> Trials<'a, E> {
         // A schedule must be sent and loaded, however soon the attempt ends.
         let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
         self.events = self.events.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / 4);
-        Ok(ending)
+        let wanted = (&self.wanted.check, &self.wanted.cause, &self.wanted.location);
+        Ok(ending.filter(|ending| matches!(&ending.conclusion, Conclusion::Failed(failure) if (&failure.check, &failure.cause, &failure.location) == wanted)))
     }
 }

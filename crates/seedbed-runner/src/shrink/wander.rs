@@ -7,8 +7,9 @@
 use super::draft::{Draft, move_to, time_of};
 use super::trial::{Case, Trials};
 use fastrand::Rng;
-use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step};
+use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{Sketch, Survey, VirtualTime};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// Walks until `patience` events in a row have gained nothing, and returns the lightest case seen.
@@ -19,7 +20,7 @@ pub(super) fn wander<E>(
     patience: impl Fn(&Case) -> u64,
 ) -> Result<Case, E> {
     let (mut here, mut gained_at) = (best.clone(), trials.events);
-    let mut survey = trials.survey(&here, &here.present())?;
+    let Some(mut survey) = trials.survey(&here, &here.present())? else { return Ok(best) };
     while gained_at - trials.events < patience(&best) && !trials.is_spent() {
         let sketch =
             Editor { draft: Draft::new(&here, &survey, []), case: &here, survey: &survey, rng }.vary();
@@ -27,8 +28,8 @@ pub(super) fn wander<E>(
         if next.weight() > here.weight().max(best.weight() + 1) {
             continue;
         }
-        survey = trials.survey(&next, &next.present())?;
-        here = next;
+        let Some(its_survey) = trials.survey(&next, &next.present())? else { continue };
+        (here, survey) = (next, its_survey);
         if here.weight() < best.weight() {
             (best, gained_at) = (here.clone(), trials.events);
         }
@@ -50,15 +51,18 @@ impl Editor<'_> {
                 [self.rng.usize(..10)];
         (0..changes).for_each(|_| _ = self.change());
         (0..removals).for_each(|_| _ = self.remove());
+        if self.rng.u8(..4) < 2 as u8 {
+            self.draft.tie(self.case);
+        }
         if self.rng.bool() {
             // With nothing else expected, a decision passes to the first datagram that comes near.
-            let decided = |id| {
-                self.draft
-                    .decisions
-                    .iter()
-                    .any(|(_, each)| matches!(each, Decision::Datagram { id: its, .. } if *its == id))
+            let concerned = |(_, decision): &(_, Decision)| match decision {
+                Decision::Datagram { id, .. }
+                | Decision::Step(Step { when: Trigger::After { event: id, .. }, .. }) => Some(*id),
+                Decision::Step(_) => None,
             };
-            self.draft.sends = self.draft.sends.iter().filter(|send| decided(send.id)).copied().collect();
+            let concerned: BTreeSet<_> = self.draft.decisions.iter().filter_map(concerned).collect();
+            self.draft.sends.retain(|send| concerned.contains(&send.id));
         }
         let slack = self.span();
         Sketch { keep_arrivals: self.rng.bool(), ..self.draft.sketch(4 * slack) }
@@ -79,7 +83,10 @@ impl Editor<'_> {
         let (decisions, case) = (&mut self.draft.decisions, self.case);
         match self.rng.u8(..10) {
             0 => _ = decisions.drain(..=index),
-            1 | 2 => _ = decisions.drain(index..decisions.len().min(index + self.rng.usize(2..6))),
+            1 | 2 => {
+                let longest = 4 << self.rng.u32(..=(decisions.len() / 8).max(1).ilog2());
+                decisions.drain(index..decisions.len().min(index + self.rng.usize(2..=longest)));
+            }
             3 if case.removable.iter().any(|node| !case.failure.nodes.contains(node)) => {
                 let mut kept = case.removable.clone();
                 kept.swap_remove(self.rng.usize(..kept.len()));

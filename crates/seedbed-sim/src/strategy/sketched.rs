@@ -1,10 +1,10 @@
-//! Loose replay: a datagram meets the fates of the expected one that it most resembles.
+//! Loose replay: a datagram meets the fates, and sets off the steps, of the expected one that it most resembles.
 
 use super::recorded::Recorded;
 use super::{Move, Strategy};
 use crate::world::{Flight, World};
 use rustc_hash::FxHashMap;
-use seedbed_format::schedule::{Arrival, Fate};
+use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{EventId, Kind, NodeId, Sending, Sketch};
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ pub(super) struct Sketched {
     fates: Recorded,
     /// The datagrams that are still expected, by sender, receiver, kind and part.
     expected: FxHashMap<(NodeId, Option<NodeId>, Kind, u8), Vec<Sending>>,
+    /// The steps that follow each event.
+    followers: FxHashMap<EventId, Vec<Step>>,
     slack: Duration,
     keep_arrivals: bool,
     drop_others: bool,
@@ -26,8 +28,21 @@ impl Sketched {
                 .or_default()
                 .push(*send);
         }
+        let mut followers = FxHashMap::<_, Vec<_>>::default();
+        for decision in &sketch.schedule.decisions {
+            if let Decision::Step(step @ Step { when: Trigger::After { event, .. }, .. }) = decision {
+                followers.entry(*event).or_default().push(step.clone());
+            }
+        }
         let Sketch { slack, keep_arrivals, drop_others, .. } = *sketch;
-        Self { fates: Recorded::new(&sketch.schedule), expected, slack, keep_arrivals, drop_others }
+        Self {
+            fates: Recorded::new(&sketch.schedule),
+            expected,
+            followers,
+            slack,
+            keep_arrivals,
+            drop_others,
+        }
     }
 
     /// The expected datagram whose place this one takes.
@@ -46,6 +61,18 @@ impl Strategy for Sketched {
         let Some(expected) = self.recognise(flight) else {
             return moves.extend(self.drop_others.then_some(Move::Fate(Fate::Drop)));
         };
+        if expected.id != flight.id {
+            for (old, new) in
+                [(expected.id, flight.id), (World::copy_id(expected.id), World::copy_id(flight.id))]
+            {
+                for mut step in self.followers.remove(&old).unwrap_or_default() {
+                    if let Trigger::After { event, .. } = &mut step.when {
+                        *event = new;
+                    }
+                    moves.push(Move::Step(step));
+                }
+            }
+        }
         for mut fate in self.fates.take(expected.id) {
             if let Fate::Arrive(Arrival::After(latency)) | Fate::Duplicate(Arrival::After(latency)) =
                 &mut fate

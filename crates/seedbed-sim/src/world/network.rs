@@ -20,6 +20,8 @@ pub(crate) struct Flight {
     pub payload: Vec<u8>,
     /// When it will arrive, if that is after the base latency.
     pub base_arrival: Option<VirtualTime>,
+    /// When it did arrive, once it has. A paused receiver gets it later.
+    pub arrival: VirtualTime,
 }
 
 pub(crate) struct Cut {
@@ -72,7 +74,13 @@ impl Network {
     #[inline]
     pub(super) fn launch(&mut self, id: EventId, datagram: Datagram, payload: &[u8]) -> u32 {
         let Some(slot) = self.free.pop() else {
-            self.flights.push(Flight { id, datagram, payload: payload.into(), base_arrival: None });
+            self.flights.push(Flight {
+                id,
+                datagram,
+                payload: payload.into(),
+                base_arrival: None,
+                arrival: VirtualTime::NEVER,
+            });
             return self.flights.len() as u32 - 1;
         };
         let flight = &mut self.flights[slot as usize];
@@ -278,7 +286,8 @@ impl World {
         let Some(to) = to.or_else(|| self.node_at(destination)) else {
             return self.lose(slot, Loss::Unreachable, false);
         };
-        self.network.flights[slot as usize].datagram.to = Some(to);
+        let flight = &mut self.network.flights[slot as usize];
+        (flight.datagram.to, flight.arrival) = (Some(to), self.now);
         if self.network.is_cut(from, to) {
             self.lose(slot, Loss::Partitioned, false)
         } else {

@@ -62,6 +62,11 @@ pub(crate) const SEND_TAG: usize = 0;
 pub(crate) const TAGS: usize = 21;
 
 impl Deed {
+    /// Whether it is one of the things that a scenario does to a node to change its state.
+    pub fn is_action(self) -> bool {
+        matches!(self, Self::Boot(_) | Self::Crash | Self::Command(_))
+    }
+
     /// Its number in the log hash.
     #[inline]
     pub fn tag(&self) -> usize {

@@ -1,6 +1,6 @@
 //! Sets of nodes that stay meaningful when the shrinker removes some of them.
 
-use crate::Each;
+use crate::{Each, PerNode};
 use seedbed_format::NodeId;
 use std::rc::Rc;
 
@@ -20,7 +20,7 @@ impl Group {
     }
 
     /// A condition that holds once `condition` has held at every node of the group.
-    pub fn each<C>(&self, condition: C) -> Each<C> {
+    pub fn each<C: PerNode>(&self, condition: C) -> Each<C> {
         Each::new(&self.present, condition)
     }
 }

@@ -34,7 +34,7 @@ mod timers;
 mod view;
 mod world;
 
-pub use condition::{Condition, Each, Events, Holds, Packets, Sighting, State, Traffic, published};
+pub use condition::{Condition, Each, Events, Holds, Packets, PerNode, Sighting, State, Traffic, published};
 pub use dice::Dice;
 pub use faults::{Faults, Links};
 pub use group::Group;

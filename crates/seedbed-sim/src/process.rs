@@ -118,7 +118,10 @@ pub(crate) fn encode(message: &impl Message) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: Message>(bytes: &[u8]) -> T {
-    postcard::from_bytes(bytes).unwrap_or_else(|error| {
-        panic!("cannot read these bytes as `{}`: {error}", std::any::type_name::<T>())
-    })
+    let name = std::any::type_name::<T>();
+    match postcard::take_from_bytes(bytes) {
+        Ok((message, [])) => message,
+        Ok(_) => panic!("cannot read these bytes as `{name}`: they hold more than that"),
+        Err(error) => panic!("cannot read these bytes as `{name}`: {error}"),
+    }
 }

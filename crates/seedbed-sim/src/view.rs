@@ -1,5 +1,6 @@
 //! What checks and prompters may know about the run besides its events.
 
+use crate::fact::Deed;
 use crate::process::decode;
 use crate::world::World;
 use seedbed_format::{NodeId, VirtualTime};
@@ -72,6 +73,22 @@ impl<'a> View<'a> {
     /// Whether a partition stops datagrams that go this way.
     pub fn is_cut(self, from: NodeId, to: NodeId) -> bool {
         self.0.network.is_cut(from, to)
+    }
+
+    /// Whether the monitor that is being added has still to be shown a boot, crash or command of the node.
+    pub(crate) fn has_unseen_action(self, node: NodeId) -> bool {
+        self.unseen(node).any(Deed::is_action)
+    }
+
+    /// Whether it has still to be shown a value called `name` that the node published since the last of those.
+    pub(crate) fn has_unseen_value(self, node: NodeId, name: &str) -> bool {
+        let mut latest = self.unseen(node).rev().take_while(|deed| !deed.is_action());
+        latest.any(|deed| matches!(deed, Deed::Publish(each, _) if self.0.outbox.text(each) == name))
+    }
+
+    fn unseen(self, node: NodeId) -> impl DoubleEndedIterator<Item = Deed> + 'a {
+        let unseen = &self.0.facts[self.0.facts.len() - self.0.unseen.get()..];
+        unseen.iter().filter(move |fact| fact.node == node).map(|fact| fact.deed)
     }
 
     /// The value that this boot of the node last published under `name`.

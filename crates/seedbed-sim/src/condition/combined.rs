@@ -1,6 +1,6 @@
 //! Conditions made of others.
 
-use crate::{Condition, Seen, View};
+use crate::{Condition, Events, Seen, State, Traffic, View};
 use seedbed_format::{NodeId, VirtualTime};
 use std::collections::BTreeSet;
 
@@ -51,7 +51,17 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
     }
 }
 
-/// Holds once an event has satisfied a condition at every node of a [`Group`](crate::Group).
+/// A condition that holds at particular nodes, so that a group can ask for it at [each](crate::Group::each).
+///
+/// Those are its [culprits](Condition::culprits), or else the node of the event. A watch or a pair of
+/// conditions is not one: it stays met whichever node's event comes next.
+pub trait PerNode {}
+
+impl<E> PerNode for Events<E> {}
+impl<T> PerNode for State<T> {}
+impl PerNode for Traffic {}
+
+/// Holds once a condition has held at every node of a [`Group`](crate::Group).
 pub struct Each<C> {
     missing: BTreeSet<NodeId>,
     condition: C,
@@ -63,20 +73,30 @@ impl<C> Each<C> {
     }
 }
 
-impl<E, C: Condition<E>> Condition<E> for Each<C> {
+impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
     type Output = ();
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
-        if let Some(seen) = seen
-            && self.condition.check(Some(seen), view).is_some()
-        {
-            self.missing.remove(&seen.node);
+        if self.condition.check(seen, view).is_some() {
+            let culprits = self.condition.culprits();
+            let of_event = seen.filter(|_| culprits.is_empty()).map(|seen| seen.node);
+            for node in culprits.into_iter().chain(of_event) {
+                self.missing.remove(&node);
+            }
         }
         self.missing.is_empty().then_some(())
     }
 
     fn describe(&self) -> String {
         format!("{} at each node", self.condition.describe())
+    }
+
+    fn deadline(&self) -> Option<VirtualTime> {
+        self.condition.deadline()
+    }
+
+    fn vacuity(&self) -> Option<String> {
+        self.condition.vacuity()
     }
 
     fn needs_traffic(&self) -> bool {

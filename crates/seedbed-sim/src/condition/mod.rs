@@ -5,8 +5,8 @@ mod events;
 mod packets;
 mod state;
 
-pub use combined::Each;
 pub(crate) use combined::Unit;
+pub use combined::{Each, PerNode};
 pub use events::{Events, Sighting};
 pub use packets::{Holds, Packets, Traffic};
 pub use state::{State, published};

@@ -10,7 +10,8 @@ use std::time::Duration;
 /// A condition: some node's published value called `name` passes `test`. It gives that node.
 ///
 /// It sees the values on entry and then every publication, even one replaced at the same instant.
-/// A crash withdraws a node's values.
+/// A crash withdraws a node's values. Of what a node published just before a wait or window began,
+/// only the effects of its latest boot or command count.
 pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) -> State<T> {
     State {
         name: name.into(),
@@ -19,6 +20,7 @@ pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) ->
         nodes: None,
         least: Duration::ZERO,
         since: None,
+        checked: VirtualTime::ZERO,
         latest: None,
     }
 }
@@ -32,6 +34,8 @@ pub struct State<T> {
     least: Duration,
     /// The nodes at which the test gives `wanted`, and since when. `None` before entry.
     since: Option<BTreeMap<NodeId, VirtualTime>>,
+    /// When it was last checked.
+    checked: VirtualTime,
     latest: Option<(NodeId, T)>,
 }
 
@@ -71,8 +75,13 @@ impl<T: Message> State<T> {
         }
     }
 
-    fn longest(&self) -> Option<(VirtualTime, NodeId)> {
-        self.since.iter().flatten().map(|(&node, &since)| (since, node)).min()
+    /// The nodes at which the test gives `wanted`, each with the time at which it has lasted long enough.
+    fn candidates(&self) -> impl Iterator<Item = (VirtualTime, NodeId)> {
+        self.since.iter().flatten().map(|(&node, &since)| (since + self.least, node))
+    }
+
+    fn holders(&self) -> impl Iterator<Item = (VirtualTime, NodeId)> {
+        self.candidates().filter(|&(due, _)| due <= self.checked)
     }
 }
 
@@ -83,19 +92,22 @@ impl<E, T: Message> Condition<E> for State<T> {
         if self.since.is_none() {
             self.since = Some(BTreeMap::new());
             for node in view.nodes() {
-                if let Some(value) = view.published(node, &self.name) {
+                if !view.has_unseen_value(node, &self.name)
+                    && let Some(value) = view.published(node, &self.name)
+                {
                     self.update(node, value, view.now());
                 }
             }
         }
-        match seen {
+        self.checked = view.now();
+        match seen.filter(|seen| !view.has_unseen_action(seen.node)) {
             Some(&Seen { node, what: Happening::Published(name, value), .. }) if name == self.name => {
                 self.update(node, decode(value), view.now());
             }
             Some(Seen { node, what: Happening::Crashed, .. }) => _ = self.since.as_mut()?.remove(node),
             _ => {}
         }
-        self.longest().filter(|&(since, _)| view.now() - since >= self.least).map(|(_, node)| node)
+        self.holders().min().map(|(_, node)| node)
     }
 
     fn describe(&self) -> String {
@@ -105,7 +117,7 @@ impl<E, T: Message> Condition<E> for State<T> {
     }
 
     fn deadline(&self) -> Option<VirtualTime> {
-        self.longest().map(|(since, _)| since + self.least)
+        self.candidates().map(|(due, _)| due).filter(|&due| due > self.checked).min()
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
@@ -116,7 +128,7 @@ impl<E, T: Message> Condition<E> for State<T> {
     }
 
     fn culprits(&self) -> Vec<NodeId> {
-        self.longest().map(|(_, node)| node).into_iter().collect()
+        self.holders().map(|(_, node)| node).collect()
     }
 
     fn vacuity(&self) -> Option<String> {

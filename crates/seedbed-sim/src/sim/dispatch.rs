@@ -51,9 +51,11 @@ impl<L: Launch> Sim<L> {
         let Monitors { active, added, need_traffic, effects, consumed, dispatched, .. } = &mut self.monitors;
         *added += 1;
         let mut review = Review { view: View(&self.world), effects, monitor: *added, position: *consumed };
+        self.world.unseen.set(*dispatched - *consumed);
         monitor.start(&mut review);
         for fact in &self.world.facts[*consumed..*dispatched] {
             review.position += 1;
+            self.world.unseen.set(*dispatched - review.position);
             if let Some(seen) = Seen::of(fact, event_of(fact, &self.world).as_ref(), &self.world) {
                 monitor.observe(&seen, &mut review);
             }

@@ -34,9 +34,9 @@ impl<L: Launch> Sim<L> {
             time: world.now,
             nodes: world.nodes.iter().filter(|node| node.boots > 0).count() as u32,
             participants,
-            unmatched: self
-                .recorded
-                .map_or(0, |recorded| recorded.saturating_sub(world.applied.len()) as u32),
+            unmatched: self.recorded.map_or(0, |recorded| {
+                (recorded.saturating_sub(world.applied.len()) + world.network.unmet_holds) as u32
+            }),
             schedule: failed.then(|| Schedule {
                 latency: world.network.constant_latency,
                 absent: std::mem::take(&mut self.absent),

@@ -58,7 +58,7 @@ impl<L: Launch> Sim<L> {
         })
     }
 
-    /// Declares `count` background nodes that boot as soon as time passes, named `n0`, `n1` and so on.
+    /// Declares `count` background nodes that boot as soon as time passes or they are needed, named `n0`, `n1` and so on.
     pub fn start_many(&mut self, count: usize, config: L::Config) -> Group
     where
         L::Config: Clone,
@@ -70,12 +70,16 @@ impl<L: Launch> Sim<L> {
 
     /// Gives a node a command. A paused node gets it on resuming; one that is down never does.
     pub fn command(&mut self, node: NodeId, command: L::Command) {
+        self.boot_if_due(node);
         self.act(|world, id| world.command(node, id, &encode(&command)));
     }
 
     /// Takes a node's memory, timers and unsynced writes. Its datagrams stay in flight.
     pub fn crash(&mut self, node: NodeId) {
-        self.act(|world, id| world.crash(node, id, false));
+        self.act(|world, id| {
+            world.take_back_inputs(node);
+            world.crash(node, id, false);
+        });
     }
 
     /// Boots a node again, crashing it first if it is up.
@@ -96,13 +100,10 @@ impl<L: Launch> Sim<L> {
         self.world.relocate(node);
     }
 
-    /// Stops a running node until [`resume`](Self::resume). Its datagrams, timers and commands wait.
+    /// Stops a node until [`resume`](Self::resume). Its datagrams, timers and commands wait.
     pub fn pause(&mut self, node: NodeId) {
-        self.act(|world, id| {
-            if world.is_running(node) {
-                world.pause(node, id, VirtualTime::NEVER, false);
-            }
-        });
+        self.boot_if_due(node);
+        self.act(|world, id| world.pause_for_good(node, id));
     }
 
     /// Lets a paused node carry on.
@@ -131,5 +132,13 @@ impl<L: Launch> Sim<L> {
                 world.heal(world.network.cuts[cut].id);
             }
         });
+    }
+
+    /// Not an action, since the boot has its id already.
+    fn boot_if_due(&mut self, node: NodeId) {
+        if self.proceed().is_ok() {
+            self.world.boot_if_due(node);
+            self.dispatch();
+        }
     }
 }

@@ -76,6 +76,10 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     fn nearest_miss(&self, view: View<'_>) -> String {
         self.0.borrow().condition.inner.nearest_miss(view)
     }
+
+    fn vacuity(&self) -> Option<String> {
+        self.0.borrow().condition.inner.vacuity()
+    }
 }
 
 /// A wait that still needs its deadline. Dropping it fails the run.

@@ -45,8 +45,8 @@ struct Guard<E> {
     name: String,
     location: Location,
     violation: Test<E>,
-    /// Dropped once it has occurred.
-    witness: Option<Test<E>>,
+    /// Those that have not occurred yet.
+    witnesses: Vec<Test<E>>,
     opener: Option<Test<E>>,
     length: Duration,
     phase: Rc<Cell<Phase>>,
@@ -60,7 +60,7 @@ impl<L: Launch> Sim<L> {
             name: name.into(),
             location: self.begin_check(),
             violation: test(violation),
-            witness: None,
+            witnesses: Vec::new(),
             opener: None,
             length: Duration::ZERO,
             phase: Rc::new(Cell::new(Phase::Before(VirtualTime::NEVER))),
@@ -69,6 +69,8 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Checks that every published value in scope satisfies `state`, on entry to a window and throughout it.
+    ///
+    /// [`lasting`](State::lasting) here is how long a value must be wrong before it fails the check.
     #[track_caller]
     pub fn always<T: Message>(&mut self, name: &str, state: State<T>) -> Window<'_, L> {
         self.never(name, state.negated())
@@ -102,7 +104,7 @@ impl<L: Launch> Sim<L> {
 impl<L: Launch> Window<'_, L> {
     /// Fails the check unless `witness` occurs inside the window, so that silence is not a pass.
     pub fn witnessed_by(mut self, witness: impl Condition<L::Event>) -> Self {
-        self.guard.witness = Some(test(witness));
+        self.guard.witnesses.push(test(witness));
         self
     }
 
@@ -165,7 +167,7 @@ impl<E: Message> Guard<E> {
     }
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
-        self.witness.take_if(|witness| witness.check(seen, review).is_some());
+        self.witnesses.retain_mut(|witness| witness.check(seen, review).is_none());
         if self.violation.check(seen, review).is_none() {
             return;
         }
@@ -193,7 +195,7 @@ impl<E: Message> Guard<E> {
     fn close(&mut self, review: &mut Review<'_>) {
         self.phase.set(Phase::Closed);
         let unseen =
-            self.witness.as_ref().map(|witness| format!("{} never occurred", witness.inner.describe()));
+            self.witnesses.first().map(|witness| format!("{} never occurred", witness.inner.describe()));
         match unseen.or_else(|| self.violation.inner.vacuity()) {
             Some(reason) => {
                 self.fail("it had no witness", format!("in the window, {reason}"), Vec::new(), review)

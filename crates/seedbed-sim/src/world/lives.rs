@@ -7,7 +7,7 @@ use crate::fact::Deed;
 use crate::queue::{Due, Task};
 use crate::{Loss, Process, address};
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 pub(crate) struct NodeState {
@@ -24,8 +24,8 @@ pub(crate) struct NodeState {
     pub removable: bool,
     pub published: BTreeMap<String, Vec<u8>>,
     moves: u32,
-    /// The id of the queued boot that may still start it.
-    awaited_boot: Option<EventId>,
+    /// The queued boot that may still start it.
+    awaited_boot: Option<(VirtualTime, EventId)>,
     backlog: Vec<Deferred>,
 }
 
@@ -68,12 +68,19 @@ impl World {
     }
 
     pub fn boot_at(&mut self, time: VirtualTime, node: NodeId, id: EventId) {
-        self.nodes[node.index()].awaited_boot = Some(id);
+        self.nodes[node.index()].awaited_boot = Some((time, id));
         self.schedule(time.max(self.now), id, Task::Boot(node));
     }
 
     pub(super) fn boot_if_awaited(&mut self, node: NodeId, id: EventId) {
-        if self.nodes[node.index()].awaited_boot == Some(id) {
+        if self.nodes[node.index()].awaited_boot.is_some_and(|(_, awaited)| awaited == id) {
+            self.boot(node, id);
+        }
+    }
+
+    /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.
+    pub fn boot_if_due(&mut self, node: NodeId) {
+        if let Some((_, id)) = self.nodes[node.index()].awaited_boot.filter(|&(time, _)| time <= self.now) {
             self.boot(node, id);
         }
     }
@@ -127,10 +134,28 @@ impl World {
         self.schedule(end, resumption, Task::Resume(node));
     }
 
+    /// Pauses a node until the scenario resumes it, even if a fault has paused it already.
+    pub fn pause_for_good(&mut self, node: NodeId, id: EventId) {
+        if self.is_running(node) {
+            self.take_back_inputs(node);
+            self.pause(node, id, VirtualTime::NEVER, false);
+        } else if let Some(resumption) = &mut self.nodes[node.index()].pause {
+            *resumption = follow(id, Branch::End, 0);
+        }
+    }
+
+    /// Returns to the node's backlog what it has not handled since it resumed.
+    pub fn take_back_inputs(&mut self, node: NodeId) {
+        let (own, others): (VecDeque<_>, _) =
+            std::mem::take(&mut self.resumed).into_iter().partition(|&(owner, _)| owner == node);
+        self.resumed = others;
+        self.nodes[node.index()].backlog.splice(..0, own.into_iter().map(|(_, input)| input));
+    }
+
     pub fn resume_if_awaited(&mut self, node: NodeId, id: EventId) {
         let state = &mut self.nodes[node.index()];
         if state.pause.take_if(|awaited| *awaited == id).is_some() {
-            self.resumed.extend(state.backlog.drain(..));
+            self.resumed.extend(state.backlog.drain(..).map(|input| (node, input)));
             self.record(id, None, node, false, Deed::Resume);
         }
     }
@@ -150,7 +175,7 @@ impl World {
             Deferred::Datagram(slot) => self.deliver(slot),
             Deferred::Timer(due, slot) => self.fire_timer(due, slot),
             Deferred::Synced { node, boot, id, token } => self.report_sync(node, boot, id, token),
-            Deferred::Command { node, id, bytes } => self.command(node, id, &bytes),
+            Deferred::Command { node, id, bytes } => self.offer_command(node, id, &bytes),
         }
     }
 
@@ -183,8 +208,17 @@ impl World {
         }
     }
 
-    /// Gives a node the scenario's command: at once, on resuming, or never if it is down.
+    /// Gives a node the scenario's command: at once, after the inputs that waited through a pause,
+    /// or never if it is down.
     pub fn command(&mut self, node: NodeId, id: EventId, bytes: &[u8]) {
+        if self.resumed.iter().any(|&(owner, _)| owner == node) {
+            self.resumed.push_back((node, Deferred::Command { node, id, bytes: bytes.into() }));
+        } else {
+            self.offer_command(node, id, bytes);
+        }
+    }
+
+    fn offer_command(&mut self, node: NodeId, id: EventId, bytes: &[u8]) {
         if self.nodes[node.index()].up
             && !self.defer(node, || Deferred::Command { node, id, bytes: bytes.into() })
         {

@@ -26,6 +26,7 @@ use crate::timers::Timers;
 use crate::{Host, address};
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Conclusion, EventId, Failure, NodeId, VirtualTime};
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 /// More events than this at one instant is a livelock.
@@ -47,6 +48,8 @@ pub(crate) struct World {
     pub memo: Memo,
     pub outbox: Outbox,
     pub facts: Vec<Fact>,
+    /// While a new monitor catches up, how many of the facts it has still to be shown. Otherwise 0.
+    pub unseen: Cell<usize>,
     pub counts: [u64; TAGS],
     pub hash: LogHash,
     /// The decisions that have taken effect.
@@ -60,7 +63,7 @@ pub(crate) struct World {
     nodes_prefetch: bool,
     queue: Queue,
     /// Inputs of nodes that have just resumed, in the order in which they fell due.
-    resumed: VecDeque<lives::Deferred>,
+    resumed: VecDeque<(NodeId, lives::Deferred)>,
     steps: steps::Steps,
     siblings: activation::Siblings,
     /// Absent only while it is being consulted.
@@ -86,6 +89,7 @@ impl World {
             memo: Memo::default(),
             outbox: Outbox::new(),
             facts: Vec::new(),
+            unseen: Cell::new(0),
             counts: [0; TAGS],
             hash: LogHash::new(),
             applied: Vec::new(),
@@ -112,7 +116,7 @@ impl World {
         }
         if let Some(step) = self.steps.urgent.pop_front() {
             self.take_step(step, prompts);
-        } else if let Some(deferred) = self.resumed.pop_front() {
+        } else if let Some((_, deferred)) = self.resumed.pop_front() {
             self.handle_deferred(deferred);
         } else if let Some(due) = self.queue.pop_before(limit) {
             self.prefetch_upcoming();

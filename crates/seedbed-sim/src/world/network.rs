@@ -44,6 +44,8 @@ struct Held {
     slot: u32,
     /// The applied decision that must name the event, once it is known.
     decision: usize,
+    /// Whether the event is known already, as in a replay.
+    awaits: bool,
 }
 
 #[derive(Default)]
@@ -53,6 +55,8 @@ pub(crate) struct Network {
     /// Every cut that there has been; facts refer to them by index.
     pub cuts: Vec<Cut>,
     pub open_cuts: Vec<usize>,
+    /// How many datagrams were held for a known event that has not released them.
+    pub unmet_holds: usize,
     flights: Vec<Flight>,
     free: Vec<u32>,
     /// Flights that have ended but that facts still refer to.
@@ -244,8 +248,11 @@ impl World {
     fn hold_behind(&mut self, slot: u32, event: Option<EventId>, limit: Duration, decided: bool) {
         let (id, from) = (self.network.flight(slot).id, self.link(slot).0);
         self.record(id, None, from, decided, Deed::Hold(slot));
-        self.network.held.insert(id, Held { slot, decision: self.applied.len() - 1 });
+        self.network
+            .held
+            .insert(id, Held { slot, decision: self.applied.len() - 1, awaits: event.is_some() });
         if let Some(event) = event {
+            self.network.unmet_holds += 1;
             self.network.behind.entry(event).or_default().push(id);
         }
         self.schedule(self.now + limit, id, Task::Unhold);
@@ -254,6 +261,7 @@ impl World {
     /// Lets a held datagram arrive next, because of `by` or because its time is up.
     pub(super) fn release_held(&mut self, id: EventId, by: Option<EventId>) {
         let Some(held) = self.network.held.remove(&id) else { return };
+        self.network.unmet_holds -= usize::from(held.awaits && by.is_some());
         if let Decision::Datagram {
             fate: Fate::Arrive(Arrival::Behind { event, .. }) | Fate::Duplicate(Arrival::Behind { event, .. }),
             ..

@@ -3,7 +3,7 @@
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Choices, Conclusion, Ending, Failure, Run, Strategy};
 use seedbed_node::{Context, Label, Node, millis};
-use seedbed_sim::{Faults, NodeId, Outcome, Scenario, Sim, Stage, Unsealed, execute};
+use seedbed_sim::{Faults, NodeId, Outcome, Scenario, Sim, Stage, State, Unsealed, execute, published};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
 use std::net::SocketAddr;
@@ -23,6 +23,8 @@ pub enum Command {
     Panic,
     /// Sets a timer for this very instant, again and again.
     Spin,
+    /// Publishes each of these as `alarm` at once.
+    Show(Vec<bool>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl Node for Puppet {
                 cx.set_timer(delay, self.planned.len() as u64);
                 self.planned.push(values);
             }
+            Command::Show(values) => values.iter().for_each(|alarm| cx.publish("alarm", alarm)),
             Command::Ask(peer) => {
                 let noise: [u8; 4] = cx.random();
                 cx.send(peer, &[&[0], &noise[..]].concat(), Ask);
@@ -150,4 +153,12 @@ pub fn pair(sim: &mut Sim<Puppet>) -> (NodeId, NodeId) {
 
 pub fn ask(sim: &mut Sim<Puppet>, node: NodeId, peer: NodeId) {
     sim.command(node, Command::Ask(sim.view().address(peer)));
+}
+
+pub fn raised() -> State<bool> {
+    published("alarm", |alarm| *alarm)
+}
+
+pub fn lowered() -> State<bool> {
+    published("alarm", |alarm: &bool| !alarm)
 }

@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use seedbed_format::Conclusion;
 use seedbed_node::{millis, secs};
-use seedbed_sim::{delivered, event, sent};
+use seedbed_sim::{Action, NodeId, Outcome, Sim, delivered, event, sent};
 
 #[test]
 fn a_crash_keeps_only_what_a_finished_sync_covered() {
@@ -108,4 +108,74 @@ fn a_livelock_at_one_instant_is_unfinished() {
         sim.run_for(secs(1))
     });
     assert!(matches!(ending.conclusion, Conclusion::Unfinished(reason) if reason.contains("livelock")));
+}
+
+/// A node that has just resumed, and has still to store 1 and then 2.
+fn resumed_with_a_backlog(sim: &mut Sim<Puppet>) -> Outcome<NodeId> {
+    let ada = sim.start("ada", ());
+    sim.pause(ada);
+    sim.command(ada, Command::Store(1, true));
+    sim.command(ada, Command::Store(2, true));
+    sim.run_for(secs(1))?;
+    sim.resume(ada);
+    Ok(ada)
+}
+
+/// Checks what the node's disk holds once all is quiet.
+fn ends_up_storing(sim: &mut Sim<Puppet>, node: NodeId, value: Option<u8>) -> Outcome {
+    sim.run_for(secs(1))?;
+    sim.restart(node);
+    sim.wait(event!(Event::Booted { stored, .. } if *stored == value)).within(secs(0)).map(drop)
+}
+
+#[test]
+fn a_command_after_a_resumption_comes_after_the_backlog() {
+    passes(|sim| {
+        let ada = resumed_with_a_backlog(sim)?;
+        sim.command(ada, Command::Store(3, true));
+        ends_up_storing(sim, ada, Some(3))
+    });
+    passes(|sim| {
+        let ada = resumed_with_a_backlog(sim)?;
+        sim.pause(ada);
+        sim.command(ada, Command::Store(3, true));
+        sim.run_for(secs(1))?;
+        sim.resume(ada);
+        ends_up_storing(sim, ada, Some(3))
+    });
+}
+
+#[test]
+fn a_backlog_does_not_reach_the_next_life() {
+    passes(|sim| {
+        let ada = resumed_with_a_backlog(sim)?;
+        sim.restart(ada);
+        ends_up_storing(sim, ada, None)
+    });
+}
+
+#[test]
+fn a_scenarios_pause_outlasts_the_schedules() {
+    passes(|sim| {
+        let ada = sim.start("ada", ());
+        sim.declare(sim.now(), Action::Pause { node: ada, duration: secs(2) });
+        sim.run_for(secs(1))?;
+        sim.pause(ada);
+        sim.run_for(secs(5))?;
+        sim.check("still paused", sim.view().is_paused(ada))?;
+        sim.resume(ada);
+        sim.check("resumed", !sim.view().is_paused(ada))
+    });
+}
+
+#[test]
+fn a_group_can_be_acted_on_before_time_passes() {
+    passes(|sim| {
+        let swarm = sim.start_many(2, ());
+        sim.command(swarm[0], Command::Store(1, true));
+        sim.pause(swarm[1]);
+        ends_up_storing(sim, swarm[0], Some(1))?;
+        sim.check("paused", sim.view().is_paused(swarm[1]))?;
+        sim.check_eq("boots", sim.view().boots(swarm[1]), 1)
+    });
 }

@@ -4,5 +4,6 @@ mod fixture;
 mod gates;
 mod lives;
 mod replay;
+mod values;
 mod waits;
 mod windows;

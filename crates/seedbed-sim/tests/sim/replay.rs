@@ -4,10 +4,10 @@ use crate::fixture::*;
 use proptest::prelude::{ProptestConfig, proptest};
 use proptest::test_runner::RngSeed;
 use seedbed_format::log::{Entry, What};
-use seedbed_format::schedule::{Decision, Fate};
-use seedbed_format::{Choices, Ending, Schedule, Strategy};
+use seedbed_format::schedule::{Arrival, Decision, Fate};
+use seedbed_format::{Attempt, Choices, Ending, EventId, Schedule, Strategy};
 use seedbed_node::{millis, secs};
-use seedbed_sim::{Action, Faults, NodeId, Outcome, Prompt, Prompter, Sim, View};
+use seedbed_sim::{Action, Events, Faults, NodeId, Outcome, Prompt, Prompter, Sim, View, packet};
 
 struct Asker;
 
@@ -115,4 +115,71 @@ fn ids_latencies_entropy_and_the_encoding_are_pinned() {
     let (ending, _) =
         play_attempt(&attempt(7, Strategy::Plain, Choices::Strategy), |sim| chatter(sim, Faults::empty()));
     assert_eq!(format!("{:.16}", ending.log_hash), "5df83cf7d10fbf0f");
+}
+
+#[test]
+fn a_hold_whose_event_never_comes_is_unmatched() {
+    fn unmatched(decisions: Vec<Decision>) -> (u32, Vec<Entry>) {
+        let choices = Choices::Recorded(Schedule { decisions, ..Schedule::default() });
+        let (ending, log) = play_attempt(&attempt(1, Strategy::Plain, choices), |sim| {
+            sim.allow(Faults::all());
+            let (ada, bob) = pair(sim);
+            ask(sim, ada, bob);
+            sim.run_for(secs(5))
+        });
+        (ending.unmatched, log)
+    }
+    let (_, log) = unmatched(Vec::new());
+    let id = log.iter().find(|entry| matches!(entry.what, What::Send(..))).unwrap().id;
+    let timeout = log.iter().find(|entry| matches!(entry.what, What::Timer(..))).unwrap().id;
+    let held_behind = |event, limit| {
+        let fate = Fate::Arrive(Arrival::Behind { event, limit });
+        unmatched(vec![Decision::Datagram { id, from: NodeId(0), to: NodeId(1), fate }]).0
+    };
+    assert_eq!(held_behind(Some(timeout), secs(1)), 0);
+    assert_eq!(held_behind(None, secs(1)), 0);
+    assert_eq!(held_behind(Some(EventId(0)), secs(1)), 1);
+    assert_eq!(held_behind(Some(timeout), millis(100)), 1);
+}
+
+/// Acts in mid-instant between waits, and uses a gate, while the strategy is at work.
+fn meddle(sim: &mut Sim<Puppet>) -> Outcome {
+    let swarm = sim.start_many(4, ());
+    sim.prompter(Asker);
+    sim.allow(Faults::all());
+    let mut dice = sim.dice("meddling");
+    for _ in 0..80 {
+        let number = dice.below(4) as usize;
+        let (node, peer) = (swarm[number], swarm[number ^ 1]);
+        let prompt = Prompt { node: peer, peer: Some(node), request: Vec::new() };
+        sim.declare(sim.now() + millis(dice.below(2) * 20), Action::Prompt(prompt));
+        let gate = sim.hold(packet!(Answer).first(dice.below(3)));
+        swarm.iter().for_each(|&node| sim.resume(node));
+        if !sim.view().is_up(node) {
+            sim.restart(node);
+        }
+        ask(sim, node, peer);
+        sim.wait(Events::matching("anything", |event| !matches!(event, Event::Booted { .. })))
+            .within(secs(5))?;
+        sim.release_in_any_order(gate);
+        match dice.below(5) {
+            0 => sim.restart(node),
+            1 => sim.pause(peer),
+            2 => sim.heal(),
+            _ => {}
+        }
+    }
+    sim.check("the end", false)
+}
+
+#[test]
+fn a_scenario_that_meddles_replays_exactly_with_or_without_its_log() {
+    for (seed, strategy) in (0..50).flat_map(|seed| Strategy::ALL.map(|strategy| (seed, strategy))) {
+        let unlogged = Attempt { log: None, ..attempt(seed, strategy, Choices::Strategy) };
+        let (first, _) = play_attempt(&unlogged, meddle);
+        let recorded = Choices::Recorded(first.schedule.clone().unwrap());
+        let (again, _) = play_attempt(&attempt(seed, strategy, recorded), meddle);
+        assert!(first == again, "{strategy} {seed}");
+        assert!(first.datagrams > 100, "{strategy} {seed} ended early: {:?}", first.conclusion);
+    }
 }

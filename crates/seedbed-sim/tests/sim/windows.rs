@@ -3,14 +3,10 @@
 use crate::fixture::*;
 use seedbed_format::{Attempt, Choices, Conclusion, Strategy};
 use seedbed_node::{VirtualTime, micros, secs};
-use seedbed_sim::{Outcome, Sim, State, event, published};
+use seedbed_sim::{Outcome, Sim, event, published};
 use std::time::Duration;
 
 const NANO: Duration = Duration::from_nanos(1);
-
-fn raised() -> State<bool> {
-    published("alarm", |alarm| *alarm)
-}
 
 /// The alarm is set as listed, and must be off from 1 s to 2 s.
 fn alarm_at(sim: &mut Sim<Puppet>, settings: &[(Duration, &[bool])]) -> Outcome {
@@ -87,7 +83,7 @@ fn always_is_never_not() {
     fn quiet_until(sim: &mut Sim<Puppet>, delay: Duration) -> Outcome {
         let ada = sim.start("ada", ());
         sim.command(ada, Command::Set(delay, vec![true, false]));
-        sim.always("quiet", published("alarm", |alarm: &bool| !alarm)).during(secs(2))
+        sim.always("quiet", lowered()).during(secs(2))
     }
     assert_eq!(fails(|sim| quiet_until(sim, secs(1))).check, "quiet");
     passes(|sim| quiet_until(sim, secs(2)));
@@ -153,4 +149,32 @@ fn forgetting_the_window_fails() {
         sim.run_for(secs(1))
     });
     assert_eq!(failure.check, "checks-complete");
+}
+
+#[test]
+fn every_witness_must_occur() {
+    let failure = fails(|sim| {
+        let ada = sim.start("ada", ());
+        sim.command(ada, Command::Store(1, true));
+        let window = sim.never("alarm", raised()).witnessed_by(event!(Event::TimedOut));
+        window.witnessed_by(event!(Event::Synced)).during(secs(1))
+    });
+    assert!(failure.message.contains("TimedOut never occurred"), "{}", failure.message);
+}
+
+#[test]
+fn a_misspelt_name_fails_however_it_is_wrapped() {
+    fn misspelt() -> seedbed_sim::State<bool> {
+        published("alram", |alarm| *alarm)
+    }
+    let watched = fails(|sim| {
+        sim.start("ada", ());
+        let watch = sim.watch(misspelt());
+        sim.never("alarm", watch).during(secs(1))
+    });
+    let grouped = fails(|sim| {
+        let swarm = sim.start_many(2, ());
+        sim.never("alarm", swarm.each(misspelt())).during(secs(1))
+    });
+    assert!([watched, grouped].iter().all(|failure| failure.message.contains("alram")));
 }

@@ -28,7 +28,9 @@ def rewrite(path: Path, pattern: str, replacement: str) -> None:
 
 
 def main() -> None:
-    names = re.findall(r"const (\w+):", (STRATEGY / "guided/odds.rs").read_text()) + re.findall(r'"(D_\w+)"', DENSE)
+    names = re.findall(r"const (\w+):", (STRATEGY / "guided/odds.rs").read_text()) + re.findall(
+        r'"(D_\w+)"', DENSE
+    )
     for name in ("mod", "temper", "tricks"):
         rewrite(STRATEGY / f"guided/{name}.rs", r"odds::([A-Z_]+)", r'crate::strategy::k("\1")')
     temper, top = STRATEGY / "guided/temper.rs", STRATEGY / "mod.rs"

@@ -21,12 +21,23 @@ UNBOUNDED = {"LENGTH", "REST", "D_RESTART", "D_PAUSE", "D_PARTITION"}
 
 
 def bounded(name: str, value: float) -> int:
-    return max(2, round(value if name in UNBOUNDED else min(value, 1900 if name.startswith(("D_L", "D_O")) else 950)))
+    return max(
+        2, round(value if name in UNBOUNDED else min(value, 1900 if name.startswith(("D_L", "D_O")) else 950))
+    )
 
 
 def score(knobs: dict[str, int], strategy: str, defects: str, first_seed: int) -> dict[str, float]:
     command = ["./catch", "--build", "build", "--nodes", "50", "--jobs", "1", "--no-shrink", "--trials", "5"]
-    command += ["--cap", "1.5", "--strategies", strategy, "--defects", defects, "--first-seed", str(first_seed)]
+    command += [
+        "--cap",
+        "1.5",
+        "--strategies",
+        strategy,
+        "--defects",
+        defects,
+        "--first-seed",
+        str(first_seed),
+    ]
     environment = {**os.environ, "KNOBS": ",".join(f"{name}:{value}" for name, value in knobs.items())}
     lines = subprocess.run(command, env=environment, capture_output=True, check=True).stdout.splitlines()
     return {
@@ -49,8 +60,13 @@ def sample(centre: dict[str, int], strategy: str, defects: str, seed: str, secon
 def step(centre: dict[str, int], path: str) -> None:
     samples = [json.loads(line) for line in Path(path).read_text().splitlines()]
     means = [sum(each["scores"].values()) / len(each["scores"]) for each in samples]
-    best = [samples[index]["knobs"] for index in sorted(range(len(samples)), key=means.__getitem__)[: len(samples) // 5]]
-    print(f"{len(samples)} samples, geometric mean {math.exp(sum(means) / len(means)):.3f} s", file=sys.stderr)
+    best = [
+        samples[index]["knobs"]
+        for index in sorted(range(len(samples)), key=means.__getitem__)[: len(samples) // 5]
+    ]
+    print(
+        f"{len(samples)} samples, geometric mean {math.exp(sum(means) / len(means)):.3f} s", file=sys.stderr
+    )
 
     def mean_log(name: str, rows: list[dict[str, int]]) -> float:
         return sum(math.log(row[name]) for row in rows) / len(rows)

@@ -30,9 +30,7 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, search: &mut Search, mut cas
     if trials.improve(&mut case, alone)? {
         return Ok(case);
     }
-    if let Some(small) =
-        trials.within(case.events.max(super::knob("S1", 100_000)), |trials| search.next(trials, &case))?
-    {
+    if let Some(small) = trials.within(case.events.max(100_000), |trials| search.next(trials, &case))? {
         return Ok(small);
     }
     let with_contacts =

@@ -1,4 +1,4 @@
-//! Writes the table of multiples of the generator that `src/exposed.rs` reads. Making it would take each run 0.1 s.
+//! Writes the table of multiples of the generator that `src/exposed` reads. Making it would take each run 0.1 s.
 
 use std::path::Path;
 use std::{env, fs, io};

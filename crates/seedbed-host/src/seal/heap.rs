@@ -22,6 +22,10 @@ const ADDRESS_BITS: u32 = 48;
 const INTERIOR: usize = 0xffff;
 /// Free blocks of this size go back to the kernel.
 const LARGE: usize = 4 << 20;
+/// Once a heap holds this much, small blocks are made a slab at a time. Blocks of one size tend to have one use, so
+/// the busy ones then lie on few pages, and in a virtual machine each further page is a slow walk of two page tables.
+const SLABS_FROM: usize = 1 << 20;
+const SLAB: usize = 32 << 10;
 
 seal_state! {
     static CURRENT: Cell<Option<Heap>> = Cell::new(None);
@@ -102,7 +106,7 @@ impl Heap {
         let books = unsafe { self.0.as_mut() };
         match books.free.get(class) {
             None => stop::out_of_memory(),
-            Some(0) => (self.carve(class), true),
+            Some(0) => (self.replenish(class), true),
             Some(&block) => {
                 // SAFETY: a free block starts with the address of the next.
                 books.free[class] = unsafe { *(block as *const usize) };
@@ -112,6 +116,16 @@ impl Heap {
                 (block as _, false)
             }
         }
+    }
+
+    /// An untouched block, for a class that has no free one.
+    #[cold]
+    fn replenish(self, class: usize) -> *mut u8 {
+        let spares = if self.charged() < SLABS_FROM { 0 } else { SLAB / size_of_class(class) };
+        for _ in 1..spares {
+            Block { heap: self, class, start: self.carve(class).addr(), capacity: 0 }.free();
+        }
+        self.carve(class)
     }
 
     fn carve(mut self, class: usize) -> *mut u8 {

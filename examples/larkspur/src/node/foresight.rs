@@ -27,6 +27,7 @@ impl Larkspur {
             }
             Stage::Third => {
                 let Some(request) = awaiting().filter(|request| request.prefetch_for_reply()) else { return };
+                prefetch(self.requests.as_slice());
                 self.table.prefetch_bucket_of(&request.peer.id);
                 if let Some(lookup) =
                     self.lookups.iter().find(|lookup| request.origin == Origin::Lookup(lookup.id))

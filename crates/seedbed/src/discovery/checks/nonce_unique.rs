@@ -10,12 +10,14 @@ use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event};
 
 const CHECK: Check = Check::NonceUnique;
+/// The list is kept in pieces of this length, since growing it whole would need twice its memory for a moment.
+const CHUNK: usize = 1 << 14;
 
 /// A digest of a key and a nonce, and the tag of what they encrypted.
 type Use = (Digest, [u8; 4]);
 
 pub(super) enum NonceUnique {
-    Rising { highest: FxHashMap<u64, [u8; 12]>, uses: Vec<Use> },
+    Rising { highest: FxHashMap<u64, [u8; 12]>, uses: Vec<Vec<Use>> },
     Unordered { uses: FxHashMap<Digest, [u8; 4]> },
 }
 
@@ -48,10 +50,13 @@ impl NonceUnique {
             NonceUnique::Unordered { uses } => uses.insert(slot, tag),
             NonceUnique::Rising { highest, uses } => {
                 if highest.insert(key.bits(), nonce).is_none_or(|last| last < nonce) {
-                    uses.push((slot, tag));
+                    match uses.last_mut().filter(|chunk| chunk.len() < CHUNK) {
+                        Some(chunk) => chunk.push((slot, tag)),
+                        None => uses.push(vec![(slot, tag)]),
+                    }
                     return None;
                 }
-                *self = NonceUnique::Unordered { uses: uses.drain(..).collect() };
+                *self = NonceUnique::Unordered { uses: uses.drain(..).flatten().collect() };
                 self.record(key, nonce, tag)
             }
         }

@@ -3,16 +3,16 @@
 //! They give what [`curve`](crate::curve) gives, bit for bit, in under half the time. They take variable time, which
 //! would leak a real secret, so [`shared`](crate::shared) uses them only for keys that it finds in the run's memo.
 
-use k256::elliptic_curve::hazmat::FieldArithmetic;
+mod field;
+
 use k256::elliptic_curve::ops::Reduce;
 use k256::elliptic_curve::scalar::IsHigh;
 use k256::elliptic_curve::{Curve, PrimeField};
 use k256::{FieldBytes, Scalar, Secp256k1};
 use sha2::Sha256;
 
+use self::field::Field;
 use crate::curve::{PublicKey, Signature};
-
-type Field = <Secp256k1 as FieldArithmetic>::FieldElement;
 
 /// Both coordinates of the generator times each byte but zero, at each place of a big-endian scalar.
 #[repr(align(64))]
@@ -27,8 +27,8 @@ pub fn key_and_agreement(secret: [u8; 32], their_secret: [u8; 32]) -> Option<[Pu
     let ours = scalar(secret)?;
     let [key, shared] = [ours, ours * scalar(their_secret)?].map(|scalar| Point::generator_times(&scalar));
     // One inversion serves both.
-    let inverse = invert(key.zzz.mul(&shared.zzz));
-    Some([key.compress(inverse.mul(&shared.zzz)), shared.compress(inverse.mul(&key.zzz))])
+    let inverse = (key.zzz * shared.zzz).invert()?;
+    Some([key.compress(inverse * shared.zzz), shared.compress(inverse * key.zzz)])
 }
 
 /// The signature of RFC 6979, with the lower `s`. `None` unless `secret` is a scalar.
@@ -40,7 +40,7 @@ pub fn sign(secret: [u8; 32], digest: &[u8; 32]) -> Option<Signature> {
         .fill_next_k(&mut nonce);
     let nonce = scalar(nonce)?;
     let point = Point::generator_times(&nonce);
-    let [_, x @ ..] = point.compress(invert(point.zzz));
+    let [_, x @ ..] = point.compress(point.zzz.invert()?);
     let r = reduce(x);
     let s = nonce.invert_vartime().into_option()? * (message + r * key);
     let s = if s.is_high().into() { -s } else { s };
@@ -51,11 +51,7 @@ fn scalar(bytes: [u8; 32]) -> Option<Scalar> {
     Scalar::from_repr(bytes.into()).into_option().filter(|scalar| *scalar != Scalar::ZERO)
 }
 
-fn invert(value: Field) -> Field {
-    value.normalize().invert_vartime().expect("no point is at infinity")
-}
-
-/// The point `(x / zz, y / zzz)`, where `zz³ = zzz²`. In `k256`'s terms, `x` has magnitude 1 and `y` at most 3.
+/// The point `(x / zz, y / zzz)`, where `zz³ = zzz²`.
 struct Point {
     x: Field,
     y: Field,
@@ -72,29 +68,27 @@ impl Point {
             terms[count] = table[255 * place + usize::from(byte) - 1];
             count += 1;
         }
-        let mut terms = terms[..count].iter().map(|term| {
-            [0, 1]
-                .map(|half| Field::from_bytes(&term.as_chunks::<32>().0[half].into()).expect("a coordinate"))
-        });
+        let mut terms =
+            terms[..count].iter().map(|term| [0, 1].map(|half| Field::from_bytes(&term.as_chunks().0[half])));
         let [x, y] = terms.next().expect("the scalar is not zero");
         terms.fold(Point { x, y, zz: Field::ONE, zzz: Field::ONE }, Point::add)
     }
 
     /// The Explicit-Formulas Database's `madd-2008-s`. It cannot add a point to itself or its opposite, which never
     /// arises: the two are different multiples of the generator whose sum is below the group's order.
+    #[inline(always)]
     fn add(self, [x, y]: [Field; 2]) -> Point {
-        let (p, r) = (x.mul(&self.zz) + self.x.negate(1), y.mul(&self.zzz) + self.y.negate(3));
-        let pp = p.square();
-        let (ppp, q) = (p.mul(&pp), self.x.mul(&pp));
-        let x = (r.square() + (ppp + q.double()).negate(3)).normalize_weak();
-        let y = r.mul(&(q + x.negate(1))) + self.y.mul(&ppp).negate(1);
-        Point { x, y, zz: self.zz.mul(&pp), zzz: self.zzz.mul(&ppp) }
+        let (p, r) = (x * self.zz - self.x, y * self.zzz - self.y);
+        let pp = p * p;
+        let (ppp, q) = (p * pp, self.x * pp);
+        let x = r * r - ppp - q - q;
+        Point { x, y: r * (q - x) - self.y * ppp, zz: self.zz * pp, zzz: self.zzz * ppp }
     }
 
     fn compress(&self, zzz_inverse: Field) -> PublicKey {
-        let zz_inverse = self.zz.mul(&zzz_inverse).square();
-        let mut key = [2 + self.y.mul(&zzz_inverse).normalize().is_odd().unwrap_u8(); 33];
-        key[1..].copy_from_slice(&self.x.mul(&zz_inverse).to_bytes());
+        let z_inverse = self.zz * zzz_inverse;
+        let mut key = [2 + ((self.y * zzz_inverse).to_bytes()[31] & 1); 33];
+        key[1..].copy_from_slice(&(self.x * z_inverse * z_inverse).to_bytes());
         key
     }
 }

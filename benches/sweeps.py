@@ -8,6 +8,7 @@ from __future__ import annotations
 import argparse
 import hashlib
 import json
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -106,6 +107,11 @@ class Cluster:
         return sweep
 
 
+def executable(path: str) -> Path:
+    """Absolute, since `Path` drops a leading `./` and the rest would be looked for on the PATH."""
+    return Path(shutil.which(path) or path).absolute()
+
+
 def parser(description: str | None) -> argparse.ArgumentParser:
     """The options that `cluster` and `out_directory` read."""
     options = argparse.ArgumentParser(
@@ -113,7 +119,9 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     )
     options.add_argument("--build", type=Path, required=True, help="as printed by `seedbed build`")
     options.add_argument("--cluster", type=Path, help="a client.toml [default: start a local cluster]")
-    options.add_argument("--seedbed", type=Path, default="target/release/seedbed", help="[%(default)s]")
+    options.add_argument(
+        "--seedbed", type=executable, default="target/release/seedbed", help="[%(default)s]"
+    )
     options.add_argument("--out", type=Path, default="target/benches", help="[%(default)s]")
     return options
 

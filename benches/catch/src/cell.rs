@@ -5,7 +5,7 @@
 //! would on one core.
 
 use anyhow::{Result, bail};
-use seedbed_format::{Attempt, Choices, Conclusion, End, Run, Shrunk, Strategy};
+use seedbed_format::{Attempt, Choices, Conclusion, Run, Shrunk, Strategy, Which};
 use seedbed_runner::{Build, Error, Options, Runner};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -126,10 +126,11 @@ impl Cell {
 
     fn shrink(&self, runner: &mut Runner, run: &Run) -> Result<Shrinking> {
         let judged = runner.try_run(run)?;
-        let (End::Failed(artifact), Some(failure)) = (judged.trace.end, judged.verdict.failure) else {
+        let Some(failure) = judged.verdict.failure else {
             bail!("seed {} failed once and then ended as {}", run.seed, judged.verdict.outcome)
         };
-        let fixed = Attempt::new(self.run(run.seed, "none"), Choices::Recorded(artifact.shrunk.schedule));
+        let (shrunk, _) = runner.recorded(&judged.trace, Which::Shrunk)?;
+        let fixed = Attempt { run: self.run(run.seed, "none"), ..shrunk };
         Ok(Shrinking {
             seconds: judged.verdict.shrink_cpu.as_secs_f64(),
             shrunk: failure.shrunk,

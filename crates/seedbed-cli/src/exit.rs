@@ -32,7 +32,7 @@ fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
             Error::NoScenario(_) => NOTHING_SELECTED,
             Error::Compile(_) => BUILD_FAILED,
             Error::Unfinished(_) => Status::Inconclusive.code(),
-            Error::LogMismatch { .. } => Status::Diverged.code(),
+            Error::LogMismatch { .. } | Error::ScheduleMismatch => Status::Diverged.code(),
             Error::Input(_)
             | Error::Unusable(..)
             | Error::Unstartable(..)

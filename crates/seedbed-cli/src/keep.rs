@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use seedbed_format::Trace;
+use seedbed_format::{Trace, Which};
 use seedbed_report::{json, say};
-use seedbed_runner::{Package, Regressions};
+use seedbed_runner::{Options, Package, Regressions, Runner};
 
 use crate::args::{BuildArgs, origin};
 
@@ -21,8 +21,10 @@ pub struct Args {
 
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
-        let trace = Trace::read(&self.file)?;
-        let origin = origin(&self.build.resolve_for(&self.file, &trace)?, &trace)?;
+        let mut trace = Trace::read(&self.file)?;
+        let build = self.build.resolve_for(&self.file, &trace)?;
+        let origin = origin(&build, &trace)?;
+        Runner::start(&build, Options::default())?.restore(&mut trace, Which::Shrunk)?;
         let package = Package::find(origin.package.as_deref())?;
         let kept = Regressions::of(package.directory(), &origin.target).keep(&trace)?;
         say(&format!(

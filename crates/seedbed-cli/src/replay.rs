@@ -100,12 +100,13 @@ impl Args {
 
     fn adapt(&self, json: bool) -> anyhow::Result<ExitCode> {
         let TraceArgs { file, limits, .. } = &self.stored;
-        let trace = Trace::read(file)?;
+        let mut trace = Trace::read(file)?;
+        let changed = self.changed_build(&trace)?;
+        self.restore(&mut trace, &changed)?;
         let settings = self.set.settings();
         let changes =
             settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect();
-        let adapted =
-            limits.start(&self.changed_build(&trace)?)?.adapt(&trace, self.stored.which(), &changes)?;
+        let adapted = limits.start(&changed)?.adapt(&trace, self.stored.which(), &changes)?;
 
         let recorded =
             trace.artifact().map(|artifact| artifact.get(self.stored.which()).failure.check.as_str());
@@ -132,6 +133,25 @@ impl Args {
             print_line(&outcome, ending, failed_check(ending) == recorded)?;
         }
         Ok(status.into())
+    }
+
+    /// Regenerates a schedule that is stored as its digest. Changed code would make other decisions.
+    fn restore(&self, trace: &mut Trace, changed: &Build) -> anyhow::Result<()> {
+        let (TraceArgs { file, limits, shrunk, .. }, which) = (&self.stored, self.stored.which());
+        if trace.digested(which).is_none() || changed.digest() == trace.build {
+            return Ok(());
+        }
+        let Some(original) = Build::beside(file, trace)? else {
+            let or = if *shrunk { "" } else { ", or add --shrunk" };
+            return Err(BadInput(format!(
+                "the schedule was too long to store, and only build {:.12} can regenerate it, which is not in \
+                 `builds/` beside {}; get it with `seedbed fetch --with-build`{or}",
+                trace.build,
+                file.display()
+            ))
+            .into());
+        };
+        Ok(limits.start(&original)?.restore(trace, which)?)
     }
 
     /// The code as it is now, compiled as the failure's build was: an optimised build would skip the

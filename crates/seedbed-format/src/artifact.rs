@@ -5,14 +5,16 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Entry;
-use crate::{Failure, FailureSummary, LogSummary, Participant, Schedule, Shrunk};
+use crate::stored::{clipped, last_that_fit};
+use crate::{Ending, Failure, FailureSummary, LogSummary, Participant, Shrunk, StoredSchedule};
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Artifact {
     /// The decisions that the strategy made.
     pub original: Reproduction,
-    /// The smallest schedule found that fails the same check in the same way.
+    /// The smallest schedule found that fails the same check in the same way. It is whole, unless
+    /// shrinking stalled above [`StoredSchedule::SHRUNK_BYTES_MAX`] and this is the original again.
     pub shrunk: Reproduction,
     /// The end of the shrunk schedule's event log, so that a failure can be read without its build.
     /// If many nodes remain, it holds only the events of those that the failure names.
@@ -23,13 +25,28 @@ pub struct Artifact {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reproduction {
     /// The decisions.
-    pub schedule: Schedule,
+    pub schedule: StoredSchedule,
     /// The event log that they produce.
     pub log: LogSummary,
     /// The check that fails.
     pub failure: Failure,
     /// The nodes that take part.
     pub participants: Vec<Participant>,
+}
+
+impl Reproduction {
+    /// What to store about `schedule`, whose attempt had this ending and this failure.
+    pub fn new(schedule: StoredSchedule, ending: &Ending, failure: &Failure) -> Self {
+        let Failure { check, cause, message, nodes, location } = failure;
+        let failure = Failure {
+            check: clipped(check),
+            cause: clipped(cause),
+            message: clipped(message),
+            nodes: nodes.clone(),
+            location: location.clone(),
+        };
+        Self { schedule, log: ending.into(), failure, participants: ending.participants.clone() }
+    }
 }
 
 /// One of an artifact's two schedules.
@@ -42,11 +59,24 @@ pub enum Which {
 }
 
 impl Artifact {
+    /// An artifact in which `only` is both schedules. It keeps as much of the end of `events` as fits.
+    pub fn of_one(only: Reproduction, events: Vec<Entry>) -> Self {
+        Self { original: only.clone(), shrunk: only, last_events: last_that_fit(events) }
+    }
+
     /// The original or the shrunk reproduction.
     pub fn get(&self, which: Which) -> &Reproduction {
         match which {
             Which::Original => &self.original,
             Which::Shrunk => &self.shrunk,
+        }
+    }
+
+    /// The same, to change it.
+    pub fn get_mut(&mut self, which: Which) -> &mut Reproduction {
+        match which {
+            Which::Original => &mut self.original,
+            Which::Shrunk => &mut self.shrunk,
         }
     }
 }
@@ -58,7 +88,7 @@ impl From<&Artifact> for FailureSummary {
             check: failure.check.clone(),
             cause: failure.cause.clone(),
             message: failure.message.clone(),
-            shrunk: Shrunk { nodes: log.nodes, decisions: schedule.decisions.len() as u32 },
+            shrunk: Shrunk { nodes: log.nodes, decisions: schedule.decisions() as u32 },
         }
     }
 }

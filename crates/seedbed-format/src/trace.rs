@@ -10,8 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, FailureSummary, Outcome, Run, Verdict,
-    VirtualTime,
+    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, FailureSummary, Outcome, Reproduction, Run,
+    Verdict, VirtualTime, Which,
 };
 
 /// The file of one run. That of a failed or diverged run is its artifact.
@@ -89,6 +89,11 @@ impl Trace {
             End::Failed(artifact) => Some(artifact),
             _ => None,
         }
+    }
+
+    /// One of a failure's reproductions, if only the digest of its schedule is stored.
+    pub fn digested(&self, which: Which) -> Option<&Reproduction> {
+        Some(self.artifact()?.get(which)).filter(|of| of.schedule.whole().is_none())
     }
 
     /// A name for this trace's file that no other trace has: scenario, seed, and the start of `checksum`.

@@ -49,17 +49,25 @@ fn the_samples_still_mean_what_they_meant() {
     let summary = fail.verdict().0.failure.unwrap();
     assert_eq!((&*summary.check, summary.shrunk), ("answered-once", Shrunk { nodes: 2, decisions: 1 }));
     let artifact = fail.artifact().unwrap();
-    assert_eq!(artifact.shrunk.schedule.absent, [2, 3, 4, 5].map(NodeId));
-    assert!(matches!(
-        artifact.shrunk.schedule.decisions[0],
-        Decision::Datagram { fate: Fate::Duplicate(_), .. }
-    ));
+    let shrunk = artifact.shrunk.schedule.whole().unwrap();
+    assert_eq!(shrunk.absent, [2, 3, 4, 5].map(NodeId));
+    assert!(matches!(shrunk.decisions[0], Decision::Datagram { fate: Fate::Duplicate(_), .. }));
     assert_eq!(artifact.last_events.last().unwrap().what, What::CheckFailed("answered-once".into()));
 
     assert!(
         matches!(diverged.end, End::Diverged(found) if found.at.is_some() && found.first.description == "the run")
     );
     assert!(matches!(inconclusive.end, End::Inconclusive(reasons) if reasons.len() == 3));
+}
+
+#[test]
+fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
+    let file = include_bytes!("samples/long.seedbed");
+    let trace = Trace::decode(file).unwrap();
+    assert_eq!(trace.encode(), file);
+    let artifact = trace.artifact().unwrap();
+    assert_eq!((artifact.original.schedule.whole(), artifact.original.schedule.decisions()), (None, 20_000));
+    assert!(artifact.shrunk.schedule.whole().is_some());
 }
 
 /// Ledgers store plans in this encoding.
@@ -92,7 +100,7 @@ fn every_flipped_bit_is_noticed() {
 
 #[test]
 fn a_newer_an_extended_and_an_oversized_file_are_told_apart() {
-    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 2)), Err(DecodeError::Version(2)));
+    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 3)), Err(DecodeError::Version(3)));
     assert_eq!(Trace::decode(&[PASS, b"\n"].concat()), Err(DecodeError::Damaged));
     let mut huge = vec![0; Trace::BYTES_MAX + 1];
     huge[..PASS.len()].copy_from_slice(PASS);

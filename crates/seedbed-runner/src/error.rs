@@ -59,6 +59,9 @@ pub enum Error {
         /// The regenerated log's hash.
         found: Digest,
     },
+    /// A regenerated schedule does not have the digest that the artifact holds in its place.
+    #[error("the run's strategy gives the file's event log, but not its schedule; rerun its seed")]
+    ScheduleMismatch,
     /// A kept regression cannot be read.
     #[error(transparent)]
     Read(#[from] ReadError),

@@ -9,7 +9,8 @@ use std::time::Duration;
 use seedbed_format::log::Filter;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, End, Ending, Failure, Reproduction, Run, Schedule, Trace, Verdict,
+    Artifact, Attempt, Choices, Conclusion, End, Ending, Failure, Reproduction, Run, Schedule,
+    StoredSchedule, Trace, Verdict,
 };
 
 use crate::divergence::Seen;
@@ -127,11 +128,16 @@ impl Runner {
         };
         let schedule = shrink(run, failed, budget, &mut try_candidate)?;
 
-        let (_, end) = self.twice(run, schedule, "the shrunk schedule")?;
+        // Only the strategy's own schedule can be regenerated, so it replaces one that is too long to store.
+        let stalled = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
+        let (_, end) =
+            self.twice(run, if stalled { recorded.clone() } else { schedule }, "the shrunk schedule")?;
+        let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
         match end {
-            End::Failed(shrunk) if shrunk.shrunk.failure.check == failure.check => {
-                let original = reproduction(recorded.clone(), failed, failure);
-                Ok(End::Failed(Box::new(Artifact { original, ..*shrunk })))
+            End::Failed(artifact) if artifact.shrunk.failure.check == original.failure.check => {
+                let Artifact { shrunk, last_events, .. } = *artifact;
+                let shrunk = if stalled { original.clone() } else { shrunk };
+                Ok(End::Failed(Box::new(Artifact { original, shrunk, last_events })))
             }
             End::Diverged(_) => Ok(end),
             _ => Err(Error::Unfinished(format!(
@@ -158,8 +164,8 @@ impl Runner {
         {
             (Some(divergence), _) => End::Diverged(divergence),
             (None, Conclusion::Failed(failure)) => {
-                let shrunk = reproduction(schedule, &ending, failure);
-                End::Failed(Box::new(Artifact { original: shrunk.clone(), shrunk, last_events }))
+                let shrunk = Reproduction::new(StoredSchedule::Whole(schedule), &ending, failure);
+                End::Failed(Box::new(Artifact::of_one(shrunk, last_events)))
             }
             (None, _) => End::Passed(seen.log),
         };
@@ -172,13 +178,4 @@ fn last_events_of(ending: &Ending) -> Option<Filter> {
     let Conclusion::Failed(failure) = &ending.conclusion else { return None };
     let nodes = if ending.nodes > CROWD { failure.nodes.clone() } else { Vec::new() };
     Some(Filter { nodes, last: Some(LAST_EVENTS), ..Filter::default() })
-}
-
-fn reproduction(schedule: Schedule, ending: &Ending, failure: &Failure) -> Reproduction {
-    Reproduction {
-        schedule,
-        log: ending.into(),
-        failure: failure.clone(),
-        participants: ending.participants.clone(),
-    }
 }

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use seedbed_format::{Artifact, End, Trace};
+use seedbed_format::{Artifact, End, Trace, Which};
 
 use crate::Error;
 use crate::replay::only_failures;
@@ -26,11 +26,18 @@ impl Regressions {
     }
 
     /// Keeps a failure's shrunk schedule, and returns the new file's path. The original schedule,
-    /// which can be a thousand times larger, is left out.
+    /// which can be a thousand times larger, is left out. A digested schedule must first be
+    /// [restored](crate::Runner::restore), since the file will outlive its build.
     pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
         let end = End::Failed(Box::new(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() }));
         let kept = Trace { build: trace.build, run: trace.run.clone(), end };
+        if kept.digested(Which::Shrunk).is_some() || kept.encode().len() > Trace::BYTES_MAX {
+            return Err(Error::Input(format!(
+                "shrinking left {} decisions, which are too many to keep; find the failure in a smaller run",
+                artifact.shrunk.schedule.decisions()
+            )));
+        }
         kept.save_in(&self.directory).map_err(|error| Error::Io(self.directory.clone(), error))
     }
 

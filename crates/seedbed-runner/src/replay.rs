@@ -1,11 +1,15 @@
 //! Executing a stored trace again: to show it, to regenerate its log, or to try a fix.
 //!
-//! All but [`Runner::adapt`] refuse any build but the trace's own.
+//! All but [`Runner::adapt`] refuse any build but the trace's own. A schedule that is stored as its
+//! digest is first regenerated from the run's strategy, and from then on treated like any other.
 
 use std::collections::BTreeMap;
 
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Choices, Divergence, End, Ending, LogSummary, Trace, Which};
+use seedbed_format::{
+    Attempt, Choices, Divergence, End, Ending, LogSummary, Reproduction, Schedule, StoredSchedule, Trace,
+    Which,
+};
 
 use crate::dispute::expect_log;
 use crate::divergence::Seen;
@@ -36,12 +40,54 @@ pub enum Adapted {
 impl Runner {
     /// Replays a pass from its seed, or a failure from its recorded decisions.
     pub fn replay(&mut self, trace: &Trace, which: Which) -> Result<Replay, Error> {
-        let (attempt, log) = self.recorded(trace, which)?;
-        let ending = self.attempt(&attempt, drop)?;
+        let Some(of) = trace.digested(which) else {
+            let (attempt, log) = self.recorded(trace, which)?;
+            return self.replay_attempt(&attempt, log);
+        };
+        self.check_build(trace)?;
+        let attempt = |choices| Attempt::new(trace.run.clone(), choices);
+        let regenerated =
+            self.quietly(|runner| runner.replay_attempt(&attempt(Choices::Strategy), &of.log))?;
+        if regenerated.divergence.is_some() {
+            return Ok(regenerated);
+        }
+        self.replay_attempt(&attempt(Choices::Recorded(expect_schedule(of, regenerated.ending)?)), &of.log)
+    }
+
+    fn replay_attempt(&mut self, attempt: &Attempt, log: &LogSummary) -> Result<Replay, Error> {
+        let ending = self.attempt(attempt, drop)?;
         let output = std::mem::take(&mut self.output);
-        let saved = Seen::new("the trace", &attempt, log.clone());
-        let divergence = self.compare(&saved, &Seen::new("this replay", &attempt, &ending))?;
+        let saved = Seen::new("the trace", attempt, log.clone());
+        let divergence = self.compare(&saved, &Seen::new("this replay", attempt, &ending))?;
         Ok(Replay { ending, divergence, output })
+    }
+
+    /// Puts one of a failure's schedules in place of its digest, so that other builds can use it.
+    pub fn restore(&mut self, trace: &mut Trace, which: Which) -> Result<(), Error> {
+        let Some(of) = trace.digested(which) else { return Ok(()) };
+        let schedule = self.schedule(trace, of)?;
+        if let End::Failed(artifact) = &mut trace.end {
+            artifact.get_mut(which).schedule = StoredSchedule::Whole(schedule);
+        }
+        Ok(())
+    }
+
+    /// The schedule of one of `trace`'s reproductions, regenerated if need be.
+    fn schedule(&mut self, trace: &Trace, of: &Reproduction) -> Result<Schedule, Error> {
+        if let Some(whole) = of.schedule.whole() {
+            return Ok(whole.clone());
+        }
+        self.check_build(trace)?;
+        let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
+        expect_schedule(of, self.quietly(|runner| runner.attempt(&attempt, drop))?)
+    }
+
+    /// Withholds the nodes' own logging during `work`, since the replay that follows will print it.
+    fn quietly<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
+        let filter = self.options.terms.log_filter.take();
+        let result = work(self);
+        self.options.terms.log_filter = filter;
+        result
     }
 
     /// Regenerates a trace's event log, and passes the entries that `filter` admits to `on_entry`.
@@ -61,6 +107,8 @@ impl Runner {
     }
 
     /// Applies a failure's schedule to this build, whichever it is, with some parameters changed.
+    ///
+    /// A digested schedule must first be [restored](Self::restore), unless this is the trace's own build.
     pub fn adapt(
         &mut self,
         trace: &Trace,
@@ -71,7 +119,7 @@ impl Runner {
         let mut run = trace.run.clone();
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
-        let schedule = artifact.get(which).schedule.clone();
+        let schedule = self.schedule(trace, artifact.get(which))?;
         let (ending, end) = self.twice(&run, schedule, "the adapted schedule")?;
         Ok(match end {
             End::Passed(_) if ending.unmatched == 0 => Adapted::Pass(ending),
@@ -98,12 +146,16 @@ impl Runner {
     }
 
     /// The attempt that regenerates one of a trace's logs, and that log.
-    pub fn recorded<'t>(&self, trace: &'t Trace, which: Which) -> Result<(Attempt, &'t LogSummary), Error> {
+    pub fn recorded<'t>(
+        &mut self,
+        trace: &'t Trace,
+        which: Which,
+    ) -> Result<(Attempt, &'t LogSummary), Error> {
         self.check_build(trace)?;
         let (choices, log) = match (&trace.end, which) {
             (End::Failed(artifact), _) => {
                 let reproduction = artifact.get(which);
-                (Choices::Recorded(reproduction.schedule.clone()), &reproduction.log)
+                (Choices::Recorded(self.schedule(trace, reproduction)?), &reproduction.log)
             }
             (End::Passed(log), Which::Original) => (Choices::Strategy, log),
             (End::Passed(_), Which::Shrunk) => return Err(only_failures(trace, "a shrunk schedule")),
@@ -117,6 +169,12 @@ impl Runner {
         };
         Ok((Attempt::new(trace.run.clone(), choices), log))
     }
+}
+
+/// The schedule that `regenerated` recorded, if it is the one that `of` describes.
+fn expect_schedule(of: &Reproduction, regenerated: Ending) -> Result<Schedule, Error> {
+    expect_log(of.log.hash, regenerated.log_hash)?;
+    regenerated.schedule.filter(|schedule| of.schedule.matches(schedule)).ok_or(Error::ScheduleMismatch)
 }
 
 pub(crate) fn only_failures(trace: &Trace, what: &str) -> Error {

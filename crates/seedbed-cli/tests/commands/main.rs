@@ -10,4 +10,5 @@ mod planted;
 mod replay;
 mod run;
 mod samples;
+mod size;
 mod sweep;

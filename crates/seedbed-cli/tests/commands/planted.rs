@@ -3,6 +3,8 @@
 use std::net::SocketAddr;
 
 use seedbed::prelude::*;
+use seedbed_format::VirtualTime;
+use seedbed_format::schedule::Action;
 
 kinds! { Question, Answer }
 
@@ -83,6 +85,25 @@ fn duplicate(sim: &mut Sim<Asker>) -> Outcome {
     let asks = sim.param("asks")?;
     sim.param::<u32>("size")?;
     ask(sim, flaw, asks, 1)
+}
+
+/// A failure that comes after many decisions, of which it needs this many.
+#[seedbed::scenario(faults = [], params(restarts = 20000, needed = 0, fixed = false))]
+fn long(sim: &mut Sim<Asker>) -> Outcome {
+    let (restarts, needed): (u64, u32) = (sim.param("restarts")?, sim.param("needed")?);
+    let fixed: bool = sim.param("fixed")?;
+    let (node, downtime) = (sim.start("cy", Flaw::None), Some(std::time::Duration::from_nanos(500)));
+    let restart = Action::Restart { node, downtime, wiped: false, moved: false };
+    (1..=restarts).for_each(|n| sim.declare(VirtualTime(n * 1000), restart.clone()));
+    sim.run_for(secs(5))?;
+    let holds = fixed || sim.view().boots(node) <= needed;
+    ask(sim, Flaw::None, true, u32::from(holds))
+}
+
+/// A failure whose message quotes a value of two megabytes.
+#[seedbed::scenario]
+fn wordy(sim: &mut Sim<Asker>) -> Outcome {
+    sim.check_eq("brief", "é".repeat(1 << 20), "")
 }
 
 #[seedbed::scenario(params(fails = true))]

@@ -10,15 +10,16 @@ use crate::fixture::Project;
 fn regenerate() {
     let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../seedbed-format/tests/samples");
     let project = Project::new();
-    for (outcome, arguments) in [
-        ("pass", "duplicate --seed 7 --set fixed=true --traces"),
-        ("fail", "duplicate --strategy dense --seeds 0..300 --fail-fast"),
-        ("diverged", "leak --seed 7"),
-        ("inconclusive", "hoard --seed 7"),
+    for (name, outcome, arguments) in [
+        ("pass", "pass", "duplicate --seed 7 --set fixed=true --traces"),
+        ("long", "fail", "long --seed 7"),
+        ("fail", "fail", "duplicate --strategy dense --seeds 0..300 --fail-fast"),
+        ("diverged", "diverged", "leak --seed 7"),
+        ("inconclusive", "inconclusive", "hoard --seed 7"),
     ] {
         let verdict = project.run(arguments).last("verdict");
         assert_eq!(verdict["outcome"], outcome);
         let file = project.path(verdict["artifact"].as_str().unwrap());
-        fs::copy(file, samples.join(format!("{outcome}.seedbed"))).unwrap();
+        fs::copy(file, samples.join(format!("{name}.seedbed"))).unwrap();
     }
 }

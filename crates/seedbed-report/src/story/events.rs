@@ -53,7 +53,7 @@ pub(super) fn tell(artifact: &Artifact) -> String {
         format!("still in flight: {} {} at {}", who(at), names.what(&entries[at]), entries[at].time)
     });
     let starred = shown.iter().filter(|&&at| entries[at].decided).count();
-    let untold = shrunk.schedule.decisions.len().saturating_sub(starred) as u64;
+    let untold = shrunk.schedule.decisions().saturating_sub(starred as u64);
     let untold = (untold > 0).then(|| format!("the hidden events include {}", counted(untold, "decision")));
     let notes: String = untold.into_iter().chain(flying).map(|note| format!("  note: {note}\n")).collect();
     if notes.is_empty() { text } else { format!("{text}\n{notes}") }

@@ -70,7 +70,7 @@ fn failure(artifact: &Artifact) -> String {
         text += &format!("  {}\n", printable(line));
     }
     let [before, after] = [&artifact.original, &artifact.shrunk].map(|reproduction| {
-        let decisions = reproduction.schedule.decisions.len() as u64;
+        let decisions = reproduction.schedule.decisions();
         format!("{} and {}", counted(reproduction.log.nodes, "node"), counted(decisions, "decision"))
     });
     let size = if before == after {

@@ -140,7 +140,7 @@ impl Timeline {
     /// The timeline of one of an artifact's schedules.
     pub fn of_failure(name: &'static str, of: &Reproduction, excerpt: Excerpt) -> Self {
         let timeline = Self::new(name, &of.log, &of.participants, &of.failure.nodes, excerpt);
-        let decisions = counted(of.schedule.decisions.len() as u64, "decision");
+        let decisions = counted(of.schedule.decisions(), "decision");
         Self {
             summary: format!("{decisions}, {}", timeline.summary),
             message: of.failure.message.clone(),

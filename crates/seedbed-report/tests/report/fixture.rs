@@ -141,7 +141,10 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
 
     let decision = Decision::Datagram { id: EventId(0), from: BOB, to: ADA, fate: Fate::Drop };
     let reproduction = Reproduction {
-        schedule: Schedule { decisions: vec![decision; 2 + bystanders as usize], ..Schedule::default() },
+        schedule: StoredSchedule::Whole(Schedule {
+            decisions: vec![decision; 2 + bystanders as usize],
+            ..Schedule::default()
+        }),
         log: log.summary(2 + bystanders),
         failure: Failure {
             check: word.into(),

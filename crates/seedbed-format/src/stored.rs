@@ -1,0 +1,100 @@
+//! What keeps an artifact small, however long its run was.
+//!
+//! A strategy may decide something about every third datagram, and the ids that key those decisions
+//! do not compress. The build can make the same decisions again, so a long schedule is stored as a
+//! digest. The limits count bytes, and are the same everywhere, so one failure still has one file.
+
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize};
+
+use crate::log::Entry;
+use crate::{Digest, Schedule};
+
+/// An artifact's copy of a schedule.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoredSchedule {
+    /// The schedule itself.
+    Whole(Schedule),
+    /// The schedule that the run's strategy records with the artifact's own build.
+    Digested {
+        /// The [digest](Schedule::digest) that checks it.
+        digest: Digest,
+        /// How many decisions it has.
+        decisions: u64,
+    },
+}
+
+impl StoredSchedule {
+    /// The size of the largest original schedule that is stored whole: about 900 decisions.
+    pub const ORIGINAL_BYTES_MAX: usize = 16 << 10;
+    /// The size of the largest shrunk schedule. If shrinking stalls above it, the original takes its place.
+    pub const SHRUNK_BYTES_MAX: usize = 256 << 10;
+
+    /// How to store the schedule that a run's strategy recorded.
+    pub fn original(recorded: &Schedule) -> Self {
+        if recorded.bytes() <= Self::ORIGINAL_BYTES_MAX {
+            return Self::Whole(recorded.clone());
+        }
+        Self::Digested { digest: recorded.digest(), decisions: recorded.decisions.len() as u64 }
+    }
+
+    /// The schedule, unless it has to be regenerated.
+    pub fn whole(&self) -> Option<&Schedule> {
+        match self {
+            Self::Whole(schedule) => Some(schedule),
+            Self::Digested { .. } => None,
+        }
+    }
+
+    /// How many decisions the schedule has.
+    pub fn decisions(&self) -> u64 {
+        match self {
+            Self::Whole(schedule) => schedule.decisions.len() as u64,
+            Self::Digested { decisions, .. } => *decisions,
+        }
+    }
+
+    /// Whether this stands for `schedule`.
+    pub fn matches(&self, schedule: &Schedule) -> bool {
+        match self {
+            Self::Whole(whole) => whole == schedule,
+            Self::Digested { digest, .. } => *digest == schedule.digest(),
+        }
+    }
+}
+
+impl Schedule {
+    /// Its size in a file.
+    pub fn bytes(&self) -> usize {
+        encoded_size(self)
+    }
+
+    /// The BLAKE3 of its encoding.
+    pub fn digest(&self) -> Digest {
+        Digest::of(&postcard::to_stdvec(self).expect("a schedule encodes"))
+    }
+}
+
+/// Cuts a failure's text, which may quote a value of any size, and says so.
+pub(crate) fn clipped(text: &str) -> String {
+    const BYTES_MAX: usize = 8 << 10;
+    match text.split_at(text.floor_char_boundary(BYTES_MAX)) {
+        (whole, "") => whole.into(),
+        (start, rest) => format!("{start}... and {} bytes more", rest.len()),
+    }
+}
+
+/// The last of `entries`, as many as there is room for. Each may quote a node's event.
+pub(crate) fn last_that_fit(mut entries: Vec<Entry>) -> Vec<Entry> {
+    const BYTES_MAX: usize = 128 << 10;
+    let mut bytes = 0;
+    let too_early = entries.iter().rposition(|entry| {
+        bytes += encoded_size(entry);
+        bytes > BYTES_MAX
+    });
+    entries.split_off(too_early.map_or(0, |position| position + 1))
+}
+
+fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, Size::default()).expect("a stored type encodes")
+}

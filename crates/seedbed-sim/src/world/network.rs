@@ -58,7 +58,8 @@ pub(crate) struct Network {
     /// How many datagrams were held for a known event that has not released them.
     pub unmet_holds: usize,
     flights: Vec<Flight>,
-    free: Vec<u32>,
+    /// Unused slots, by whether their last payload was long. The next long one then lands on memory just read.
+    free: [Vec<u32>; 2],
     /// Flights that have ended but that facts still refer to.
     landed: Vec<u32>,
     last_arrivals: FxHashMap<(NodeId, NodeId), VirtualTime>,
@@ -69,6 +70,11 @@ pub(crate) struct Network {
     behind: FxHashMap<EventId, Vec<EventId>>,
 }
 
+#[inline]
+fn size_class(payload: &[u8]) -> usize {
+    usize::from(payload.len() > 256)
+}
+
 impl Network {
     #[inline]
     pub fn flight(&self, slot: u32) -> &Flight {
@@ -77,7 +83,7 @@ impl Network {
 
     #[inline]
     pub(super) fn launch(&mut self, id: EventId, datagram: Datagram, payload: &[u8]) -> u32 {
-        let Some(slot) = self.free.pop() else {
+        let Some(slot) = self.free[size_class(payload)].pop() else {
             self.flights.push(Flight {
                 id,
                 datagram,
@@ -96,7 +102,9 @@ impl Network {
 
     #[inline]
     pub(super) fn recycle(&mut self) {
-        self.free.append(&mut self.landed);
+        while let Some(slot) = self.landed.pop() {
+            self.free[size_class(&self.flights[slot as usize].payload)].push(slot);
+        }
     }
 
     #[inline]

@@ -7,6 +7,8 @@ cd "$(dirname "$0")/.."
 cargo build --release -p seedbed-cli
 (cd benches/madsim-echo && cargo build --release) # Its cfg flag is found only from there.
 seedbed=target/release/seedbed
+# Builds get the whole-program optimisation that madsim has. It is too slow to compile for everyday tests.
+export CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 CARGO_TARGET_DIR=target/lto
 larkspur=$("$seedbed" build --package larkspur)
 canaries=$("$seedbed" build --package canaries)
 result=$(mktemp)

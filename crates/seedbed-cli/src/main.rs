@@ -3,6 +3,8 @@
 //! Each command is a module with an `Args` and its `execute`. Text for people goes to stderr, so
 //! that stdout holds only what a script asked for.
 
+#![forbid(unsafe_code)]
+
 mod args;
 mod build;
 mod debug;

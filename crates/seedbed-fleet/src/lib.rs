@@ -8,6 +8,8 @@
 //! The processes find and trust each other through [`config`], and speak [`protocol`] over [`wire`].
 //! [`local`] starts them all on one machine.
 
+#![forbid(unsafe_code)]
+
 pub mod builds;
 pub mod client;
 pub mod config;

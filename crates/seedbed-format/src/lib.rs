@@ -4,6 +4,8 @@
 //! a trace and a [`Verdict`]. Every type here is encoded with postcard, so adding, removing or
 //! reordering a field or variant changes a stored format.
 
+#![forbid(unsafe_code)]
+
 mod artifact;
 mod attempt;
 mod digest;

@@ -1,6 +1,8 @@
 //! The attributes that turn a function into a scenario. Use them through the `seedbed` crate,
 //! which documents them.
 
+#![forbid(unsafe_code)]
+
 mod options;
 
 use proc_macro::TokenStream;

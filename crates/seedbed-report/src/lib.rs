@@ -6,6 +6,8 @@
 //! Names, messages and events are the user's text. Every renderer here keeps them as text: they
 //! cannot become markup, terminal codes or shell syntax.
 
+#![forbid(unsafe_code)]
+
 #[cfg(feature = "cli")]
 mod capture;
 mod causes;

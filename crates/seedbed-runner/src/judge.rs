@@ -140,10 +140,13 @@ impl Runner {
                 Ok(End::Failed(Box::new(Artifact { original, shrunk, last_events })))
             }
             End::Diverged(_) => Ok(end),
-            _ => Err(Error::Unfinished(format!(
-                "the run failed `{}`, but its shrunk schedule did not",
-                failure.check
-            ))),
+            // A leak misled the shrinker. Another try of the run might pass, and hide both the leak
+            // and the failure, so the recorded schedule decides.
+            _ => {
+                let (ending, end) = self.twice(run, recorded.clone(), "the recorded schedule")?;
+                let divergence = self.compare(seen, &Seen::new("its replay", &replay, &ending))?;
+                Ok(divergence.map_or(end, End::Diverged))
+            }
         }
     }
 

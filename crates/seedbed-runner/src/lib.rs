@@ -15,6 +15,8 @@
 //! # Ok::<(), seedbed_runner::Error>(())
 //! ```
 
+#![forbid(unsafe_code)]
+
 mod build;
 mod cargo;
 mod dispute;

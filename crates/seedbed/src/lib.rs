@@ -43,6 +43,8 @@
 //! `cargo test` runs it. [`discovery`] has a stock scenario and checks for discovery protocols, and
 //! [`Tokio`] hosts unmodified tokio code.
 
+#![forbid(unsafe_code)]
+
 pub mod discovery;
 #[doc(hidden)]
 pub mod harness;

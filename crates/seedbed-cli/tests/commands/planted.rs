@@ -112,6 +112,12 @@ fn leak(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::Leaks, true, u32::from(!fails))
 }
 
+/// Fails on the toss of a real coin, so that any few attempts may agree by chance.
+#[seedbed::scenario]
+fn coin(sim: &mut Sim<Asker>) -> Outcome {
+    ask(sim, Flaw::None, true, hardware_random() as u32 & 1)
+}
+
 /// The leak comes so late that the checkpoints leave thousands of events to search.
 #[seedbed::scenario]
 fn leak_core(sim: &mut Sim<Asker>) -> Outcome {

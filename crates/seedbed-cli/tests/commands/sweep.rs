@@ -104,6 +104,12 @@ fn a_range_that_reaches_a_bad_value_is_refused_before_anything_is_submitted() {
 }
 
 #[test]
+fn a_failure_that_comes_and_goes_is_never_tried_again_until_it_passes() {
+    let verdicts = Project::new().run("coin --seeds 0..100").exits(107).all("verdict");
+    assert_eq!(verdicts.iter().filter(|verdict| verdict["attempts"] == 1).count(), 100);
+}
+
+#[test]
 fn an_audit_catches_a_leak_that_every_run_passes_with() {
     let said = sweep_locally(
         &Project::new(),

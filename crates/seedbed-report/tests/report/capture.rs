@@ -1,3 +1,5 @@
+//! Captures hold each datagram once, with its fate.
+
 use crate::fixture::*;
 use etherparse::{SlicedPacket, TransportSlice};
 use pcap_file::pcapng::blocks::enhanced_packet::EnhancedPacketOption;

@@ -1,3 +1,5 @@
+//! A sweep's files are well formed, whatever text they hold.
+
 use crate::fixture::*;
 use pulldown_cmark::{Event, Options, Parser, Tag};
 use seedbed_report::{Output, Reporter, Tally};

@@ -1,3 +1,5 @@
+//! Failures and divergences read as short stories.
+
 use crate::fixture::*;
 use seedbed_format::log::What;
 use seedbed_format::{End, Location};

@@ -1,3 +1,5 @@
+//! A sweep's totals add up, and decide whether it is green.
+
 use crate::fixture::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;

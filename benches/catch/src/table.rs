@@ -63,10 +63,8 @@ fn catching(cells: &[&Cell]) -> String {
         table += &row([format!("`{defect}`")].into_iter().chain(entries.map(Option::unwrap_or_default)));
     }
     let costly = |defect: &str| find(defect, Strategy::Plain).is_some_and(|cell| mean(cell) > 1.0);
-    let subsets: [(&str, &dyn Fn(&str) -> bool); 2] =
-        [("cost `plain` over 1 s", &costly), ("all", &|_| true)];
-    for (name, belongs) in subsets {
-        let members: Vec<_> = defects.iter().filter(|defect| belongs(defect)).collect();
+    for (name, only_costly) in [("cost `plain` over 1 s", true), ("all", false)] {
+        let members: Vec<_> = defects.iter().filter(|defect| !only_costly || costly(defect)).collect();
         let geometric_mean = |&strategy| {
             let logarithms =
                 members.iter().map(|defect| find(defect, strategy).map_or(f64::NAN, |cell| mean(cell).ln()));

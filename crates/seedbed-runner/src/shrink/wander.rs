@@ -51,7 +51,7 @@ impl Editor<'_> {
                 [self.rng.usize(..10)];
         (0..changes).for_each(|_| _ = self.change());
         (0..removals).for_each(|_| _ = self.remove());
-        if self.rng.u8(..4) < 2 as u8 {
+        if self.rng.u8(..4) < 2 {
             self.draft.tie(self.case);
         }
         if self.rng.bool() {

@@ -68,6 +68,7 @@ impl Sub for Field {
     type Output = Field;
 
     #[inline(always)]
+    #[expect(clippy::suspicious_arithmetic_impl, reason = "the product selects without a branch")]
     fn sub(self, other: Field) -> Field {
         let (difference, borrowed) = subtract(self.0, other.0);
         match subtract(difference, [EXCESS * u64::from(borrowed), 0, 0, 0]) {

@@ -39,6 +39,17 @@ reported with no event at all. Whatever ends the search, even a match or an aban
 The test needs two machines that differ and are each steady. It pins two workers to different cores, and its node sends the
 core's number, read with the `lsl` instruction, which the seal cannot trap.
 
+## The same hole, for runs
+
+A run that fails, and then replays with another log, spends up to 12 more attempts locating the difference. That made it a
+straggler too. A nondeterministic run's second copy may well pass, and the pass cancelled the first: a green verdict for a run
+that a worker had seen fail. This too was found by reading.
+
+Waiting for the first copy would give up what second copies are for, and auditing every overtaken run would miss a rare
+difference. So a worker raises an alarm as soon as its verdict cannot be a pass, and repeats it to each new leader. While that
+worker holds the job, the leader discards other copies' passes. Their failures still count, so a slow machine does not hold up a
+real failure. The alarm is not durable: if its worker is lost, the attempt is listed as lost and the run starts afresh.
+
 ## An abandoned audit
 
 An audit that died three times used to be a warning, on the ground that its run had finished. But a run that finishes on one

@@ -103,7 +103,13 @@ impl Fleet {
             if connection.send(&Standing::Leading { term: self.term }).await.is_ok()
                 && let Ok(FromWorker::Join(join)) = connection.recv().await
             {
-                return Leader { connection, held: join.held, reports: Vec::new(), downloads: 0 };
+                return Leader {
+                    connection,
+                    held: join.held,
+                    reports: Vec::new(),
+                    alarms: Vec::new(),
+                    downloads: 0,
+                };
             }
         }
     }
@@ -118,6 +124,7 @@ struct Leader {
     /// What the worker said that it held when it joined.
     held: Vec<Job>,
     reports: Vec<Report>,
+    alarms: Vec<Job>,
     downloads: u32,
 }
 
@@ -142,6 +149,7 @@ impl Leader {
                     let (manifest, source) = (CANARIES.manifest().clone(), Source::Coordinator(1));
                     self.tell(ToWorker::BuildSource { build_file, manifest, source }).await;
                 }
+                Ok(FromWorker::Alarm(job)) => self.alarms.push(job),
                 Ok(FromWorker::Join(_)) => panic!("the worker joined twice"),
                 Err(_) => self.connection.sender.beat().await.unwrap(),
             }
@@ -248,6 +256,15 @@ async fn a_disk_emptied_under_a_worker_costs_a_download_and_no_try() {
     assert!(!uses_try, "{reason}");
     passed(leader.have_done(lease).await);
     assert_eq!(leader.downloads, 2);
+}
+
+#[tokio::test]
+async fn a_failure_raises_the_alarm_and_a_pass_does_not() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    leader.have_done(canary(0, "real-file")).await;
+    passed(leader.have_done(canary(1, "map-order")).await);
+    assert_eq!(leader.alarms, [job(0)]);
 }
 
 #[tokio::test]

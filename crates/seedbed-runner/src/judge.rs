@@ -73,6 +73,12 @@ impl Runner {
 
     /// Tries once to execute `run` to a verdict. A try that hangs or dies is [`Error::Unfinished`].
     pub fn try_run(&mut self, run: &Run) -> Result<Judged, Error> {
+        self.try_run_with_alarm(run, || {})
+    }
+
+    /// Like [`try_run`](Self::try_run), and calls `alarm` as soon as the verdict cannot be a pass. That is
+    /// before replaying, shrinking or locating a divergence, which take far longer than the run.
+    pub fn try_run_with_alarm(&mut self, run: &Run, alarm: impl FnOnce()) -> Result<Judged, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         self.usage = Usage::default();
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
@@ -82,11 +88,16 @@ impl Runner {
         let seen = Seen::new("the run", &attempt, &ending);
         let end = match (&ending.conclusion, &ending.schedule) {
             (Conclusion::Passed, _) if self.withheld().is_empty() => End::Passed(seen.log),
-            (Conclusion::Passed, _) => match self.repeat(&seen, "its repeat", &attempt)? {
-                Some(divergence) => End::Diverged(divergence),
-                None => End::Passed(seen.log),
-            },
+            (Conclusion::Passed, _) => {
+                let again = self.attempt_on(On::Second, &attempt, &mut drop)?;
+                if again.log_hash != ending.log_hash {
+                    alarm();
+                }
+                let divergence = self.compare(&seen, &Seen::new("its repeat", &attempt, &again))?;
+                divergence.map_or(End::Passed(seen.log), End::Diverged)
+            }
             (Conclusion::Failed(failure), Some(schedule)) => {
+                alarm();
                 self.confirm(&seen, &ending, failure, schedule)?
             }
             _ => return Err(Error::Unfinished("the run failed without recording its schedule".into())),

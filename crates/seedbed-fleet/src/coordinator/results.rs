@@ -31,6 +31,7 @@ const REASONS_MAX: usize = 1000;
 
 /// Takes in a worker's reports, and returns as soon as there is memory for more.
 pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<Report>) {
+    discard_overruled(term, worker, &mut reports);
     let bytes = encoded_size(&reports).min(UNSAVED_BYTES_MAX) as u32;
     let room = term.unsaved_bytes.clone().acquire_many_owned(bytes).await.expect("it is never closed");
     let sweeps: Vec<_> = term.at_desk(|desk, _| {
@@ -83,6 +84,21 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
             }
             desk.sessions.tell(key, ToWorker::Confirmed(jobs));
         });
+    });
+}
+
+/// Saving such a pass would cancel the attempt that is about to show the run to be nondeterministic.
+fn discard_overruled(term: &Term, worker: &Worker, reports: &mut Vec<Report>) {
+    let key = worker.origin.worker;
+    term.at_desk(|desk, now| {
+        let overruled = reports.extract_if(.., |Report { job, result }| {
+            matches!(result, JobResult::Verdict { verdict, .. } if verdict.outcome == Outcome::Pass)
+                && desk.dispatcher.overrule_pass(key, *job, now)
+        });
+        let jobs: Vec<Job> = overruled.map(|report| report.job).collect();
+        if !jobs.is_empty() {
+            desk.sessions.tell(key, ToWorker::Confirmed(jobs));
+        }
     });
 }
 

@@ -125,6 +125,9 @@ async fn listen(
                 );
                 term.spawn(answer);
             }
+            FromWorker::Alarm(job) => {
+                term.at_desk(|desk, _| desk.dispatcher.alarm(worker.origin.worker, job))
+            }
             FromWorker::Join(_) => tracing::debug!("worker {} introduced itself twice", worker.name),
         }
     }

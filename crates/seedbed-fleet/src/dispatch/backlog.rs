@@ -37,6 +37,10 @@ pub(super) struct Progress {
     pub(super) class: Class,
     /// Who holds a lease on it now.
     pub(super) holders: Vec<WorkerKey>,
+    /// Those of them that have seen it fail or diverge.
+    pub(super) alarmed: Vec<WorkerKey>,
+    /// Whether a copy has passed since. Further copies would only pass too.
+    pub(super) overruled: bool,
     /// Who failed to finish it.
     pub(super) failed_on: Vec<Origin>,
     /// For an audit, who gave the verdict.

@@ -9,6 +9,7 @@
 //! - **Leases are sized by time.** Up to two seconds of work waits behind each slot, and less as the
 //!   backlog runs out, so that no worker hoards the end of a sweep.
 //! - **Idle slots** take over other workers' queued leases, then start a second copy of each straggler.
+//!   A copy that passes does not count against one that has already seen the run fail or diverge.
 
 mod backlog;
 mod costs;
@@ -146,6 +147,31 @@ impl Dispatcher {
         }
     }
 
+    /// A worker has seen a job fail or diverge, and is still gathering the evidence.
+    pub fn alarm(&mut self, worker: WorkerKey, job: Job) {
+        let holds =
+            |progress: &Progress| progress.holders.contains(&worker) && !progress.alarmed.contains(&worker);
+        let backlog =
+            self.backlogs.get_mut(&job.sweep).filter(|backlog| backlog.progress(job).is_some_and(holds));
+        if let Some(progress) = backlog.and_then(|backlog| backlog.touch(job)) {
+            progress.alarmed.push(worker);
+        }
+    }
+
+    /// Whether a worker's pass must be discarded, because another holder has raised the
+    /// [`alarm`](Self::alarm). If so, its lease ends and the job stays open.
+    pub fn overrule_pass(&mut self, worker: WorkerKey, job: Job, now: Instant) -> bool {
+        let contradicts = |progress: &Progress| progress.alarmed.iter().any(|&other| other != worker);
+        let backlog = self
+            .backlogs
+            .get_mut(&job.sweep)
+            .filter(|backlog| backlog.progress(job).is_some_and(contradicts));
+        let Some(progress) = backlog.and_then(|backlog| backlog.touch(job)) else { return false };
+        progress.overruled = true;
+        self.release(worker, job, now);
+        true
+    }
+
     /// A worker could not finish a job. The job waits for [`requeue`](Self::requeue) or
     /// [`retire`](Self::retire). Returns how many tries it has used under this leader.
     pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) -> usize {
@@ -281,7 +307,8 @@ impl Dispatcher {
         for (queued_at, held) in queued.chain(running.map(|&held| (None, held))).collect::<Vec<_>>() {
             let progress =
                 self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
-            if queued_at.is_none() && !held.straggles(progress.holders.len(), &self.costs, now) {
+            let straggles = !progress.overruled && held.straggles(progress.holders.len(), &self.costs, now);
+            if queued_at.is_none() && !straggles {
                 continue;
             }
             let suits = |worker: &WorkerKey| {
@@ -345,6 +372,8 @@ impl Dispatcher {
         backlog.weight -= held.weight();
         if let Some(progress) = backlog.touch(job) {
             progress.holders.retain(|&holder| holder != worker);
+            progress.alarmed.retain(|&holder| holder != worker);
+            progress.overruled &= !progress.alarmed.is_empty();
         }
     }
 }

@@ -42,6 +42,8 @@ pub enum FromWorker {
         /// Whether the source last named for it let this worker down.
         last_source_failed: bool,
     },
+    /// A running job has failed or diverged, and its report will follow. No other copy's pass may end it.
+    Alarm(Job),
 }
 
 /// A worker's description of itself.

@@ -33,6 +33,8 @@ struct Running {
     /// `None` once cancelled. The slot and its memory stay taken until the attempt has really ended.
     job: Option<Job>,
     memory: u64,
+    /// Whether the run is known to fail or diverge.
+    alarmed: bool,
 }
 
 impl Jobs {
@@ -78,8 +80,18 @@ impl Jobs {
         if !fits || self.report_bytes > REPORT_BYTES_MAX {
             return None;
         }
-        self.slots[slot] = Some(Running { job: Some(job), memory });
+        self.slots[slot] = Some(Running { job: Some(job), memory, alarmed: false });
         Some((slot, self.queued.remove(next)?))
+    }
+
+    /// Notes that a job has failed or diverged, if it is still running.
+    pub fn alarm(&mut self, job: Job) {
+        self.slots.iter_mut().flatten().for_each(|running| running.alarmed |= running.job == Some(job));
+    }
+
+    /// The running jobs that have failed or diverged.
+    pub fn alarmed(&self) -> impl Iterator<Item = Job> {
+        self.slots.iter().flatten().filter(|running| running.alarmed).filter_map(|running| running.job)
     }
 
     /// Frees a slot, and returns the report to send unless the job was cancelled.

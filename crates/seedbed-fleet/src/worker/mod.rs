@@ -23,7 +23,7 @@ use stock::{News, Stock};
 
 use crate::builds::{Cache, Depot, PackError};
 use crate::config::WorkerConfig;
-use crate::protocol::work::{FromWorker, JobResult, Join, Lease, Report, ToWorker};
+use crate::protocol::work::{FromWorker, Job, JobResult, Join, Lease, Report, ToWorker};
 use crate::sandbox::Sandbox;
 use crate::wire::{Endpoint, LeaderEvent, LeaderLink, Service};
 
@@ -54,9 +54,11 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
         endpoint.listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
 
     let (done, finished) = mpsc::unbounded_channel();
+    let (alarm, alarms) = mpsc::unbounded_channel();
     let slot = |id| {
-        let done = done.clone();
-        Slot::new(sandbox.prefix(), move |lease, result| drop(done.send((id, lease, result))))
+        let (alarm, done) = (alarm.clone(), done.clone());
+        let alarm = move |job| alarm.send(job).unwrap_or_default();
+        Slot::new(sandbox.prefix(), alarm, move |lease, result| drop(done.send((id, lease, result))))
     };
     let worker = Worker {
         identity: Join {
@@ -71,6 +73,7 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
         jobs: Jobs::new(capacity),
         stock: Stock::new(depot.clone()),
         slots: (0..capacity.slots as usize).map(slot).collect(),
+        alarms,
         finished,
     };
     tracing::info!(
@@ -88,6 +91,7 @@ struct Worker {
     jobs: Jobs,
     stock: Stock,
     slots: Vec<Slot>,
+    alarms: mpsc::UnboundedReceiver<Job>,
     finished: mpsc::UnboundedReceiver<(SlotId, Lease, JobResult)>,
 }
 
@@ -104,6 +108,10 @@ impl Worker {
             tokio::select! {
                 event = self.link.next() => self.hear(event),
                 _ = self.finished.recv_many(&mut finished, self.slots.len()) => self.finish(finished.drain(..)),
+                Some(job) = self.alarms.recv() => {
+                    self.jobs.alarm(job);
+                    self.link.send(FromWorker::Alarm(job));
+                }
                 news = self.stock.next() => self.learn(news),
                 _ = tidy.tick() => self.tidy(),
                 _ = complain.tick(), if !self.link.is_connected() => {
@@ -123,6 +131,7 @@ impl Worker {
                 let held = self.jobs.held();
                 tracing::info!("joining coordinator {leader}, holding {} jobs", held.len());
                 self.link.send(FromWorker::Join(Join { held, ..self.identity.clone() }));
+                self.jobs.alarmed().for_each(|job| self.link.send(FromWorker::Alarm(job)));
                 self.send(self.jobs.unconfirmed().cloned());
                 self.stock.questions(Duration::ZERO).for_each(|question| self.link.send(question));
             }

@@ -15,7 +15,7 @@ use seedbed_runner::{Cancel, Dispute, Error, Options, Runner};
 use super::stock::Executable;
 use super::unfinished;
 use crate::ledger::Finding;
-use crate::protocol::work::{Audited, JobResult, Lease, TRACE_BYTES_MAX};
+use crate::protocol::work::{Audited, Job, JobResult, Lease, TRACE_BYTES_MAX};
 
 /// An idle slot stops its build after this long, which lets the cache evict it.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -34,14 +34,19 @@ struct Task {
 
 impl Slot {
     /// Starts a thread that puts `wrapper` before each build's command line, and passes each result to `done`.
-    pub fn new(wrapper: Vec<OsString>, done: impl Fn(Lease, JobResult) + Send + 'static) -> Self {
-        let (tasks, inbox) = mpsc::channel();
+    /// A run that fails or diverges is first passed to `alarm`.
+    pub fn new(
+        wrapper: Vec<OsString>,
+        alarm: impl Fn(Job) + Send + 'static,
+        done: impl Fn(Lease, JobResult) + Send + 'static,
+    ) -> Self {
+        let (tasks, inbox) = mpsc::channel::<Task>();
         std::thread::spawn(move || {
             let mut started = None;
             loop {
                 match inbox.recv_timeout(IDLE_MAX) {
                     Ok(task) => {
-                        let result = execute(&mut started, &task, &wrapper);
+                        let result = execute(&mut started, &task, &wrapper, || alarm(task.lease.job));
                         done(task.lease, result);
                     }
                     Err(mpsc::RecvTimeoutError::Timeout) => started = None,
@@ -102,7 +107,7 @@ fn limits_of(lease: &Lease) -> Limits {
     Limits { cpu: lease.wall_limit, stuck: lease.wall_limit, memory: lease.memory_limit }
 }
 
-fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString]) -> JobResult {
+fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString], alarm: impl FnOnce()) -> JobResult {
     let attempt = || {
         let mut started = match kept.take().filter(|started| started.suits(task)) {
             Some(started) => started,
@@ -113,7 +118,7 @@ fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString]) -> Job
             Some(Audited::Dispute(dispute)) => {
                 JobResult::Disputed(started.runner.pursue(&task.lease.run, Dispute::clone(dispute))?.into())
             }
-            None => run(&mut started.runner, &task.lease)?,
+            None => run(&mut started.runner, &task.lease, alarm)?,
         };
         *kept = Some(started);
         Ok(result)
@@ -132,8 +137,8 @@ fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString]) -> Job
     }
 }
 
-fn run(runner: &mut Runner, lease: &Lease) -> Result<JobResult, Error> {
-    let judged = runner.try_run(&lease.run)?;
+fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce()) -> Result<JobResult, Error> {
+    let judged = runner.try_run_with_alarm(&lease.run, alarm)?;
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
         let reason = format!(

@@ -9,7 +9,7 @@ use seedbed_fleet::coordinator;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::protocol::work::{FromWorker, Job, JobResult, Join, Lease, Report, ToWorker};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
-use seedbed_format::{Digest, End, LogSummary, Plan, Series, Trace, VirtualTime};
+use seedbed_format::{Digest, Divergence, End, LogSummary, Plan, Series, Side, Trace, VirtualTime};
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -184,6 +184,11 @@ impl Worker {
         }
     }
 
+    /// Says that a run has failed or diverged, and that its report will follow.
+    pub fn raise_alarm(&self, lease: &Lease) {
+        self.link.send(FromWorker::Alarm(lease.job));
+    }
+
     /// Passes the next `count` runs that it is given.
     pub async fn pass(&mut self, count: usize) {
         for _ in 0..count {
@@ -209,17 +214,24 @@ impl Worker {
 
 /// A pass whose event log is `log`.
 pub fn passed(lease: &Lease, log: &str) -> JobResult {
+    ended(lease, End::Passed(summary(log)))
+}
+
+/// A divergence whose first difference was not found.
+pub fn diverged(lease: &Lease) -> JobResult {
+    let [first, second] =
+        ["one", "other"].map(|log| Side { description: log.into(), log: summary(log), entries: vec![] });
+    let divergence = Divergence { first, second, window: 0..1, at: None, participants: vec![] };
+    ended(lease, End::Diverged(divergence.into()))
+}
+
+fn summary(log: &str) -> LogSummary {
     let hash = Digest::of(log.as_bytes());
-    let log = LogSummary {
-        hash,
-        checkpoints: vec![],
-        events: 1,
-        datagrams: 1,
-        nodes: 1,
-        time: VirtualTime::default(),
-    };
-    let (verdict, file) =
-        Trace { build: lease.build, run: lease.run.clone(), end: End::Passed(log) }.verdict();
+    LogSummary { hash, checkpoints: vec![], events: 1, datagrams: 1, nodes: 1, time: VirtualTime::default() }
+}
+
+fn ended(lease: &Lease, end: End) -> JobResult {
+    let (verdict, file) = Trace { build: lease.build, run: lease.run.clone(), end }.verdict();
     JobResult::Verdict { verdict: verdict.into(), trace: file.into() }
 }
 

@@ -3,7 +3,7 @@ use seedbed_fleet::ledger::{Finding, SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{Audited, JobResult, Lease};
 use seedbed_format::{Digest, End, Outcome, Trace};
 
-use crate::fixture::{Cluster, passed, story, unfinished};
+use crate::fixture::{Cluster, diverged, passed, story, unfinished};
 
 #[test]
 fn a_lost_workers_attempt_is_listed_and_uses_no_try() {
@@ -21,6 +21,25 @@ fn a_lost_workers_attempt_is_listed_and_uses_no_try() {
         assert!(
             news.unfinished.iter().all(|attempt| attempt.reason.contains("was lost") && !attempt.uses_try)
         );
+    });
+}
+
+#[test]
+fn a_second_copy_that_passes_does_not_hide_a_divergence_that_is_being_located() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(2).await;
+        let mut first = cluster.worker("first").await;
+        // This teaches the leader that a run is short, so the next one soon straggles.
+        first.pass(1).await;
+        let lease = first.lease().await;
+        first.raise_alarm(&lease);
+        let mut second = cluster.worker("second").await;
+        first.pass_during(second.pass(1)).await;
+        first.report(&lease, diverged(&lease)).await;
+
+        let totals = cluster.read(sweep, Until::Ended).await.sweep.totals;
+        assert_eq!((totals.pass, totals.diverged), (1, 1));
     });
 }
 

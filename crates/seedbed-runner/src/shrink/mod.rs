@@ -2,25 +2,36 @@
 //!
 //! Every candidate is confirmed by an attempt, and what is kept is the schedule that this attempt
 //! really applied, so decisions that lost their event vanish by themselves. The budget is counted
-//! in simulated events: the result is the same on every machine.
+//! in simulated events, and random edits follow the run's seed: the result is the same on every machine.
 
 mod decisions;
 mod deletion;
 mod draft;
+mod edits;
 mod extraction;
 mod latency;
 mod nodes;
+mod search;
 mod trial;
 mod wander;
 
+use fastrand::Rng;
+use search::Search;
 use seedbed_format::{Attempt, Ending, Run, Schedule};
 use trial::{Case, Trials};
+use wander::wander;
 
 /// A result this small is easy to read, so no more of the budget goes on looking for another.
 const READABLE_NODES: u32 = 5;
 const READABLE_DECISIONS: usize = 12;
-/// How much of the budget may go on that.
-const SECOND_OPINION_EVENTS: u64 = 1_500_000;
+/// How many times another is looked for, and for how many events each time.
+const SECOND_OPINIONS: usize = 3;
+const SECOND_OPINION_EVENTS: u64 = 700_000;
+/// Deleting decisions stops after this many events, or replays if that is more. The walk does better from there.
+const DELETION_EVENTS: u64 = 300_000;
+const DELETION_REPLAYS: u64 = 20;
+/// How many events the walk may go without a gain, for each pair of decisions that remains.
+const PATIENCE: u64 = 3000;
 
 /// The smallest schedule found that fails as `failed` did. `attempt` gives `None` for one that did not finish.
 pub(crate) fn shrink<E>(
@@ -31,13 +42,15 @@ pub(crate) fn shrink<E>(
 ) -> Result<Schedule, E> {
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
-    let rng = &mut fastrand::Rng::with_seed(run.seed);
-    let search = &mut nodes::Search::default();
+    let (search, rng) = (&mut Search::default(), &mut Rng::with_seed(run.seed));
     let mut best = nodes::narrow(trials, search, original).and_then(|case| polish(trials, case, rng))?;
-    while !is_readable(&best)
-        && let Some(another) = trials.within(SECOND_OPINION_EVENTS, |trials| search.next(trials, &best))?
-    {
-        let another = polish(trials, another, rng)?;
+    for _ in 0..SECOND_OPINIONS {
+        if is_readable(&best) {
+            break;
+        }
+        let found = trials.within(SECOND_OPINION_EVENTS, |trials| search.next(trials, &best))?;
+        // With no other instance to start from, the walk has another go at this one.
+        let another = polish(trials, found.unwrap_or_else(|| best.clone()), rng)?;
         if another.weight() < best.weight() {
             best = another;
         }
@@ -50,27 +63,21 @@ fn is_readable(case: &Case) -> bool {
         && case.schedule.decisions.len() <= READABLE_DECISIONS
 }
 
-fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut fastrand::Rng) -> Result<Case, E> {
-    if case.schedule.decisions.len() > 500
-        && case.nodes <= READABLE_NODES
-        && let Some(survey) = trials.survey(&case, &case.present())?
-    {
-        let end = trials.within(trials.events / 16, |trials| {
-            extraction::extract(trials, &case, &case.present(), &survey)
-        })?;
-        case = end.filter(|end| end.weight() < case.weight()).unwrap_or(case);
-    }
-    let patience = |case: &Case| case.schedule.decisions.len().min(14).pow(2) as u64 * 3000;
-    let share = trials.events / 2;
-    case = trials.within(share, |trials| nodes::delete(trials, case))?;
-    let share = (trials.events / 2).min(300000.max(case.events * 20));
+/// A short schedule has few neighbours to try, and little to gain.
+fn patience(case: &Case) -> u64 {
+    case.schedule.decisions.len().min(READABLE_DECISIONS + 2).pow(2) as u64 * PATIENCE
+}
+
+fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut Rng) -> Result<Case, E> {
+    case = trials.within(trials.events / 2, |trials| nodes::delete(trials, case))?;
+    let share = DELETION_EVENTS.max(DELETION_REPLAYS * case.events).min(trials.events / 2);
     case = trials.within(share, |trials| decisions::delete(trials, case))?;
+    // Listing every latency is costly while the run is long.
     if case.schedule.latency.is_none() && !is_readable(&case) {
-        case =
-            wander::wander(trials, case, rng, |case| if is_readable(case) { 0 } else { patience(case) / 2 })?;
+        case = wander(trials, case, rng, |case| if is_readable(case) { 0 } else { patience(case) / 2 })?;
     }
     case = latency::make_constant(trials, case)?;
-    case = wander::wander(trials, case, rng, patience)?;
+    case = wander(trials, case, rng, patience)?;
     case = nodes::delete(trials, case)?;
     case = decisions::delete(trials, case)?;
     decisions::simplify(trials, case)

@@ -1,12 +1,8 @@
-//! Removing background nodes.
-//!
-//! Plain deletion stalls once behaviour depends on routing tables: without the others, the nodes
-//! that failed never talk. So their conversation is extracted first, with prompts standing in for
-//! whatever led to it. Where that changes too much, a search among the few nodes finds the same
-//! failure again, which is cheap because they are few.
+//! Removing background nodes: nearly all at once if that works, and otherwise by deletion.
 
 use super::deletion;
 use super::extraction::extract;
+use super::search::Search;
 use super::trial::{Case, Trials};
 use seedbed_format::schedule::{Action, Decision};
 use seedbed_format::{NodeId, Schedule};
@@ -15,6 +11,8 @@ use seedbed_format::{NodeId, Schedule};
 const FEW: usize = 4;
 /// How many of the failing nodes' latest contacts are kept with them, in successive tries.
 const CONTACTS: [usize; 4] = [1, 3, 8, 24];
+/// A search this short is tried before the larger extractions, which need another replay of the whole run.
+const FIRST_SEARCH_EVENTS: u64 = 100_000;
 
 /// Gets from a large network to a small one in a few attempts, or returns the case as it is.
 pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, search: &mut Search, mut case: Case) -> Result<Case, E> {
@@ -30,7 +28,9 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, search: &mut Search, mut cas
     if trials.improve(&mut case, alone)? {
         return Ok(case);
     }
-    if let Some(small) = trials.within(case.events.max(100_000), |trials| search.next(trials, &case))? {
+    if let Some(small) =
+        trials.within(case.events.max(FIRST_SEARCH_EVENTS), |trials| search.next(trials, &case))?
+    {
         return Ok(small);
     }
     let with_contacts =
@@ -61,35 +61,6 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
             keeping(case, &kept)
         },
     )
-}
-
-/// Looks for the same failure among the failing nodes and up to three others.
-#[derive(Default)]
-pub(super) struct Search {
-    salt: u64,
-}
-
-impl Search {
-    /// The next case that it finds before the budget is spent.
-    pub fn next<E>(&mut self, trials: &mut Trials<'_, E>, case: &Case) -> Result<Option<Case>, E> {
-        while !trials.is_spent() {
-            self.salt += 1;
-            // The first nodes declared are the likeliest to be those that the others start from.
-            let others = case.removable.iter().filter(|node| !case.failure.nodes.contains(node));
-            let others =
-                others.take(self.salt as usize % 4 + 2usize.saturating_sub(case.failure.nodes.len()));
-            let kept: Vec<_> = case.failure.nodes.iter().chain(others).copied().collect();
-            let network = Schedule {
-                latency: case.schedule.latency,
-                absent: absent_but(case, &kept),
-                decisions: Vec::new(),
-            };
-            if let Some(found) = trials.search(network, self.salt)? {
-                return Ok(Some(found));
-            }
-        }
-        Ok(None)
-    }
 }
 
 pub(super) fn absent_but(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {

@@ -1,18 +1,18 @@
-//! A random walk among failing schedules that never gets heavier.
+//! A random walk among failing schedules, in search of a lighter one.
 //!
 //! Deletion ends where no single decision can go, yet many of those that remain only set the
 //! timing or the ids of the rest. Each step of the walk makes a few random edits and replays the
 //! result loosely. A step that removes nothing is kept too, since it may let a later one succeed.
 
-use super::draft::{Draft, move_to, time_of};
+use super::edits;
 use super::trial::{Case, Trials};
 use fastrand::Rng;
-use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{Sketch, Survey, VirtualTime};
-use std::collections::BTreeSet;
-use std::time::Duration;
 
-/// Walks until `patience` events in a row have gained nothing, and returns the lightest case seen.
+/// How much heavier than the best case the walk may get.
+const LEEWAY: usize = 1;
+
+/// Walks until `patience` events in a row have gained nothing. Returns the lightest case seen, and
+/// among those the one that fails soonest.
 pub(super) fn wander<E>(
     trials: &mut Trials<'_, E>,
     mut best: Case,
@@ -22,160 +22,19 @@ pub(super) fn wander<E>(
     let (mut here, mut gained_at) = (best.clone(), trials.events);
     let Some(mut survey) = trials.survey(&here, &here.present())? else { return Ok(best) };
     while gained_at - trials.events < patience(&best) && !trials.is_spent() {
-        let sketch =
-            Editor { draft: Draft::new(&here, &survey, []), case: &here, survey: &survey, rng }.vary();
+        let sketch = edits::vary(&here, &survey, rng);
         let Some(next) = trials.follow(&here, sketch)? else { continue };
-        if next.weight() > here.weight().max(best.weight() + 1) {
+        if next.weight() > best.weight() + LEEWAY {
             continue;
         }
         let Some(its_survey) = trials.survey(&next, &next.present())? else { continue };
         (here, survey) = (next, its_survey);
         if here.weight() < best.weight() {
-            (best, gained_at) = (here.clone(), trials.events);
+            gained_at = trials.events;
+        }
+        if (here.weight(), here.time) < (best.weight(), best.time) {
+            best = here.clone();
         }
     }
     Ok(best)
-}
-
-struct Editor<'a> {
-    draft: Draft,
-    case: &'a Case,
-    survey: &'a Survey,
-    rng: &'a mut Rng,
-}
-
-impl Editor<'_> {
-    fn vary(mut self) -> Sketch {
-        let (removals, changes) =
-            [(1, 0), (1, 0), (1, 1), (1, 1), (1, 2), (2, 0), (2, 1), (0, 1), (0, 1), (0, 2)]
-                [self.rng.usize(..10)];
-        (0..changes).for_each(|_| _ = self.change());
-        (0..removals).for_each(|_| _ = self.remove());
-        if self.rng.u8(..4) < 2 {
-            self.draft.tie(self.case);
-        }
-        if self.rng.bool() {
-            // With nothing else expected, a decision passes to the first datagram that comes near.
-            let concerned = |(_, decision): &(_, Decision)| match decision {
-                Decision::Datagram { id, .. }
-                | Decision::Step(Step { when: Trigger::After { event: id, .. }, .. }) => Some(*id),
-                Decision::Step(_) => None,
-            };
-            let concerned: BTreeSet<_> = self.draft.decisions.iter().filter_map(concerned).collect();
-            self.draft.sends.retain(|send| concerned.contains(&send.id));
-        }
-        let slack = self.span();
-        Sketch { keep_arrivals: self.rng.bool(), ..self.draft.sketch(4 * slack) }
-    }
-
-    /// From one millisecond to two seconds, with each doubling as likely as any other.
-    fn span(&mut self) -> Duration {
-        let least = 1 << self.rng.u32(..11);
-        Duration::from_millis(self.rng.u64(least..2 * least))
-    }
-
-    fn index(&mut self) -> Option<usize> {
-        self.rng.choice(0..self.draft.decisions.len())
-    }
-
-    fn remove(&mut self) -> Option<()> {
-        let index = self.index()?;
-        let (decisions, case) = (&mut self.draft.decisions, self.case);
-        match self.rng.u8(..10) {
-            0 => _ = decisions.drain(..=index),
-            1 | 2 => {
-                let longest = 4 << self.rng.u32(..=(decisions.len() / 8).max(1).ilog2());
-                decisions.drain(index..decisions.len().min(index + self.rng.usize(2..=longest)));
-            }
-            3 if case.removable.iter().any(|node| !case.failure.nodes.contains(node)) => {
-                let mut kept = case.removable.clone();
-                kept.swap_remove(self.rng.usize(..kept.len()));
-                self.draft.keep(case, &kept);
-            }
-            _ => {
-                // What a delay held up now comes earlier, so the rest may have to as well.
-                if let (at, Decision::Datagram { fate: Fate::Arrive(Arrival::After(delay)), .. }) =
-                    decisions.remove(index)
-                    && self.rng.bool()
-                {
-                    self.draft.hasten(at + delay, delay.saturating_sub(self.draft.latency?));
-                }
-            }
-        }
-        Some(())
-    }
-
-    fn change(&mut self) -> Option<()> {
-        let index = self.index()?;
-        let at = self.draft.decisions[index].0;
-        let gap = at - index.checked_sub(1).map_or(VirtualTime::ZERO, |index| self.draft.decisions[index].0);
-        match self.rng.u8(..10) {
-            0 => self.draft.hasten(at, gap * self.rng.u32(1..16) / 16),
-            1 => {
-                let by = self.span().min(gap);
-                self.draft.hasten(at, by);
-            }
-            2 => self.prompt_directly()?,
-            3 | 4 => self.reassign(index)?,
-            _ => self.adjust(index),
-        }
-        Some(())
-    }
-
-    /// Prompts a request that a node made by itself, and forgets some of what may have led to it.
-    fn prompt_directly(&mut self) -> Option<()> {
-        let mut prompt = Decision::Step(self.rng.choice(&self.survey.stand_ins)?.clone());
-        let at = *time_of(&mut prompt)?;
-        let decisions = &mut self.draft.decisions;
-        let place = decisions.partition_point(|(time, _)| *time < at);
-        decisions.splice(place.saturating_sub(self.rng.usize(..4))..place, [(at, prompt)]);
-        Some(())
-    }
-
-    /// Gives a datagram's fate to one that was sent about then.
-    fn reassign(&mut self, index: usize) -> Option<()> {
-        let (at, Decision::Datagram { fate, .. }) = self.draft.decisions[index] else {
-            self.adjust(index);
-            return Some(());
-        };
-        let place = self.draft.sends.partition_point(|send| send.at < at);
-        let send = self.draft.sends.get((place + self.rng.usize(..9)).saturating_sub(4))?;
-        self.draft.decisions[index] =
-            (send.at, Decision::Datagram { id: send.id, from: send.from, to: send.to, fate });
-        Some(())
-    }
-
-    /// Changes one time or duration, or what becomes of a datagram.
-    fn adjust(&mut self, index: usize) {
-        let (span, shorter, timing) = (self.span(), self.rng.bool(), self.rng.u8(..3) > 0);
-        let vary = |duration: Duration| {
-            if shorter { duration.checked_sub(span).unwrap_or(duration / 2) } else { duration + span }
-        };
-        let last = self.draft.decisions[self.draft.decisions.len() - 1].0;
-        let (at, decision) = &mut self.draft.decisions[index];
-        match decision {
-            Decision::Datagram {
-                fate: Fate::Arrive(Arrival::After(latency)) | Fate::Duplicate(Arrival::After(latency)),
-                ..
-            } if timing => *latency = vary(*latency),
-            Decision::Datagram { fate, .. } => {
-                *fate = match *fate {
-                    Fate::Drop => Fate::Arrive(Arrival::After(span)),
-                    Fate::Arrive(_) if shorter => Fate::Drop,
-                    Fate::Arrive(arrival) => Fate::Duplicate(arrival),
-                    Fate::Duplicate(arrival) => Fate::Arrive(arrival),
-                }
-            }
-            // Nothing checks a timed step against what the scenario allows, so faults only get shorter.
-            Decision::Step(Step {
-                action:
-                    Action::Restart { downtime: Some(duration), .. }
-                    | Action::Pause { duration, .. }
-                    | Action::Partition { duration, .. },
-                ..
-            }) if !timing && shorter => *duration = vary(*duration),
-            // For the same reason, no step moves past the last decision.
-            Decision::Step(_) => move_to(last.min(VirtualTime::ZERO + vary(at.elapsed())), at, decision),
-        }
-    }
 }

@@ -6,6 +6,7 @@ mod hard;
 mod kit;
 mod replies;
 mod restarts;
+mod shrinking;
 
 use larkspur::{Config, Defects, Larkspur};
 use seedbed::discovery::{Identity, Network, NodeType, Record};

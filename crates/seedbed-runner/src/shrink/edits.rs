@@ -11,6 +11,8 @@ use std::time::Duration;
 /// How many removals and other changes a step makes. One pair is drawn.
 const EDITS: [(u8, u8); 10] =
     [(1, 0), (1, 0), (1, 1), (1, 1), (1, 2), (2, 0), (2, 1), (0, 1), (0, 1), (0, 2)];
+/// The further a schedule is beyond this many decisions, the more steps only remove a stretch of it.
+const FEW: usize = 30;
 
 /// A random variation on a case, given a survey of all its nodes.
 pub(super) fn vary(case: &Case, survey: &Survey, rng: &mut Rng) -> Sketch {
@@ -28,6 +30,8 @@ impl Editor<'_> {
     fn vary(mut self) -> Sketch {
         if self.rng.u8(..8) == 0 {
             self.start_afresh();
+        } else if self.rng.usize(..=self.draft.decisions.len()) > FEW {
+            self.remove_stretch();
         } else {
             let (removals, changes) = EDITS[self.rng.usize(..EDITS.len())];
             (0..changes).for_each(|_| _ = self.change());
@@ -83,10 +87,7 @@ impl Editor<'_> {
         let (decisions, case) = (&mut self.draft.decisions, self.case);
         match self.rng.u8(..10) {
             0 => _ = decisions.drain(..=index),
-            1 | 2 => {
-                let longest = 4 << self.rng.u32(..=(decisions.len() / 8).max(1).ilog2());
-                decisions.drain(index..decisions.len().min(index + self.rng.usize(2..=longest)));
-            }
+            1 | 2 => self.remove_stretch()?,
             3 if case.removable.iter().any(|node| !case.failure.nodes.contains(node)) => {
                 let mut kept = case.removable.clone();
                 kept.swap_remove(self.rng.usize(..kept.len()));
@@ -102,6 +103,13 @@ impl Editor<'_> {
                 }
             }
         }
+        Some(())
+    }
+
+    fn remove_stretch(&mut self) -> Option<()> {
+        let (index, count) = (self.index()?, self.draft.decisions.len());
+        let longest = 4 << self.rng.u32(..=(count / 8).max(1).ilog2());
+        self.draft.decisions.drain(index..count.min(index + self.rng.usize(2..=longest)));
         Some(())
     }
 

@@ -29,7 +29,7 @@ const SECOND_OPINIONS: usize = 3;
 const SECOND_OPINION_EVENTS: u64 = 700_000;
 /// Deleting decisions stops after this many events, or replays if that is more. The walk does better from there.
 const DELETION_EVENTS: u64 = 300_000;
-const DELETION_REPLAYS: u64 = 20;
+const DELETION_REPLAYS: u64 = 100;
 /// How many events the walk may go without a gain, for each pair of decisions that remains.
 const PATIENCE: u64 = 3000;
 
@@ -72,12 +72,14 @@ fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut Rng) -> Resul
     case = trials.within(trials.events / 2, |trials| nodes::delete(trials, case))?;
     let share = DELETION_EVENTS.max(DELETION_REPLAYS * case.events).min(trials.events / 2);
     case = trials.within(share, |trials| decisions::delete(trials, case))?;
+    case = trials.within(trials.events / 2, |trials| nodes::delete(trials, case))?;
     // Listing every latency is costly while the run is long.
     if case.schedule.latency.is_none() && !is_readable(&case) {
-        case = wander(trials, case, rng, |case| if is_readable(case) { 0 } else { patience(case) / 2 })?;
+        let until_readable = |case: &Case| if is_readable(case) { 0 } else { patience(case) / 2 };
+        case = trials.within(trials.events / 4 * 3, |trials| wander(trials, case, rng, until_readable))?;
     }
-    case = latency::make_constant(trials, case)?;
-    case = wander(trials, case, rng, patience)?;
+    case = trials.within(trials.events / 4, |trials| latency::make_constant(trials, case))?;
+    case = trials.within(trials.events / 8 * 7, |trials| wander(trials, case, rng, patience))?;
     case = nodes::delete(trials, case)?;
     case = decisions::delete(trials, case)?;
     decisions::simplify(trials, case)

@@ -39,7 +39,7 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, search: &mut Search, mut cas
         return Ok(case);
     };
     for count in CONTACTS {
-        let share = trials.events / 16;
+        let share = trials.events / 32 * count.min(8) as u64;
         if let Some(small) =
             trials.within(share, |trials| extract(trials, &case, &with_contacts(count), &wider))?
         {

@@ -100,10 +100,11 @@ impl<'a, E> Trials<'a, E> {
         Ok(self.replay(case, schedule)?.map(|better| *case = better).is_some())
     }
 
-    /// Lets the best strategy loose on a small network.
-    pub fn search(&mut self, network: Schedule, salt: u64) -> Result<Option<Case>, E> {
+    /// Lets the best strategy loose on a small network, for at most this long.
+    pub fn search(&mut self, network: Schedule, salt: u64, length: Duration) -> Result<Option<Case>, E> {
         let run = Run { strategy: Strategy::Guided, ..self.run.clone() };
-        self.judge(&Attempt::new(run, Choices::Search { network, salt }))
+        let attempt = Attempt::new(run, Choices::Search { network, salt });
+        self.judge(&Attempt { give_up_at: VirtualTime::ZERO + length, ..attempt })
     }
 
     /// Replays a case to describe the conversation among `nodes`. `None` if it did not fail in the same way.

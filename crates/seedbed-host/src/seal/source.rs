@@ -56,7 +56,7 @@ impl Backtrace {
             Dwarf::load(|id| Ok::<_, ()>(EndianSlice::new(section(id.name()).unwrap_or(&[]), LittleEndian)));
         let debug = addr2line::Context::from_dwarf(dwarf.ok()?).ok()?;
         let bias = Executable::locate().bias();
-        let mut in_dependency = None;
+        let (mut function, mut in_dependency) = (None, None);
         for address in self.0.iter().map(|address| address.wrapping_sub(bias)) {
             let mut sources: Vec<_> = lines_at(&debug, address).map(Source::Line).collect();
             if sources.is_empty() {
@@ -65,13 +65,17 @@ impl Backtrace {
             }
             for source in sources {
                 match source.owner() {
+                    // Some instructions belong to no line, even in a build with line tables.
+                    Owner::User if matches!(source, Source::Function(_)) => {
+                        _ = function.get_or_insert(source)
+                    }
                     Owner::User => return Some(source),
                     Owner::Dependency => _ = in_dependency.get_or_insert(source),
                     Owner::Plumbing => {}
                 }
             }
         }
-        in_dependency
+        function.or(in_dependency)
     }
 }
 

@@ -72,12 +72,17 @@ unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: 
     let registers = unsafe { &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs };
     let arguments =
         [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9].map(|r| registers[r as usize] as usize);
+    // A refusal's backtrace must name the `syscall` instruction. The next may belong to another line, or to none.
+    let resumption = registers[REG_RIP as usize];
+    // SAFETY: it is a valid place. The write is volatile because only the unwinder reads it.
+    unsafe { ptr::write_volatile(&mut registers[REG_RIP as usize], resumption - 2) };
     // SAFETY: the interrupted code prepared these arguments for this call.
     registers[REG_RAX as usize] =
         match unsafe { system::call_numbered(registers[REG_RAX as usize], &arguments) } {
             Ok(result) => result as i64,
             Err(errno) => -i64::from(errno),
         };
+    registers[REG_RIP as usize] = resumption;
 }
 
 unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {

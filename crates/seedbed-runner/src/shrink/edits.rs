@@ -160,7 +160,6 @@ impl Editor<'_> {
         let vary = |duration: Duration| {
             if shorter { duration.checked_sub(span).unwrap_or(duration / 2) } else { duration + span }
         };
-        let last = self.draft.decisions[self.draft.decisions.len() - 1].0;
         let (at, decision) = &mut self.draft.decisions[index];
         match decision {
             Decision::Datagram {
@@ -183,8 +182,11 @@ impl Editor<'_> {
                     | Action::Partition { duration, .. },
                 ..
             }) if !timing && shorter => *duration = vary(*duration),
-            // For the same reason, no step moves past the last decision.
-            Decision::Step(_) => move_to(last.min(VirtualTime::ZERO + vary(at.elapsed())), at, decision),
+            // For the same reason they only get earlier, which keeps them out of a calm tail.
+            Decision::Step(Step { action, .. }) => {
+                let latest = if matches!(action, Action::Prompt(_)) { VirtualTime::NEVER } else { *at };
+                move_to(latest.min(VirtualTime::ZERO + vary(at.elapsed())), at, decision);
+            }
         }
     }
 }

@@ -11,7 +11,7 @@ use seedbed_format::{NodeId, Sketch, Survey};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// How far before the failure the first try begins. Each further one begins half as far back again.
+/// How far before the failure the first try begins. Each further one goes back 50% more.
 const LOOKBACK_MIN: Duration = Duration::from_millis(300);
 /// How far from its old time a datagram is still recognised.
 const SLACK: Duration = Duration::from_millis(150);
@@ -49,9 +49,8 @@ pub(super) fn extract<E>(
         }
         tried = whole.decisions.len() - earlier;
         // One request from before gives the pair the session that they had.
-        let greets = |decision| prompt_of(decision).is_some_and(|prompt| prompt.peer.is_some());
         let greeting =
-            whole.decisions[..earlier].iter().rfind(|(at, each)| *at + SLACK < start && greets(each));
+            whole.decisions[..earlier].iter().rfind(|(at, each)| *at + SLACK < start && is_request(each));
         let mut sketches: Vec<Sketch> = Vec::new();
         for (draft, drop_others) in [(&whole, false), (&tied, false), (&direct, false), (&direct, true)] {
             for greeting in [None, greeting] {
@@ -75,10 +74,6 @@ pub(super) fn extract<E>(
     Ok(None)
 }
 
-pub(super) fn prompt_of(decision: &Decision) -> Option<&Prompt> {
-    if let Decision::Step(Step { action: Action::Prompt(prompt), .. }) = decision {
-        Some(prompt)
-    } else {
-        None
-    }
+fn is_request(decision: &Decision) -> bool {
+    matches!(decision, Decision::Step(Step { action: Action::Prompt(Prompt { peer: Some(_), .. }), .. }))
 }

@@ -6,12 +6,9 @@ use seedbed_format::schedule::{Arrival, Decision, Fate};
 use seedbed_format::{Schedule, Survey};
 use std::time::Duration;
 
-/// Listing the latencies of a longer run would cost more than deleting them again could gain.
-const EVENTS_MAX: u64 = 100_000;
-
 /// Tries a few constants alone, and failing that, lists every latency and deletes what it can.
 pub(super) fn make_constant<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
-    if case.schedule.latency.is_some() || case.events > EVENTS_MAX {
+    if case.schedule.latency.is_some() || case.is_long() {
         return Ok(case);
     }
     let Some(Survey { latencies: overrides, .. }) = trials.survey(&case, &case.present())? else {

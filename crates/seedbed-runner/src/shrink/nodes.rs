@@ -21,7 +21,9 @@ pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, search: &mut Search, mut cas
     }
     let suspects = [&case.fixed[..], &case.failure.nodes].concat();
     let Some(survey) = trials.survey(&case, &suspects)? else { return Ok(case) };
-    if let Some(small) = extract(trials, &case, &suspects, &survey)? {
+    if let Some(small) =
+        trials.within(trials.events / 4, |trials| extract(trials, &case, &suspects, &survey))?
+    {
         return Ok(small);
     }
     let alone = keeping(&case, &suspects);
@@ -63,6 +65,7 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
     )
 }
 
+/// The nodes that are left out once only `kept` remain of the background.
 pub(super) fn absent_but(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {
     let removed = case.removable.iter().filter(|node| !kept.contains(node));
     let mut absent: Vec<_> = case.schedule.absent.iter().chain(removed).copied().collect();

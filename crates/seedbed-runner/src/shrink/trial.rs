@@ -10,6 +10,8 @@ use std::time::Duration;
 const ATTEMPT_COST: u64 = 600;
 /// The budget grows by this many replays of the original, so that a long run can be surveyed at all.
 const ORIGINAL_REPLAYS: u64 = 4;
+/// A run with more events than this is long.
+const LONG_EVENTS: u64 = 100_000;
 /// How much later than the original a candidate may fail.
 const SLACK: Duration = Duration::from_secs(10);
 
@@ -48,6 +50,11 @@ impl Case {
     /// How much there is to read. A node is about as much as four decisions.
     pub fn weight(&self) -> usize {
         4 * self.nodes as usize + self.schedule.decisions.len()
+    }
+
+    /// Whether listing every datagram of the run would cost more than it could gain.
+    pub fn is_long(&self) -> bool {
+        self.events > LONG_EVENTS
     }
 
     /// The participants, the removable ones last.

@@ -19,6 +19,9 @@ pub(super) fn wander<E>(
     rng: &mut Rng,
     patience: impl Fn(&Case) -> u64,
 ) -> Result<Case, E> {
+    if best.is_long() {
+        return Ok(best);
+    }
     let (mut here, mut gained_at) = (best.clone(), trials.events);
     let Some(mut survey) = trials.survey(&here, &here.present())? else { return Ok(best) };
     while gained_at - trials.events < patience(&best) && !trials.is_spent() {

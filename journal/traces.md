@@ -27,7 +27,7 @@ see a verdict, and almost all of it about passes that nobody opens.
 
 The price is that reading a log costs a rerun, and that a trace without its build is useless. So `cargo test` and `seedbed run`
 copy the build beside each artifact (58 MB for the debug build of the `seedbed init` project), and a failure carries its last
-events, so that its story needs no rerun.
+events, so that its story needs no rerun. A long recorded schedule is [regenerated in the same way](artifact-size.md).
 
 ## Nothing that varies goes in
 

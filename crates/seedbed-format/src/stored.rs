@@ -1,6 +1,6 @@
 //! What keeps an artifact small, however long its run was.
 //!
-//! A strategy may decide something about every third datagram, and the ids that key those decisions
+//! A strategy may decide something about most datagrams, and the ids that key those decisions
 //! do not compress. The build can make the same decisions again, so a long schedule is stored as a
 //! digest. The limits count bytes, and are the same everywhere, so one failure still has one file.
 
@@ -25,7 +25,7 @@ pub enum StoredSchedule {
 }
 
 impl StoredSchedule {
-    /// The size of the largest original schedule that is stored whole: about 900 decisions.
+    /// The size of the largest original schedule that is stored whole: about 800 decisions.
     pub const ORIGINAL_BYTES_MAX: usize = 16 << 10;
     /// The size of the largest shrunk schedule. If shrinking stalls above it, the original takes its place.
     pub const SHRUNK_BYTES_MAX: usize = 256 << 10;

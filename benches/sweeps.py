@@ -119,9 +119,7 @@ def parser(description: str | None) -> argparse.ArgumentParser:
     )
     options.add_argument("--build", type=Path, required=True, help="as printed by `seedbed build`")
     options.add_argument("--cluster", type=Path, help="a client.toml [default: start a local cluster]")
-    options.add_argument(
-        "--seedbed", type=executable, default="target/release/seedbed", help="[%(default)s]"
-    )
+    options.add_argument("--seedbed", type=executable, default="target/release/seedbed", help="[%(default)s]")
     options.add_argument("--out", type=Path, default="target/benches", help="[%(default)s]")
     return options
 

@@ -97,3 +97,10 @@ challenge once.
 
 The first failure stories were unreadable, with hexadecimal tags and one `Encrypted` line for each datagram. The kit
 now words its events itself, with nodes' names.
+
+## The one false alarm
+
+One run in a night of 40,000 failed `reply-whole` on the correct node. We guessed that two answers held the same records in another
+order, and sorted them; the replay still failed, and the check excuses that case anyway. The answers really differed, in one record's
+sequence number: 5,235 against 70,771, which is 65,536 more. A record's tag kept only 16 bits of it, so the check saw one answer twice. A
+node that loses its disk takes its number from the clock, and any jump is then as likely as any other. Tags now keep 32 bits.

@@ -52,7 +52,9 @@ that challenge, ignores it and fails; and its own last opener can draw the chall
 then breaks a healthy link for as long as requests keep that rhythm. A challenge drawn by one of our answers does the same once.
 
 Widening the check's excuse was not an option: nothing had disturbed the pair for longer than the node claims to need. The
-node now takes on a challenge that echoes any packet which it knows that it sent. A forged challenge still has to guess a nonce.
+first fix took on any challenge that echoed a packet which the node knew that it had sent: from a request that had lately ended,
+or under keys that it still held. A night of 40,000 runs found two more failures, where it no longer knew. The second fix needs
+no history. A challenge that comes back after a fresh attempt is evidently the one that the peer is waiting on, so the request answers it.
 
 ## Parts have no index
 

@@ -92,12 +92,6 @@ impl Session {
         Some(keys.read)
     }
 
-    /// Whether this node has sent a packet with this nonce, under keys that it still holds.
-    pub fn has_used(&self, nonce: &Nonce) -> bool {
-        let mut held = self.current.iter().chain(self.previous.as_deref());
-        held.any(|keys| nonce[6..] == keys.nonce[6..] && *nonce <= keys.nonce)
-    }
-
     /// Whether we answered a challenge and have not yet heard that the answer was accepted.
     pub fn is_unconfirmed(&self) -> bool {
         self.current.as_ref().is_some_and(|keys| !keys.confirmed)

@@ -100,15 +100,18 @@ impl fmt::Debug for Record {
     }
 }
 
-/// One version of one node's record: its [`PeerTag`] and the low 16 bits of its sequence number.
+/// One version of one node's record: its [`PeerTag`] and the low 32 bits of its sequence number.
+///
+/// Sequence numbers taken from a clock jump by any amount, so fewer bits would give two versions one tag.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct RecordTag([u8; 8]);
+pub struct RecordTag([u8; 10]);
 
 impl RecordTag {
     /// The tag of `peer`'s record with this sequence number.
     #[inline]
     pub fn new(peer: PeerTag, seq: u64) -> RecordTag {
-        RecordTag((peer.bits() << 16 | seq & 0xffff).to_be_bytes())
+        let ([a, b, c, d, e, f], [g, h, i, j]) = (peer.0, (seq as u32).to_be_bytes());
+        RecordTag([a, b, c, d, e, f, g, h, i, j])
     }
 
     /// Whose record it is.
@@ -118,8 +121,8 @@ impl RecordTag {
     }
 
     /// The low bits of its sequence number.
-    pub fn seq(self) -> u16 {
-        u16::from_be_bytes([self.0[6], self.0[7]])
+    pub fn seq(self) -> u32 {
+        u32::from_be_bytes(std::array::from_fn(|i| self.0[6 + i]))
     }
 }
 
@@ -131,7 +134,7 @@ impl fmt::Debug for RecordTag {
 
 /// A list of record tags. It is encoded as one run of bytes, because every reply is reported by both ends.
 #[derive(Clone, Default, PartialEq, Eq)]
-pub struct RecordTags(Vec<[u8; 8]>);
+pub struct RecordTags(Vec<[u8; 10]>);
 
 impl RecordTags {
     /// How many there are.
@@ -180,7 +183,7 @@ impl<'de> Deserialize<'de> for RecordTags {
         let bytes: std::borrow::Cow<'de, [u8]> = serde_bytes::deserialize(deserializer)?;
         match bytes.as_chunks() {
             (tags, []) => Ok(RecordTags(tags.to_vec())),
-            _ => Err(serde::de::Error::invalid_length(bytes.len(), &"a multiple of 8 bytes")),
+            _ => Err(serde::de::Error::invalid_length(bytes.len(), &"a multiple of 10 bytes")),
         }
     }
 }
@@ -188,6 +191,12 @@ impl<'de> Deserialize<'de> for RecordTags {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn versions_a_clock_minute_apart_have_different_tags() {
+        let peer = PeerId([7; 32]).tag();
+        assert_ne!(RecordTag::new(peer, 5_235), RecordTag::new(peer, 5_235 + 65_536));
+    }
 
     #[test]
     fn tags_order_peers_as_whole_ids_do() {

@@ -70,21 +70,6 @@ impl Larkspur {
         [cx.random(), cx.random()]
     }
 
-    /// The request that answers a challenge which echoes `nonce`.
-    ///
-    /// The peer repeats a challenge until it expires, even one drawn by an answer or by a request that has
-    /// ended. An open request must take that one on, or it would fail and might draw the challenge that fails
-    /// the next.
-    fn challenged_request(&mut self, cx: &Context, from: SocketAddr, nonce: &Nonce) -> Option<usize> {
-        self.requests.iter().position(|request| request.drew(from, nonce)).or_else(|| {
-            let index = self.requests.iter().position(|request| request.peer.addr == from)?;
-            let request = &self.requests[index];
-            let is_ours = self.orphans.iter().any(|(orphan, _)| orphan == nonce)
-                || request.is_retrying() && self.sessions.get(&request.peer, cx.now())?.has_used(nonce);
-            is_ours.then_some(index)
-        })
-    }
-
     /// Answers a challenge with a handshake that carries the challenged request.
     pub(super) fn on_challenge(
         &mut self,
@@ -94,7 +79,10 @@ impl Larkspur {
         id_nonce: &[u8; 16],
         known_seq: u64,
     ) {
-        let Some(index) = self.challenged_request(cx, from, &packet.header.nonce) else { return };
+        let nonce = &packet.header.nonce;
+        let drawn = self.requests.iter().position(|request| request.drew(from, nonce));
+        let heir = || self.requests.iter_mut().position(|request| request.takes_on(from, nonce));
+        let Some(index) = drawn.or_else(heir) else { return };
         let request = &mut self.requests[index];
         let (peer, data) = (request.peer, packet.header_bytes);
         let label = Label::new(kind::Handshake).request(request.id.0);

@@ -52,8 +52,6 @@ pub struct Larkspur {
     lookups_started: u32,
     /// Peers that broke the protocol, and until when they are ignored.
     bans: Vec<(Id, VirtualTime)>,
-    /// The packets of requests that lately ended unanswered, and until when a challenge may echo each.
-    orphans: Vec<(Nonce, VirtualTime)>,
     /// Commands that came before the record was published.
     deferred: Vec<Command>,
 }
@@ -83,7 +81,6 @@ impl Node for Larkspur {
             lookups: Vec::new(),
             lookups_started: 0,
             bans: Vec::new(),
-            orphans: Vec::new(),
             deferred: Vec::new(),
         };
         if node.record.is_published() {

@@ -11,7 +11,6 @@ use smallvec::SmallVec;
 
 use super::handshakes::Answered;
 use super::{Context, Larkspur};
-use crate::challenge::CHALLENGE_LIFETIME;
 use crate::cipher::Nonce;
 use crate::outgoing::Writer;
 use crate::parts::{Assembly, Part};
@@ -42,6 +41,8 @@ pub struct Request {
     timer: TimerId,
     /// The nonce of every packet sent for it. A challenge that is sent again still echoes the first.
     nonces: SmallVec<[Nonce; 1]>,
+    /// The nonce in the latest challenge from the peer that no request drew, and the attempt that first met it.
+    stray: Option<(Nonce, u32)>,
     parts: Assembly,
 }
 
@@ -51,9 +52,22 @@ impl Request {
         self.peer.addr == from && self.nonces.contains(nonce)
     }
 
-    /// Whether an attempt has timed out.
-    pub fn is_retrying(&self) -> bool {
-        self.attempt > 1
+    /// Whether to answer a challenge that no request drew: yes, if an earlier attempt met it too.
+    ///
+    /// A peer repeats its challenge until it expires, even one drawn by an answer or by a request that has
+    /// ended. Ignoring it would fail this request, whose last opener might then draw the challenge that fails
+    /// the next.
+    pub fn takes_on(&mut self, from: SocketAddr, nonce: &Nonce) -> bool {
+        if self.peer.addr != from {
+            return false;
+        }
+        match self.stray {
+            Some((stray, attempt)) if stray == *nonce => attempt < self.attempt,
+            _ => {
+                self.stray = Some((*nonce, self.attempt));
+                false
+            }
+        }
     }
 
     /// Whether nothing has been sent, because another request is opening the session.
@@ -143,6 +157,7 @@ impl Larkspur {
             attempt: 1,
             timer: cx.set_peer_timer(addr, ATTEMPT_TIMEOUT, id.0.into()),
             nonces: SmallVec::new(),
+            stray: None,
             parts: Assembly::default(),
         });
         self.transmit(cx, self.requests.len() - 1);
@@ -163,7 +178,7 @@ impl Larkspur {
         let (id, peer) = (request.id, request.peer);
         let session = self.sessions.get_or_begin(peer, cx.now());
         // The peer can read us but we cannot read it: only a new handshake ends that.
-        let start_over = session.out_of_step && request.is_retrying();
+        let start_over = session.out_of_step && request.attempt > 1;
         let nonce = if let Some(keys) = session.current.as_mut().filter(|_| !start_over) {
             let mut scratch = Vec::new();
             let message = request.message(&mut scratch);
@@ -269,11 +284,6 @@ impl Larkspur {
         };
         cx.emit(&Event::RequestEnded { request: request.id, reply });
 
-        if !was_answered {
-            let now = cx.now();
-            self.orphans.retain(|&(_, until)| until > now);
-            self.orphans.extend(request.nonces.iter().map(|&nonce| (nonce, now + 2 * CHALLENGE_LIFETIME)));
-        }
         match request.record.addr == Some(request.peer.addr) {
             true if was_answered => self.table.add_live(cx, &request.record),
             true => self.table.note_failure(cx, &request.record),

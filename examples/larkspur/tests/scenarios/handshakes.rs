@@ -83,6 +83,6 @@ fn a_request_takes_on_the_challenge_that_an_ended_one_drew(sim: &mut Sim<Larkspu
     sim.wait(first.finished()).within(secs(2))?;
     let second = sim.ping(ada, bob);
 
-    sim.wait(second.ok()).within(millis(400))?;
+    sim.wait(second.ok()).within(secs(1))?;
     Ok(())
 }

@@ -10,7 +10,7 @@ its queue, shares no cryptographic results between nodes, and uses the first des
 | `echo`, 5,000 nodes | 6.94 s |
 | `echo_tokio` | 13.9 s |
 | `network`, 50 nodes, four seeds | 28.3 s |
-| `storm` | STORM_BASELINE |
+| `storm` | 600 s of processor time and 486 MiB, in one run on a busy AVX-512 EPYC machine |
 | `suites/smoke.toml` on a local cluster | 124 runs, all passed |
 | 2,000 `network` runs of 50 to 500 nodes, on 16 machines of 8 cores | 1,999 passed and none failed; 5 h 35 min of processor time; 101 audits, no mismatch |
 | What those runs reached | 27,409,078 handshakes, 36,827,642 split replies, 1,852,417 restarts |

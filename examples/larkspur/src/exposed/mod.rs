@@ -1,6 +1,6 @@
 //! A handshake's curve operations for a run in which every secret key is known to all.
 //!
-//! They give what [`curve`](crate::curve) gives, bit for bit, in under half the time. They take variable time, which
+//! They give what [`curve`](crate::curve) gives, bit for bit, in about half the time. They take variable time, which
 //! would leak a real secret, so [`shared`](crate::shared) uses them only for keys that it finds in the run's memo.
 
 mod field;

@@ -73,7 +73,7 @@ On seeds that no tuning had seen, over 32 defects. No shrunk schedule failed wit
 
 | Failures | Readable | Median decisions | Median s | Mean s |
 | --- | --- | --- | --- | --- |
-| `guided`, 500 nodes | 95 of 95 | 3 | 0.75 | 2.6 |
+| `guided`, 500 nodes | 95 of 95 | 3 | 0.70 | 2.7 |
 | `guided`, 50 nodes | 126 of 127 | 3 | 0.43 | 1.3 |
 | `dense`, 500 nodes (the defects that it caught quickly) | 55 of 55 | 3 | 0.92 | 2.6 |
 

@@ -33,7 +33,7 @@ impl TryFrom<String> for Seeds {
 
     fn try_from(text: String) -> Result<Self> {
         let (first, end) = text.split_once("..").context("seeds must be written A..B")?;
-        Ok(Self(first.trim().parse()?..end.trim().parse()?))
+        Ok(Self(first.trim().replace('_', "").parse()?..end.trim().replace('_', "").parse()?))
     }
 }
 

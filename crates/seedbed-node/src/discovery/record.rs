@@ -207,12 +207,12 @@ mod tests {
     }
 
     #[test]
-    fn a_list_of_tags_costs_eight_bytes_each_and_comes_back_the_same() {
+    fn a_list_of_tags_costs_ten_bytes_each_and_comes_back_the_same() {
         let tags: RecordTags = (0..16).map(|n| RecordTag::new(PeerTag([n; 6]), 0x1_0007)).collect();
         let bytes = postcard::to_stdvec(&tags).unwrap();
-        assert_eq!(bytes.len(), 2 + 16 * 8);
+        assert_eq!(bytes.len(), 2 + 16 * 10);
         assert_eq!(postcard::from_bytes::<RecordTags>(&bytes).unwrap(), tags);
-        assert_eq!(format!("{:?}", tags.iter().last().unwrap()), "0f0f0f#7");
+        assert_eq!(format!("{:?}", tags.iter().last().unwrap()), "0f0f0f#65543");
         assert!(postcard::from_bytes::<RecordTags>(&[3, 1, 2, 3]).is_err());
     }
 }

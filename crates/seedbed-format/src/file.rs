@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use crate::{Digest, Trace};
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
-const VERSION: u32 = 2;
+const VERSION: u32 = 1;
 const HEADER_LEN: usize = 16;
 const CHECKSUM_LEN: usize = 32;
 const GET_ANOTHER: &str = "fetch or copy it again, or rerun its seed";

@@ -26,7 +26,7 @@ use crate::{Attempt, Ending, Parameter};
 pub const SERVE: &str = "SEEDBED_SERVE";
 
 /// Changes whenever the encoding of any message does.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 1;
 
 /// The longest body that a frame may have.
 pub const MAX_BODY: usize = 1 << 31;

@@ -4,6 +4,7 @@ mod cluster;
 mod disks;
 mod faults;
 mod races;
+mod samples;
 
 use bytes::Bytes;
 use seedbed_format::{Coverage, Digest, Outcome, Plan, Seeds, Series, Verdict};

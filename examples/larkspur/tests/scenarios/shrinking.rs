@@ -81,13 +81,14 @@ fn two_runners_arrive_at_the_same_artifact() {
 
 #[test]
 fn a_smaller_budget_leaves_a_longer_schedule() {
-    let decisions = |options| {
-        Bench::new(options)
-            .catch("parts-mixed-across-restart", Strategy::Guided)
-            .1
-            .shrunk
-            .schedule
-            .decisions()
+    // Several defects, since the few replays that any failure gets are sometimes enough for one.
+    let decisions = |options| -> usize {
+        let mut bench = Bench::new(options);
+        let defects = ["parts-mixed-across-restart", "reply-at-deadline", "duplicate-part-counted"];
+        defects
+            .iter()
+            .map(|defect| bench.catch(defect, Strategy::Guided).1.shrunk.schedule.decisions() as usize)
+            .sum()
     };
     assert!(decisions(Options { shrink_budget: 0, ..Options::default() }) > decisions(Options::default()));
 }

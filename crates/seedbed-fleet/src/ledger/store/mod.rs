@@ -92,6 +92,7 @@ impl Store {
     ) -> Result<Store, StoreError> {
         let root = data.join(LEDGER);
         fs::create_dir_all(&root)?;
+        sync_tree(&root)?;
         let (log, log_bytes) = Log::open(&root.join(LOG), open.token())?;
         let state = open_state(data, &log, &open)?;
         sync_directory(&root)?;
@@ -230,6 +231,12 @@ fn remove_if_present(directory: &Path) -> Result<(), StoreError> {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(()),
     }
+}
+
+/// Makes every file under `root` durable. A restored backup may be only in the page cache, and the
+/// database never syncs the files that it does not write.
+fn sync_tree(root: &Path) -> io::Result<()> {
+    walkdir::WalkDir::new(root).into_iter().try_for_each(|entry| File::open(entry?.path())?.sync_all())
 }
 
 fn sync_directory(directory: &Path) -> io::Result<()> {

@@ -56,6 +56,9 @@ first fix took on any challenge that echoed a packet which the node knew that it
 or under keys that it still held. A night of 40,000 runs found two more failures, where it no longer knew. The second fix needs
 no history. A challenge that comes back after a fresh attempt is evidently the one that the peer is waiting on, so the request answers it.
 
+That rule also all but cured `parallel-openers`, whose catch went from about 0.2 to 41 core-seconds at 500 nodes. The defect is a node that
+answers only its latest opener's challenge, so it now goes without the rule.
+
 ## Parts have no index
 
 A network duplicate has the same nonce as its original, but the answer to a retry does not, so repeats are told by

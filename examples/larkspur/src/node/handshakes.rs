@@ -81,7 +81,8 @@ impl Larkspur {
     ) {
         let nonce = &packet.header.nonce;
         let drawn = self.requests.iter().position(|request| request.drew(from, nonce));
-        let heir = || self.requests.iter_mut().position(|request| request.takes_on(from, nonce));
+        let forgets = self.defects.has(Defect::ParallelOpeners);
+        let heir = || self.requests.iter_mut().position(|request| !forgets && request.takes_on(from, nonce));
         let Some(index) = drawn.or_else(heir) else { return };
         let request = &mut self.requests[index];
         let (peer, data) = (request.peer, packet.header_bytes);

@@ -48,6 +48,12 @@ and the seed only shuffles episodes and fills in their details. `storm` is there
 No violation in the real fleet, in twelve schedules with 260 episodes and 296,000 verdicts: three and five coordinators,
 with and without power cuts, and one with the reference node in which half the runs failed.
 
+Real machines then found what the local runner had not. Two coordinators were restored, one after the other, with a plain `cp -a`, and each
+caught up. A power cut 15 s later emptied files on both that had only ever been in the page cache: the database syncs what it writes, and it
+never rewrites those. Both said that they had lost their data, and the cluster stalled for an operator. No verdict was lost, and the history of
+211 faults and 322,322 runs passed, but the manual had promised that a disk is good once it has caught up. A coordinator now syncs its whole
+ledger before it opens it. No test in CI covers this, since it takes a real loss of the page cache straight after a restore.
+
 With three coordinators on four cores of a busy machine, clients saw no new verdict for 0.97 to 1.79 s after the leader was
 killed, and for 1.01 to 1.65 s after it was paused (15 times each; both medians 1.2 s).
 

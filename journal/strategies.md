@@ -49,7 +49,7 @@ no handshakes and made that family about 20 times cheaper.
 ## Tuning
 
 `experiments/strategy-tuning` ran four rounds of an evolution strategy on the 35 odds of `guided` (310 to 470 samples a round) and, for
-fairness, on the eight rates of `dense` (70 to 150). It saw six of the first defects and five of the hard ones. Six more hard defects were
+fairness, on the eight rates of `dense` (70 to 150). It saw seven of the first defects and five of the hard ones. Six more hard defects were
 written by someone who had not read the strategies, and were revealed only once the odds were frozen.
 
 | Geometric mean over samples | Round 1 | Round 2 | Round 3 (hard defects added) | Round 4 |
@@ -79,6 +79,15 @@ The two rows are not comparable: `dense` was spared the defects that it cannot c
 Branching saves the cost of joining. We measured that cost: the first five virtual seconds are 10% of a run, at both 50 nodes (0.06 of
 0.6 s) and 500 (0.8 of 7.9 s), and bouts are already at work in them. So branching could gain at most a tenth, for a second hash in every
 ending and a fork inside the seal. Bouts get the same saving in space instead of time.
+
+## How it came out
+
+`docs/performance.md` has the table. On the six unseen defects `guided` is 2.6 times cheaper than `dense` at 50 nodes and 2.2 at 500, about what
+it is over all 32, so tuning did not buy its lead. The lead over `plain` is far above the 50 times that we aimed for, but that says more about the
+defects: eleven were written so that `plain` would miss them.
+
+The price of roughness shows on `crossed-handshake-keys`, which needs no fault at all: 0.045 with the first, gentle bouts, and 0.78 now, where
+`plain` takes 0.06. A run whose first seconds are gentle everywhere would probably win that back. We left the strategy frozen instead.
 
 ## A bug that the property test caught
 

@@ -78,7 +78,7 @@ fn every_process_is_named_and_even_a_paused_one_dies_with_a_killed_launcher() {
 }
 
 #[test]
-fn a_stopped_cluster_starts_again_but_not_in_another_shape() {
+fn a_stopped_cluster_comes_back_but_not_in_another_shape() {
     let directory = tempfile::tempdir().unwrap();
     let client = || std::fs::read(directory.path().join("client.toml")).unwrap();
     Cluster::start(directory.path(), &[]).stop(Signal::TERM);

@@ -52,7 +52,7 @@ Real machines then found what the local runner had not. Two coordinators were re
 caught up. A power cut 15 s later emptied files on both that had only ever been in the page cache: the database syncs what it writes, and it
 never rewrites those. Both said that they had lost their data, and the cluster stalled for an operator. No verdict was lost, and the history of
 211 faults and 322,322 runs passed, but the manual had promised that a disk is good once it has caught up. A coordinator now syncs its whole
-ledger before it opens it. No test in CI covers this, since it takes a real loss of the page cache straight after a restore.
+ledger before it opens it, and the same sequence then recovered by itself twice. No test in CI covers this, since it takes a real loss of the page cache straight after a restore.
 
 With three coordinators on four cores of a busy machine, clients saw no new verdict for 0.97 to 1.79 s after the leader was
 killed, and for 1.01 to 1.65 s after it was paused (15 times each; both medians 1.2 s).

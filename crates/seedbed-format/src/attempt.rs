@@ -3,7 +3,7 @@
 use crate::log::Filter;
 use crate::schedule::{Decision, Step};
 use crate::{Digest, EventId, Label, NodeId, Run, Schedule, VirtualTime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -119,6 +119,24 @@ pub struct Ending {
     pub coverage: Coverage,
     /// Present when the attempt asked for it.
     pub survey: Option<Survey>,
+    /// The steps of `schedule` that were faults which no strategy could have caused at that moment, by id.
+    /// A build of the first release does not say.
+    #[serde(deserialize_with = "or_default")]
+    pub excesses: BTreeMap<EventId, Excess>,
+}
+
+/// Reads a last field that older builds do not send.
+fn or_default<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}
+
+/// How a restart, pause or partition goes beyond what the scenario allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Excess {
+    /// Such a fault is allowed, but not for so long.
+    Length,
+    /// The fault is not allowed, or its wipe or move is not.
+    Kind,
 }
 
 /// What an attempt found.

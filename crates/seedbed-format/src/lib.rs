@@ -24,8 +24,8 @@ mod verdict;
 
 pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
 pub use attempt::{
-    Attempt, Checkpoint, Choices, Conclusion, Coverage, Ending, Failure, Location, Participant, Sending,
-    Sketch, Survey,
+    Attempt, Checkpoint, Choices, Conclusion, Coverage, Ending, Excess, Failure, Location, Participant,
+    Sending, Sketch, Survey,
 };
 pub use digest::Digest;
 pub use file::{DecodeError, ReadError, write_whole};

@@ -25,7 +25,7 @@ use crate::{Attempt, Ending, Parameter};
 /// The environment variable that turns a build into a fork server. Its value is ignored.
 pub const SERVE: &str = "SEEDBED_SERVE";
 
-/// Changes whenever the encoding of any message does.
+/// Changes whenever a message does, in a way that the other side could misread. Bytes after a message are ignored.
 pub const VERSION: u32 = 1;
 
 /// The longest body that a frame may have.
@@ -303,6 +303,15 @@ mod tests {
     fn a_clean_exit_without_an_ending_is_unfinished() {
         let result = receive_result(&mut report(None).as_slice(), drop).unwrap();
         assert!(matches!(result.ending, Err(Unfinished::Died(_))));
+    }
+
+    #[test]
+    fn an_ending_of_the_first_release_is_read() {
+        // A pass, the hash, no checkpoints, 7 events, and zero or none of everything else.
+        let body = [&[0][..], &[9; 32], &[0, 7], &[0; 10]].concat();
+        let ending: Ending = postcard::from_bytes(&body).unwrap();
+        assert_eq!((ending.events, ending.excesses.len()), (7, 0));
+        assert_eq!(postcard::to_stdvec(&ending).unwrap(), [body, vec![0]].concat());
     }
 
     #[test]

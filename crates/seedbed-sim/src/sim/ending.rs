@@ -44,6 +44,7 @@ impl<L: Launch> Sim<L> {
             }),
             coverage,
             survey,
+            excesses: world.excesses.drain(..).filter(|_| failed).collect(),
         }
     }
 }

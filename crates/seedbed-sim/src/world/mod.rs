@@ -25,7 +25,7 @@ use crate::strategy::{Move, Strategy};
 use crate::timers::Timers;
 use crate::{Host, address};
 use seedbed_format::schedule::Decision;
-use seedbed_format::{Conclusion, EventId, Failure, NodeId, VirtualTime};
+use seedbed_format::{Conclusion, EventId, Excess, Failure, NodeId, VirtualTime};
 use std::cell::Cell;
 use std::collections::VecDeque;
 
@@ -54,6 +54,8 @@ pub(crate) struct World {
     pub hash: LogHash,
     /// The decisions that have taken effect.
     pub applied: Vec<Decision>,
+    /// Those among them that were declared or replayed beyond the allowance.
+    pub excesses: Vec<(EventId, Excess)>,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
     /// Whether the latest input was a stand-in for another event.
@@ -93,6 +95,7 @@ impl World {
             counts: [0; TAGS],
             hash: LogHash::new(),
             applied: Vec::new(),
+            excesses: Vec::new(),
             conclusion: None,
             standing_in: false,
             has_prompter: false,

@@ -147,6 +147,7 @@ impl World {
             }
             _ => return,
         }
+        self.excesses.extend(self.allowance.excess(&step.action).map(|excess| (id, excess)));
         self.applied.push(Decision::Step(step));
     }
 }

@@ -66,6 +66,10 @@ Patience is the one real trade-off. On another 56 hard failures, 3,000 events fo
   a long schedule the walk mostly removes stretches. We had planned a sparser temper for search, and did not need to try it.
 - **Edits could make a fault later.** Timed steps are not checked against what the scenario allows, so a restart might have drifted into the calm
   tail and blamed a correct node. We saw this in the code, not in a run. Faults now only get earlier and shorter.
+- **Earlier is not safe either.** A restart could move to before `sim.allow`, or before the call that declared it. The shrinker cannot know when
+  a fault is allowed, since that may follow a wait, and a schedule does not say which steps were declared. Trimming timed steps in every replay
+  would have dropped declared faults and changed kept regressions. So a replay still applies every step, and its ending lists those that went
+  beyond the allowance. A candidate is rejected if it has one that its parent did not have at that same moment.
 
 ## Where it stands
 

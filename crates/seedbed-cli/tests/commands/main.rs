@@ -10,5 +10,6 @@ mod planted;
 mod replay;
 mod run;
 mod samples;
+mod shrink;
 mod size;
 mod sweep;

@@ -161,3 +161,20 @@ fn lucky(sim: &mut Sim<Asker>) -> Outcome {
     sim.sometimes("luck strikes", lucky);
     Ok(())
 }
+
+/// Fails at any restart, but has none in its first ten seconds. Then it allows them, or declares one.
+#[seedbed::scenario(params(declares = false))]
+fn truce(sim: &mut Sim<Asker>) -> Outcome {
+    let node = sim.start("cy", Flaw::None);
+    for second in 0..600 {
+        if second == 10 && sim.param("declares")? {
+            let restart = Action::Restart { node, downtime: Some(millis(1)), wiped: false, moved: false };
+            sim.declare(sim.now() + secs(5), restart);
+        } else if second == 10 {
+            sim.allow(Faults::RESTART);
+        }
+        sim.run_for(secs(1))?;
+        sim.check("never restarts", sim.view().boots(node) == 1)?;
+    }
+    Ok(())
+}

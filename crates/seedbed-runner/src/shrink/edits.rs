@@ -174,7 +174,7 @@ impl Editor<'_> {
                     Fate::Duplicate(arrival) => Fate::Arrive(arrival),
                 }
             }
-            // Nothing checks a timed step against what the scenario allows, so faults only get shorter.
+            // Faults only get shorter, so that none outlasts what the scenario declared.
             Decision::Step(Step {
                 action:
                     Action::Restart { downtime: Some(duration), .. }
@@ -182,7 +182,7 @@ impl Editor<'_> {
                     | Action::Partition { duration, .. },
                 ..
             }) if !timing && shorter => *duration = vary(*duration),
-            // For the same reason they only get earlier, which keeps them out of a calm tail.
+            // They also only get earlier, which keeps their ends out of a calm tail.
             Decision::Step(Step { action, .. }) => {
                 let latest = if matches!(action, Action::Prompt(_)) { VirtualTime::NEVER } else { *at };
                 move_to(latest.min(VirtualTime::ZERO + vary(at.elapsed())), at, decision);

@@ -1,9 +1,11 @@
 //! Trying candidates within the budget.
 
+use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Ending, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey,
-    VirtualTime,
+    Attempt, Choices, Conclusion, Ending, EventId, Excess, Failure, NodeId, Run, Schedule, Sketch, Strategy,
+    Survey, VirtualTime,
 };
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// What starting an attempt costs, in events.
@@ -28,6 +30,8 @@ pub(super) struct Case {
     pub removable: Vec<NodeId>,
     /// The nodes that the scenario always starts.
     pub fixed: Vec<NodeId>,
+    /// The faults that the scenario declared beyond what it allows a strategy, and their moments.
+    excesses: BTreeMap<EventId, (Excess, Trigger)>,
 }
 
 impl Case {
@@ -36,14 +40,31 @@ impl Case {
         let ids = |removable| {
             ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
         };
+        let schedule = ending.schedule?;
+        let excess = |decision: &Decision| match decision {
+            Decision::Step(Step { id, when, .. }) => Some((*id, (*ending.excesses.get(id)?, *when))),
+            Decision::Datagram { .. } => None,
+        };
         Some(Self {
+            excesses: schedule.decisions.iter().filter_map(excess).collect(),
             removable: ids(true).collect(),
             fixed: ids(false).collect(),
-            schedule: ending.schedule?,
+            schedule,
             failure,
             time: ending.time,
             events: ending.events,
             nodes: ending.nodes,
+        })
+    }
+
+    /// Whether each fault is one that the scenario allows at its moment, or declared for that moment.
+    /// One that it declared for longer than a strategy may keeps its length wherever its kind is allowed.
+    fn is_legal_variation_of(&self, parent: &Self) -> bool {
+        self.excesses.iter().all(|(id, (excess, when))| {
+            parent
+                .excesses
+                .get(id)
+                .is_some_and(|declared| *excess == Excess::Length || *declared == (*excess, *when))
         })
     }
 
@@ -86,7 +107,7 @@ impl<'a, E> Trials<'a, E> {
         self.events == 0
     }
 
-    /// The case that `schedule`, a variation of `parent`'s, gives if it fails in the same way.
+    /// The case that `schedule`, a variation of `parent`'s, gives if it is legal and fails in the same way.
     pub fn replay(&mut self, parent: &Case, schedule: Schedule) -> Result<Option<Case>, E> {
         self.vary(parent, Choices::Recorded(schedule))
     }
@@ -99,7 +120,7 @@ impl<'a, E> Trials<'a, E> {
     fn vary(&mut self, parent: &Case, choices: Choices) -> Result<Option<Case>, E> {
         let mut attempt = Attempt::new(self.run.clone(), choices);
         attempt.give_up_at = parent.time + SLACK;
-        self.judge(&attempt)
+        Ok(self.judge(&attempt)?.filter(|case| case.is_legal_variation_of(parent)))
     }
 
     /// Replaces `case` if `schedule` fails in the same way, and says whether it did.

@@ -103,6 +103,11 @@ impl Package {
         self.manifest_path.parent().expect("cargo gives a manifest's absolute path")
     }
 
+    /// Whether one of its targets is a crate of this name.
+    pub fn has_crate(&self, name: &str) -> bool {
+        self.targets.iter().any(|target| target.name.replace('-', "_") == name)
+    }
+
     /// Cargo's flags for the test target called `name`, or whose crate is.
     fn select(&self, name: &str) -> Result<Vec<&str>, Error> {
         let tested = || self.targets.iter().filter(|target| target.test);

@@ -12,6 +12,8 @@ use seedbed_format::{Artifact, End, Trace, Which};
 use crate::Error;
 use crate::replay::only_failures;
 
+const DIRECTORY: &str = "seedbed-regressions";
+
 /// One test target's directory in a package's `seedbed-regressions`. Each target has its own, so that a test can
 /// tell a file whose scenario is gone from one that another target will try.
 #[derive(Clone, Debug)]
@@ -22,7 +24,7 @@ pub struct Regressions {
 impl Regressions {
     /// Those of the test target whose crate is called `target`, in the package whose manifest is in `package_directory`.
     pub fn of(package_directory: &Path, target: &str) -> Self {
-        Self { directory: package_directory.join("seedbed-regressions").join(target) }
+        Self { directory: package_directory.join(DIRECTORY).join(target) }
     }
 
     /// Keeps a failure's shrunk schedule, and returns the new file's path. The original schedule,
@@ -44,14 +46,38 @@ impl Regressions {
     /// Every kept failure, in the order of their paths. A file that cannot be read is an error,
     /// since skipping it would drop a test unnoticed.
     pub fn load(&self) -> Result<Vec<(PathBuf, Trace)>, Error> {
-        let listed =
-            fs::read_dir(&self.directory).and_then(|files| files.map(|file| Ok(file?.path())).collect());
-        let mut paths: Vec<PathBuf> = match listed {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            other => other.map_err(|error| Error::Io(self.directory.clone(), error))?,
-        };
-        paths.retain(|path| path.extension().is_some_and(|extension| extension == Trace::EXTENSION));
-        paths.sort();
-        paths.into_iter().map(|path| Ok((path.clone(), Trace::read(&path)?))).collect()
+        files_under(&self.directory)?
+            .into_iter()
+            .map(|path| Ok((path.clone(), Trace::read(&path)?)))
+            .collect()
     }
+
+    /// Every file that is kept in a package, with the target whose directory it is in, if any.
+    pub fn all(package_directory: &Path) -> Result<Vec<(PathBuf, Option<String>)>, Error> {
+        let root = package_directory.join(DIRECTORY);
+        let target = |file: &Path| {
+            let outermost = file.parent()?.strip_prefix(&root).ok()?.iter().next()?;
+            Some(outermost.to_string_lossy().into_owned())
+        };
+        Ok(files_under(&root)?.into_iter().map(|file| (file.clone(), target(&file))).collect())
+    }
+}
+
+/// The traces in a directory, at any depth, in order.
+fn files_under(directory: &Path) -> Result<Vec<PathBuf>, Error> {
+    let listed = fs::read_dir(directory).and_then(|files| files.map(|file| Ok(file?.path())).collect());
+    let mut paths: Vec<PathBuf> = match listed {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        other => other.map_err(|error| Error::Io(directory.into(), error))?,
+    };
+    paths.sort();
+    let mut files = Vec::new();
+    for path in paths {
+        if path.is_dir() {
+            files.extend(files_under(&path)?);
+        } else if path.extension().is_some_and(|extension| extension == Trace::EXTENSION) {
+            files.push(path);
+        }
+    }
+    Ok(files)
 }

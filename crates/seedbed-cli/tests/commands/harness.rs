@@ -70,14 +70,44 @@ fn keep_finds_the_package_from_the_root_of_a_workspace() {
 }
 
 #[test]
-fn a_kept_failure_whose_scenario_is_gone_is_not_skipped_in_silence() {
+fn a_kept_failure_whose_scenario_is_gone_is_red() {
     let project = Project::new();
     let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
     trace.run.scenario = "old_name".into();
-    Regressions::of(&project.path(""), "another_target").keep(&trace).unwrap();
-    assert!(!project.test("", "lucky").exits(0).stderr.contains("old_name"));
     Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
-    project.test("", "lucky").exits(0).says("is not tried, because there is no scenario `old_name`");
+    project.test("", "lucky").exits(RED).says("there is no scenario `old_name`");
+}
+
+#[test]
+fn a_kept_failure_whose_target_is_gone_is_red() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    let kept = Regressions::of(&project.path(""), "old_target").keep(&trace).unwrap();
+    project.test("", "lucky").exits(RED).says("there is no test target `old_target`");
+
+    // While that target exists, the file is its business, unless the scenario may have moved here.
+    project.sh("mkdir tests && touch tests/old-target.rs").exits(0);
+    project.test("", "lucky").exits(0).says("If `duplicate` has moved here");
+    fs::remove_file(kept).unwrap();
+    trace.run.scenario = "its_own".into();
+    Regressions::of(&project.path(""), "old_target").keep(&trace).unwrap();
+    assert!(!project.test("", "lucky").exits(0).stderr.contains("old_target"));
+
+    project.sh("mv seedbed-regressions/old_target/* seedbed-regressions").exits(0);
+    project.test("", "lucky").exits(RED).says("it is in no test target's directory");
+}
+
+#[test]
+fn a_test_that_should_fail_tries_its_kept_failures_too() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    trace.run.scenario = "the_planted_race_is_caught".into();
+    Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
+    project.test("", "the_planted_race_is_caught").exits(0);
+
+    trace.run.parameters.insert("retired".into(), "1".into());
+    Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
+    project.test("", "the_planted_race_is_caught").exits(RED).says("has no parameter `retired`");
 }
 
 #[test]
@@ -111,7 +141,7 @@ fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
     after_setting("fixed", "false").exits(RED).says("is back");
     assert!(!after_setting("fixed", "true").exits(0).stderr.contains("stale"));
     after_setting("asks", "false").exits(0).says("is stale: 1 of its decisions found no event");
-    after_setting("retired", "1").exits(0).says("is stale: `duplicate` has no parameter `retired`");
+    after_setting("retired", "1").exits(RED).says("`duplicate` has no parameter `retired`");
 
     fs::write(project.path("seedbed-regressions/commands/cut.seedbed"), "seed").unwrap();
     project.test("", "kept_regressions_of_duplicate").exits(RED).says("truncated");

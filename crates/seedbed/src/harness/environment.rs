@@ -1,6 +1,6 @@
 //! What the tests of one process have in common: the executable, its kept regressions, and the `SEEDBED_` variables.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::env;
 use std::fmt::Display;
 use std::num::NonZeroUsize;
@@ -9,9 +9,10 @@ use std::sync::OnceLock;
 use std::thread;
 
 use seedbed_format::protocol::Origin;
-use seedbed_format::{Seeds, Trace, suggest};
-use seedbed_runner::{Build, Error, Options, Regressions, Runner};
+use seedbed_format::{Seeds, suggest};
+use seedbed_runner::{Build, Options, Runner};
 
+use super::kept::Kept;
 use super::warn;
 
 const SEED: &str = "SEEDBED_SEED";
@@ -25,7 +26,7 @@ pub(super) struct Environment {
     pub build: Build,
     /// Of each scenario, by name.
     pub origins: BTreeMap<String, Origin>,
-    pub regressions: Vec<(PathBuf, Trace)>,
+    pub kept: Kept,
     /// Where artifacts go.
     pub out: PathBuf,
     pub seed: Option<u64>,
@@ -57,33 +58,12 @@ impl Environment {
             out: target.unwrap_or(Path::new("target")).join("seedbed"),
             build,
             origins: runner.scenarios().iter().map(|one| (one.name.clone(), one.origin.clone())).collect(),
-            regressions: regressions(&runner)?,
+            kept: Kept::read(&runner)?,
             seed: variable(SEED, Seeds::parse_one)?,
             seeds: variable(SEEDS, str::parse)?,
             jobs: variable(JOBS, str::parse)?.unwrap_or(cores.min(JOBS_DEFAULT_MAX)),
         })
     }
-}
-
-/// The kept regressions of this build's test target. One that no test will try is as good as stale.
-fn regressions(runner: &Runner) -> Result<Vec<(PathBuf, Trace)>, Error> {
-    let package = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default());
-    let targets: BTreeSet<_> = runner.scenarios().iter().map(|scenario| &scenario.origin.target).collect();
-    let mut kept = Vec::new();
-    for target in targets {
-        kept.extend(Regressions::of(&package, target).load()?);
-    }
-    for (file, Trace { run, .. }) in
-        kept.iter().filter(|(_, trace)| runner.scenario(&trace.run.scenario).is_err())
-    {
-        warn(&format!(
-            "warning: the kept regression {} is not tried, because there is no scenario `{name}`. If it was \
-             renamed, add `name = \"{name}\"` to its attribute or keep a fresh failure. Otherwise delete the file.",
-            file.display(),
-            name = run.scenario
-        ));
-    }
-    Ok(kept)
 }
 
 /// An empty variable counts as unset, since that is how CI systems pass an input that was left out.

@@ -5,6 +5,7 @@
 //! `cargo test`'s threads or nextest's processes.
 
 mod environment;
+mod kept;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
@@ -16,6 +17,7 @@ use seedbed_report::{Saved, Tally, shell_word, story};
 use seedbed_runner::{Adapted, Error, Jobs, Judged, Options, Runner};
 
 use environment::Environment;
+use kept::Kept;
 pub use seedbed_host::register;
 
 /// The seeds of a test that names none.
@@ -57,13 +59,13 @@ impl Test {
             let declared =
                 Seeds::new(seeds).ok_or_else(|| Red("error: a test needs at least one seed".into()))?;
             let seeds = environment.seed.map(Seeds::only).or(environment.seeds).unwrap_or(declared);
+            if environment.seed.is_none() {
+                self.try_regressions(environment, fails)?;
+            }
             match fails {
                 // The declared seeds are the claim being tested, so the environment cannot change them.
                 Some(check) => self.expect(check, self.explore(environment, declared, strategy)?.1),
                 None => {
-                    if environment.seed.is_none() {
-                        self.try_regressions(environment)?;
-                    }
                     let (tally, stopped_at) = self.explore(environment, seeds, strategy)?;
                     self.judge(environment, path, &tally, stopped_at)
                 }
@@ -73,28 +75,41 @@ impl Test {
 
     /// Tries the kept regressions only.
     pub fn run_regressions(self) {
-        conclude(|environment| self.try_regressions(environment));
+        conclude(|environment| self.try_regressions(environment, None));
     }
 
-    fn try_regressions(self, environment: &Environment) -> Result<(), Red> {
-        let kept = environment.regressions.iter().filter(|(_, trace)| trace.run.scenario == self.scenario);
-        for (file, trace) in kept {
+    /// A regression may fail the check `fails`, as the test's seeds should.
+    fn try_regressions(self, environment: &Environment, fails: Option<&str>) -> Result<(), Red> {
+        let Kept { regressions, untried } = &environment.kept;
+        if !untried.is_empty() {
+            return Err(Red(untried.join("\n")));
+        }
+        for (file, trace) in regressions.iter().filter(|(_, trace)| trace.run.scenario == self.scenario) {
             let mut runner = Runner::start(&environment.build, Options::from_environment())?;
             let name = file.display();
-            let why_stale = match runner.adapt(trace, Which::Shrunk, &BTreeMap::new()) {
-                Ok(Adapted::Pass(_)) => continue,
-                Ok(Adapted::Stale(ending)) => format!("{} of its decisions found no event", ending.unmatched),
-                Err(Error::Input(reason)) => reason,
+            match runner.adapt(trace, Which::Shrunk, &BTreeMap::new()) {
+                Ok(Adapted::Pass(_)) => {}
+                Ok(Adapted::Stale(ending)) => warn(&format!(
+                    "warning: the kept regression {name} is stale: {} of its decisions found no event, so it may \
+                     no longer force its race. Keep a fresh failure in its place, or delete it.",
+                    ending.unmatched
+                )),
+                Ok(Adapted::Fail(_, again))
+                    if again
+                        .artifact()
+                        .is_some_and(|artifact| fails == Some(&artifact.shrunk.failure.check)) => {}
                 Ok(Adapted::Fail(_, again)) => {
                     let story = self.tell(environment, &again)?;
                     return Err(Red(format!("The kept regression {name} is back.\n\n{story}")));
                 }
+                Err(Error::Input(why)) => {
+                    return Err(Red(kept::untried(
+                        file,
+                        &format!("{why}. Let the scenario accept it again"),
+                    )));
+                }
                 Err(error) => return Err(Red(format!("error: the kept regression {name}: {error}"))),
-            };
-            warn(&format!(
-                "warning: the kept regression {name} is stale: {why_stale}, so it may no longer force its \
-                 race. Keep a fresh failure in its place, or delete it."
-            ));
+            }
         }
         Ok(())
     }

@@ -1,0 +1,94 @@
+//! The package's kept regressions, sorted into those that this build tries and those that nothing would.
+
+use std::collections::BTreeSet;
+use std::env;
+use std::path::{Path, PathBuf};
+
+use seedbed_format::Trace;
+use seedbed_runner::{Error, Package, Regressions, Runner};
+
+use super::warn;
+
+#[derive(Default)]
+pub(super) struct Kept {
+    /// Those of this build's scenarios.
+    pub regressions: Vec<(PathBuf, Trace)>,
+    /// A complaint about each file that no test tries.
+    pub untried: Vec<String>,
+}
+
+impl Kept {
+    pub fn read(runner: &Runner) -> Result<Self, Error> {
+        let directory = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default());
+        let ours: BTreeSet<_> = runner.scenarios().iter().map(|scenario| &scenario.origin.target).collect();
+        let (mut kept, mut foreign) = (Self::default(), Vec::new());
+        for target in &ours {
+            for (file, trace) in Regressions::of(&directory, target).load()? {
+                kept.add_own(runner, file, trace);
+            }
+        }
+        for (file, target) in Regressions::all(&directory)? {
+            match target {
+                Some(target) if ours.contains(&target) => {}
+                Some(target) => foreign.push((file, target)),
+                None => kept.complain(&file, "it is in no test target's directory. Move it into one"),
+            }
+        }
+        // Cargo is asked for the other targets only if they have files.
+        if !foreign.is_empty() {
+            match Package::find(runner.scenarios().iter().find_map(|one| one.origin.package.as_deref())) {
+                Ok(package) => foreign
+                    .iter()
+                    .for_each(|(file, target)| kept.check_foreign(runner, &package, file, target)),
+                Err(error) => warn(&format!(
+                    "warning: cannot tell whether another test target tries {}: {error}",
+                    foreign[0].0.display()
+                )),
+            }
+        }
+        Ok(kept)
+    }
+
+    fn add_own(&mut self, runner: &Runner, file: PathBuf, trace: Trace) {
+        let name = &trace.run.scenario;
+        if runner.scenario(name).is_ok() {
+            self.regressions.push((file, trace));
+        } else {
+            let why = format!(
+                "there is no scenario `{name}`. If it was renamed, add `name = \"{name}\"` to its attribute; if it \
+                 is now in another test target, move the file to that target's directory"
+            );
+            self.complain(&file, &why);
+        }
+    }
+
+    fn check_foreign(&mut self, runner: &Runner, package: &Package, file: &Path, target: &str) {
+        if !package.has_crate(target) {
+            let why =
+                format!("there is no test target `{target}`. If it was renamed, rename its directory too");
+            self.complain(file, &why);
+        } else if let Ok(Trace { run, .. }) = Trace::read(file)
+            && runner.scenario(&run.scenario).is_ok()
+        {
+            // A target that has lost its last scenario has no test left to complain.
+            warn(&format!(
+                "warning: the kept regression {} is left to the test target `{target}`. If `{}` has moved here, \
+                 move the file too.",
+                file.display(),
+                run.scenario
+            ));
+        }
+    }
+
+    fn complain(&mut self, file: &Path, why: &str) {
+        self.untried.push(untried(file, why));
+    }
+}
+
+/// The complaint about a file that no test tries.
+pub(super) fn untried(file: &Path, why: &str) -> String {
+    format!(
+        "error: the kept regression {} is not tried, because {why}. Otherwise keep a fresh failure, and delete it.",
+        file.display()
+    )
+}

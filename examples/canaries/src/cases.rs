@@ -27,7 +27,7 @@ pub const LEAKS: [(&str, Case); 9] = [
 ];
 
 /// The cases that leave the simulation, or never return to it.
-const MISDEEDS: [(&str, Case); 18] = [
+const MISDEEDS: [(&str, Case); 19] = [
     ("thread", || show(std::thread::spawn(|| ()).join())),
     ("process", || show(std::process::Command::new("true").status())),
     ("real-socket", || show(std::net::UdpSocket::bind("127.0.0.1:0"))),
@@ -46,6 +46,7 @@ const MISDEEDS: [(&str, Case); 18] = [
     ("memory", memory),
     ("hardware-random", hardware_random),
     ("hardware-random-failure", hardware_random_failure),
+    ("processor", processor),
 ];
 
 /// The case with this name.
@@ -189,4 +190,11 @@ fn hardware_random() -> String {
 fn hardware_random_failure() -> String {
     assert_eq!(process_global(), "0", "the canary fails after sending hardware randomness");
     hardware_random()
+}
+
+/// A leak that repeats on any one kind of processor, so only a comparison between two kinds shows it.
+fn processor() -> String {
+    let identity = std::arch::x86_64::__cpuid(1);
+    // The model and its features. `ebx` would tell cores apart.
+    show((identity.eax, identity.ecx, identity.edx))
 }

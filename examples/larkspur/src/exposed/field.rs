@@ -3,8 +3,7 @@
 
 use std::ops::{Mul, Sub};
 
-use k256::Secp256k1;
-use k256::elliptic_curve::hazmat::FieldArithmetic;
+use ruint::aliases::U256;
 
 /// The prime is 2²⁵⁶ less this.
 const EXCESS: u64 = 0x1_0000_03d1;
@@ -31,8 +30,7 @@ impl Field {
 
     /// The inverse, unless this stands for zero.
     pub fn invert(self) -> Option<Field> {
-        let value = <Secp256k1 as FieldArithmetic>::FieldElement::from_bytes(&self.to_bytes().into());
-        Some(Field::from_bytes(&value.into_option()?.invert_vartime().into_option()?.to_bytes().into()))
+        U256::from_limbs(self.0).inv_mod(-U256::from(EXCESS)).map(|inverse| Field(inverse.into_limbs()))
     }
 }
 
@@ -101,6 +99,9 @@ fn subtract(mut limbs: [u64; 4], other: [u64; 4]) -> ([u64; 4], bool) {
 
 #[cfg(test)]
 mod tests {
+    use k256::Secp256k1;
+    use k256::elliptic_curve::hazmat::FieldArithmetic;
+
     use super::*;
 
     /// Random numbers never reach the second carry or borrow, or lie above the prime. These do.

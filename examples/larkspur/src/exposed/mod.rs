@@ -9,6 +9,7 @@ use k256::elliptic_curve::ops::Reduce;
 use k256::elliptic_curve::scalar::IsHigh;
 use k256::elliptic_curve::{Curve, PrimeField};
 use k256::{FieldBytes, Scalar, Secp256k1};
+use ruint::aliases::U256;
 use sha2::Sha256;
 
 use self::field::Field;
@@ -42,7 +43,9 @@ pub fn sign(secret: [u8; 32], digest: &[u8; 32]) -> Option<Signature> {
     let point = Point::generator_times(&nonce);
     let [_, x @ ..] = point.compress(point.zzz.invert()?);
     let r = reduce(x);
-    let s = nonce.invert_vartime().into_option()? * (message + r * key);
+    let inverse = U256::from_be_bytes::<32>(nonce.to_bytes().into())
+        .inv_mod(U256::from_limbs(Secp256k1::ORDER.to_words()))?;
+    let s = reduce(inverse.to_be_bytes()) * (message + r * key);
     let s = if s.is_high().into() { -s } else { s };
     [r, s].map(|half| <[u8; 32]>::from(half.to_bytes())).as_flattened().try_into().ok()
 }

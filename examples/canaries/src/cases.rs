@@ -14,13 +14,14 @@ use std::time::{Duration, Instant, SystemTime};
 pub type Case = fn() -> String;
 
 /// The cases that read something which differs between executions, unless the seal neutralises it.
-pub const LEAKS: [(&str, Case); 9] = [
+pub const LEAKS: [(&str, Case); 10] = [
     ("map-order", map_order),
     ("wall-clock", wall_clock),
     ("os-random", os_random),
     ("process-global", process_global),
     ("heap-address", heap_address),
     ("float-math", float_math),
+    ("multiply-add", multiply_add),
     ("environment", environment),
     ("cycle-counter", cycle_counter),
     ("logging", logging),
@@ -100,6 +101,15 @@ fn float_math() -> String {
     let inputs = (1..=2000).map(|step| black_box(f64::from(step) / 97.0));
     let results = inputs.flat_map(|x| [x.ln(), x.exp(), x.powf(1.7), x.sin(), f64::from((x as f32).ln())]);
     show(results.fold(0u64, |digest, result| digest.rotate_left(5) ^ result.to_bits()))
+}
+
+/// Results on which the instruction and Rust's routine for processors without it disagree: a subnormal just
+/// short of a tie, and two NaNs.
+fn multiply_add() -> String {
+    let [x, y, z] = black_box([0x9700_0800, 0x1cff_f001, 0x0001_0002]).map(f32::from_bits);
+    let (narrow, wide) = black_box((f32::from_bits(0x7fc0_0001), f64::from_bits(0x7ff0_0000_0000_0001)));
+    let single = [x.mul_add(y, z), f32::INFINITY.mul_add(black_box(0.0), narrow)].map(f32::to_bits);
+    format!("{single:x?} {:x}", f64::from(x).mul_add(y.into(), wide).to_bits())
 }
 
 fn environment() -> String {

@@ -112,6 +112,8 @@ fn map_order_and_entropy_still_vary_with_the_seed() {
 #[test]
 fn floating_point_functions_give_pinned_bits() {
     assert_eq!(events(&mut runner(), &canary("float-math", "native")).1[0], r#""15053456351326389489""#);
+    let fused = events(&mut runner(), &canary("multiply-add", "native")).1.remove(0);
+    assert_eq!(fused, r#""[10001, 7fc00000] 7ff8000000000000""#);
 }
 
 #[test]

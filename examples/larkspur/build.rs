@@ -1,19 +1,22 @@
-//! Writes the table of multiples of the generator that `src/exposed` reads. Making it would take each run 0.1 s.
+//! Writes the table of multiples of the generator that `src/exposed/multiples.rs` describes. Making it would slow
+//! each run by tens of milliseconds.
 
 use std::path::Path;
 use std::{env, fs, io};
 
-use secp256k1::{Secp256k1, SecretKey};
+use secp256k1::{PublicKey, Secp256k1, SecretKey, constants};
 
 fn main() -> io::Result<()> {
-    let (curve, mut table) = (Secp256k1::signing_only(), Vec::new());
-    for place in 0..32 {
-        for byte in 1..=255 {
-            let mut scalar = [0; 32];
-            scalar[place] = byte;
-            let scalar = SecretKey::from_byte_array(scalar).expect("one byte is less than the group's order");
-            table.extend_from_slice(&scalar.public_key(&curve).serialize_uncompressed()[1..]);
+    let one = SecretKey::from_byte_array(constants::ONE).expect("1 is a scalar");
+    let (mut unit, mut table) = (one.public_key(&Secp256k1::signing_only()), Vec::new());
+    for _place in 0..32 {
+        let multiples = std::iter::successors(Some(unit), |multiple| multiple.combine(&unit).ok());
+        let row: Vec<PublicKey> = multiples.skip(1).take(256).collect();
+        for multiple in &row {
+            table
+                .extend(multiple.serialize_uncompressed()[1..].chunks(32).flat_map(|half| half.iter().rev()));
         }
+        unit = row[256 - 2];
     }
     println!("cargo::rerun-if-changed=build.rs");
     fs::write(Path::new(&env::var_os("OUT_DIR").expect("cargo sets it")).join("multiples"), table)

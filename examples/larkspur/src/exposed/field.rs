@@ -6,19 +6,17 @@ use std::ops::{Mul, Sub};
 use ruint::aliases::U256;
 
 /// The prime is 2²⁵⁶ less this.
-const EXCESS: u64 = 0x1_0000_03d1;
+pub const EXCESS: u64 = 0x1_0000_03d1;
 
 /// Any number below 2²⁵⁶, least significant limb first, standing for its remainder.
 #[derive(Clone, Copy)]
-pub struct Field([u64; 4]);
+pub struct Field(pub [u64; 4]);
 
 impl Field {
-    pub const ONE: Field = Field([1, 0, 0, 0]);
-
-    /// Reads a big-endian number.
+    /// The sum, which must be below 2²⁵⁶.
     #[inline]
-    pub fn from_bytes(bytes: &[u8; 32]) -> Field {
-        Field([3, 2, 1, 0].map(|limb| u64::from_be_bytes(bytes.as_chunks().0[limb])))
+    pub fn plus(self, term: u64) -> Field {
+        Field(add(self.0, term.into()).0)
     }
 
     /// The remainder, big-endian.
@@ -56,7 +54,7 @@ impl Mul for Field {
             (sum, false) => Field(sum),
             (sum, true) => {
                 std::hint::cold_path();
-                Field(add(sum, EXCESS.into()).0)
+                Field(sum).plus(EXCESS)
             }
         }
     }
@@ -98,25 +96,28 @@ fn subtract(mut limbs: [u64; 4], other: [u64; 4]) -> ([u64; 4], bool) {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use k256::Secp256k1;
     use k256::elliptic_curve::hazmat::FieldArithmetic;
 
     use super::*;
 
     /// Random numbers never reach the second carry or borrow, or lie above the prime. These do.
+    pub fn extremes() -> impl Iterator<Item = Field> {
+        let lows = [0, 1, EXCESS, EXCESS.wrapping_neg() - 1, EXCESS.wrapping_neg(), u64::MAX];
+        lows.into_iter().flat_map(|low| [0, 1 << 63, u64::MAX].map(|high| Field([low, high, high, high])))
+    }
+
     #[test]
     fn the_extremes_agree_with_k256() {
-        let lows = [0, 1, EXCESS, EXCESS.wrapping_neg() - 1, EXCESS.wrapping_neg(), u64::MAX];
-        let values = || {
-            lows.into_iter().flat_map(|low| [0, 1 << 63, u64::MAX].map(|high| Field([low, high, high, high])))
-        };
         let theirs = |value: Field| {
             <Secp256k1 as FieldArithmetic>::FieldElement::from_bytes(&value.to_bytes().into()).unwrap()
         };
-        for (one, other) in values().flat_map(|one| values().map(move |other| (one, other))) {
+        for (one, other) in extremes().flat_map(|one| extremes().map(move |other| (one, other))) {
             assert_eq!((one * other).to_bytes(), *(theirs(one) * theirs(other)).to_bytes());
             assert_eq!((one - other).to_bytes(), *(theirs(one) - theirs(other)).to_bytes());
+            let inverse = theirs(one).invert().into_option();
+            assert_eq!(one.invert().map(Field::to_bytes), inverse.map(|inverse| inverse.to_bytes().into()));
         }
     }
 }

@@ -153,6 +153,12 @@ impl RecordTags {
         self.0.iter().copied().map(RecordTag)
     }
 
+    /// The tags as they are encoded, ten bytes each.
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        self.0.as_flattened()
+    }
+
     /// Whether `tag` is in the list.
     #[inline]
     pub fn contains(&self, tag: RecordTag) -> bool {
@@ -174,7 +180,7 @@ impl fmt::Debug for RecordTags {
 
 impl Serialize for RecordTags {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.0.as_flattened())
+        serializer.serialize_bytes(self.as_bytes())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::checks::{Check, CheckSet, Checks};
 use super::findings::Findings;
-use super::observation::Observation;
+use super::observation::{Ending, Observation};
 use super::races::Races;
 use super::world::World;
 use seedbed_format::NodeId;
@@ -33,12 +33,24 @@ impl Judge {
     }
 
     /// Shows a node's event, and then the end of a request or lookup that it announces.
+    #[inline(always)]
     pub fn hear(&mut self, node: NodeId, event: &Event) {
+        // Most events are of this kind, which only one check cares about.
+        if let Event::Encrypted { .. } = event {
+            self.see(Observation::Emitted { node, event });
+        } else {
+            self.hear_any(node, event);
+        }
+    }
+
+    fn hear_any(&mut self, node: NodeId, event: &Event) {
         self.see(Observation::Emitted { node, event });
         match event {
             Event::RequestEnded { request, reply } => {
-                if let Some(request) = &self.world[node].close_request(*request) {
-                    self.see(Observation::RequestOver { node, request, reply });
+                if let Some(request) = &self.world[node].requests.close(*request) {
+                    let peer = self.world.node_of(request.peer);
+                    let undisturbed = peer.is_some_and(|peer| self.world.has_no_excuse(node, request, peer));
+                    self.see(Observation::RequestOver(&Ending { node, request, reply, peer, undisturbed }));
                 }
             }
             Event::LookupEnded { lookup, found } => {

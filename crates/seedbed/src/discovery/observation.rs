@@ -16,6 +16,23 @@ pub(super) struct Datagram<'a> {
     pub sent_at: VirtualTime,
 }
 
+/// The end of a request, with what several checks would otherwise each work out.
+pub(super) struct Ending<'a> {
+    pub node: NodeId,
+    pub request: &'a Request,
+    pub reply: &'a Reply,
+    /// The node that was asked, if it has published a record.
+    pub peer: Option<NodeId>,
+    /// Whether the request went to that node's address, and nothing excuses a failure.
+    pub undisturbed: bool,
+}
+
+impl Ending<'_> {
+    pub fn undisturbed_peer(&self) -> Option<NodeId> {
+        self.peer.filter(|_| self.undisturbed)
+    }
+}
+
 /// One observation. Checks see it before the [`World`](super::world::World) takes it in.
 #[derive(Clone, Copy)]
 pub(super) enum Observation<'a> {
@@ -68,11 +85,7 @@ pub(super) enum Observation<'a> {
         event: &'a Event,
     },
     /// Follows the `RequestEnded` of a request that was open.
-    RequestOver {
-        node: NodeId,
-        request: &'a Request,
-        reply: &'a Reply,
-    },
+    RequestOver(&'a Ending<'a>),
     /// Follows the `LookupEnded` of a lookup that was open.
     LookupOver {
         node: NodeId,

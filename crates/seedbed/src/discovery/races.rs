@@ -78,6 +78,7 @@ impl Races {
         }
     }
 
+    #[inline]
     fn sent(&mut self, Datagram { from, to, label, .. }: Datagram<'_>, world: &World) {
         if label.parts > 1 && label.part == 1 {
             self.count(Race::SplitReply, true);
@@ -98,6 +99,7 @@ impl Races {
         }
     }
 
+    #[inline]
     fn delivered(
         &mut self,
         Datagram { from, to, label, payload, .. }: Datagram<'_>,

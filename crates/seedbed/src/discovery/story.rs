@@ -22,7 +22,7 @@ pub(super) const CHALLENGE_LIFETIME: Duration = secs(1);
 pub(super) const SETTLING: Duration = secs(3);
 pub(super) const REJOINS_WITHIN: Duration = secs(2);
 
-const PROFILE: Profile = Profile {
+pub(super) const PROFILE: Profile = Profile {
     request_deadline: REQUEST_DEADLINE,
     lookup_deadline: LOOKUP_DEADLINE,
     challenge_lifetime: CHALLENGE_LIFETIME,

@@ -40,13 +40,25 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, world: &World, findi
     returned.dedup();
     let farthest = returned.get(member.profile.lookup_size.saturating_sub(1)).copied().unwrap_or(u64::MAX);
     let is_missed = |&peer: &PeerTag| {
-        distance(peer) < farthest
-            && !returned.contains(&distance(peer))
+        !returned.contains(&distance(peer))
             && Some(peer) != member.tag()
             && !lookup.unanswered.contains(&peer)
             && is_live(peer)
     };
-    if let Some(missed) = lookup.named.iter().copied().filter(is_missed).min_by_key(|&peer| distance(peer)) {
+    // Hundreds are named, and nearly all are far or were returned. This drops them with one well-predicted branch.
+    let mut some_returned = [u64::MAX; 256];
+    returned.iter().for_each(|&distance| some_returned[distance as usize % 256] = distance);
+    let may_be_missed = |&peer: &PeerTag| {
+        (distance(peer) < farthest) & (some_returned[distance(peer) as usize % 256] != distance(peer))
+    };
+    if let Some(missed) = lookup
+        .named
+        .iter()
+        .copied()
+        .filter(may_be_missed)
+        .filter(is_missed)
+        .min_by_key(|&peer| distance(peer))
+    {
         let closer = returned.partition_point(|&other| other < distance(missed));
         let message = format!(
             "{}'s lookup {} left out {}, which is live and was named to it; of the {} nodes returned, {closer} are live and closer",

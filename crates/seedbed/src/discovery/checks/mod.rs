@@ -16,7 +16,7 @@ mod undisturbed_request_succeeds;
 mod valid_handshake_accepted;
 
 use super::findings::Findings;
-use super::observation::Observation;
+use super::observation::{Ending, Observation};
 use super::world::World;
 use seedbed_node::VirtualTime;
 use std::fmt;

@@ -8,8 +8,8 @@
 //! Each clause asks only what the node has the means to do, so none depends on the network being connected.
 
 use super::undisturbed_request_succeeds::must_succeed;
-use super::{Check, Findings, Observation, Rule, World};
-use crate::discovery::world::{Lookup, Member, PerNode, Request};
+use super::{Check, Ending, Findings, Observation, Rule, World};
+use crate::discovery::world::{Lookup, Member, PerNode};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, Origin, PeerTag, Record};
@@ -44,10 +44,10 @@ impl Rule for Recovers {
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
-            Observation::RequestOver { node, request, reply } if request.started >= world.calm() => {
-                must_succeed(CHECK, node, request, reply, world, findings);
-                if request.origin == Origin::Liveness && reply.is_complete() {
-                    self.pinged(node, request, world, findings);
+            Observation::RequestOver(ending) if ending.request.started >= world.calm() => {
+                must_succeed(CHECK, ending, world, findings);
+                if ending.request.origin == Origin::Liveness && ending.reply.is_complete() {
+                    self.pinged(ending, world, findings);
                 }
             }
             Observation::LookupOver { node, lookup, found } if lookup.calm && found.is_empty() => {
@@ -89,9 +89,10 @@ impl Recovers {
         }
     }
 
-    fn pinged(&mut self, node: NodeId, request: &Request, world: &World, findings: &mut Findings) {
+    fn pinged(&mut self, ending: &Ending<'_>, world: &World, findings: &mut Findings) {
+        let &Ending { node, request, .. } = ending;
         let Member { profile, table, .. } = &world[node];
-        let Some(peer) = world.undisturbed_peer(node, request).filter(|_| profile.refreshes_records) else {
+        let Some(peer) = ending.undisturbed_peer().filter(|_| profile.refreshes_records) else {
             return;
         };
         let Some(&Record { seq, .. }) = world[peer].record.as_ref() else { return };

@@ -3,10 +3,8 @@
 //! The peer must have answered this very request before the datagram that ended it left, and every record in the reply
 //! must come from such an answer. A stray reply that says just what the true one has already said cannot be told from it.
 
-use super::{Check, Findings, Observation, Rule, World};
-use crate::discovery::world::Request;
-use seedbed_format::NodeId;
-use seedbed_node::discovery::{RecordTags, Reply};
+use super::{Check, Ending, Findings, Observation, Rule, World};
+use seedbed_node::discovery::RecordTags;
 
 const CHECK: Check = Check::ReplyMatchesRequest;
 
@@ -16,19 +14,16 @@ pub(super) struct ReplyMatchesRequest;
 impl Rule for ReplyMatchesRequest {
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
-        if let Observation::RequestOver {
-            node,
-            request,
-            reply: Reply::Complete(records) | Reply::Partial(records),
-        } = seen
+        if let Observation::RequestOver(ending) = seen
+            && let Some(records) = ending.reply.records()
         {
-            judge(node, request, records, world, findings);
+            judge(ending, records, world, findings);
         }
     }
 }
 
-fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, findings: &mut Findings) {
-    let Some(peer) = world.node_of(request.peer) else { return };
+fn judge(ending: &Ending<'_>, records: &RecordTags, world: &World, findings: &mut Findings) {
+    let &Ending { node, request, peer: Some(peer), .. } = ending else { return };
     if request.wire_id.is_none() || !world[peer].profile.reports.answers {
         return;
     }

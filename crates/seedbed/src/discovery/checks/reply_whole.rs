@@ -3,7 +3,7 @@
 //! Parts have no index, so a node cannot tell apart two different answers that one boot gave to one request, and that
 //! case is excused. Answers from different boots come under different keys, and must not be mixed.
 
-use super::{Check, Findings, Observation, Rule, World};
+use super::{Check, Ending, Findings, Observation, Rule, World};
 use crate::discovery::world::{Answer, Request};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{RecordTags, Reply};
@@ -16,7 +16,8 @@ pub(super) struct ReplyWhole;
 impl Rule for ReplyWhole {
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
-        if let Observation::RequestOver { node, request, reply: Reply::Complete(records) } = seen {
+        if let Observation::RequestOver(&Ending { node, request, reply: Reply::Complete(records), .. }) = seen
+        {
             judge(node, request, records, world, findings);
         }
     }

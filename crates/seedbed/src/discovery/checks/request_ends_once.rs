@@ -46,7 +46,7 @@ impl RequestEndsOnce {
             Event::LookupStarted { .. } => {
                 return self.wake_after(node, world[node].profile.lookup_deadline, world, findings);
             }
-            Event::RequestEnded { request, .. } => world[node].requests.iter().any(|open| open.id == request),
+            Event::RequestEnded { request, .. } => world[node].requests.contains(request),
             Event::LookupEnded { lookup, .. } => world[node].lookups.iter().any(|open| open.id == lookup),
             _ => return,
         };
@@ -59,6 +59,7 @@ impl RequestEndsOnce {
         }
     }
 
+    #[inline]
     fn wake_after(&mut self, node: NodeId, wait: Duration, world: &World, findings: &mut Findings) {
         let (alarm, at) = (self.alarms.get_mut(node), world.now + wait + JUST_AFTER);
         if alarm.is_none_or(|set| at < set) {
@@ -70,7 +71,7 @@ impl RequestEndsOnce {
     fn look_for_overdue(&mut self, node: NodeId, world: &World, findings: &mut Findings) {
         let member @ Member { name, profile, .. } = &world[node];
         let now = member.unpaused(world.now);
-        let (request, lookup) = (member.requests.first(), member.lookups.first());
+        let (request, lookup) = (member.requests.oldest(), member.lookups.first());
         if let Some(request) = request.filter(|request| request.due < now) {
             let message = format!(
                 "{name}'s request {} to {}, begun at {}, is still open; the deadline is {:?}",

@@ -5,10 +5,7 @@
 //! to judge: a restart counts only if the link was busy at the time, and one lost datagram does not count between
 //! nodes that promise to survive it.
 
-use super::{Check, Findings, Observation, Rule, World};
-use crate::discovery::world::Request;
-use seedbed_format::NodeId;
-use seedbed_node::discovery::Reply;
+use super::{Check, Ending, Findings, Observation, Rule, World};
 
 const CHECK: Check = Check::UndisturbedRequestSucceeds;
 
@@ -18,22 +15,18 @@ pub(super) struct UndisturbedRequestSucceeds;
 impl Rule for UndisturbedRequestSucceeds {
     #[inline(always)]
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
-        if let Observation::RequestOver { node, request, reply } = seen {
-            must_succeed(CHECK, node, request, reply, world, findings);
+        if let Observation::RequestOver(ending) = seen {
+            must_succeed(CHECK, ending, world, findings);
         }
     }
 }
 
 /// Fails `check` if the request failed with no excuse.
-pub(super) fn must_succeed(
-    check: Check,
-    node: NodeId,
-    request: &Request,
-    reply: &Reply,
-    world: &World,
-    findings: &mut Findings,
-) {
-    let Some(peer) = world.undisturbed_peer(node, request) else { return };
+#[inline]
+pub(super) fn must_succeed(check: Check, ending: &Ending<'_>, world: &World, findings: &mut Findings) {
+    let (&Ending { node, request, reply, .. }, Some(peer)) = (ending, ending.undisturbed_peer()) else {
+        return;
+    };
     findings.exercise(check);
     if !reply.is_complete() {
         let losses = if world.lost_since(node, peer, request.started) {

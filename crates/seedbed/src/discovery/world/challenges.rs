@@ -7,6 +7,7 @@ use super::{Member, PerNode};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Digest;
+use smallvec::SmallVec;
 
 /// One challenge, however often it was sent.
 pub(crate) struct Challenge {
@@ -17,7 +18,7 @@ pub(crate) struct Challenge {
     /// On the challenger's unpaused clock, because a node that wakes from a pause may resend an expired challenge.
     forget_at: VirtualTime,
     /// The handshakes sent in answer.
-    answers: Vec<Digest>,
+    answers: SmallVec<[Digest; 2]>,
     /// Whether one of them has reached the challenger.
     pub answer_arrived: bool,
     /// Whether the challenger has since accepted a handshake from the peer.
@@ -66,7 +67,7 @@ impl Challenges {
             issued_at: now,
             expires_at: now + lifetime,
             forget_at: unpaused + lifetime,
-            answers: Vec::new(),
+            answers: SmallVec::new(),
             answer_arrived: false,
             closed: false,
         });

@@ -1,12 +1,13 @@
 //! What has been observed of one node.
 
-use super::{Lookup, Request};
+use super::{Lookup, Request, Requests};
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply, RequestId};
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::rc::Rc;
 use std::time::Duration;
 
 /// A value for each node, made when it is first needed.
@@ -21,6 +22,10 @@ impl<T> Default for PerNode<T> {
 impl<T: Default> PerNode<T> {
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.0.iter()
+    }
+
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
+        self.0.iter_mut()
     }
 
     #[inline]
@@ -46,40 +51,48 @@ pub(crate) struct Entry {
 }
 
 /// A discovery node that takes part in the run.
+///
+/// The fields are in this order so that a datagram reads few cache lines: first what the other end of an exchange
+/// needs to know, then the node's own exchanges, then the rest.
+#[repr(C, align(64))]
 pub(crate) struct Member {
-    pub name: String,
-    pub profile: Profile,
-    pub bootnodes: Vec<Record>,
+    /// Shared with the nodes that have the same one.
+    pub profile: Rc<Profile>,
+    /// When this boot published its first record; never, until it has.
+    pub ready_at: VirtualTime,
+    pub(super) resumed_at: Option<VirtualTime>,
+    paused_at: Option<VirtualTime>,
+    pub boots: u32,
+    tag: Option<PeerTag>,
     /// Its address, while it is up.
     pub addr: Option<SocketAddr>,
-    pub boots: u32,
+    /// When it sent to whom, for at least as far back as a disturbance can matter.
+    pub(super) recent_sends: VecDeque<(VirtualTime, NodeId)>,
+
+    paused_for: Duration,
+    /// The open lookups, oldest first.
+    pub lookups: Vec<Lookup>,
+    pub requests: Requests,
+
+    pub table: FxHashMap<PeerTag, Entry>,
+    pub name: String,
+    pub bootnodes: Vec<Record>,
     /// Its latest record, from this boot or an earlier one.
     pub record: Option<Record>,
     pub published_at: VirtualTime,
     /// Whether its disk has been lost since it published that record.
     pub wiped: bool,
-    /// When this boot published its first record; never, until it has.
-    pub ready_at: VirtualTime,
-    /// When it sent to whom, for as far back as a disturbance can matter.
-    pub(super) recent_sends: VecDeque<(VirtualTime, NodeId)>,
-    pub(super) resumed_at: Option<VirtualTime>,
-    paused_at: Option<VirtualTime>,
-    paused_for: Duration,
-    /// The open requests, oldest first.
-    pub requests: Vec<Request>,
-    /// The open lookups, oldest first.
-    pub lookups: Vec<Lookup>,
-    pub table: FxHashMap<PeerTag, Entry>,
 }
 
 impl Member {
-    pub(super) fn new(name: String, profile: Profile, bootnodes: Vec<Record>) -> Member {
+    pub(super) fn new(name: String, profile: Rc<Profile>, bootnodes: Vec<Record>) -> Member {
         Member {
             name,
             profile,
             bootnodes,
             addr: None,
             boots: 0,
+            tag: None,
             record: None,
             published_at: VirtualTime::NEVER,
             wiped: false,
@@ -88,14 +101,14 @@ impl Member {
             resumed_at: None,
             paused_at: None,
             paused_for: Duration::ZERO,
-            requests: Vec::new(),
+            requests: Requests::default(),
             lookups: Vec::new(),
             table: FxHashMap::default(),
         }
     }
 
     pub fn tag(&self) -> Option<PeerTag> {
-        self.record.as_ref().map(|record| record.id.tag())
+        self.tag
     }
 
     pub fn is_paused(&self) -> bool {
@@ -112,11 +125,6 @@ impl Member {
         self.paused_at.unwrap_or(now) - self.paused_for
     }
 
-    pub fn close_request(&mut self, id: RequestId) -> Option<Request> {
-        let place = self.requests.iter().position(|request| request.id == id)?;
-        Some(self.requests.remove(place))
-    }
-
     pub fn close_lookup(&mut self, id: LookupId) -> Option<Lookup> {
         let place = self.lookups.iter().position(|lookup| lookup.id == id)?;
         Some(self.lookups.remove(place))
@@ -131,9 +139,28 @@ impl Member {
         }
     }
 
+    /// Notes a send. Old ones are forgotten only when the room is needed, since that means reading them.
+    #[inline]
+    pub(super) fn send(&mut self, to: NodeId, now: VirtualTime, settling: Duration) {
+        if self.recent_sends.len() == self.recent_sends.capacity() {
+            self.forget_sends(settling);
+            self.recent_sends.reserve(self.recent_sends.len() / 4);
+        }
+        self.recent_sends.push_back((now, to));
+    }
+
+    /// Forgets the sends that came more than `settling` before the latest.
+    pub(super) fn forget_sends(&mut self, settling: Duration) {
+        if let Some(&(latest, _)) = self.recent_sends.back() {
+            let old = self.recent_sends.partition_point(|&(sent_at, _)| sent_at + settling < latest);
+            self.recent_sends.drain(..old);
+        }
+    }
+
     pub(super) fn publish(&mut self, record: &Record, now: VirtualTime) {
         self.ready_at = self.ready_at.min(now);
         self.record = Some(record.clone());
+        self.tag = Some(record.id.tag());
         self.published_at = now;
         self.wiped = false;
     }
@@ -147,7 +174,7 @@ impl Member {
     pub(super) fn crash(&mut self) {
         self.addr = None;
         self.ready_at = VirtualTime::NEVER;
-        self.requests.clear();
+        self.requests = Requests::default();
         self.lookups.clear();
         self.table.clear();
     }

@@ -9,17 +9,23 @@ mod requests;
 
 pub(super) use challenges::Challenges;
 pub(super) use member::{Member, PerNode};
-pub(super) use requests::{Answer, Lookup, Request};
+pub(super) use requests::{Answer, Lookup, Request, Requests};
 
 use super::observation::{Datagram, Observation};
 use links::Links;
 use member::Entry;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RecordTags, kind};
+use seedbed_node::{VirtualTime, prefetch, prefetch_start};
+use smallvec::SmallVec;
+use std::mem::offset_of;
 use std::ops::{Index, IndexMut};
+use std::rc::Rc;
 use std::time::Duration;
+
+/// Bounds the search when every node has its own.
+const SHARED_PROFILES_MAX: usize = 16;
 
 /// The datagram that a node is handling.
 #[derive(Clone, Copy)]
@@ -44,7 +50,10 @@ pub(super) struct World {
     /// The owners of the records that the kit has made itself.
     pub foretold: FxHashMap<PeerTag, NodeId>,
     members: PerNode<Option<Box<Member>>>,
-    by_tag: FxHashMap<PeerTag, NodeId>,
+    /// Keyed by the tag's bits, which hash faster than its bytes.
+    by_tag: FxHashMap<u64, NodeId>,
+    /// The different profiles that members have, or the first few of them.
+    profiles: Vec<Rc<Profile>>,
     links: Links,
 }
 
@@ -59,13 +68,21 @@ impl World {
             members: PerNode::default(),
             foretold: FxHashMap::default(),
             by_tag: FxHashMap::default(),
+            profiles: Vec::new(),
             links: Links::default(),
         }
     }
 
     /// Adds a node that has not booted yet.
     pub fn enrol(&mut self, node: NodeId, name: String, profile: Profile, bootnodes: Vec<Record>) {
-        self.settling = self.settling.max(profile.settling);
+        if profile.settling > self.settling {
+            // A longer memory does not bring back what was already too old.
+            self.members.values_mut().flatten().for_each(|member| member.forget_sends(self.settling));
+            self.settling = profile.settling;
+        }
+        let known = self.profiles.iter().find(|known| ***known == profile).cloned();
+        let profile = known.unwrap_or_else(|| Rc::clone(self.profiles.push_mut(Rc::new(profile))));
+        self.profiles.truncate(SHARED_PROFILES_MAX);
         *self.members.get_mut(node) = Some(Box::new(Member::new(name, profile, bootnodes)));
     }
 
@@ -77,7 +94,7 @@ impl World {
 
     /// The node that has published a record with this id.
     pub fn node_of(&self, peer: PeerTag) -> Option<NodeId> {
-        self.by_tag.get(&peer).copied()
+        self.by_tag.get(&peer.bits()).copied()
     }
 
     /// The node that has this id, even if it has yet to boot or is left out of the run.
@@ -100,11 +117,9 @@ impl World {
         self.handling.filter(|handling| handling.to == node)
     }
 
-    /// The request's peer, if the request went to its address and nothing excuses a failure.
-    pub fn undisturbed_peer(&self, node: NodeId, request: &Request) -> Option<NodeId> {
-        self.node_of(request.peer).filter(|&peer| {
-            self[peer].addr == Some(request.to) && self.undisturbed(node, peer, request.started)
-        })
+    /// Whether a request went to its peer's address, and nothing excuses a failure.
+    pub fn has_no_excuse(&self, node: NodeId, request: &Request, peer: NodeId) -> bool {
+        self[peer].addr == Some(request.to) && self.undisturbed(node, peer, request.started)
     }
 
     /// Whether nothing has disturbed two nodes, or their link, since shortly before `start`.
@@ -138,7 +153,7 @@ impl World {
             Observation::Held { from, to } => self.links.hold(from, to),
             Observation::Released { from, to } => self.links.release(from, to),
             Observation::Emitted { node, event } => self.emitted(node, event),
-            Observation::RequestOver { node, request, reply } => self[node].credit_lookup(request, reply),
+            Observation::RequestOver(ending) => self[ending.node].credit_lookup(ending.request, ending.reply),
             Observation::Transmitted { .. } | Observation::LookupOver { .. } | Observation::Woken { .. } => {}
         }
     }
@@ -156,15 +171,14 @@ impl World {
         self.challenges.forget(node);
     }
 
+    #[inline]
     fn sent(&mut self, datagram: Datagram<'_>) {
         let Datagram { from, to, label, payload, .. } = datagram;
         if label.part > 1 {
             return; // The first part has said all that there is to say.
         }
         let (now, settling) = (self.now, self.settling);
-        let recent = &mut self[from].recent_sends;
-        while recent.pop_front_if(|(sent_at, _)| *sent_at + settling < now).is_some() {}
-        recent.push_back((now, to));
+        self[from].send(to, now, settling);
         if label.kind == kind::Challenge {
             let challenger = self.members.get(from).and_then(Option::as_deref).expect("senders are members");
             self.challenges.issue(from, challenger, to, Digest::of(payload), self.now);
@@ -176,6 +190,7 @@ impl World {
         }
     }
 
+    #[inline]
     fn delivered(&mut self, Datagram { from, to, label, payload, sent_at }: Datagram<'_>) {
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
         self.handling = Some(Handling { from, to, sent_at, challenge });
@@ -185,20 +200,41 @@ impl World {
         if label.kind == kind::Handshake {
             self.challenges.receive(to, Digest::of(payload));
         }
+        if label.part < label.parts {
+            self.prefetch_for_end(from, to, label.part);
+        }
     }
 
+    /// Fetches what the end of a request will read, while the parts of its reply arrive. That is a chain of loads, and
+    /// each part asks for one more link.
+    fn prefetch_for_end(&self, peer: NodeId, asker: NodeId, part: u8) {
+        let (peer, asker) = (&self[peer], &self[asker]);
+        if part == 1 {
+            prefetch_start(asker, offset_of!(Member, table));
+            prefetch_start(peer, offset_of!(Member, recent_sends));
+        } else if let Some(request) = peer.tag().and_then(|peer| asker.requests.likely_to(peer)) {
+            if part == 2 {
+                prefetch(request);
+                prefetch(asker.lookups.as_slice());
+            } else if let Some(answer) = request.answers.first() {
+                prefetch(answer.records.as_bytes());
+            }
+        }
+    }
+
+    #[inline(always)]
     fn emitted(&mut self, node: NodeId, event: &Event) {
         let (now, calm) = (self.now, self.calm());
         match *event {
             Event::Published(ref record) => {
-                self.by_tag.insert(record.id.tag(), node);
+                self.by_tag.insert(record.id.tag().bits(), node);
                 self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
                 let member = &mut self[node];
                 let due = member.unpaused(now) + member.profile.request_deadline;
-                let answers = Vec::new();
-                member.requests.push(Request { id, origin, peer, to, wire_id, started: now, due, answers });
+                let answers = SmallVec::new();
+                member.requests.open(Request { id, origin, peer, to, wire_id, started: now, due, answers });
             }
             Event::LookupStarted { lookup: id, target, .. } => {
                 let member = &mut self[node];
@@ -212,8 +248,8 @@ impl World {
                 }
             }
             Event::Stored { peer, seq, content } => {
-                let since = self[node].table.get(&peer).map_or(now, |entry| entry.since);
-                self[node].table.insert(peer, Entry { seq, content, since });
+                let entry = self[node].table.entry(peer).or_insert(Entry { seq, content, since: now });
+                (entry.seq, entry.content) = (seq, content);
             }
             Event::Evicted { peer } => {
                 self[node].table.remove(&peer);
@@ -233,10 +269,9 @@ impl World {
         let (Some(asker), Some(peer)) = (self.node_of(asker), self[responder].tag()) else { return };
         let asked_at = self.handled_by(responder).map_or(self.now, |handling| handling.sent_at);
         let (at, boot) = (self.now, self[responder].boots);
-        let caused_it = |request: &&mut Request| {
-            request.wire_id == Some(wire_id) && request.peer == peer && request.started <= asked_at
-        };
-        if let Some(request) = self[asker].requests.iter_mut().find(caused_it) {
+        let caused_it =
+            |request: &&mut Request| request.wire_id == Some(wire_id) && request.started <= asked_at;
+        if let Some(request) = self[asker].requests.to(peer).find(caused_it) {
             request.answers.push(Answer { at, boot, records: records.clone() });
         }
     }
@@ -255,5 +290,36 @@ impl IndexMut<NodeId> for World {
     #[inline]
     fn index_mut(&mut self, node: NodeId) -> &mut Member {
         self.members.get_mut(node).as_deref_mut().expect("only members are observed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::discovery::story::{ADA, PROFILE, millis};
+    use seedbed_sim::Dice;
+
+    #[test]
+    fn a_crash_disturbs_the_links_that_it_would_if_each_send_forgot_the_old_ones() {
+        for seed in 0..200 {
+            let (mut dice, mut world, mut recent) = (Dice::new(seed, "sends"), World::new(), Vec::new());
+            for peer in (0..dice.below(300) as u32 + 1).map(NodeId) {
+                if peer == ADA || dice.chance(1, 40) {
+                    let profile = Profile { settling: millis(dice.below(100)), ..PROFILE };
+                    world.enrol(peer, String::new(), profile, Vec::new());
+                }
+                let (now, settling) = (world.now, world.settling);
+                recent.retain(|&(sent_at, _)| sent_at + settling >= now);
+                recent.push((now, peer));
+                world[ADA].send(peer, now, settling);
+                world.now = now + millis(dice.below(3));
+            }
+            world.crashed(ADA);
+            for peer in (0..300).map(NodeId) {
+                let busy =
+                    recent.iter().any(|&(sent_at, to)| to == peer && sent_at + world.settling >= world.now);
+                assert_eq!(world.links.faulted_since(ADA, peer, VirtualTime::ZERO, 0), busy);
+            }
+        }
     }
 }

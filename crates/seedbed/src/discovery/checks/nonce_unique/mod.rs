@@ -3,28 +3,41 @@
 //! A set of every nonce would cost a cache miss for each datagram of a storm. But while each key's nonces only rise,
 //! none can repeat, so uses are just appended to a list. The first nonce that does not rise turns the list into a set.
 
+mod keys;
+mod rising;
+
 use super::{Check, Findings, Observation, Rule, World};
 use crate::discovery::wording::hex;
+use rising::Rising;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event};
 
 const CHECK: Check = Check::NonceUnique;
-/// The list is kept in pieces of this length, since growing it whole would need twice its memory for a moment.
-const CHUNK: usize = 1 << 14;
 
-/// A digest of a key and a nonce, and the tag of what they encrypted.
-type Use = (Digest, [u8; 4]);
-
-pub(super) enum NonceUnique {
-    Rising { highest: FxHashMap<u64, [u8; 12]>, uses: Vec<Vec<Use>> },
-    Unordered { uses: FxHashMap<Digest, [u8; 4]> },
+/// One encryption.
+#[derive(Clone, Copy, PartialEq)]
+struct Use {
+    key: Digest,
+    nonce: [u8; 12],
+    tag: [u8; 4],
 }
 
-impl Default for NonceUnique {
-    fn default() -> Self {
-        NonceUnique::Rising { highest: FxHashMap::default(), uses: Vec::new() }
+impl Use {
+    /// A digest of the key and the nonce.
+    fn digest(&self) -> Digest {
+        let mut both = [0; 20];
+        both[..8].copy_from_slice(&self.key.0);
+        both[8..].copy_from_slice(&self.nonce);
+        Digest::of(&both)
     }
+}
+
+#[derive(Default)]
+pub(super) struct NonceUnique {
+    rising: Rising,
+    /// The tag for each key and nonce. It is empty until a nonce does not rise, and from then on takes every use.
+    unordered: FxHashMap<Digest, [u8; 4]>,
 }
 
 impl Rule for NonceUnique {
@@ -32,7 +45,9 @@ impl Rule for NonceUnique {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         if let Observation::Emitted { node, event: &Event::Encrypted { key, nonce, tag } } = seen {
             findings.exercise(CHECK);
-            if self.record(key, nonce, tag).is_some_and(|earlier| earlier != tag) {
+            let used = Use { key, nonce, tag };
+            let is_new = self.unordered.is_empty() && self.rising.add(used);
+            if !is_new && self.repeats_with_other_bytes(used) {
                 report(node, key, nonce, world, findings);
             }
         }
@@ -40,29 +55,17 @@ impl Rule for NonceUnique {
 }
 
 impl NonceUnique {
-    /// Records a use, and returns the tag of an earlier one with the same key and nonce.
-    fn record(&mut self, key: Digest, nonce: [u8; 12], tag: [u8; 4]) -> Option<[u8; 4]> {
-        let mut both = [0; 20];
-        both[..8].copy_from_slice(&key.0);
-        both[8..].copy_from_slice(&nonce);
-        let slot = Digest::of(&both);
-        match self {
-            NonceUnique::Unordered { uses } => uses.insert(slot, tag),
-            NonceUnique::Rising { highest, uses } => {
-                if highest.insert(key.bits(), nonce).is_none_or(|last| last < nonce) {
-                    match uses.last_mut().filter(|chunk| chunk.len() < CHUNK) {
-                        Some(chunk) => chunk.push((slot, tag)),
-                        None => uses.push(vec![(slot, tag)]),
-                    }
-                    return None;
-                }
-                *self = NonceUnique::Unordered { uses: uses.drain(..).flatten().collect() };
-                self.record(key, nonce, tag)
-            }
+    #[inline(never)]
+    fn repeats_with_other_bytes(&mut self, used: Use) -> bool {
+        if self.unordered.is_empty() {
+            std::mem::take(&mut self.rising)
+                .read_back(|each| _ = self.unordered.insert(each.digest(), each.tag));
         }
+        self.unordered.insert(used.digest(), used.tag).is_some_and(|earlier| earlier != used.tag)
     }
 }
 
+#[cold]
 fn report(node: NodeId, key: Digest, nonce: [u8; 12], world: &World, findings: &mut Findings) {
     let nonce = hex(&nonce);
     let message = format!("{} used key {key:?} and nonce {nonce} again, for other bytes", world[node].name);

@@ -1,103 +1,134 @@
 //! One bucket of the routing table, laid out for the two things done to it millions of times: answering
 //! FINDNODE, and seeing that a relayed record is nothing new.
 //!
-//! With hundreds of nodes in a process a bucket is never in the cache. So both read a short list and one run of
-//! bytes, and neither follows a pointer for each entry.
+//! With hundreds of nodes in a process a bucket is never in the cache. So each field has a list of its own, and
+//! those two read only the first three.
 
-use seedbed_node::discovery::{PeerTag, RecordTag};
-use seedbed_node::{VirtualTime, prefetch};
+use arrayvec::ArrayVec;
+use seedbed_node::{VirtualTime, prefetch_start};
 
 use crate::id::Id;
-use crate::wire::record::Record;
+use crate::known::Known;
 
-/// A record as an answer needs it.
-#[derive(Clone, Copy)]
-pub struct Listing<'a> {
-    pub tag: RecordTag,
-    pub bytes: &'a [u8],
-}
+/// Kademlia's k.
+pub const BUCKET_SIZE: usize = 16;
 
-/// What is often needed of an entry.
-#[derive(Clone, Copy)]
-pub struct Brief {
-    pub tag: PeerTag,
-    pub seq: u64,
+/// How an entry's peer has been answering.
+#[derive(Clone, Copy, Default)]
+pub struct Health {
     /// Whether the peer has answered at the address in its record, and not fallen silent since.
     pub live: bool,
     /// Unanswered requests in a row.
     pub failures: u8,
-    /// When the peer last answered or was last picked for a ping.
-    pub checked_at: VirtualTime,
-    len: u16,
 }
 
 /// Entries by position, oldest first.
 #[derive(Default)]
+#[repr(C, align(64))]
 pub struct Bucket {
-    briefs: Vec<Brief>,
-    records: Vec<Record>,
-    /// The records' bytes, end to end.
-    bytes: Vec<u8>,
+    /// The last byte of each id, which rules out nearly every entry in one comparison.
+    endings: [u8; BUCKET_SIZE],
+    pub health: [Health; BUCKET_SIZE],
+    records: ArrayVec<Known, BUCKET_SIZE>,
+    /// When each peer last answered or was last picked for a ping.
+    pub checked_at: [VirtualTime; BUCKET_SIZE],
 }
 
 impl Bucket {
-    pub fn briefs(&self) -> &[Brief] {
-        &self.briefs
+    pub fn records(&self) -> &[Known] {
+        &self.records
     }
 
-    pub fn brief_mut(&mut self, position: usize) -> &mut Brief {
-        &mut self.briefs[position]
-    }
-
-    pub fn record(&self, position: usize) -> &Record {
-        &self.records[position]
-    }
-
-    /// The position of `id`'s entry, if `wanted` accepts its brief.
-    pub fn position(&self, id: &Id, wanted: impl Fn(&Brief) -> bool) -> Option<usize> {
-        let tag = id.tag();
-        let mut entries = self.briefs.iter().zip(&self.records);
-        entries.position(|(brief, record)| brief.tag == tag && wanted(brief) && record.id == *id)
+    /// The position of `id`'s entry.
+    #[inline]
+    pub fn position(&self, id: &Id) -> Option<usize> {
+        const ONES: u128 = u128::MAX / 255;
+        let differences = u128::from_le_bytes(self.endings) ^ (ONES * u128::from(id.0[31]));
+        // The top bit of each byte that is zero, and of some that follow one.
+        let mut alike = differences.wrapping_sub(ONES) & !differences & (ONES << 7);
+        while alike != 0 {
+            let position = alike.trailing_zeros() as usize / 8;
+            if self.records.get(position)?.id == *id {
+                return Some(position);
+            }
+            alike &= alike - 1;
+        }
+        None
     }
 
     /// The live entries.
-    pub fn listings(&self) -> impl Iterator<Item = Listing<'_>> {
-        let mut rest = &self.bytes[..];
-        self.briefs.iter().filter_map(move |brief| {
-            let bytes = rest.split_off(..usize::from(brief.len))?;
-            brief.live.then(|| Listing { tag: RecordTag::new(brief.tag, brief.seq), bytes })
-        })
+    pub fn live(&self) -> impl Iterator<Item = &Known> {
+        self.records.iter().zip(&self.health).filter(|(_, health)| health.live).map(|(record, _)| record)
     }
 
-    pub fn prefetch_listings(&self) {
-        prefetch(self.briefs.as_slice());
-        prefetch(self.bytes.as_slice());
+    /// Fetches what [`position`](Self::position) and [`live`](Self::live) read.
+    pub fn prefetch(&self) {
+        prefetch_start(self, std::mem::offset_of!(Bucket, checked_at));
     }
 
-    /// Adds an entry that is not yet live, and returns its position.
-    pub fn push(&mut self, record: Record) -> usize {
-        let (tag, seq, len) = (record.id.tag(), record.seq, record.bytes.len() as u16);
-        self.briefs.push(Brief { tag, seq, live: false, failures: 0, checked_at: VirtualTime::ZERO, len });
-        self.bytes.extend_from_slice(&record.bytes);
+    /// Adds an entry that is not yet live, and returns its position. There must be room.
+    pub fn push(&mut self, record: Known) -> usize {
+        let position = self.records.len();
+        self.endings[position] = record.id.0[31];
         self.records.push(record);
-        self.records.len() - 1
+        self.doubt(position);
+        position
+    }
+
+    /// Forgets that an entry's peer has ever answered.
+    pub fn doubt(&mut self, position: usize) {
+        (self.health[position], self.checked_at[position]) = Default::default();
     }
 
     /// Gives an entry another record of the same peer.
-    pub fn replace(&mut self, position: usize, record: Record) {
-        self.bytes.splice(self.span(position), record.bytes.iter().copied());
-        (self.briefs[position].seq, self.briefs[position].len) = (record.seq, record.bytes.len() as u16);
+    pub fn replace(&mut self, position: usize, record: Known) {
         self.records[position] = record;
     }
 
-    pub fn remove(&mut self, position: usize) -> Record {
-        self.bytes.drain(self.span(position));
-        self.briefs.remove(position);
+    pub fn remove(&mut self, position: usize) -> Known {
+        self.endings[position..].rotate_left(1);
+        self.health[position..].rotate_left(1);
+        self.checked_at[position..].rotate_left(1);
         self.records.remove(position)
     }
+}
 
-    fn span(&self, position: usize) -> std::ops::Range<usize> {
-        let start = self.briefs[..position].iter().map(|brief| usize::from(brief.len)).sum();
-        start..start + usize::from(self.briefs[position].len)
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::wire::record::Record;
+
+    /// Many ids share an ending, and the endings lie next to each other and to zero.
+    fn id(number: u8) -> Id {
+        let mut id = Id([number; 32]);
+        id.0[31] = (number % 5).wrapping_sub(2);
+        id
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn finds_what_a_plain_list_finds(toggled in prop::collection::vec(0..24u8, 0..100)) {
+            let (mut bucket, mut list) = (Bucket::default(), Vec::new());
+            for number in toggled {
+                if let Some(position) = list.iter().position(|&held| held == number) {
+                    assert_eq!(bucket.remove(position).id, id(list.remove(position)));
+                } else if list.len() < BUCKET_SIZE {
+                    let record = Record { id: id(number), seq: 1, addr: None, key: [0; 33], bytes: [].into() };
+                    let position = bucket.push(record.into());
+                    bucket.health[position].failures = number;
+                    list.push(number);
+                }
+                for number in 0..24 {
+                    let position = bucket.position(&id(number));
+                    assert_eq!(position, list.iter().position(|&held| held == number));
+                    assert!(position.is_none_or(|position| bucket.health[position].failures == number));
+                }
+            }
+        }
     }
 }

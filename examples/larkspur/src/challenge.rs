@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use seedbed_node::{VirtualTime, secs};
 
+use crate::known::Known;
 use crate::session::Peer;
 use crate::wire::packet::ChallengeData;
-use crate::wire::record::Record;
 use crate::{Defect, Defects};
 
 /// How long after it was first sent a challenge can be answered. It outlasts a request's retries.
@@ -21,7 +21,7 @@ pub struct Challenge {
     pub id_nonce: [u8; 16],
     pub data: ChallengeData,
     /// The record that the challenge claims to know. The table may lose it before the answer comes.
-    pub known: Option<Record>,
+    pub known: Option<Known>,
 }
 
 pub struct Challenges {

@@ -13,6 +13,7 @@ mod challenge;
 mod config;
 mod defect;
 mod exposed;
+mod known;
 mod lookup;
 mod node;
 mod outgoing;

@@ -3,11 +3,11 @@
 //! A lookup asks the closest nodes that it has heard of, three at a time, until the 16 closest that have not
 //! failed have all answered.
 
-use seedbed_node::discovery::{LookupId, PeerTag, RecordTag};
+use seedbed_node::discovery::{LookupId, RecordTag};
 use seedbed_node::{VirtualTime, prefetch};
 
 use crate::id::Id;
-use crate::wire::record::Record;
+use crate::known::Known;
 
 /// How many nodes a lookup returns.
 pub const LOOKUP_SIZE: usize = 16;
@@ -23,17 +23,13 @@ pub struct Lookup {
     last_call: VirtualTime,
     /// Closest first.
     candidates: Vec<Candidate>,
-    /// The candidates' records, end to end. Most are never read again, so they are not kept decoded.
-    records: Vec<u8>,
     in_flight: usize,
 }
 
 struct Candidate {
     /// The top half of its distance from the target, which no two ids can be made to share.
     distance: u128,
-    seq: u64,
-    start: u32,
-    len: u16,
+    record: Known,
     progress: Progress,
 }
 
@@ -47,34 +43,36 @@ enum Progress {
 
 impl Lookup {
     pub fn new(id: LookupId, target: Id, last_call: VirtualTime) -> Self {
-        let (candidates, records) =
-            (Vec::with_capacity(CANDIDATES_USUAL), Vec::with_capacity(CANDIDATES_USUAL * 150));
-        Lookup { id, target, last_call, candidates, records, in_flight: 0 }
+        Lookup { id, target, last_call, candidates: Vec::with_capacity(CANDIDATES_USUAL), in_flight: 0 }
     }
 
     /// Adds a node, or updates it. A node that failed gets another chance with a newer record.
-    pub fn offer(&mut self, record: &Record<&[u8]>) {
+    #[inline]
+    pub fn offer(&mut self, record: &Known) {
         if record.addr.is_none() {
             return;
         }
-        let (distance, seq) = (self.distance(&record.id), record.seq);
-        let (start, len) = (self.records.len() as u32, record.bytes.len() as u16);
-        let mut candidate = Candidate { distance, seq, start, len, progress: Progress::Unasked };
+        let distance = self.distance(&record.id);
         match self.position(distance) {
-            Err(position) => self.candidates.insert(position, candidate),
-            Ok(position) if seq > self.candidates[position].seq => {
-                if self.candidates[position].progress != Progress::Failed {
-                    candidate.progress = self.candidates[position].progress;
-                }
-                self.candidates[position] = candidate;
+            Err(position) => {
+                self.candidates.insert(
+                    position,
+                    Candidate { distance, record: record.clone(), progress: Progress::Unasked },
+                );
             }
-            Ok(_) => return,
+            Ok(position) if record.seq > self.candidates[position].record.seq => {
+                let candidate = &mut self.candidates[position];
+                candidate.record = record.clone();
+                if candidate.progress == Progress::Failed {
+                    candidate.progress = Progress::Unasked;
+                }
+            }
+            Ok(_) => {}
         }
-        self.records.extend_from_slice(record.bytes);
     }
 
     /// The record of the next node to ask, if one should be asked now.
-    pub fn next_to_ask(&mut self, now: VirtualTime) -> Option<&[u8]> {
+    pub fn next_to_ask(&mut self, now: VirtualTime) -> Option<Known> {
         if self.in_flight == PARALLELISM || now > self.last_call {
             return None;
         }
@@ -82,7 +80,7 @@ impl Lookup {
         let next = standing.take(LOOKUP_SIZE).find(|candidate| candidate.progress == Progress::Unasked)?;
         next.progress = Progress::Asked;
         self.in_flight += 1;
-        Some(&self.records[next.start as usize..][..next.len.into()])
+        Some(next.record.clone())
     }
 
     /// The distances to ask `peer` for: the target's, then its neighbours.
@@ -93,14 +91,14 @@ impl Lookup {
     }
 
     /// Notes how the request to the address in `asked` ended.
-    pub fn settle(&mut self, asked: &Record, answered: bool) {
+    pub fn settle(&mut self, asked: &Known, answered: bool) {
         let Ok(position) = self.position(self.distance(&asked.id)) else { return };
         let candidate = &mut self.candidates[position];
         if candidate.progress == Progress::Asked {
             self.in_flight -= 1;
             candidate.progress = match answered {
                 true => Progress::Answered,
-                false if candidate.seq == asked.seq => Progress::Failed,
+                false if candidate.record.seq == asked.seq => Progress::Failed,
                 false => Progress::Unasked,
             };
         }
@@ -118,21 +116,15 @@ impl Lookup {
     /// The closest nodes that answered.
     pub fn found(&self) -> impl Iterator<Item = RecordTag> {
         let answered = self.candidates.iter().filter(|candidate| candidate.progress == Progress::Answered);
-        answered.take(LOOKUP_SIZE).map(|candidate| {
-            let id = (candidate.distance ^ self.target.top_half()).to_be_bytes();
-            RecordTag::new(PeerTag(id.as_chunks().0[0]), candidate.seq)
-        })
+        answered.take(LOOKUP_SIZE).map(|candidate| candidate.record.tag())
     }
 
     fn distance(&self, id: &Id) -> u128 {
         id.top_half() ^ self.target.top_half()
     }
 
-    /// Searched from the front: the memory is cold, and reading it in order beats a binary search's jumps.
+    #[inline]
     fn position(&self, distance: u128) -> Result<usize, usize> {
-        match self.candidates.iter().position(|candidate| candidate.distance >= distance) {
-            Some(position) if self.candidates[position].distance == distance => Ok(position),
-            position => Err(position.unwrap_or(self.candidates.len())),
-        }
+        self.candidates.binary_search_by_key(&distance, |candidate| candidate.distance)
     }
 }

@@ -5,6 +5,7 @@
 use seedbed_node::discovery::{Event, Identity};
 
 use crate::curve::KeyPair;
+use crate::known::Known;
 use crate::node::Context;
 use crate::wire::record::Record;
 use crate::{Defect, Defects, shared};
@@ -13,7 +14,7 @@ const FILE: &str = "record";
 
 pub struct OwnRecord {
     /// The record that peers are given. There is none until the first of this boot is durable.
-    published: Option<Record>,
+    published: Option<Known>,
     /// The last record written to the disk.
     newest: Record,
 }
@@ -50,7 +51,7 @@ impl OwnRecord {
     }
 
     /// The record to give to peers.
-    pub fn get(&self) -> &Record {
+    pub fn get(&self) -> &Known {
         self.published.as_ref().expect("the node is silent until its record is published")
     }
 
@@ -72,7 +73,7 @@ impl OwnRecord {
 
     fn publish(&mut self, cx: &mut Context) {
         cx.emit(&Event::Published(self.newest.published()));
-        self.published = Some(self.newest.clone());
+        self.published = Some(self.newest.clone().into());
     }
 }
 

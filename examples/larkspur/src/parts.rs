@@ -1,17 +1,20 @@
 //! Splitting a NODES answer into parts, and putting one together again.
 //!
-//! Parts carry a total and no index, so a repeated part can be told only by its content.
+//! Parts carry a total and no index, so a repeated part can be told only by its records.
 
 use seedbed_node::discovery::Digest;
-use seedbed_node::prefetch;
 use smallvec::SmallVec;
 
-use crate::bucket::Listing;
 use crate::cipher::{Key, Nonce};
+use crate::known::{self, Known};
+use crate::node::Context;
 use crate::wire::message::{PART_RECORD_BYTES_MAX, Records};
 use crate::wire::packet::DATAGRAM_MAX;
+use crate::wire::record;
 use crate::{Defect, Defects};
 
+/// The most records in one of our answers.
+pub const ANSWER_RECORDS_MAX: usize = 16;
 /// Four to a part makes a full answer four parts, whatever the size of ordinary records.
 const PART_RECORDS_MAX: usize = 4;
 /// go-ethereum reads no more parts than this.
@@ -21,9 +24,9 @@ const PARTS_READ_MAX: u64 = 16;
 
 /// The records of each part of an answer. An empty answer is one empty part.
 pub fn split<'a>(
-    mut records: &'a [Listing<'a>],
+    mut records: &'a [&'a Known],
     defects: Defects,
-) -> SmallVec<[&'a [Listing<'a>]; PARTS_SENT_MAX]> {
+) -> SmallVec<[&'a [&'a Known]; PARTS_SENT_MAX]> {
     let (records_max, bytes_max) = match defects.has(Defect::OversizeReply) {
         true => (usize::MAX, DATAGRAM_MAX),
         false => (PART_RECORDS_MAX, PART_RECORD_BYTES_MAX),
@@ -57,35 +60,39 @@ pub struct Part<'a> {
 pub struct Assembly {
     total: u64,
     key: Key,
-    seen: SmallVec<[Digest; PART_RECORDS_MAX]>,
-    records: Vec<u8>,
+    seen: SmallVec<[u64; PART_RECORDS_MAX]>,
+    records: SmallVec<[Known; ANSWER_RECORDS_MAX]>,
 }
 
 impl Assembly {
     /// Adds a part, and says whether the answer is now whole.
-    pub fn add(&mut self, part: &Part, defects: Defects) -> bool {
+    pub fn add(&mut self, cx: &mut Context, part: &Part, defects: Defects) -> bool {
         // New keys may mean that the responder restarted, and then it answers from another table.
         let rekeyed = part.key != self.key && !defects.has(Defect::PartsMixedAcrossRestart);
         if rekeyed || part.total != self.total {
             *self = Assembly { total: part.total, key: part.key, ..Assembly::default() };
-            self.records.reserve(part.records.0.len() * self.parts_expected(defects) as usize);
         }
         // A retried request is answered again under new nonces. Only empty parts have nothing else to go by.
-        let digest = Digest::of(if part.records.0.is_empty() { &part.nonce } else { part.records.0 });
+        let digest = match part.records.0 {
+            [] => Digest::of(&part.nonce).bits(),
+            _ => part
+                .records
+                .iter()
+                .fold(0, |digest: u64, bytes| digest.rotate_left(7) ^ record::fingerprint(bytes)),
+        };
         if !self.seen.contains(&digest) || defects.has(Defect::DuplicatePartCounted) {
             self.seen.push(digest);
-            self.records.extend_from_slice(part.records.0);
+            part.records
+                .iter()
+                .filter_map(|bytes| known::verify(cx, bytes))
+                .for_each(|record| self.records.push(record));
         }
         self.seen.len() as u64 == self.parts_expected(defects)
     }
 
-    /// Fetches the records so far if one more part will make the answer whole, and says whether it will.
-    pub fn prefetch_for_next(&self) -> bool {
-        let is_last = self.seen.len() as u64 + 1 == self.total;
-        if is_last {
-            prefetch(self.records.as_slice());
-        }
-        is_last
+    /// Whether one more part will make the answer whole.
+    pub fn lacks_one(&self) -> bool {
+        self.seen.len() as u64 + 1 == self.total
     }
 
     /// Whether any part has arrived.
@@ -93,9 +100,9 @@ impl Assembly {
         !self.seen.is_empty()
     }
 
-    /// The records so far, not yet verified.
-    pub fn records(&self) -> Records<'_> {
-        Records(&self.records)
+    /// The valid records so far.
+    pub fn records(&self) -> &[Known] {
+        &self.records
     }
 
     fn parts_expected(&self, defects: Defects) -> u64 {

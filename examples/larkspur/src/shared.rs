@@ -34,6 +34,11 @@ pub fn verify_record<'a>(cx: &mut Context, bytes: &'a [u8]) -> Option<Record<&'a
     )
 }
 
+/// Whether the memo knows if `bytes` are a valid record.
+pub fn has_checked(cx: &mut Context, bytes: &[u8]) -> bool {
+    cx.recall::<{ size_of::<Packed>() }>(RECORD, &[bytes]).is_some()
+}
+
 /// Spares everyone checking a record that this node has just signed.
 pub fn vouch_for(cx: &mut Context, record: &Record) {
     cx.supply(RECORD, &[&record.bytes], &pack(&record.view()));

@@ -2,17 +2,15 @@
 //!
 //! Only live entries are handed on. A stored sequence number never falls, and every change is reported.
 
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Event;
-use seedbed_node::{VirtualTime, prefetch};
 
-use crate::bucket::{Brief, Bucket, Listing};
+use crate::bucket::{BUCKET_SIZE, Bucket, Health};
 use crate::id::Id;
+use crate::known::Known;
 use crate::node::Context;
-use crate::wire::record::Record;
 use crate::{Defect, Defects};
 
-/// Kademlia's k.
-const BUCKET_SIZE: usize = 16;
 /// This many failed requests in a row stop an entry being handed on.
 const FAILURES_UNTIL_SILENT: u8 = 2;
 /// This many evict it, unless the table is so small that the fault is as likely to be ours.
@@ -31,118 +29,117 @@ impl Table {
     }
 
     /// The record stored for `id`.
-    pub fn get(&self, id: &Id) -> Option<&Record> {
+    pub fn get(&self, id: &Id) -> Option<&Known> {
         let bucket = self.buckets.get(self.index(id))?;
-        Some(bucket.record(bucket.position(id, |_| true)?))
+        Some(&bucket.records()[bucket.position(id)?])
     }
 
-    /// The `count` records closest to `target`, live or not.
-    pub fn closest(&self, target: &Id, count: usize) -> impl Iterator<Item = &Record> {
-        let target = target.tag();
-        let mut entries: Vec<_> =
-            self.entries().map(|(brief, place)| (brief.tag.distance(target), place)).collect();
-        entries.sort_unstable_by_key(|&(distance, _)| distance);
-        entries.into_iter().take(count).map(|(_, (index, position))| self.buckets[index].record(position))
+    /// The `count` records closest to `target`, live or not, in any order.
+    pub fn closest(&self, target: &Id, count: usize) -> impl Iterator<Item = &Known> {
+        self.buckets.iter().for_each(Bucket::prefetch);
+        let mut records = Vec::with_capacity(self.buckets.len() * BUCKET_SIZE);
+        for bucket in &self.buckets {
+            records.extend(
+                bucket.records().iter().map(|record| (record.id.tag().distance(target.tag()), record)),
+            );
+        }
+        if records.len() > count {
+            records.select_nth_unstable_by_key(count, |&(distance, _)| distance);
+        }
+        records.into_iter().take(count).map(|(_, record)| record)
     }
 
     /// The live records, nearest bucket first.
-    pub fn live(&self) -> impl Iterator<Item = Listing<'_>> {
-        self.buckets.iter().rev().flat_map(Bucket::listings)
+    pub fn live(&self) -> impl Iterator<Item = &Known> {
+        self.buckets.iter().rev().flat_map(Bucket::live)
     }
 
-    /// The live records at a distance from 1 to 256.
-    pub fn live_at(&self, distance: u16) -> impl Iterator<Item = Listing<'_>> {
-        self.buckets.get(usize::from(256 - distance)).into_iter().flat_map(Bucket::listings)
+    /// The bucket for a distance from 1 to 256, if it has ever been needed.
+    pub fn bucket_at(&self, distance: u16) -> Option<&Bucket> {
+        self.buckets.get(usize::from(256 - distance))
     }
 
     /// Takes in a record whose owner has just answered at the address in it.
-    pub fn add_live(&mut self, cx: &mut Context, record: &Record) {
+    pub fn add_live(&mut self, cx: &mut Context, record: &Known) {
         if record.id == self.own_id || record.addr.is_none() {
             return;
         }
         let bucket = self.bucket_mut(&record.id);
-        let position = match bucket.position(&record.id, |_| true) {
-            Some(position) if record.seq > bucket.briefs()[position].seq => {
+        let position = match bucket.position(&record.id) {
+            Some(position) if record.seq > bucket.records()[position].seq => {
                 bucket.replace(position, record.clone());
                 cx.emit(&record.stored());
                 position
             }
-            Some(position) if record.addr == bucket.record(position).addr => position,
+            Some(position) if record.addr == bucket.records()[position].addr => position,
             None if make_room(cx, bucket) => {
                 cx.emit(&record.stored());
                 bucket.push(record.clone())
             }
             _ => return,
         };
-        let brief = bucket.brief_mut(position);
-        (brief.live, brief.failures, brief.checked_at) = (true, 0, cx.now());
+        (bucket.health[position], bucket.checked_at[position]) =
+            (Health { live: true, failures: 0 }, cx.now());
     }
 
     /// Takes in a record that came with no proof of its address. It can only update an entry.
-    pub fn hear_of(&mut self, cx: &mut Context, record: &Record<&[u8]>) {
+    #[inline]
+    pub fn hear_of(&mut self, cx: &mut Context, record: &Known) {
         self.update(cx, record, self.defects.has(Defect::HearsayOverwritesRecord));
     }
 
     /// Replaces an entry's record with any other of its peer's. Only defects do this.
-    pub fn overwrite(&mut self, cx: &mut Context, record: &Record<&[u8]>) {
+    pub fn overwrite(&mut self, cx: &mut Context, record: &Known) {
         self.update(cx, record, true);
     }
 
     #[inline]
-    fn update(&mut self, cx: &mut Context, record: &Record<&[u8]>, overwrites: bool) {
-        let is_replaced =
-            |held: &Brief| if overwrites { record.seq != held.seq } else { record.seq > held.seq };
+    fn update(&mut self, cx: &mut Context, record: &Known, overwrites: bool) {
         let index = self.index(&record.id);
-        let Some(bucket) = self.buckets.get_mut(index).filter(|_| record.addr.is_some()) else { return };
-        let Some(position) = bucket.position(&record.id, is_replaced) else { return };
-        if record.addr != bucket.record(position).addr {
-            let brief = bucket.brief_mut(position);
-            (brief.live, brief.failures, brief.checked_at) = (false, 0, VirtualTime::ZERO);
+        let Some(bucket) = self.buckets.get_mut(index) else { return };
+        let Some(position) = bucket.position(&record.id) else { return };
+        let held = &bucket.records()[position];
+        if record.seq == held.seq || record.seq < held.seq && !overwrites || record.addr.is_none() {
+            return;
         }
-        bucket.replace(position, record.keep());
-        cx.emit(&bucket.record(position).stored());
+        if record.addr != held.addr {
+            bucket.doubt(position);
+        }
+        bucket.replace(position, record.clone());
+        cx.emit(&record.stored());
     }
 
     /// Notes that a request to the address in `record` went unanswered.
-    pub fn note_failure(&mut self, cx: &mut Context, record: &Record) {
-        let can_spare_one = self.entries().count() > BUCKET_SIZE;
+    pub fn note_failure(&mut self, cx: &mut Context, record: &Known) {
+        let can_spare_one = self.places().count() > BUCKET_SIZE;
         let bucket = self.bucket_mut(&record.id);
-        let position = bucket.position(&record.id, |_| true);
-        let Some(position) = position.filter(|&at| bucket.record(at).addr == record.addr) else { return };
-        let brief = bucket.brief_mut(position);
-        brief.failures = brief.failures.saturating_add(1);
-        brief.live &= brief.failures < FAILURES_UNTIL_SILENT;
-        if brief.failures >= FAILURES_UNTIL_EVICTED && can_spare_one {
+        let position = bucket.position(&record.id);
+        let Some(position) = position.filter(|&at| bucket.records()[at].addr == record.addr) else { return };
+        let health = &mut bucket.health[position];
+        health.failures = health.failures.saturating_add(1);
+        health.live &= health.failures < FAILURES_UNTIL_SILENT;
+        if health.failures >= FAILURES_UNTIL_EVICTED && can_spare_one {
             evict(cx, bucket, position);
         }
     }
 
     /// Picks the entry that has gone unchecked longest, and puts it at the back of the line.
-    pub fn next_to_ping(&mut self, now: VirtualTime) -> Option<Record> {
-        let (_, (index, position)) = self.entries().min_by_key(|(brief, _)| brief.checked_at)?;
-        self.buckets[index].brief_mut(position).checked_at = now;
-        Some(self.buckets[index].record(position).clone())
-    }
-
-    pub fn prefetch_buckets(&self) {
-        prefetch(self.buckets.as_slice());
+    pub fn next_to_ping(&mut self, now: VirtualTime) -> Option<Known> {
+        let (index, position) =
+            self.places().min_by_key(|&(index, position)| self.buckets[index].checked_at[position])?;
+        self.buckets[index].checked_at[position] = now;
+        Some(self.buckets[index].records()[position].clone())
     }
 
     /// Fetches what is needed to find `id`'s entry. The records that it relays mostly fall in the same bucket.
     pub fn prefetch_bucket_of(&self, id: &Id) {
-        self.buckets.get(self.index(id)).into_iter().for_each(|bucket| prefetch(bucket.briefs()));
+        self.buckets.get(self.index(id)).into_iter().for_each(Bucket::prefetch);
     }
 
-    /// Fetches what [`live_at`](Self::live_at) will read.
-    pub fn prefetch_at(&self, distance: u16) {
-        self.buckets.get(usize::from(256 - distance)).into_iter().for_each(Bucket::prefetch_listings);
-    }
-
-    /// Every entry, with its bucket's index and its position there.
-    fn entries(&self) -> impl Iterator<Item = (&Brief, (usize, usize))> {
-        self.buckets.iter().enumerate().flat_map(|(index, bucket)| {
-            bucket.briefs().iter().enumerate().map(move |(position, brief)| (brief, (index, position)))
-        })
+    /// For every entry, its bucket's index and its position there.
+    fn places(&self) -> impl Iterator<Item = (usize, usize)> {
+        let buckets = self.buckets.iter().enumerate();
+        buckets.flat_map(|(index, bucket)| (0..bucket.records().len()).map(move |position| (index, position)))
     }
 
     fn index(&self, id: &Id) -> usize {
@@ -160,8 +157,8 @@ impl Table {
 
 /// Peers that have stayed up are the likeliest to stay up, so a newcomer displaces none that is live.
 fn make_room(cx: &mut Context, bucket: &mut Bucket) -> bool {
-    if bucket.briefs().len() == BUCKET_SIZE {
-        let Some(position) = bucket.briefs().iter().position(|brief| !brief.live) else { return false };
+    if bucket.records().len() == BUCKET_SIZE {
+        let Some(position) = bucket.health.iter().position(|health| !health.live) else { return false };
         evict(cx, bucket, position);
     }
     true

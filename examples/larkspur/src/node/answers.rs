@@ -1,19 +1,19 @@
 //! Answering peers' requests. Every copy of a request is answered, at the address that it came from.
 
+use arrayvec::ArrayVec;
 use seedbed_node::discovery::{Digest, Event, RecordTags};
-use smallvec::SmallVec;
 
 use super::{Context, Larkspur};
-use crate::bucket::Listing;
+use crate::bucket::Bucket;
 use crate::id::Id;
+use crate::known::Known;
 use crate::outgoing::Writer;
+use crate::parts::ANSWER_RECORDS_MAX;
 use crate::session::{Peer, Session};
 use crate::wire::message::{Body, Distances, Message, PART_RECORD_BYTES_MAX, Records};
 use crate::wire::packet::Auth;
 use crate::{Defect, outgoing, parts};
 
-/// The most records in one answer.
-const ANSWER_RECORDS_MAX: usize = 16;
 /// How many distances a lookup asks for.
 const DISTANCES_USUAL: usize = 3;
 
@@ -36,8 +36,9 @@ impl Larkspur {
         asked: Distances,
     ) {
         let distances = asked.iter().filter(|&distance| distance <= 256);
-        distances.clone().take(DISTANCES_USUAL).for_each(|distance| self.table.prefetch_at(distance as u16));
-        let mut records = SmallVec::<[Listing; ANSWER_RECORDS_MAX]>::new();
+        let bucket = |distance: u64| self.table.bucket_at(distance as u16);
+        distances.clone().take(DISTANCES_USUAL).filter_map(bucket).for_each(Bucket::prefetch);
+        let mut records = ArrayVec::<&Known, ANSWER_RECORDS_MAX>::new();
         let mut served = [false; 257];
         for distance in distances {
             let room = ANSWER_RECORDS_MAX - records.len();
@@ -45,8 +46,8 @@ impl Larkspur {
                 continue;
             }
             match distance {
-                0 => records.push(Listing { tag: self.record.get().tag(), bytes: &self.record.get().bytes }),
-                _ => records.extend(self.table.live_at(distance as u16).take(room)),
+                0 => records.push(self.record.get()),
+                _ => records.extend(bucket(distance).into_iter().flat_map(Bucket::live).take(room)),
             }
         }
         let parts = parts::split(&records, self.defects);
@@ -58,13 +59,13 @@ impl Larkspur {
             cx,
             peer,
             request_id,
-            records[..parts.iter().map(|part| part.len()).sum()].iter().map(|record| record.tag).collect(),
+            records[..parts.iter().map(|part| part.len()).sum()].iter().map(|record| record.tag()).collect(),
         );
         let mut writer = Writer::new(&peer.id, keys);
         let mut bytes = Vec::with_capacity(PART_RECORD_BYTES_MAX);
         for (number, part) in (1..).zip(&parts) {
             bytes.clear();
-            part.iter().for_each(|record| bytes.extend_from_slice(record.bytes));
+            part.iter().for_each(|record| bytes.extend_from_slice(&record.bytes));
             let body = Body::Nodes { total: total as u64, records: Records(&bytes) };
             let label = outgoing::label(&body).part(number, parts.len() as u8);
             let datagram = writer.seal(cx, Auth::Message { source: self.id }, &Message { request_id, body });

@@ -11,23 +11,24 @@ use super::Larkspur;
 
 impl Larkspur {
     pub(super) fn prefetch_for(&self, from: SocketAddr, stage: Stage) {
-        let awaiting = || self.requests.iter().find(|request| request.peer.addr == from);
         match stage {
             Stage::First => {
                 self.sessions.prefetch_slot(from);
-                self.requests.iter().for_each(|request| prefetch(&request.peer.addr));
+                prefetch(self.requests.as_slice());
+                prefetch(self.lookups.as_slice());
             }
             Stage::Second => {
                 self.sessions.prefetch_session(from);
-                self.table.prefetch_buckets();
-                if let Some(request) = awaiting() {
-                    prefetch(request);
-                    prefetch(self.lookups.as_slice());
-                }
+                self.requests.iter().for_each(|request| prefetch(&request.peer.addr));
             }
             Stage::Third => {
-                let Some(request) = awaiting().filter(|request| request.prefetch_for_reply()) else { return };
-                prefetch(self.requests.as_slice());
+                let Some(request) = self.requests.iter().find(|request| request.peer.addr == from) else {
+                    return;
+                };
+                prefetch(&**request);
+                if !request.prefetch_for_reply() {
+                    return;
+                }
                 self.table.prefetch_bucket_of(&request.peer.id);
                 if let Some(lookup) =
                     self.lookups.iter().find(|lookup| request.origin == Origin::Lookup(lookup.id))

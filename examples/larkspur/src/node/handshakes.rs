@@ -12,10 +12,10 @@ use super::{Context, Larkspur};
 use crate::challenge::Challenge;
 use crate::cipher::{self, Nonce};
 use crate::curve;
+use crate::known::{self, Known};
 use crate::outgoing::Writer;
 use crate::session::{Keys, Peer, Role};
 use crate::wire::packet::{Auth, ChallengeData, Handshake, Header, Packet};
-use crate::wire::record::Record;
 use crate::{Defect, outgoing, shared};
 
 /// Bounds the work that a peer can cause with challenges to one request.
@@ -31,7 +31,7 @@ pub struct Answered {
 /// What a valid handshake establishes.
 struct Accepted {
     keys: Keys,
-    record: Record,
+    record: Known,
     message: Vec<u8>,
 }
 
@@ -146,7 +146,7 @@ impl Larkspur {
         if record.addr == Some(peer.addr) {
             self.table.add_live(cx, &record);
         } else {
-            self.table.hear_of(cx, &record.view());
+            self.table.hear_of(cx, &record);
         }
         if crossed && self.defects.has(Defect::RequestStranded) {
             self.restart_partial(cx, peer);
@@ -169,7 +169,7 @@ impl Larkspur {
         }
         let record = match handshake.record {
             [] => known.clone()?,
-            attached => shared::verify_record(cx, attached).filter(|record| record.id == peer.id)?.keep(),
+            attached => known::verify(cx, attached).filter(|record| record.id == peer.id)?,
         };
         let proof = curve::identity_proof(data, handshake.ephemeral, &self.id);
         if !shared::verify(cx, &record.key, &proof, handshake.signature) {

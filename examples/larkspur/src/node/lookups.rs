@@ -8,9 +8,8 @@ use seedbed_node::secs;
 use super::requests::REQUEST_DEADLINE;
 use super::{Context, Larkspur};
 use crate::id::Id;
+use crate::known::Known;
 use crate::lookup::{LOOKUP_SIZE, Lookup};
-use crate::shared;
-use crate::wire::record::Record;
 
 pub const LOOKUP_DEADLINE: Duration = secs(20);
 /// The first lookup of a boot, with which the node joins the network.
@@ -23,9 +22,9 @@ impl Larkspur {
         cx.emit(&Event::LookupStarted { lookup: id, ticket, target: target.tag() });
         let mut lookup = Lookup::new(id, target, cx.now() + (LOOKUP_DEADLINE - REQUEST_DEADLINE));
         // Silent entries are asked too: after a partition they are the only way back.
-        self.table.closest(&target, LOOKUP_SIZE).for_each(|record| lookup.offer(&record.view()));
+        self.table.closest(&target, LOOKUP_SIZE).for_each(|record| lookup.offer(record));
         if self.table.live().nth(LOOKUP_SIZE - 1).is_none() {
-            self.entry_points(cx).iter().for_each(|record| lookup.offer(&record.view()));
+            self.entry_points(cx).iter().for_each(|record| lookup.offer(record));
         }
         self.lookups.push(lookup);
         self.advance(cx, self.lookups.len() - 1);
@@ -36,8 +35,8 @@ impl Larkspur {
         &mut self,
         cx: &mut Context,
         id: LookupId,
-        asked: &Record,
-        reply: Option<&[Record<&[u8]>]>,
+        asked: &Known,
+        reply: Option<&[&Known]>,
     ) {
         let Some(index) = self.lookups.iter().position(|lookup| lookup.id == id) else { return };
         let lookup = &mut self.lookups[index];
@@ -51,8 +50,7 @@ impl Larkspur {
     }
 
     fn advance(&mut self, cx: &mut Context, index: usize) {
-        while let Some(bytes) = self.lookups[index].next_to_ask(cx.now()) {
-            let record = shared::verify_record(cx, bytes).expect("a lookup takes only valid records").keep();
+        while let Some(record) = self.lookups[index].next_to_ask(cx.now()) {
             let lookup = &self.lookups[index];
             let query = Query::FindNodes(lookup.distances(&record.id));
             let addr = record.addr.expect("a lookup takes only records that give an address");

@@ -30,7 +30,7 @@ use crate::table::Table;
 use crate::wire::message::{Body, Message};
 use crate::wire::packet::{Auth, Packet};
 use crate::wire::record::Record;
-use crate::{Config, Defects, shared};
+use crate::{Config, Defects, known, shared};
 
 pub type Context<'a> = seedbed_node::Context<'a, Event>;
 
@@ -46,7 +46,7 @@ pub struct Larkspur {
     sessions: Sessions,
     challenges: Challenges,
     /// Oldest first. There are seldom more than a few for each lookup, so they are searched, not indexed.
-    requests: Vec<Request>,
+    requests: Vec<Box<Request>>,
     requests_started: u32,
     lookups: Vec<Lookup>,
     lookups_started: u32,
@@ -131,8 +131,8 @@ impl Node for Larkspur {
         }
         match command {
             Command::Request { ticket, to, query } => {
-                if let Some(record) = shared::verify_record(cx, &to.bytes) {
-                    self.start_request(cx, record.keep(), to.addr, query, Origin::Command(ticket));
+                if let Some(record) = known::verify(cx, &to.bytes) {
+                    self.start_request(cx, record, to.addr, query, Origin::Command(ticket));
                 }
             }
             Command::Lookup { ticket, target } => self.start_lookup(cx, Id(target.0), Some(ticket)),
@@ -212,8 +212,8 @@ impl Larkspur {
 
 fn learn(cx: &mut Context, table: &mut Table, records: &[discovery::Record]) {
     for record in records {
-        if let Some(record) = shared::verify_record(cx, &record.bytes) {
-            table.add_live(cx, &record.keep());
+        if let Some(record) = known::verify(cx, &record.bytes) {
+            table.add_live(cx, &record);
         }
     }
 }

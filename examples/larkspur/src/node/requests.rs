@@ -6,19 +6,19 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use seedbed_node::discovery::{Digest, Event, Origin, Query, RecordTags, Reply, RequestId};
-use seedbed_node::{TimerId, VirtualTime, millis, prefetch, prefetch_start, secs};
+use seedbed_node::{TimerId, VirtualTime, millis, prefetch, secs};
 use smallvec::SmallVec;
 
 use super::handshakes::Answered;
 use super::{Context, Larkspur};
 use crate::cipher::Nonce;
+use crate::known::Known;
 use crate::outgoing::Writer;
 use crate::parts::{Assembly, Part};
 use crate::session::Peer;
 use crate::wire::message::{Body, Distances, Message};
 use crate::wire::packet::Auth;
-use crate::wire::record::Record;
-use crate::{Defect, outgoing, shared};
+use crate::{Defect, outgoing};
 
 const ATTEMPTS: u32 = 3;
 const ATTEMPT_TIMEOUT: Duration = millis(500);
@@ -29,7 +29,7 @@ pub struct Request {
     pub id: RequestId,
     pub peer: Peer,
     /// The record that the request was addressed from.
-    pub record: Record,
+    pub record: Known,
     pub origin: Origin,
     pub answered: Vec<Answered>,
     query: Query,
@@ -86,12 +86,9 @@ impl Request {
 
     /// Fetches what the next part of the reply will touch, and says whether that is likely to be the last.
     pub fn prefetch_for_reply(&self) -> bool {
-        let is_last = self.parts.prefetch_for_next();
-        if is_last {
-            prefetch_start(&*self.record.bytes, 1);
-            if let Query::FindNodes(distances) = &self.query {
-                prefetch(distances.as_slice());
-            }
+        let is_last = self.parts.lacks_one();
+        if is_last && let Query::FindNodes(distances) = &self.query {
+            prefetch(distances.as_slice());
         }
         is_last
     }
@@ -119,7 +116,7 @@ impl Larkspur {
     pub(super) fn start_request(
         &mut self,
         cx: &mut Context,
-        record: Record,
+        record: Known,
         addr: SocketAddr,
         query: Query,
         origin: Origin,
@@ -144,7 +141,7 @@ impl Larkspur {
         };
         cx.emit(&started);
         let Event::RequestStarted { query, .. } = started else { unreachable!("it was just built") };
-        self.requests.push(Request {
+        self.requests.push(Box::new(Request {
             id,
             peer: Peer { id: record.id, addr },
             seq: self.seq_to_state(&record.id),
@@ -159,7 +156,7 @@ impl Larkspur {
             nonces: SmallVec::new(),
             stray: None,
             parts: Assembly::default(),
-        });
+        }));
         self.transmit(cx, self.requests.len() - 1);
     }
 
@@ -242,7 +239,7 @@ impl Larkspur {
                 && *query == Query::Ping
                 && self.table.get(&peer.id).is_some_and(|held| held.addr != asked.addr)
             {
-                self.table.overwrite(cx, &asked.view());
+                self.table.overwrite(cx, asked);
             }
             self.complete(cx, index);
         }
@@ -257,7 +254,7 @@ impl Larkspur {
             part.key = newest.read;
         }
         let request = &mut self.requests[index];
-        if matches!(request.query, Query::FindNodes(_)) && request.parts.add(&part, self.defects) {
+        if matches!(request.query, Query::FindNodes(_)) && request.parts.add(cx, &part, self.defects) {
             self.complete(cx, index);
         }
     }
@@ -275,7 +272,7 @@ impl Larkspur {
     /// Gives a request's outcome to the table and to whatever made it.
     fn end(&mut self, cx: &mut Context, request: &Request, is_complete: bool) {
         let records = self.valid_records(cx, request);
-        let tags: RecordTags = records.iter().map(Record::tag).collect();
+        let tags: RecordTags = records.iter().map(|record| record.tag()).collect();
         let was_answered = is_complete || request.parts.has_begun();
         let reply = match (is_complete, was_answered) {
             (true, _) => Reply::Complete(tags),
@@ -309,12 +306,12 @@ impl Larkspur {
         }
     }
 
-    /// The records of a reply that verify and were asked for. Sending others earns a ban.
-    fn valid_records<'a>(&mut self, cx: &mut Context, request: &'a Request) -> Vec<Record<&'a [u8]>> {
+    /// The records of a reply that were asked for. Sending others earns a ban.
+    fn valid_records<'a>(&mut self, cx: &mut Context, request: &'a Request) -> Vec<&'a Known> {
         let Query::FindNodes(asked) = &request.query else { return Vec::new() };
         let mut records = Vec::with_capacity(16);
         let mut is_honest = true;
-        for record in request.parts.records().iter().filter_map(|bytes| shared::verify_record(cx, bytes)) {
+        for record in request.parts.records() {
             let distance = request.peer.id.log_distance(&record.id);
             is_honest &= distance != 0 || !self.defects.has(Defect::RecordRefreshBansPeer);
             if asked.contains(&distance) {

@@ -6,10 +6,9 @@ use seedbed_node::discovery::{Origin, Query};
 
 use super::{Context, Larkspur};
 use crate::id::Id;
+use crate::known::{self, Known};
 use crate::session::Peer;
-use crate::shared;
 use crate::wire::message::Records;
-use crate::wire::record::Record;
 
 // Requests use their 32-bit ids as timer tokens.
 pub const PING_TIMER: u64 = 1 << 32;
@@ -58,7 +57,7 @@ impl Larkspur {
     /// Keeps some live peers on the disk, so that the next boot can join without a bootnode.
     pub(super) fn save_peers(&mut self, cx: &mut Context) {
         let peers: Vec<&[u8]> =
-            self.table.live().take(PEERS_SAVED_MAX).map(|listing| listing.bytes).collect();
+            self.table.live().take(PEERS_SAVED_MAX).map(|record| &*record.bytes).collect();
         if !peers.is_empty() {
             cx.write(PEERS_FILE, &peers.concat());
             cx.sync(PEERS_SYNC);
@@ -66,12 +65,11 @@ impl Larkspur {
     }
 
     /// The bootnodes and the saved peers.
-    pub(super) fn entry_points(&self, cx: &mut Context) -> Vec<Record> {
+    pub(super) fn entry_points(&self, cx: &mut Context) -> Vec<Known> {
         let saved = cx.read(PEERS_FILE).unwrap_or_default().to_vec();
         let bootnodes = self.config.bootnodes.iter().map(|record| &record.bytes[..]);
-        let records =
-            bootnodes.chain(Records(&saved).iter()).filter_map(|bytes| shared::verify_record(cx, bytes));
-        records.filter(|record| record.id != self.id).map(|record| record.keep()).collect()
+        let records = bootnodes.chain(Records(&saved).iter()).filter_map(|bytes| known::verify(cx, bytes));
+        records.filter(|record| record.id != self.id).collect()
     }
 }
 

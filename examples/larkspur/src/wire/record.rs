@@ -93,6 +93,12 @@ impl<Bytes> Record<Bytes> {
     }
 }
 
+/// Eight bytes of the signature in what may be a record. They tell honest records apart without reading them.
+#[inline]
+pub(crate) fn fingerprint(bytes: &[u8]) -> u64 {
+    bytes.first_chunk::<16>().map_or(0, |start| u64::from_le_bytes(start.as_chunks().0[1]))
+}
+
 #[derive(Default)]
 struct Fields<'a> {
     seq: u64,

@@ -118,7 +118,7 @@ mod tests {
                 if let Some(position) = list.iter().position(|&held| held == number) {
                     assert_eq!(bucket.remove(position).id, id(list.remove(position)));
                 } else if list.len() < BUCKET_SIZE {
-                    let record = Record { id: id(number), seq: 1, addr: None, key: [0; 33], bytes: [].into() };
+                    let record = Record { id: id(number), seq: 1, addr: None, key: [0; 33], bytes: ArrayVec::new() };
                     let position = bucket.push(record.into());
                     bucket.health[position].failures = number;
                     list.push(number);

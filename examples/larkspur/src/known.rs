@@ -26,9 +26,7 @@ thread_local! {
 /// The record in `bytes`, if it is valid.
 #[inline]
 pub fn verify(cx: &mut Context, bytes: &[u8]) -> Option<Known> {
-    let pooled =
-        POOL.with_borrow(|pool| pool.find(record::fingerprint(bytes), |held| *held.bytes == *bytes).cloned());
-    pooled.or_else(|| verify_unpooled(cx, bytes))
+    pooled(bytes).or_else(|| verify_unpooled(cx, bytes))
 }
 
 #[cold]
@@ -36,13 +34,40 @@ fn verify_unpooled(cx: &mut Context, bytes: &[u8]) -> Option<Known> {
     let is_shared = shared::has_checked(cx, bytes);
     let known = Rc::new(shared::verify_record(cx, bytes)?.keep());
     if is_shared {
-        POOL.with_borrow_mut(|pool| {
-            if pool.len() == POOL_MAX {
-                pool.clear();
-            }
-            let hash = |held: &Known| record::fingerprint(&held.bytes);
-            pool.insert_unique(hash(&known), known.clone(), hash);
-        });
+        add_to_pool(known.clone());
     }
     Some(known)
+}
+
+#[inline]
+fn pooled(bytes: &[u8]) -> Option<Known> {
+    POOL.with_borrow(|pool| pool.find(record::fingerprint(bytes), |held| *held.bytes == *bytes).cloned())
+}
+
+fn add_to_pool(known: Known) {
+    POOL.with_borrow_mut(|pool| {
+        if pool.len() == POOL_MAX {
+            pool.clear();
+        }
+        let hash = |held: &Known| record::fingerprint(&held.bytes);
+        pool.insert_unique(hash(&known), known, hash);
+    });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::curve::KeyPair;
+
+    #[test]
+    fn only_a_records_exact_bytes_find_it() {
+        let record = Record::sign(&KeyPair::new([1; 32]), 1, ([127, 0, 0, 1], 1).into(), b"data").unwrap();
+        add_to_pool(record.clone().into());
+        assert_eq!(pooled(&record.bytes).as_deref(), Some(&record));
+        for position in 0..record.bytes.len() {
+            let mut damaged = record.bytes.clone();
+            damaged[position] ^= 1;
+            assert_eq!((pooled(&damaged), pooled(&record.bytes[..position])), (None, None));
+        }
+    }
 }

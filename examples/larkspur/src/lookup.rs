@@ -3,6 +3,9 @@
 //! A lookup asks the closest nodes that it has heard of, three at a time, until the 16 closest that have not
 //! failed have all answered.
 
+use std::cmp::Ordering;
+use std::net::SocketAddr;
+
 use seedbed_node::discovery::{LookupId, RecordTag};
 use seedbed_node::{VirtualTime, prefetch};
 
@@ -23,12 +26,12 @@ pub struct Lookup {
     last_call: VirtualTime,
     /// Closest first.
     candidates: Vec<Candidate>,
+    /// The first bits of each one's distance from the target. A search reads only these, but for ties.
+    distances: Vec<u32>,
     in_flight: usize,
 }
 
 struct Candidate {
-    /// The top half of its distance from the target, which no two ids can be made to share.
-    distance: u128,
     record: Known,
     progress: Progress,
 }
@@ -43,7 +46,9 @@ enum Progress {
 
 impl Lookup {
     pub fn new(id: LookupId, target: Id, last_call: VirtualTime) -> Self {
-        Lookup { id, target, last_call, candidates: Vec::with_capacity(CANDIDATES_USUAL), in_flight: 0 }
+        let (candidates, distances) =
+            (Vec::with_capacity(CANDIDATES_USUAL), Vec::with_capacity(CANDIDATES_USUAL));
+        Lookup { id, target, last_call, candidates, distances, in_flight: 0 }
     }
 
     /// Adds a node, or updates it. A node that failed gets another chance with a newer record.
@@ -52,13 +57,11 @@ impl Lookup {
         if record.addr.is_none() {
             return;
         }
-        let distance = self.distance(&record.id);
-        match self.position(distance) {
+        match self.position(record) {
             Err(position) => {
-                self.candidates.insert(
-                    position,
-                    Candidate { distance, record: record.clone(), progress: Progress::Unasked },
-                );
+                self.distances.insert(position, self.distance_start(&record.id));
+                self.candidates
+                    .insert(position, Candidate { record: record.clone(), progress: Progress::Unasked });
             }
             Ok(position) if record.seq > self.candidates[position].record.seq => {
                 let candidate = &mut self.candidates[position];
@@ -76,11 +79,16 @@ impl Lookup {
         if self.in_flight == PARALLELISM || now > self.last_call {
             return None;
         }
-        let standing = self.candidates.iter_mut().filter(|candidate| candidate.progress != Progress::Failed);
-        let next = standing.take(LOOKUP_SIZE).find(|candidate| candidate.progress == Progress::Unasked)?;
+        let position = self.next_position()?;
+        let next = &mut self.candidates[position];
         next.progress = Progress::Asked;
         self.in_flight += 1;
         Some(next.record.clone())
+    }
+
+    /// Where the next request would go, as things stand.
+    pub fn next_address(&self) -> Option<SocketAddr> {
+        self.candidates[self.next_position()?].record.addr
     }
 
     /// The distances to ask `peer` for: the target's, then its neighbours.
@@ -92,7 +100,7 @@ impl Lookup {
 
     /// Notes how the request to the address in `asked` ended.
     pub fn settle(&mut self, asked: &Known, answered: bool) {
-        let Ok(position) = self.position(self.distance(&asked.id)) else { return };
+        let Ok(position) = self.position(asked) else { return };
         let candidate = &mut self.candidates[position];
         if candidate.progress == Progress::Asked {
             self.in_flight -= 1;
@@ -105,6 +113,7 @@ impl Lookup {
     }
 
     pub fn prefetch(&self) {
+        prefetch(self.distances.as_slice());
         prefetch(self.candidates.as_slice());
     }
 
@@ -119,12 +128,58 @@ impl Lookup {
         answered.take(LOOKUP_SIZE).map(|candidate| candidate.record.tag())
     }
 
+    fn next_position(&self) -> Option<usize> {
+        let standing = self
+            .candidates
+            .iter()
+            .enumerate()
+            .filter(|(_, candidate)| candidate.progress != Progress::Failed);
+        Some(standing.take(LOOKUP_SIZE).find(|(_, candidate)| candidate.progress == Progress::Unasked)?.0)
+    }
+
+    /// The top half of a distance from the target, which no two ids can be made to share.
     fn distance(&self, id: &Id) -> u128 {
         id.top_half() ^ self.target.top_half()
     }
 
+    fn distance_start(&self, id: &Id) -> u32 {
+        (self.distance(id) >> 96) as u32
+    }
+
+    /// Where the record's owner stands among the candidates, or would.
     #[inline]
-    fn position(&self, distance: u128) -> Result<usize, usize> {
-        self.candidates.binary_search_by_key(&distance, |candidate| candidate.distance)
+    fn position(&self, record: &Known) -> Result<usize, usize> {
+        let start = self.distance_start(&record.id);
+        let mut position = self.distances.partition_point(|&other| other < start);
+        while self.distances.get(position) == Some(&start) {
+            match self.distance(&self.candidates[position].record.id).cmp(&self.distance(&record.id)) {
+                Ordering::Less => position += 1,
+                Ordering::Equal => return Ok(position),
+                Ordering::Greater => break,
+            }
+        }
+        Err(position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::record::Record;
+
+    #[test]
+    fn nodes_whose_distances_start_alike_are_asked_once_each_and_closest_first() {
+        let mut lookup = Lookup::new(LookupId(1), Id([0; 32]), VirtualTime::NEVER);
+        for (first, ninth) in [(1, 2), (2, 0), (1, 1), (1, 3), (1, 2), (0, 9), (1, 3)] {
+            let id = Id(std::array::from_fn(|index| if index < 8 { first } else { ninth }));
+            let addr = Some(([127, 0, 0, 1], 1).into());
+            lookup.offer(&Record { id, seq: 1, addr, key: [0; 33], bytes: Default::default() }.into());
+        }
+        let asked = std::iter::from_fn(|| {
+            let next = lookup.next_to_ask(VirtualTime::ZERO)?;
+            lookup.settle(&next, true);
+            Some((next.id.0[0], next.id.0[8]))
+        });
+        assert_eq!(asked.collect::<Vec<_>>(), [(0, 9), (1, 1), (1, 2), (1, 3), (2, 0)]);
     }
 }

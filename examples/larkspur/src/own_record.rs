@@ -16,7 +16,7 @@ pub struct OwnRecord {
     /// The record that peers are given. There is none until the first of this boot is durable.
     published: Option<Known>,
     /// The last record written to the disk.
-    newest: Record,
+    newest: Known,
 }
 
 impl OwnRecord {
@@ -30,7 +30,7 @@ impl OwnRecord {
         let (seq, payload) = match stored.map(|record| record.keep()) {
             Some(stored) if defects.has(Defect::SeqResetOnRestart) => (1, stored.payload().to_vec()),
             Some(stored) if stored.addr == Some(cx.address()) => {
-                let mut own = OwnRecord { published: None, newest: stored };
+                let mut own = OwnRecord { published: None, newest: stored.into() };
                 own.publish(cx);
                 return own;
             }
@@ -42,7 +42,7 @@ impl OwnRecord {
         let newest =
             Record::sign(key, seq, cx.address(), &payload).expect("the payload must fit in a record");
         save(cx, &newest);
-        OwnRecord { published: None, newest }
+        OwnRecord { published: None, newest: newest.into() }
     }
 
     /// Whether there is a record to give to peers.
@@ -59,7 +59,7 @@ impl OwnRecord {
     pub fn update(&mut self, cx: &mut Context, key: &KeyPair, payload: &[u8]) {
         if let Ok(record) = Record::sign(key, self.newest.seq + 1, cx.address(), payload) {
             save(cx, &record);
-            self.newest = record;
+            self.newest = record.into();
         }
     }
 
@@ -73,7 +73,7 @@ impl OwnRecord {
 
     fn publish(&mut self, cx: &mut Context) {
         cx.emit(&Event::Published(self.newest.published()));
-        self.published = Some(self.newest.clone().into());
+        self.published = Some(self.newest.clone());
     }
 }
 

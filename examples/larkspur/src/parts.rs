@@ -2,6 +2,8 @@
 //!
 //! Parts carry a total and no index, so a repeated part can be told only by its records.
 
+use std::cell::Cell;
+
 use seedbed_node::discovery::Digest;
 use smallvec::SmallVec;
 
@@ -17,6 +19,7 @@ use crate::{Defect, Defects};
 pub const ANSWER_RECORDS_MAX: usize = 16;
 /// Four to a part makes a full answer four parts, whatever the size of ordinary records.
 const PART_RECORDS_MAX: usize = 4;
+const PARTS_USUAL: u64 = (ANSWER_RECORDS_MAX / PART_RECORDS_MAX) as u64;
 /// go-ethereum reads no more parts than this.
 const PARTS_SENT_MAX: usize = 5;
 /// Sixteen records, one to a part.
@@ -59,6 +62,8 @@ pub struct Part<'a> {
 #[derive(Default)]
 pub struct Assembly {
     total: u64,
+    /// Only a hint for prefetching.
+    foreseen: Cell<u64>,
     key: Key,
     seen: SmallVec<[u64; PART_RECORDS_MAX]>,
     records: SmallVec<[Known; ANSWER_RECORDS_MAX]>,
@@ -70,7 +75,9 @@ impl Assembly {
         // New keys may mean that the responder restarted, and then it answers from another table.
         let rekeyed = part.key != self.key && !defects.has(Defect::PartsMixedAcrossRestart);
         if rekeyed || part.total != self.total {
-            *self = Assembly { total: part.total, key: part.key, ..Assembly::default() };
+            (self.total, self.key) = (part.total, part.key);
+            self.seen.clear();
+            self.records.clear();
         }
         // A retried request is answered again under new nonces. Only empty parts have nothing else to go by.
         let digest = match part.records.0 {
@@ -90,9 +97,11 @@ impl Assembly {
         self.seen.len() as u64 == self.parts_expected(defects)
     }
 
-    /// Whether one more part will make the answer whole.
-    pub fn lacks_one(&self) -> bool {
-        self.seen.len() as u64 + 1 == self.total
+    /// Counts a part that is about to arrive, and guesses whether it is the last. Parts often arrive back to back,
+    /// so those handled so far are no guide.
+    pub fn foresee(&self) -> bool {
+        self.foreseen.set(self.foreseen.get() + 1);
+        self.foreseen.get() == if self.total == 0 { PARTS_USUAL } else { self.total }
     }
 
     /// Whether any part has arrived.

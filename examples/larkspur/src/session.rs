@@ -3,7 +3,7 @@
 //! Two are kept because handshakes can cross, and each side then finishes with the other's. Requests go under
 //! the newer keys; a peer that lacks them sends a challenge, which repairs the session.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use seedbed_node::discovery::RequestId;
 
@@ -17,6 +17,16 @@ use crate::{Defect, Defects};
 pub struct Peer {
     pub id: Id,
     pub addr: SocketAddr,
+}
+
+/// An address as one word, for quick searches. IPv6 addresses can share one.
+#[inline]
+pub fn address_bits(addr: SocketAddr) -> u64 {
+    let ip = match addr.ip() {
+        IpAddr::V4(ip) => ip.to_bits().into(),
+        IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64 ^ ip.to_bits() as u64,
+    };
+    ip.rotate_left(16) ^ u64::from(addr.port())
 }
 
 /// Which end of a handshake this node was.

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use foldhash::fast::RandomState;
 use seedbed_node::{VirtualTime, prefetch};
 
-use crate::session::{Peer, Session};
+use crate::session::{Peer, Session, address_bits};
 
 /// Beyond this many sessions, the one that has been idle longest is forgotten.
 const SESSIONS_MAX: usize = 4096;
@@ -81,7 +81,7 @@ impl Sessions {
     }
 
     fn hash(&self, addr: SocketAddr) -> u16 {
-        self.hasher.hash_one(addr) as u16
+        self.hasher.hash_one(address_bits(addr)) as u16
     }
 
     fn begin(&mut self, peer: Peer, now: VirtualTime) -> usize {

@@ -17,7 +17,9 @@ const SCENARIO: Scenario = Scenario {
 fn play(seed: u64, sharing: bool) -> Ending {
     let parameters = [("sharing".into(), sharing.to_string())].into();
     let run = Run { scenario: SCENARIO.name.into(), parameters, strategy: Strategy::Guided, seed };
-    execute(&SCENARIO, &Attempt::new(run, Choices::Strategy), Box::new(Unsealed(|_| {})))
+    // A thread of its own, because records stay pooled for a thread's life.
+    let attempt = Attempt::new(run, Choices::Strategy);
+    std::thread::spawn(move || execute(&SCENARIO, &attempt, Box::new(Unsealed(|_| {})))).join().unwrap()
 }
 
 #[test]

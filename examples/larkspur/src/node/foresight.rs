@@ -4,38 +4,29 @@
 
 use std::net::SocketAddr;
 
-use seedbed_node::discovery::Origin;
 use seedbed_node::{Stage, prefetch};
 
 use super::Larkspur;
 
 impl Larkspur {
     pub(super) fn prefetch_for(&self, from: SocketAddr, stage: Stage) {
+        let awaiting = || self.requests.near(from).next().map(|(_, request)| request);
         match stage {
             Stage::First => {
                 self.sessions.prefetch_slot(from);
-                prefetch(self.requests.as_slice());
-                prefetch(self.lookups.as_slice());
+                if let Some(request) = awaiting() {
+                    prefetch(request);
+                    prefetch(self.lookups.as_slice());
+                }
             }
             Stage::Second => {
                 self.sessions.prefetch_session(from);
-                self.requests.iter().for_each(|request| prefetch(&request.peer.addr));
-            }
-            Stage::Third => {
-                let Some(request) = self.requests.iter().find(|request| request.peer.addr == from) else {
-                    return;
-                };
-                prefetch(&**request);
-                if !request.prefetch_for_reply() {
-                    return;
-                }
-                self.table.prefetch_bucket_of(&request.peer.id);
-                if let Some(lookup) =
-                    self.lookups.iter().find(|lookup| request.origin == Origin::Lookup(lookup.id))
-                {
-                    lookup.prefetch();
+                if let Some(request) = awaiting().filter(|request| request.foresee_part()) {
+                    self.table.prefetch_bucket_of(&request.peer.id);
+                    self.lookup_of(request).into_iter().for_each(|index| self.lookups[index].prefetch());
                 }
             }
+            Stage::Third => {}
         }
     }
 }

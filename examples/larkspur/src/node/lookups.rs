@@ -5,7 +5,7 @@ use std::time::Duration;
 use seedbed_node::discovery::{Event, LookupId, Origin, Query, Ticket};
 use seedbed_node::secs;
 
-use super::requests::REQUEST_DEADLINE;
+use super::requests::{REQUEST_DEADLINE, Request};
 use super::{Context, Larkspur};
 use crate::id::Id;
 use crate::known::Known;
@@ -30,26 +30,21 @@ impl Larkspur {
         self.advance(cx, self.lookups.len() - 1);
     }
 
-    /// Takes in the records that `asked` answered with, or its failure to answer.
-    pub(super) fn on_lookup_reply(
-        &mut self,
-        cx: &mut Context,
-        id: LookupId,
-        asked: &Known,
-        reply: Option<&[&Known]>,
-    ) {
-        let Some(index) = self.lookups.iter().position(|lookup| lookup.id == id) else { return };
-        let lookup = &mut self.lookups[index];
-        lookup.settle(asked, reply.is_some());
-        reply
-            .into_iter()
-            .flatten()
-            .filter(|record| record.id != self.id)
-            .for_each(|record| lookup.offer(record));
-        self.advance(cx, index);
+    /// The position of the lookup that made `request`, if one did and still runs.
+    pub(super) fn lookup_of(&self, request: &Request) -> Option<usize> {
+        self.lookups.iter().position(|lookup| request.origin == Origin::Lookup(lookup.id))
     }
 
-    fn advance(&mut self, cx: &mut Context, index: usize) {
+    /// Gives a lookup the records that `asked` answered with, or its failure to answer.
+    pub(super) fn inform_lookup(&mut self, index: usize, asked: &Known, reply: Option<&[&Known]>) {
+        let lookup = &mut self.lookups[index];
+        lookup.settle(asked, reply.is_some());
+        for record in reply.unwrap_or_default().iter().filter(|record| record.id != self.id) {
+            lookup.offer(record);
+        }
+    }
+
+    pub(super) fn advance(&mut self, cx: &mut Context, index: usize) {
         while let Some(record) = self.lookups[index].next_to_ask(cx.now()) {
             let lookup = &self.lookups[index];
             let query = Query::FindNodes(lookup.distances(&record.id));

@@ -6,6 +6,7 @@ mod answers;
 mod foresight;
 mod handshakes;
 mod lookups;
+mod open;
 mod requests;
 mod upkeep;
 
@@ -15,7 +16,8 @@ use seedbed_node::discovery::{self, Command, DiscoveryConfig, Event, Identity, O
 use seedbed_node::{Node, Stage, VirtualTime};
 
 use self::lookups::LOOKUP_DEADLINE;
-use self::requests::{REQUEST_DEADLINE, Request};
+use self::open::OpenRequests;
+use self::requests::REQUEST_DEADLINE;
 use self::upkeep::{PING_TIMER, REFRESH_TIMER};
 use crate::challenge::{CHALLENGE_LIFETIME, Challenges};
 use crate::cipher::{Key, Masking, Nonce};
@@ -35,18 +37,18 @@ use crate::{Config, Defects, known, shared};
 pub type Context<'a> = seedbed_node::Context<'a, Event>;
 
 /// A discv5 5.1 node.
+// What few datagrams need is boxed, so that the rest is quick to fetch.
 pub struct Larkspur {
-    config: Config,
+    config: Box<Config>,
     defects: Defects,
-    key: KeyPair,
+    key: Box<KeyPair>,
     id: Id,
     masking: Masking,
     record: OwnRecord,
     table: Table,
     sessions: Sessions,
     challenges: Challenges,
-    /// Oldest first. There are seldom more than a few for each lookup, so they are searched, not indexed.
-    requests: Vec<Box<Request>>,
+    requests: OpenRequests,
     requests_started: u32,
     lookups: Vec<Lookup>,
     lookups_started: u32,
@@ -67,16 +69,16 @@ impl Node for Larkspur {
         let key = shared::node_key(cx, config.identity.secret);
         let id = key.id();
         let mut node = Larkspur {
-            config: config.clone(),
+            config: config.clone().into(),
             defects: config.defects,
             id,
             masking: Masking::new(&id),
             record: OwnRecord::load(cx, &key, &config.identity, config.defects),
-            key,
+            key: key.into(),
             table: Table::new(id, config.defects),
             sessions: Sessions::default(),
             challenges: Challenges::new(config.defects),
-            requests: Vec::new(),
+            requests: OpenRequests::default(),
             requests_started: 0,
             lookups: Vec::new(),
             lookups_started: 0,

@@ -33,7 +33,7 @@ pub struct Request {
     pub origin: Origin,
     pub answered: Vec<Answered>,
     query: Query,
-    wire_id: [u8; 8],
+    pub wire_id: [u8; 8],
     /// The sequence number that a PING states.
     seq: u64,
     started_at: VirtualTime,
@@ -84,9 +84,9 @@ impl Request {
         Message { request_id: &self.wire_id, body }
     }
 
-    /// Fetches what the next part of the reply will touch, and says whether that is likely to be the last.
-    pub fn prefetch_for_reply(&self) -> bool {
-        let is_last = self.parts.lacks_one();
+    /// Notes that a part is about to arrive, and says whether that is likely to be the last.
+    pub fn foresee_part(&self) -> bool {
+        let is_last = self.parts.foresee();
         if is_last && let Query::FindNodes(distances) = &self.query {
             prefetch(distances.as_slice());
         }
@@ -232,7 +232,7 @@ impl Larkspur {
     /// Handles a reply that comes in one piece, to a request that asked `query`.
     pub(super) fn on_whole_reply(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], query: &Query) {
         if let Some(index) =
-            self.position(peer, wire_id).filter(|&index| self.requests[index].query == *query)
+            self.requests.position(peer, wire_id).filter(|&index| self.requests[index].query == *query)
         {
             let asked = &self.requests[index].record;
             if self.defects.has(Defect::PongRestoresAddress)
@@ -246,7 +246,7 @@ impl Larkspur {
     }
 
     pub(super) fn on_part(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], mut part: Part) {
-        let Some(index) = self.position(peer, wire_id) else { return };
+        let Some(index) = self.requests.position(peer, wire_id) else { return };
         if self.defects.has(Defect::PartsDatedOnArrival)
             && let Some(newest) =
                 self.sessions.get(&peer, cx.now()).and_then(|session| session.current.as_ref())
@@ -259,10 +259,6 @@ impl Larkspur {
         }
     }
 
-    fn position(&self, peer: Peer, wire_id: &[u8]) -> Option<usize> {
-        self.requests.iter().position(|request| request.wire_id == wire_id && request.peer == peer)
-    }
-
     fn complete(&mut self, cx: &mut Context, index: usize) {
         let request = self.requests.remove(index);
         cx.cancel_timer(request.timer);
@@ -271,9 +267,17 @@ impl Larkspur {
 
     /// Gives a request's outcome to the table and to whatever made it.
     fn end(&mut self, cx: &mut Context, request: &Request, is_complete: bool) {
+        let lookup = self.lookup_of(request);
+        let next = |node: &Self| node.lookups[lookup?].next_address();
+        next(self).into_iter().for_each(|addr| self.sessions.prefetch_slot(addr));
         let records = self.valid_records(cx, request);
-        let tags: RecordTags = records.iter().map(|record| record.tag()).collect();
         let was_answered = is_complete || request.parts.has_begun();
+        // The lookup hears first, so that its next request's session is on its way while the rest is done.
+        if let Some(lookup) = lookup {
+            self.inform_lookup(lookup, &request.record, was_answered.then_some(&records));
+        }
+        next(self).into_iter().for_each(|addr| self.sessions.prefetch_session(addr));
+        let tags: RecordTags = records.iter().map(|record| record.tag()).collect();
         let reply = match (is_complete, was_answered) {
             (true, _) => Reply::Complete(tags),
             (false, true) => Reply::Partial(tags),
@@ -293,8 +297,8 @@ impl Larkspur {
         if is_complete || !self.defects.has(Defect::HandshakeStateStuck) {
             self.stop_opening(cx, request);
         }
-        if let Origin::Lookup(lookup) = request.origin {
-            self.on_lookup_reply(cx, lookup, &request.record, was_answered.then_some(&records));
+        if let Some(lookup) = lookup {
+            self.advance(cx, lookup);
         }
     }
 

@@ -3,9 +3,9 @@
 //! A [`Record`] exists only if its signature was checked or just made.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::rc::Rc;
 
 use alloy_rlp::Encodable;
+use arrayvec::ArrayVec;
 use sha3::{Digest, Keccak256};
 
 use super::rlp::Items;
@@ -19,19 +19,20 @@ pub const RECORD_MAX: usize = 300;
 /// The field for application data. It sorts last, and is short to leave room for the data.
 const PAYLOAD_KEY: &[u8] = b"x";
 
-/// A valid record. One that arrives borrows its bytes from the message; one that is kept shares them.
+/// A valid record. One that arrives borrows its bytes from the message; one that is kept holds them.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Record<Bytes = Rc<[u8]>> {
+#[repr(C)] // What is read of every relayed record comes first, and together.
+pub struct Record<Bytes = ArrayVec<u8, RECORD_MAX>> {
     /// Whose record it is.
     pub id: Id,
     /// Rises with every change.
     pub seq: u64,
     /// Where the node listens, if it says. IPv4 is preferred.
     pub addr: Option<SocketAddr>,
-    /// The node's public key.
-    pub key: PublicKey,
     /// The record as it travels.
     pub bytes: Bytes,
+    /// The node's public key.
+    pub key: PublicKey,
 }
 
 impl Record {
@@ -48,8 +49,8 @@ impl Record {
         }
         let signature = alloy_rlp::encode(key.sign(&digest(&content)));
         let bytes = alloy_rlp::encode(Items(&[signature, content].concat()));
-        require(bytes.len() <= RECORD_MAX, "a record over 300 bytes")?;
-        Ok(Record { id: key.id(), seq, addr: Some(addr), key: key.public(), bytes: bytes.into() })
+        let bytes = bytes[..].try_into().map_err(|_| Malformed("a record over 300 bytes"))?;
+        Ok(Record { id: key.id(), seq, addr: Some(addr), key: key.public(), bytes })
     }
 
     /// The signed part: the sequence number and the fields.
@@ -83,7 +84,7 @@ impl<'a> Record<&'a [u8]> {
 
     /// A copy that outlives the message.
     pub fn keep(&self) -> Record {
-        self.with_bytes(self.bytes.into())
+        self.with_bytes(self.bytes.try_into().expect("a valid record fits"))
     }
 }
 

@@ -34,7 +34,12 @@ impl<'a> Items<'a> {
     }
 
     /// The next item of any type, still encoded.
+    #[inline]
     pub fn raw(&mut self) -> Result<&'a [u8], Malformed> {
+        // A list of 56 to 255 bytes, as nearly every record is.
+        if let &[0xf8, length @ 56..=255, ..] = self.0 {
+            return self.0.split_off(..2 + usize::from(length)).ok_or(alloy_rlp::Error::InputTooShort.into());
+        }
         let whole = self.0;
         let header = Header::decode(&mut self.0)?;
         let (item, rest) = whole.split_at(whole.len() - self.0.len() + header.payload_length);

@@ -11,13 +11,11 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 /// [`prefetch`] for no more than the first `bytes_max` of `value`.
 #[inline]
 pub fn prefetch_start<T: ?Sized>(value: &T, bytes_max: usize) {
-    let start = std::ptr::from_ref(value).cast::<u8>();
-    let (mut line, end) =
-        (start.wrapping_sub(start.addr() % CACHE_LINE), start.addr() + size_of_val(value).min(bytes_max));
-    while line.addr() < end {
-        branches::prefetch_read_data::<u8, 0>(line);
-        line = line.wrapping_add(CACHE_LINE);
-    }
+    let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(bytes_max));
+    let fetch = |offset| branches::prefetch_read_data::<u8, 0>(start.wrapping_add(offset));
+    // The steps depend on the length alone, not on the address, so the processor can predict their number.
+    (0..length.div_ceil(CACHE_LINE)).for_each(|line| fetch(line * CACHE_LINE));
+    fetch(length.saturating_sub(1));
 }
 
 /// How far [`Node::prefetch`](crate::Node::prefetch) can read without waiting for memory.

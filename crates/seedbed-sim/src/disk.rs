@@ -4,10 +4,11 @@ use seedbed_format::EventId;
 use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
+#[repr(C)] // The first field is read after every input.
 pub(crate) struct Disk {
-    durable: BTreeMap<String, Vec<u8>>,
     /// Writes that are not durable yet, oldest first.
     unsynced: VecDeque<(String, Vec<u8>)>,
+    durable: BTreeMap<String, Vec<u8>>,
     /// How many writes of this boot have become durable.
     settled: usize,
     syncs: Vec<Sync>,

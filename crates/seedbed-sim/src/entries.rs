@@ -61,7 +61,7 @@ impl Entries {
             | Deed::Duplicate(slot)
             | Deed::Delay(slot, _)
             | Deed::Hold(slot) => {
-                let datagram = &world.network.flight(slot).datagram;
+                let datagram = &world.flights[slot].datagram;
                 wanted(datagram.from) || datagram.to.is_some_and(wanted)
             }
             _ => fact.node == NOBODY || wanted(fact.node),
@@ -69,11 +69,11 @@ impl Entries {
     }
 
     fn describe(&self, deed: Deed, message: &dyn Debug, world: &World) -> What {
-        let datagram = |slot| world.network.flight(slot).datagram;
+        let datagram = |slot| world.flights[slot].datagram;
         let text = |span| world.outbox.text(span).to_owned();
         match deed {
             Deed::Send(slot) if self.filter.payloads => {
-                What::Send(datagram(slot), world.network.flight(slot).payload.clone())
+                What::Send(datagram(slot), world.flights[slot].payload.clone())
             }
             Deed::Send(slot) => What::Send(datagram(slot), Vec::new()),
             Deed::Deliver(slot) => What::Deliver(datagram(slot)),

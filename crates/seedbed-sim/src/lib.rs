@@ -17,6 +17,7 @@ mod disk;
 mod entries;
 mod fact;
 mod faults;
+mod flights;
 mod group;
 mod host;
 mod log_hash;
@@ -33,6 +34,7 @@ mod survey;
 mod timers;
 mod view;
 mod world;
+mod xxh3;
 
 pub use condition::{Condition, Each, Events, Holds, Packets, PerNode, Sighting, State, Traffic, published};
 pub use dice::Dice;

@@ -4,7 +4,6 @@
 //! Bytes of any length (payloads, events) enter an entry as their XXH3-64.
 
 use seedbed_format::{Checkpoint, Digest};
-use twox_hash::XxHash3_64;
 
 const ENTRY: usize = 32;
 const BLOCK_ENTRIES: usize = 1024;
@@ -12,7 +11,7 @@ const CHECKPOINTS_MAX: usize = 16;
 
 #[inline]
 pub(crate) fn fold(seed: u64, bytes: &[u8]) -> u64 {
-    crate::dice::mix(XxHash3_64::oneshot(bytes), seed)
+    crate::dice::mix(crate::xxh3::xxh3(bytes), seed)
 }
 
 pub(crate) struct LogHash {

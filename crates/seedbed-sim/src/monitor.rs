@@ -78,8 +78,8 @@ impl<'a, E> Seen<'a, E> {
     /// The fact as monitors see it; `None` for the entries that checks themselves make.
     #[inline(always)]
     pub(crate) fn of(fact: &Fact, event: Option<&'a E>, world: &'a World) -> Option<Self> {
-        let datagram = |slot| &world.network.flight(slot).datagram;
-        let payload = |slot| world.network.flight(slot).payload.as_slice();
+        let datagram = |slot| &world.flights[slot].datagram;
+        let payload = |slot| world.flights[slot].payload.as_slice();
         let cut = |index: usize, healed| {
             let cut = &world.network.cuts[index];
             Happening::Partition { from: &cut.from, to: &cut.to, one_way: cut.one_way, healed }

@@ -3,10 +3,12 @@
 //! That keeps the simulator's work off the node's stack and heap, so a node sees the same
 //! addresses whether a strategy, a recorded schedule or a log reader is at work.
 
+use crate::address;
 use crate::dice::mix;
+use crate::flights::{Flight, Flights};
 use crate::memo::Memo;
 use crate::timers::Timers;
-use seedbed_format::{EventId, Label, VirtualTime};
+use seedbed_format::{EventId, Label, NodeId, VirtualTime};
 use seedbed_node::{Clock, Disk, Entropy, Observer, TimerId, Transport};
 use std::net::SocketAddr;
 
@@ -19,14 +21,30 @@ pub(crate) struct Span {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Output {
-    Send { source: SocketAddr, destination: SocketAddr, label: Label, payload: Span },
-    SetTimer { reserved: TimerId, deadline: VirtualTime, token: u64, peer: Option<SocketAddr> },
+    /// The flight in this slot, and its payload if the slot had no buffer for it.
+    Send(u32, Option<Span>),
+    SetTimer {
+        reserved: TimerId,
+        deadline: VirtualTime,
+        token: u64,
+        peer: Option<NodeId>,
+    },
     CancelTimer(TimerId),
-    Write { name: Span, value: Span },
+    Write {
+        name: Span,
+        value: Span,
+    },
     Sync(u64),
     Emit(Span),
-    Publish { name: Span, value: Span },
-    Supply { function: Span, inputs: Span, result: Span },
+    Publish {
+        name: Span,
+        value: Span,
+    },
+    Supply {
+        function: Span,
+        inputs: Span,
+        result: Span,
+    },
 }
 
 pub(crate) struct Outbox {
@@ -65,13 +83,15 @@ impl Outbox {
 
 /// The [`Driver`](seedbed_node::Driver) that a [`Process`](crate::Process) gets for one input.
 pub struct Port<'a> {
+    pub(crate) node: NodeId,
     pub(crate) now: VirtualTime,
-    pub(crate) address: SocketAddr,
+    pub(crate) address: &'a SocketAddr,
     /// Entropy is keyed by boot and event, so what one event draws never shifts another's.
     pub(crate) boot: EventId,
     pub(crate) event: EventId,
     pub(crate) drawn: u64,
     pub(crate) outbox: &'a mut Outbox,
+    pub(crate) flights: &'a mut Flights,
     pub(crate) timers: &'a mut Timers,
     pub(crate) disk: &'a crate::disk::Disk,
     pub(crate) memo: &'a Memo,
@@ -79,20 +99,32 @@ pub struct Port<'a> {
 
 impl Port<'_> {
     /// Sends from another port of the node's address, or from its mapped IPv6 form.
-    #[inline]
+    #[inline(always)]
     pub fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label) {
-        let payload = self.outbox.store(payload);
-        self.outbox.outputs.push(Output::Send { source, destination, label, payload });
+        let (slot, Flight { datagram, payload: buffer, .. }) = self.flights.reserve(payload.len() as u32);
+        // Field by field, since a whole datagram is built on the stack first. The world finds the receiver.
+        datagram.source = source;
+        datagram.destination = destination;
+        datagram.label = label;
+        (datagram.from, datagram.length, datagram.sent) = (self.node, payload.len() as u32, self.now);
+        // A first allocation here would come from the node's heap.
+        let stored = if buffer.capacity() == 0 {
+            Some(self.outbox.store(payload))
+        } else {
+            buffer.extend_from_slice(payload);
+            None
+        };
+        self.outbox.outputs.push(Output::Send(slot, stored));
     }
 }
 
 impl Transport for Port<'_> {
     fn address(&self) -> SocketAddr {
-        self.address
+        *self.address
     }
 
     fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
-        self.send_from(self.address, to, payload, label);
+        self.send_from(*self.address, to, payload, label);
     }
 }
 
@@ -107,12 +139,13 @@ impl Clock for Port<'_> {
             reserved,
             deadline: deadline.max(self.now),
             token,
-            peer,
+            peer: peer.and_then(address::owner),
         });
         reserved
     }
 
     fn cancel_timer(&mut self, timer: TimerId) {
+        self.timers.prefetch_cancel(self.node, timer);
         self.outbox.outputs.push(Output::CancelTimer(timer));
     }
 }

@@ -14,7 +14,9 @@ const BUCKET_SHIFT: u32 = 18;
 const BUCKETS: usize = 4096;
 const WORDS: usize = BUCKETS / 64;
 /// How many entries [`Queue::upcoming`] shows when events are dense.
-pub(crate) const FORESIGHT: usize = 8;
+pub(crate) const FORESIGHT: usize = 12;
+/// The most entries that are sorted by counting.
+const FEW: usize = 32;
 
 /// Something that is due. Entries are never removed early: a stale one is recognised by its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +34,8 @@ pub(crate) enum Task {
     Unhold,
     /// The timer in this slot expires.
     Timer(u32),
+    /// The distant timers of this period are about to fall due.
+    Sift,
     Sync(NodeId),
     Boot(NodeId),
     Resume(NodeId),
@@ -139,14 +143,31 @@ impl Queue {
         self.reached = number;
         self.occupied[bucket / 64] &= !(1 << (bucket % 64));
         let mut entries = std::mem::take(&mut self.buckets[bucket]);
-        // Comparing times alone needs no branches, and ties are rare.
-        entries.sort_unstable_by_key(|due| Reverse(due.time));
-        for tied in entries.chunk_by_mut(|one, other| one.time == other.time) {
-            tied.sort_unstable_by(|one, other| other.cmp(one));
-        }
+        sort(&mut entries);
         entries.append(&mut self.sorted);
         self.spare.push(std::mem::replace(&mut self.sorted, entries));
         prefetch(self.buckets[(bucket + 1) % BUCKETS].as_slice());
+    }
+}
+
+/// Sorts one bucket's entries, the first one last.
+fn sort(entries: &mut [Due]) {
+    // Comparing times alone needs no branches, and ties are rare.
+    if entries.len() > FEW {
+        entries.sort_unstable_by_key(|due| Reverse(due.time));
+    } else if let [first, _, ..] = *entries {
+        // An entry's place is the number of later ones, which a few vector instructions count.
+        let (mut unsorted, mut keys) = ([first; FEW], [0; FEW]);
+        for (index, due) in entries.iter().enumerate() {
+            unsorted[index] = *due;
+            keys[index] = (due.time.0 as usize % (1 << BUCKET_SHIFT) * FEW + index) as i32;
+        }
+        for (due, key) in unsorted.iter().zip(keys).take(entries.len()) {
+            entries[keys.iter().map(|&other| u32::from(other > key)).sum::<u32>() as usize] = *due;
+        }
+    }
+    for tied in entries.chunk_by_mut(|one, other| one.time == other.time).filter(|tied| tied.len() > 1) {
+        tied.sort_unstable_by(|one, other| other.cmp(one));
     }
 }
 

@@ -2,7 +2,8 @@
 
 use crate::dice::{Branch, follow};
 use crate::fact::{Deed, Fact, NOBODY};
-use crate::world::{Flight, World};
+use crate::flights::Flight;
+use crate::world::World;
 use crate::{Datagram, StandIn};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Prompt, Step, Trigger};
@@ -35,7 +36,7 @@ impl Surveyor {
     pub fn observe(&mut self, fact: &Fact, world: &World) {
         match fact.deed {
             Deed::Send(slot) => {
-                let flight = world.network.flight(slot);
+                let flight = &world.flights[slot];
                 let Some(to) = flight.datagram.to.filter(|&to| self.covers(to)) else { return };
                 let label = flight.datagram.label;
                 self.survey.sends.push(Sending { id: fact.id, from: fact.node, to, label, at: world.now });
@@ -45,8 +46,7 @@ impl Surveyor {
                 }
             }
             Deed::Deliver(slot) => {
-                let Flight { datagram: Datagram { from, sent, .. }, arrival, .. } =
-                    *world.network.flight(slot);
+                let Flight { datagram: Datagram { from, sent, .. }, arrival, .. } = world.flights[slot];
                 if self.covers(from) {
                     self.flights.insert(fact.id, arrival - sent);
                 } else {

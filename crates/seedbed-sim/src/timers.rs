@@ -1,7 +1,8 @@
 //! Every node's timers, in one table of reusable slots.
 
+use crate::queue::Due;
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use seedbed_node::TimerId;
+use seedbed_node::{TimerId, prefetch, prefetch_start};
 
 #[derive(Clone, Copy)]
 pub(crate) struct Timer {
@@ -58,13 +59,31 @@ impl Timers {
     }
 
     #[inline]
-    pub fn get(&self, slot: u32) -> Option<&Timer> {
+    fn get(&self, slot: u32) -> Option<&Timer> {
         self.slots[slot as usize].timer.as_ref()
+    }
+
+    /// The timer that a queue entry stands for, unless it is gone.
+    #[inline]
+    pub fn due(&self, due: Due, slot: u32) -> Option<&Timer> {
+        self.get(slot).filter(|timer| (timer.id, timer.deadline) == (due.id, due.time))
     }
 
     #[inline]
     pub fn slot(&self, number: u32) -> &Slot {
         &self.slots[number as usize]
+    }
+
+    #[inline]
+    pub fn prefetch_node(&self, node: NodeId) {
+        prefetch(&self.by_node[node.index()]);
+    }
+
+    /// Asks for what [`cancel`](Self::cancel) will read, which was last touched when the timer was set.
+    #[inline]
+    pub fn prefetch_cancel(&self, node: NodeId, id: TimerId) {
+        self.slots.get(id.0 as u32 as usize).map(prefetch);
+        prefetch_start(self.by_node[node.index()].as_slice(), 64);
     }
 
     #[inline]
@@ -77,7 +96,7 @@ impl Timers {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, number: u32) {
         let slot = &mut self.slots[number as usize];
         let timer = slot.timer.take().expect("only live timers are removed");

@@ -216,7 +216,7 @@ pub struct Holds {
 
 impl Holds {
     fn held<'a>(&self, View(world): View<'a>) -> impl Iterator<Item = &'a Datagram> + use<'a> {
-        world.rules[self.gate.0].holding.iter().map(|&slot| &world.network.flight(slot).datagram)
+        world.rules[self.gate.0].holding.iter().map(|&slot| &world.flights[slot].datagram)
     }
 }
 

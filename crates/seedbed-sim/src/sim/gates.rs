@@ -58,20 +58,15 @@ impl<L: Launch> Sim<L> {
 
     /// The datagrams that a gate holds, oldest first.
     pub fn held(&self, gate: Gate) -> Vec<Datagram> {
-        self.world.rules[gate.0]
-            .holding
-            .iter()
-            .map(|&slot| self.world.network.flight(slot).datagram)
-            .collect()
+        self.world.rules[gate.0].holding.iter().map(|&slot| self.world.flights[slot].datagram).collect()
     }
 
     /// Delivers the held datagrams that match, in the order in which they were sent. The gate stays
     /// in place, so repeated calls give any chosen order.
     pub fn release_only(&mut self, gate: Gate, packets: Packets) {
-        let network = &self.world.network;
-        let chosen = self.world.rules[gate.0]
-            .holding
-            .extract_if(.., |slot| packets.matches(&network.flight(*slot).datagram));
+        let flights = &self.world.flights;
+        let chosen =
+            self.world.rules[gate.0].holding.extract_if(.., |slot| packets.matches(&flights[*slot].datagram));
         let chosen: Vec<_> = chosen.take(packets.quota as usize).collect();
         self.act(|world, _| world.release_flights(&chosen));
     }

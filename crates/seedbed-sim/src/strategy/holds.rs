@@ -48,11 +48,9 @@ impl Holds {
         let Some(holds) = self.0.get_mut(handled.node.index()) else { return };
         holds.retain_mut(|hold| {
             let counts = match (handled.cue, hold.awaited) {
-                (Cue::Datagram(slot), Awaited::Anything) => {
-                    world.network.flight(slot).datagram.from == hold.peer
-                }
+                (Cue::Datagram(slot), Awaited::Anything) => world.flights[slot].datagram.from == hold.peer,
                 (Cue::Datagram(slot), Awaited::Packet(kind)) => {
-                    let datagram = &world.network.flight(slot).datagram;
+                    let datagram = &world.flights[slot].datagram;
                     datagram.from == hold.peer && datagram.label.kind == kind
                 }
                 (Cue::Timer(_, peer), Awaited::Anything | Awaited::Timer) => peer == Some(hold.peer),

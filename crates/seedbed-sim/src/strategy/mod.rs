@@ -11,7 +11,8 @@ mod recorded;
 mod sketched;
 
 use crate::Dice;
-use crate::world::{Flight, Handled, World};
+use crate::flights::Flight;
+use crate::world::{Handled, World};
 use seedbed_format::schedule::{Fate, Step, Trigger};
 use seedbed_format::{Choices, EventId, NodeId, Run, VirtualTime};
 

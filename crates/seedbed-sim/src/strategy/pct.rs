@@ -9,7 +9,8 @@
 use super::holds::{Awaited, Hold, Holds};
 use super::random::{DENSE, Random, Rates};
 use super::{Move, Strategy};
-use crate::world::{Flight, Handled, World};
+use crate::flights::Flight;
+use crate::world::{Handled, World};
 use crate::{Dice, Faults};
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::Fate;

@@ -1,7 +1,8 @@
 //! `plain` and `dense`: independent faults at fixed rates, blind to what the nodes are doing.
 
 use super::{Move, Strategy};
-use crate::world::{Flight, World};
+use crate::flights::Flight;
+use crate::world::World;
 use crate::{Dice, Faults, View};
 use seedbed_format::schedule::{Action, Arrival, Fate, Step, Trigger};
 use seedbed_format::{EventId, NodeId};

@@ -1,7 +1,8 @@
 //! Replay: each datagram meets the fates that the schedule lists for its id.
 
 use super::{Move, Strategy};
-use crate::world::{Flight, World};
+use crate::flights::Flight;
+use crate::world::World;
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Decision, Fate};
 use seedbed_format::{EventId, Schedule};

@@ -2,7 +2,8 @@
 
 use super::recorded::Recorded;
 use super::{Move, Strategy};
-use crate::world::{Flight, World};
+use crate::flights::Flight;
+use crate::world::World;
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{EventId, Kind, NodeId, Sending, Sketch};

@@ -4,7 +4,7 @@ use super::World;
 use crate::dice::{Branch, follow, mix};
 use crate::fact::Deed;
 use crate::port::{Output, Port};
-use crate::queue::Task;
+use crate::queue::{Due, Task};
 use crate::timers::Timer;
 use crate::{Activation, Input, address};
 use seedbed_format::{EventId, NodeId};
@@ -68,28 +68,24 @@ impl World {
 
     /// Lets a node handle event `id`. Its effects descend from `cause`, which differs from `id`
     /// only for a stand-in.
-    #[inline]
+    #[inline(always)]
     pub(super) fn activate(&mut self, node: NodeId, id: EventId, cause: EventId, cue: Cue<'_>) {
         self.standing_in = id != cause;
         let state = &mut self.nodes[node.index()];
-        let input = match cue {
-            Cue::Boot => Input::Boot,
-            Cue::Datagram(slot) => {
-                let flight = self.network.flight(slot);
-                let (from, to) = (flight.datagram.source, flight.datagram.destination);
-                Input::Datagram { from, to, payload: &flight.payload }
-            }
-            Cue::Timer(token, _) => Input::Timer(token),
-            Cue::Synced(token) => Input::Synced(token),
-            Cue::Command(bytes) => Input::Command(bytes),
+        // The node may send while it reads, so the table of flights lends the payload out.
+        let payload = match cue {
+            Cue::Datagram(slot) => std::mem::take(&mut self.flights[slot].payload),
+            _ => Vec::new(),
         };
         let mut port = Port {
+            node,
             now: self.now,
-            address: state.address,
+            address: &state.address,
             boot: state.boot_id,
             event: id,
             drawn: 0,
             outbox: &mut self.outbox,
+            flights: &mut self.flights,
             timers: &mut self.timers,
             disk: &state.disk,
             memo: &self.memo,
@@ -97,42 +93,56 @@ impl World {
         let activation =
             Activation { node, boot: state.boots, now: self.now, entropy: mix(!state.boot_id.0, id.0) };
         let process = state.process.as_mut().expect("an absent node never boots");
-        let result = self.host.activate(activation, &mut || process.handle(input, &mut port));
-
-        for index in 0..self.outbox.outputs.len() {
-            self.carry_out(node, cause, self.outbox.outputs[index]);
+        let result = self.host.activate(activation, &mut || {
+            let input = match cue {
+                Cue::Boot => Input::Boot,
+                Cue::Datagram(slot) => {
+                    let datagram = &port.flights[slot].datagram;
+                    Input::Datagram { from: datagram.source, to: datagram.destination, payload: &payload }
+                }
+                Cue::Timer(token, _) => Input::Timer(token),
+                Cue::Synced(token) => Input::Synced(token),
+                Cue::Command(bytes) => Input::Command(bytes),
+            };
+            process.handle(input, &mut port);
+        });
+        if let Cue::Datagram(slot) = cue {
+            self.flights[slot].payload = payload;
         }
-        self.outbox.outputs.clear();
+        if !self.outbox.outputs.is_empty() {
+            self.carry_out_all(node, cause);
+        }
         match result {
             Ok(()) => self.follow_up(&Handled { id: cause, node, cue }),
             Err(failure) => self.fail(*failure),
         }
     }
 
-    #[inline]
-    fn carry_out(&mut self, node: NodeId, cause: EventId, output: Output) {
-        match output {
-            Output::Send { source, destination, label, payload } => {
-                let to = self.node_at(destination);
-                let id = self.siblings.next(cause, Branch::Send, to);
-                let payload = self.outbox.get(payload);
-                let datagram = crate::Datagram {
-                    from: node,
-                    to,
-                    source,
-                    destination,
-                    label,
-                    length: payload.len() as u32,
-                    sent: self.now,
-                };
-                let slot = self.network.launch(id, datagram, payload);
+    #[inline(never)]
+    fn carry_out_all(&mut self, node: NodeId, cause: EventId) {
+        for index in 0..self.outbox.outputs.len() {
+            self.carry_out(node, cause, index);
+        }
+        self.outbox.outputs.clear();
+    }
+
+    #[inline(always)]
+    fn carry_out(&mut self, node: NodeId, cause: EventId, index: usize) {
+        match self.outbox.outputs[index] {
+            Output::Send(slot, stored) => {
+                let to = self.node_at(self.flights[slot].datagram.destination);
+                let flight = &mut self.flights[slot];
+                (flight.id, flight.datagram.to) = (self.siblings.next(cause, Branch::Send, to), to);
+                if let Some(payload) = stored {
+                    flight.payload.extend_from_slice(self.outbox.get(payload));
+                }
                 self.send(slot, cause);
             }
             Output::SetTimer { reserved, deadline, token, peer } => {
-                let peer = peer.and_then(|peer| self.node_at(peer));
+                let peer = peer.filter(|peer| peer.index() < self.nodes.len());
                 let id = self.siblings.next(cause, Branch::Timer, peer);
                 let slot = self.timers.set(reserved, Timer { id, cause, node, peer, deadline, token });
-                self.schedule(deadline, id, Task::Timer(slot));
+                self.schedule_timer(Due { time: deadline, id, task: Task::Timer(slot) });
             }
             Output::CancelTimer(timer) => self.timers.cancel(node, timer),
             Output::Write { name, value } => {

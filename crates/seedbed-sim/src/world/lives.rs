@@ -10,6 +10,8 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
+/// The fields that a delivery reads come first, and fill [`NodeState::HOT_BYTES`].
+#[repr(C, align(64))]
 pub(crate) struct NodeState {
     /// `None` for a node that the schedule leaves out.
     pub process: Option<Box<dyn Process>>,
@@ -27,6 +29,10 @@ pub(crate) struct NodeState {
     /// The queued boot that may still start it.
     awaited_boot: Option<(VirtualTime, EventId)>,
     backlog: Vec<Deferred>,
+}
+
+impl NodeState {
+    pub const HOT_BYTES: usize = 128;
 }
 
 /// An input that fell due during a pause.
@@ -181,8 +187,7 @@ impl World {
 
     #[inline]
     pub(super) fn fire_timer(&mut self, due: Due, slot: u32) {
-        let live = self.timers.get(slot).filter(|timer| (timer.id, timer.deadline) == (due.id, due.time));
-        let Some(&timer) = live else { return };
+        let Some(&timer) = self.timers.due(due, slot) else { return };
         if !self.defer(timer.node, || Deferred::Timer(due, slot)) {
             self.timers.remove(slot);
             self.record(timer.id, Some(timer.cause), timer.node, false, Deed::Timer(timer.token, timer.peer));

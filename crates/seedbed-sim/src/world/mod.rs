@@ -3,6 +3,7 @@
 //! Each call of [`World::step`] handles one due event and leaves [`Fact`]s for the monitors.
 
 mod activation;
+mod distant;
 mod lives;
 mod network;
 mod prefetch;
@@ -11,12 +12,12 @@ mod steps;
 
 pub(crate) use activation::{Cue, Handled};
 pub(crate) use lives::NodeState;
-pub(crate) use network::Flight;
 pub(crate) use rules::{Rule, Treatment};
 pub(crate) use steps::{Origin, Prompts};
 
 use crate::fact::{Deed, Fact, NOBODY, TAGS};
 use crate::faults::{Allowance, Faults, Links};
+use crate::flights::{Flight, Flights};
 use crate::log_hash::{LogHash, fold};
 use crate::memo::Memo;
 use crate::port::{Outbox, Span};
@@ -26,7 +27,7 @@ use crate::timers::Timers;
 use crate::{Host, address};
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Conclusion, EventId, Excess, Failure, NodeId, VirtualTime};
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 
 /// More events than this at one instant is a livelock.
@@ -44,6 +45,7 @@ pub(crate) struct World {
     pub links: Links,
     pub allowance: Allowance,
     pub network: network::Network,
+    pub flights: Flights,
     pub rules: Vec<Rule>,
     pub memo: Memo,
     pub outbox: Outbox,
@@ -64,13 +66,14 @@ pub(crate) struct World {
     /// Whether any node wants to hear of its datagrams in advance.
     nodes_prefetch: bool,
     queue: Queue,
+    distant: distant::DistantTimers,
     /// Inputs of nodes that have just resumed, in the order in which they fell due.
     resumed: VecDeque<(NodeId, lives::Deferred)>,
     steps: steps::Steps,
     siblings: activation::Siblings,
-    /// Absent only while it is being consulted.
-    strategy: Option<Box<dyn Strategy>>,
-    moves: Vec<Move>,
+    strategy: RefCell<Box<dyn Strategy>>,
+    /// What the strategy has just proposed.
+    moves: RefCell<Vec<Move>>,
     instant_events: u32,
     /// When the flight that a rule let go last arrives.
     last_release: VirtualTime,
@@ -87,6 +90,7 @@ impl World {
             links: Links::default(),
             allowance: Allowance::new(faults),
             network: network::Network::default(),
+            flights: Flights::default(),
             rules: Vec::new(),
             memo: Memo::default(),
             outbox: Outbox::new(),
@@ -101,11 +105,12 @@ impl World {
             has_prompter: false,
             nodes_prefetch: false,
             queue: Queue::default(),
+            distant: distant::DistantTimers::default(),
             resumed: VecDeque::new(),
             steps: steps::Steps::default(),
             siblings: activation::Siblings::default(),
-            strategy: Some(strategy),
-            moves: Vec::new(),
+            strategy: RefCell::new(strategy),
+            moves: RefCell::default(),
             instant_events: 0,
             last_release: VirtualTime::ZERO,
         }
@@ -129,7 +134,7 @@ impl World {
             return false;
         }
         self.instant_events += 1;
-        if self.instant_events > INSTANT_EVENTS_MAX || self.queue.len() > QUEUE_MAX {
+        if self.instant_events > INSTANT_EVENTS_MAX || self.is_flooded() {
             self.give_up_on_runaway();
         }
         true
@@ -148,6 +153,7 @@ impl World {
             Task::Arrive(slot) => self.arrive(slot),
             Task::Unhold => self.release_held(due.id, None),
             Task::Timer(slot) => self.fire_timer(due, slot),
+            Task::Sift => self.sift_timers(due.time),
             Task::Sync(node) => self.finish_sync(node, due.id),
             Task::Boot(node) => self.boot_if_awaited(node, due.id),
             Task::Resume(node) => self.resume_if_awaited(node, due.id),
@@ -157,9 +163,14 @@ impl World {
         }
     }
 
+    #[inline]
+    fn is_flooded(&self) -> bool {
+        self.queue.len() + self.distant.len() > QUEUE_MAX
+    }
+
     #[cold]
     fn give_up_on_runaway(&mut self) {
-        let reason = if self.queue.len() > QUEUE_MAX {
+        let reason = if self.is_flooded() {
             format!("more than {QUEUE_MAX} events were pending at {}", self.now)
         } else {
             format!("livelock: more than {INSTANT_EVENTS_MAX} events at the instant {}", self.now)
@@ -167,19 +178,17 @@ impl World {
         self.conclusion.get_or_insert(Conclusion::Unfinished(reason));
     }
 
-    #[inline]
+    #[inline(always)]
     fn schedule(&mut self, time: VirtualTime, id: EventId, task: Task) {
         self.queue.push(Due { time, id, task });
     }
 
-    /// Asks the strategy something and returns its moves. Hand the list back to `self.moves`.
+    /// Asks the strategy something, and says whether that left any moves in `self.moves`.
     #[inline]
-    fn consult(&mut self, ask: impl FnOnce(&mut dyn Strategy, &World, &mut Vec<Move>)) -> Vec<Move> {
-        let mut moves = std::mem::take(&mut self.moves);
-        let mut strategy = self.strategy.take().expect("a strategy cannot reach back into the world");
-        ask(&mut *strategy, self, &mut moves);
-        self.strategy = Some(strategy);
-        moves
+    fn consult(&self, ask: impl FnOnce(&mut dyn Strategy, &World, &mut Vec<Move>)) -> bool {
+        let mut moves = self.moves.borrow_mut();
+        ask(&mut **self.strategy.borrow_mut(), self, &mut moves);
+        !moves.is_empty()
     }
 
     /// Adds an entry to the log.
@@ -188,7 +197,7 @@ impl World {
         let of = |span: Span| self.outbox.get(span);
         let detail = match deed {
             Deed::Send(slot) => {
-                let Flight { datagram, payload, .. } = self.network.flight(slot);
+                let Flight { datagram, payload, .. } = &self.flights[slot];
                 fold(address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
             }
             Deed::Lose(_, loss) => loss as u64,
@@ -231,6 +240,6 @@ impl World {
     pub fn clear_facts(&mut self) {
         self.facts.clear();
         self.outbox.bytes.clear();
-        self.network.recycle();
+        self.flights.recycle();
     }
 }

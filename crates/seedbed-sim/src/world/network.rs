@@ -4,6 +4,7 @@ use super::lives::Deferred;
 use super::{Cue, World};
 use crate::dice::{Branch, follow, scale};
 use crate::fact::{Deed, NOBODY};
+use crate::flights::Flight;
 use crate::queue::Task;
 use crate::strategy::Move;
 use crate::{Datagram, Faults, Loss};
@@ -13,16 +14,6 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_nanos(1);
-
-pub(crate) struct Flight {
-    pub id: EventId,
-    pub datagram: Datagram,
-    pub payload: Vec<u8>,
-    /// When it will arrive, if that is after the base latency.
-    pub base_arrival: Option<VirtualTime>,
-    /// When it did arrive, once it has. A paused receiver gets it later.
-    pub arrival: VirtualTime,
-}
 
 pub(crate) struct Cut {
     pub id: EventId,
@@ -57,11 +48,6 @@ pub(crate) struct Network {
     pub open_cuts: Vec<usize>,
     /// How many datagrams were held for a known event that has not released them.
     pub unmet_holds: usize,
-    flights: Vec<Flight>,
-    /// Unused slots, by whether their last payload was long. The next long one then lands on memory just read.
-    free: [Vec<u32>; 2],
-    /// Flights that have ended but that facts still refer to.
-    landed: Vec<u32>,
     last_arrivals: FxHashMap<(NodeId, NodeId), VirtualTime>,
     /// The size at which `last_arrivals` is next pruned.
     last_arrivals_max: usize,
@@ -70,43 +56,7 @@ pub(crate) struct Network {
     behind: FxHashMap<EventId, Vec<EventId>>,
 }
 
-#[inline]
-fn size_class(payload: &[u8]) -> usize {
-    usize::from(payload.len() > 256)
-}
-
 impl Network {
-    #[inline]
-    pub fn flight(&self, slot: u32) -> &Flight {
-        &self.flights[slot as usize]
-    }
-
-    #[inline]
-    pub(super) fn launch(&mut self, id: EventId, datagram: Datagram, payload: &[u8]) -> u32 {
-        let Some(slot) = self.free[size_class(payload)].pop() else {
-            self.flights.push(Flight {
-                id,
-                datagram,
-                payload: payload.into(),
-                base_arrival: None,
-                arrival: VirtualTime::NEVER,
-            });
-            return self.flights.len() as u32 - 1;
-        };
-        let flight = &mut self.flights[slot as usize];
-        (flight.id, flight.datagram, flight.base_arrival) = (id, datagram, None);
-        flight.payload.clear();
-        flight.payload.extend_from_slice(payload);
-        slot
-    }
-
-    #[inline]
-    pub(super) fn recycle(&mut self) {
-        while let Some(slot) = self.landed.pop() {
-            self.free[size_class(&self.flights[slot as usize].payload)].push(slot);
-        }
-    }
-
     #[inline]
     pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
         self.open_cuts.iter().any(|&cut| self.cuts[cut].blocks(from, to))
@@ -133,7 +83,7 @@ impl World {
     /// Decides what becomes of a datagram that has just left. The scenario's rules come first.
     #[inline]
     pub(super) fn send(&mut self, slot: u32, cause: EventId) {
-        let flight = self.network.flight(slot);
+        let flight = &self.flights[slot];
         let (id, from, to) = (flight.id, flight.datagram.from, flight.datagram.to);
         self.record(id, Some(cause), from, false, Deed::Send(slot));
         // Its address may have an owner by the time that it arrives.
@@ -141,9 +91,16 @@ impl World {
         if !self.rules.is_empty() && self.apply_rules(slot) {
             return;
         }
-        let mut moves = self.consult(|strategy, world, moves| {
-            strategy.on_send(world, world.network.flight(slot), cause, moves)
-        });
+        if !self.consult(|strategy, world, moves| strategy.on_send(world, &world.flights[slot], cause, moves))
+        {
+            return self.fly(slot);
+        }
+        self.follow_fates(slot, to, cause);
+    }
+
+    #[inline(never)]
+    fn follow_fates(&mut self, slot: u32, to: NodeId, cause: EventId) {
+        let mut moves = self.moves.take();
         // A datagram meets the first fate that applies, and has at most one copy.
         let (mut placed, mut copied) = (false, false);
         for chosen in moves.drain(..) {
@@ -153,7 +110,7 @@ impl World {
                 other => self.make_move(other, cause),
             }
         }
-        self.moves = moves;
+        *self.moves.get_mut() = moves;
         if !placed {
             self.fly(slot);
         }
@@ -164,40 +121,44 @@ impl World {
     }
 
     #[inline]
+    fn base_latency_nanos(&self, id: EventId) -> u64 {
+        let nanos = |duration: Duration| duration.as_nanos() as u64;
+        let (least, most) = (nanos(self.links.latency.start), nanos(self.links.latency.end));
+        let drawn = || least + scale(follow(id, Branch::Latency, 0).0, most.saturating_sub(least));
+        self.network.constant_latency.map_or_else(drawn, nanos)
+    }
+
     pub fn base_latency(&self, id: EventId) -> Duration {
-        self.network.constant_latency.unwrap_or_else(|| {
-            let (least, most) =
-                (self.links.latency.start.as_nanos() as u64, self.links.latency.end.as_nanos() as u64);
-            Duration::from_nanos(least + scale(follow(id, Branch::Latency, 0).0, most.saturating_sub(least)))
-        })
+        Duration::from_nanos(self.base_latency_nanos(id))
     }
 
     /// Sends the flight on its way with the base latency.
-    #[inline]
+    #[inline(always)]
     pub(super) fn fly(&mut self, slot: u32) {
-        let id = self.network.flight(slot).id;
-        let mut time = self.now + self.base_latency(id);
+        let id = self.flights[slot].id;
+        let mut time = VirtualTime(self.now.0.saturating_add(self.base_latency_nanos(id)));
         // A constant latency keeps order too, or ties would hide a reordering in the seed.
         if self.keeps_order() || self.network.constant_latency.is_some() {
             time = self.network.in_order(self.link(slot), self.now, time);
         }
-        self.network.flights[slot as usize].base_arrival = Some(time);
+        self.flights[slot].base_arrival = Some(time);
         self.schedule(time, id, Task::Arrive(slot));
     }
 
+    #[inline]
     fn link(&self, slot: u32) -> (NodeId, NodeId) {
-        let datagram = &self.network.flight(slot).datagram;
+        let datagram = &self.flights[slot].datagram;
         (datagram.from, datagram.to.unwrap_or(NOBODY))
     }
 
     pub(super) fn land_at(&mut self, time: VirtualTime, slot: u32) {
-        self.schedule(time, self.network.flight(slot).id, Task::Arrive(slot));
+        self.schedule(time, self.flights[slot].id, Task::Arrive(slot));
     }
 
     /// Applies a fate, if the scenario allows it and its timer exists, and says whether it did.
     fn decide(&mut self, slot: u32, to: NodeId, fate: Fate) -> bool {
         let Some(longest) = self.allowance.flight_limit(fate, &self.links) else { return false };
-        let (id, from) = (self.network.flight(slot).id, self.network.flight(slot).datagram.from);
+        let (id, from) = (self.flights[slot].id, self.flights[slot].datagram.from);
         let (Fate::Arrive(wanted) | Fate::Duplicate(wanted)) = fate else {
             self.applied.push(Decision::Datagram { id, from, to, fate });
             self.lose(slot, Loss::Dropped, true);
@@ -236,16 +197,18 @@ impl World {
 
     /// Makes a copy that is not yet on its way, and returns its slot.
     pub(super) fn duplicate(&mut self, slot: u32, decided: bool) -> u32 {
-        let Flight { id, datagram, .. } = *self.network.flight(slot);
-        let payload = std::mem::take(&mut self.network.flights[slot as usize].payload);
-        let copy = self.network.launch(Self::copy_id(id), datagram, &payload);
-        self.network.flights[slot as usize].payload = payload;
+        let Flight { id, datagram, .. } = self.flights[slot];
+        let payload = std::mem::take(&mut self.flights[slot].payload);
+        let (copy, flight) = self.flights.reserve(datagram.length);
+        (flight.id, flight.datagram) = (Self::copy_id(id), datagram);
+        flight.payload.extend_from_slice(&payload);
+        self.flights[slot].payload = payload;
         self.record(Self::copy_id(id), Some(id), datagram.from, decided, Deed::Duplicate(copy));
         copy
     }
 
     pub(super) fn delay(&mut self, slot: u32, latency: Duration, decided: bool) {
-        let (id, link) = (self.network.flight(slot).id, self.link(slot));
+        let (id, link) = (self.flights[slot].id, self.link(slot));
         self.record(id, None, link.0, decided, Deed::Delay(slot, latency));
         let time = self.now + latency;
         let time =
@@ -254,7 +217,7 @@ impl World {
     }
 
     fn hold_behind(&mut self, slot: u32, event: Option<EventId>, limit: Duration, decided: bool) {
-        let (id, from) = (self.network.flight(slot).id, self.link(slot).0);
+        let (id, from) = (self.flights[slot].id, self.link(slot).0);
         self.record(id, None, from, decided, Deed::Hold(slot));
         self.network
             .held
@@ -292,17 +255,17 @@ impl World {
     pub(super) fn lose(&mut self, slot: u32, loss: Loss, decided: bool) {
         let (from, to) = self.link(slot);
         let node = if to == NOBODY { from } else { to };
-        self.record(self.network.flight(slot).id, None, node, decided, Deed::Lose(slot, loss));
-        self.network.landed.push(slot);
+        self.record(self.flights[slot].id, None, node, decided, Deed::Lose(slot, loss));
+        self.flights.land(slot);
     }
 
     #[inline]
     pub(super) fn arrive(&mut self, slot: u32) {
-        let Datagram { from, to, destination, .. } = self.network.flight(slot).datagram;
+        let Datagram { from, to, destination, .. } = self.flights[slot].datagram;
         let Some(to) = to.or_else(|| self.node_at(destination)) else {
             return self.lose(slot, Loss::Unreachable, false);
         };
-        let flight = &mut self.network.flights[slot as usize];
+        let flight = &mut self.flights[slot];
         (flight.datagram.to, flight.arrival) = (Some(to), self.now);
         if self.network.is_cut(from, to) {
             self.lose(slot, Loss::Partitioned, false)
@@ -313,7 +276,7 @@ impl World {
 
     #[inline]
     pub(super) fn deliver(&mut self, slot: u32) {
-        let (flight, to) = (self.network.flight(slot), self.link(slot).1);
+        let (flight, to) = (&self.flights[slot], self.link(slot).1);
         let (id, receiver) = (flight.id, &self.nodes[to.index()]);
         if receiver.address.ip() != flight.datagram.destination.ip().to_canonical() {
             self.lose(slot, Loss::Unreachable, false);
@@ -322,7 +285,7 @@ impl World {
         } else if !self.defer(to, || Deferred::Datagram(slot)) {
             self.record(id, None, to, false, Deed::Deliver(slot));
             self.activate(to, id, id, Cue::Datagram(slot));
-            self.network.landed.push(slot);
+            self.flights.land(slot);
         }
     }
 

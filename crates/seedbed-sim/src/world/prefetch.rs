@@ -3,7 +3,7 @@
 //! A datagram was last touched when it was sent, thousands of events ago, and so was its receiver. Reaching what
 //! they hold is a chain of loads, so each link of the chain is asked for an event or two before the next.
 
-use super::World;
+use super::{NodeState, World};
 use crate::queue::{FORESIGHT, Task};
 use seedbed_node::{Stage, prefetch, prefetch_start};
 
@@ -16,21 +16,22 @@ impl World {
         let upcoming = self.queue.upcoming();
         let task = |ahead: usize| upcoming.len().checked_sub(ahead).map(|index| upcoming[index].task);
         match task(FORESIGHT) {
-            Some(Task::Arrive(slot)) => prefetch(self.network.flight(slot)),
+            Some(Task::Arrive(slot)) => prefetch(&self.flights[slot]),
             Some(Task::Timer(slot)) => prefetch(self.timers.slot(slot)),
             _ => {}
         }
         let arrival = |ahead| {
             let Task::Arrive(slot) = task(ahead)? else { return None };
-            let flight = self.network.flight(slot);
+            let flight = &self.flights[slot];
             Some((flight, self.nodes.get(flight.datagram.to?.index())?))
         };
-        if let Some((flight, receiver)) = arrival(6) {
-            prefetch(flight.payload.as_slice());
-            prefetch_start(receiver, 256);
-        }
-        if let Some(process) = arrival(4).and_then(|(_, receiver)| receiver.process.as_deref()) {
+        if let Some(process) = arrival(5).and_then(|(_, receiver)| receiver.process.as_deref()) {
             prefetch_start(process, PROCESS_BYTES_MAX);
+        }
+        if let Some((flight, receiver)) = arrival(8) {
+            prefetch_start(receiver, NodeState::HOT_BYTES);
+            self.timers.prefetch_node(flight.datagram.to.unwrap());
+            prefetch(flight.payload.as_slice());
         }
         if self.nodes_prefetch {
             for (ahead, stage) in [(3, Stage::First), (2, Stage::Second), (1, Stage::Third)] {

@@ -27,7 +27,7 @@ pub(crate) struct Rule {
 impl World {
     /// Lets the oldest matching rule treat the flight, and says whether one did.
     pub(super) fn apply_rules(&mut self, slot: u32) -> bool {
-        let flight = self.network.flight(slot);
+        let flight = &self.flights[slot];
         let (id, from) = (flight.id, flight.datagram.from);
         let Some(rule) =
             self.rules.iter_mut().find(|rule| rule.quota > 0 && rule.packets.matches(&flight.datagram))

@@ -55,8 +55,9 @@ impl World {
     /// Lets the strategy and the waiting decisions react to an event that a node has handled.
     #[inline]
     pub(super) fn follow_up(&mut self, handled: &Handled<'_>) {
-        let moves = self.consult(|strategy, world, moves| strategy.after(world, handled, moves));
-        self.make_moves(moves, handled.id);
+        if self.consult(|strategy, world, moves| strategy.after(world, handled, moves)) {
+            self.make_moves(handled.id);
+        }
         self.release_behind(handled.id);
         if self.steps.by_event.is_empty() {
             return;
@@ -76,16 +77,16 @@ impl World {
     }
 
     pub(super) fn wake_strategy(&mut self) {
-        let moves = self.consult(|strategy, world, moves| strategy.on_wake(world, moves));
-        self.make_moves(moves, self.root);
+        self.consult(|strategy, world, moves| strategy.on_wake(world, moves));
+        self.make_moves(self.root);
     }
 
-    #[inline]
-    fn make_moves(&mut self, mut moves: Vec<Move>, during: EventId) {
+    fn make_moves(&mut self, during: EventId) {
+        let mut moves = self.moves.take();
         for chosen in moves.drain(..) {
             self.make_move(chosen, during);
         }
-        self.moves = moves;
+        *self.moves.get_mut() = moves;
     }
 
     pub(super) fn make_move(&mut self, chosen: Move, during: EventId) {

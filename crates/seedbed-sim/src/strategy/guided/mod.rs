@@ -12,7 +12,8 @@ mod tricks;
 
 use super::holds::Holds;
 use super::{Move, Strategy};
-use crate::world::{Cue, Flight, Handled, World};
+use crate::flights::Flight;
+use crate::world::{Cue, Handled, World};
 use crate::{Dice, Faults};
 use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};

@@ -1,12 +1,14 @@
 //! Taking over a build before its `main`, and putting it in the same state on every machine.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ops::Range;
 use std::{io, mem, ptr};
 
 use seedbed_format::protocol::{self, Guard};
 
 use crate::seal::executable::{self, Executable};
 use crate::seal::interpose::interpose;
+use crate::seal::stack::Resumption;
 use crate::seal::{self, Region};
 
 type Main = unsafe extern "C" fn(c_int, *mut *const c_char) -> c_int;
@@ -27,32 +29,67 @@ interpose! {
 
 /// Stands in for `main`. The server gets a thread of its own so that its stack and thread-locals
 /// can be at fixed addresses. This thread only waits, holding no lock, so forking stays safe.
+///
+/// At the top of a thread's stack the C library puts its record of the thread, then the executable's
+/// thread-locals, then its own and its first frames. How much room it takes varies by release, so the
+/// record and the server's first frame each start at a round address.
 extern "C" fn serve(_: c_int, _: *mut *const c_char) -> c_int {
-    extern "C" fn server_thread(_: *mut c_void) -> *mut c_void {
-        let mut withheld = Vec::new();
-        if is_randomised() && Executable::locate().bias() != 0 {
-            withheld.push(Guard::FixedAddresses);
-        }
-        exit(super::serve(withheld))
+    extern "C" fn idle_thread(_: *mut c_void) -> *mut c_void {
+        ptr::null_mut()
+    }
+    extern "C" fn server_thread(unused: *mut c_void) -> *mut c_void {
+        let mut server = || {
+            let unfixed = is_randomised() && Executable::locate().bias() != 0;
+            exit(super::serve(Vec::from_iter(unfixed.then_some(Guard::FixedAddresses))))
+        };
+        let top = round_down((&raw const unused).addr() - FRAMES);
+        // SAFETY: this thread's stack is unused from there down.
+        unsafe { Resumption::new().call_on(top, &mut server) };
+        unused
     }
 
     restart_unrandomised();
-    let stack = Region::SIMULATOR.stack();
     if let Err(error) = seal::map_memory() {
         exit(Err(format!("cannot reserve address space for its heaps: {error}").into()));
     }
+    let stack = Region::SIMULATOR.stack();
     // SAFETY: no other thread reads the environment yet, and the stack is mapped and unused.
-    let status = unsafe {
+    unsafe {
         libc::clearenv();
-        let (mut attributes, mut thread) = (mem::zeroed(), 0);
+        let record = run_thread(stack.clone(), idle_thread);
+        run_thread(stack.start..stack.end - (record - round_down(record)), server_thread);
+    }
+    unreachable!("the server's thread ends the process")
+}
+
+/// More than the frames of `server_thread` and the switch of stacks need.
+const FRAMES: usize = 4096;
+
+/// The step is far above what C libraries differ by.
+fn round_down(address: usize) -> usize {
+    address - address % (64 << 10)
+}
+
+/// Runs a thread to its end, and returns the address of the C library's record of it.
+///
+/// # Safety
+/// The stack must be mapped and unused.
+unsafe fn run_thread(stack: Range<usize>, start: extern "C" fn(*mut c_void) -> *mut c_void) -> usize {
+    let mut thread = 0;
+    // SAFETY: the caller's promise.
+    let status = unsafe {
+        let mut attributes = mem::zeroed();
         libc::pthread_attr_init(&mut attributes);
         libc::pthread_attr_setstack(&mut attributes, stack.start as _, stack.len());
-        match libc::pthread_create(&mut thread, &attributes, server_thread, ptr::null_mut()) {
+        match libc::pthread_create(&mut thread, &attributes, start, ptr::null_mut()) {
             0 => libc::pthread_join(thread, ptr::null_mut()),
             error => error,
         }
     };
-    exit(Err(format!("cannot start its thread: {}", io::Error::from_raw_os_error(status)).into()))
+    if status != 0 {
+        exit(Err(format!("cannot start its thread: {}", io::Error::from_raw_os_error(status)).into()));
+    }
+    thread as usize
 }
 
 fn exit(result: super::Result<()>) -> ! {

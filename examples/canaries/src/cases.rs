@@ -113,7 +113,8 @@ fn multiply_add() -> String {
 }
 
 fn environment() -> String {
-    let cores = std::thread::available_parallelism();
+    // SAFETY: it only asks.
+    let cores = (std::thread::available_parallelism(), unsafe { libc::sched_getcpu() });
     show((std::env::vars_os().collect::<Vec<_>>(), std::env::args_os(), cores, std::process::id()))
 }
 

@@ -82,6 +82,11 @@ interpose! {
         1
     }
 
+    // The library answers this without the kernel, so no trap would see it.
+    fn sched_getcpu() -> c_int {
+        0
+    }
+
     fn abort() -> () {
         refuse("aborted the process", String::new)
     }

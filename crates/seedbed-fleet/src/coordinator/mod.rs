@@ -68,7 +68,7 @@ pub async fn run(
         coordinators,
         term: watch::Sender::new(None),
     });
-    let publish = publish_ledger(&ledger);
+    let publish = publish_ledger(&coordinator);
     let outcome = tokio::select! {
         () = coordinator.clone().accept(listener) => unreachable!("accepting never ends"),
         () = coordinator.follow_leadership() => unreachable!("following never ends"),
@@ -81,9 +81,9 @@ pub async fn run(
 }
 
 /// Keeps the gauges that describe this coordinator's ledger up to date.
-async fn publish_ledger(ledger: &Ledger) {
+async fn publish_ledger(coordinator: &Coordinator) {
     loop {
-        let status = ledger.status();
+        let status = coordinator.status().ledger;
         gauge!("seedbed_leading").set(u8::from(matches!(status.phase, Phase::Leading { .. })));
         gauge!("seedbed_rejoined").set(u8::from(status.phase.has_rejoined()));
         gauge!("seedbed_term").set(status.term as f64);
@@ -130,15 +130,7 @@ impl Coordinator {
                 self.replication.spawn(async move { ledger.serve_peer(peer, connection).await }).await?;
             }
             Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
-            Service::Status => {
-                let ledger = self.ledger.status();
-                let term = self
-                    .term
-                    .borrow()
-                    .clone()
-                    .filter(|term| ledger.phase == Phase::Leading { term: term.number });
-                connection.send(&CoordinatorStatus { ledger, load: term.map(|term| term.load()) }).await?;
-            }
+            Service::Status => connection.send(&self.status()).await?,
             Service::Work => {
                 let term = self.stand_by(&mut connection).await?;
                 term.during(workers::serve(&term, connection, address.ip())).await.transpose()?;
@@ -149,6 +141,17 @@ impl Coordinator {
             }
         }
         Ok(())
+    }
+
+    /// An election is over only once its winner has read the ledger and begun its term.
+    fn status(&self) -> CoordinatorStatus {
+        let mut ledger = self.ledger.status();
+        let term =
+            self.term.borrow().clone().filter(|term| ledger.phase == Phase::Leading { term: term.number });
+        if term.is_none() && matches!(ledger.phase, Phase::Leading { .. }) {
+            ledger.phase = Phase::Electing;
+        }
+        CoordinatorStatus { ledger, load: term.map(|term| term.load()) }
     }
 
     /// Tells a caller why this coordinator does not lead, until it does.

@@ -113,3 +113,20 @@ fn the_space_that_a_coordinator_reports_includes_what_was_just_written() {
         assert!((1 << 20..32 << 20).contains(&bytes), "{bytes}");
     });
 }
+
+#[test]
+fn a_coordinator_says_that_it_leads_only_once_it_serves() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        // The new leader takes a while to read so large a sweep.
+        cluster.submit(1_000_000).await;
+        cluster.stop_leader().await;
+        loop {
+            let statuses = seedbed_fleet::client::status(&cluster.submitter()).await.into_iter();
+            let mut statuses = statuses.filter_map(|(_, status)| status.ok());
+            if let Some(leader) = statuses.find(|status| status.ledger.to_string().contains("leading")) {
+                return assert!(leader.load.is_some());
+            }
+        }
+    });
+}

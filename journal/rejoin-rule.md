@@ -16,7 +16,7 @@ second verdicts. That still happened when B refused to vote until its log had ca
 
 ## The rule
 
-Every start, with any disk: ask **every** peer for its vote and last entry; store the highest vote; copy up to the highest
+Every start, with any disk: ask **every** peer, twice, for its vote and last entry; store the highest vote; copy up to the highest
 last entry; only then start Raft. Leaders sync an entry before they send it. `ledger/rejoin/gate.rs` is that rule, without I/O.
 
 The price is that a restart tolerates no dead peer. We looked hard for something cheaper, in an exhaustive model of three
@@ -56,6 +56,31 @@ fail with the shortcut and pass without. The evidence for five voters is plainly
 
 "Drop what follows" is the trap that snapshots add. Emptying the log on an install is the obvious thing to do, but the entries
 after the snapshot may be acknowledgements that a leader has counted. They go only if they conflict.
+
+## More than one bad disk
+
+The rule was first proved for one bad disk at a time, and the docs gave up beyond that. But "two bad disks" mixes two things: every
+copy is gone, where nothing can help, and a copy survives and is thrown away, which is a bug. The model now lets any number of disks
+go bad, and writes a committed entry off only when no disk holds it. Working through the cases gave these:
+
+| A copy survives, and | What happened | Now |
+| --- | --- | --- |
+| It stays where it is | Safe already: everyone is surveyed, and the floor is the highest | Tested with all other disks old or empty |
+| It moves during the survey: to a peer that has answered, from one that then goes bad | The gate kept its answers for as long as one peer was away, so the window was wide. The coordinator opened without the entry. On five voters it and two laggards then elected a leader that overwrote it | Two rounds, begun again if any peer has restarted. There is then an instant at which all were on the disks that they report |
+| The leader was replaced but still runs, and counts an acknowledgement that we forgot | Its replacement's empty disk answered for it | A coordinator answers surveys only once all its peers have fenced its predecessor. Reasoned; the model has no two processes at one address |
+| A dead leader's append is stuck behind a slow disk | It could land after the survey had looked | A survey waits for its caller's earlier requests. The model assumes this |
+| It belongs to the history that *followed* a total loss, and a disk from before the loss comes back | That disk had the higher term, won, and overwrote saved verdicts; or the same ids named different entries | The disk furthest ahead must hold every write that any disk has applied, compared by the random tenure that writes already carried. Otherwise it stalls. Each new leader writes at once, so that there is something to compare |
+
+The first idea for the fork check compared every pair of disks. It would have stalled sound clusters: as in figure 8 of the Raft paper,
+a stale disk can end in a higher term than a committed entry that it lacks. Only the furthest disk is sure to have everything.
+
+Two things cannot be fixed, because the disks are the same as in a history with one bad disk where the opposite choice is right. An
+old disk beside a laggard looks like two laggards. And a backup that caught an entry before its commit does not outrank a rival entry
+of a later term, which may have been the committed one.
+
+We expected random walks to find the moving copy. It takes five voters and exact steps, so it is a story, as is the fork. The second round
+also defeats the story that showed background syncs to be unsafe, since the leader's restart now begins the survey again. That is no
+proof that they are safe, so leaders still sync first, and the model no longer has the variant. The table above predates these changes.
 
 ## Around the rule
 

@@ -2,7 +2,7 @@
 //!
 //! A run gets one verdict, and a verdict is *saved* once a quorum has synced it together with its trace. No
 //! reader sees it sooner, and every reader sees it afterwards. That holds whatever crashes, pauses or is cut
-//! off, as long as at most one disk at a time has lost data.
+//! off, and whichever disks are emptied or rolled back, as long as one coordinator's disk still holds it.
 //!
 //! | Module | Job |
 //! | --- | --- |

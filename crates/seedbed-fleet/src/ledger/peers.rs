@@ -9,14 +9,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::SetOnce;
+use tokio::sync::{RwLock, SetOnce};
 
 use super::machine::rows::StoreError;
 use super::raft::{AppendRequest, Entry, LogId, Vote, VoteRequest, VoteResponse, payload_bytes};
-use super::rejoin::Report;
+use super::rejoin::{Report, Survey};
 use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
 
 /// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
@@ -52,7 +53,9 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     Identified,
-    Report(Report),
+    /// `None` until the peer has itself surveyed everyone. A process that it replaced may be leading until then,
+    /// with entries and acknowledgements that its own disk does not show.
+    Surveyed(Option<Survey>),
     /// The next entries, read in one view with the report.
     Entries {
         source: Report,
@@ -89,6 +92,7 @@ pub enum PeerError {
 
 /// The way to every other coordinator.
 pub struct Peers {
+    pub own_id: CoordinatorId,
     pub boot: u64,
     /// The first peer to say that this process has been replaced.
     pub fenced_by: SetOnce<CoordinatorId>,
@@ -102,17 +106,34 @@ struct Peer {
     /// Held while asking, so that a slow answer cannot overwrite a later one.
     identifying: tokio::sync::Mutex<()>,
     idle: Mutex<Vec<Connection>>,
+    surveyed: AtomicBool,
+    serving: RwLock<()>,
 }
 
 impl Peers {
     pub fn new(own_id: CoordinatorId, endpoint: Endpoint) -> Peers {
         let peers =
             endpoint.coordinators().filter(|&id| id != own_id).map(|id| (id, Peer::default())).collect();
-        Peers { boot: fastrand::u64(..), fenced_by: SetOnce::new(), endpoint, peers }
+        Peers { own_id, boot: fastrand::u64(..), fenced_by: SetOnce::new(), endpoint, peers }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = CoordinatorId> {
         self.peers.keys().copied()
+    }
+
+    /// Records that `id` has answered this process's survey, and so has fenced any that it replaced.
+    pub fn note_surveyed(&self, id: CoordinatorId) {
+        self.peers[&id].surveyed.store(true, Ordering::Relaxed);
+    }
+
+    pub fn have_all_been_surveyed(&self) -> bool {
+        self.peers.values().all(|peer| peer.surveyed.load(Ordering::Relaxed))
+    }
+
+    /// Shared by `id`'s requests while they may change the disk. Its survey waits for them, since what a dead
+    /// process sent must not land after its successor has looked.
+    pub fn serving(&self, id: CoordinatorId) -> Result<&RwLock<()>, PeerError> {
+        Ok(&self.peer(id)?.serving)
     }
 
     /// Makes one call.

@@ -17,7 +17,7 @@ use tokio_util::task::TaskTracker;
 use super::machine::rows::StoreError;
 use super::peers::Peers;
 use super::raft::{self, Patience, Raft};
-use super::rejoin::rejoin;
+use super::rejoin::{Survey, rejoin};
 use super::store::{self, FORMAT, Identity, Store};
 use super::{Leadership, LedgerConfig, Phase, Position, Stopped, WRITE_BYTES_MAX, upkeep};
 use crate::wire::Endpoint;
@@ -50,6 +50,13 @@ pub struct Life {
     /// Marks this life's proposals; see [`Position`].
     pub tenure: u64,
     pub ended: CancellationToken,
+}
+
+impl Life {
+    pub async fn survey(&self) -> Result<Survey, StoreError> {
+        let life = self.tenure;
+        self.store.run(move |store| store.survey(life)).await
+    }
 }
 
 enum Ending {
@@ -160,7 +167,7 @@ impl Replica {
     }
 
     async fn rejoin_and_serve(&self, life: &Life) -> StoreError {
-        rejoin(&life.store, &self.peers, self.config.settings.accept_loss, &|phase| self.show(phase)).await;
+        rejoin(life, &self.peers, self.config.settings.accept_loss, &|phase| self.show(phase)).await;
         let patience = Arc::default();
         let raft = match self.start_raft(life, &patience).await {
             Ok(raft) => raft,
@@ -218,12 +225,19 @@ impl Replica {
             return;
         }
         match phase {
-            Phase::TooManyBlank { .. } | Phase::NoHistory | Phase::DiskFailed { .. } => {
+            Phase::TooManyBlank { .. }
+            | Phase::NoHistory
+            | Phase::Forked { .. }
+            | Phase::DiskFailed { .. } => {
                 tracing::warn!("coordinator {}: {phase}", self.config.id);
             }
             _ => tracing::info!("coordinator {}: {phase}", self.config.id),
         }
         self.leadership.send_replace(phase.leadership());
+        if let Phase::Leading { .. } = phase {
+            // Only a write sets this term apart from one of the same number in a lost history.
+            self.untidy.notify_one();
+        }
         self.phase.send_replace(phase);
     }
 }

@@ -11,7 +11,7 @@ use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::timeout;
 
-use super::peers::{PeerError, Reply, Request, Stamped, within};
+use super::peers::{PeerError, Peers, Reply, Request, Stamped, within};
 use super::raft::{LogId, MESSAGE_BYTES, Raft, Types, Vote};
 use super::replica::{Life, Replica};
 use super::snapshot::{self, Snapshot};
@@ -27,9 +27,15 @@ const SEND_LIMIT: Duration = Duration::from_secs(30);
 
 /// Answers requests from coordinator `from` until the connection is of no more use.
 pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connection) -> Result<(), PeerError> {
-    let mut caller = Caller { connection, own_boot: replica.peers.boot };
+    let mut caller = Caller { connection, from, peers: &replica.peers };
     loop {
         let request: Stamped<Request> = within(IDLE_LIMIT, caller.connection.recv()).await?;
+        let _serving = match request.message {
+            Request::Append(_) | Request::Vote(_) | Request::Install(_) => {
+                Some(replica.peers.serving(from)?.read().await)
+            }
+            _ => None,
+        };
         if let Request::Identify = request.message {
             caller.reply(Reply::Identified).await?;
         } else if !replica.peers.is_current(from, request.boot).await? {
@@ -43,18 +49,21 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
     }
 }
 
-struct Caller {
+struct Caller<'a> {
     connection: Connection,
-    own_boot: u64,
+    from: CoordinatorId,
+    peers: &'a Peers,
 }
 
-impl Caller {
+impl Caller<'_> {
     async fn answer(&mut self, life: &Life, request: Request) -> Result<(), PeerError> {
         let raft = || async { timeout(GATE_PATIENCE, life.raft.wait()).await.map_err(unavailable) };
         let reply = match request {
             Request::Identify => Reply::Identified,
             Request::Survey => {
-                Reply::Report(life.store.run(|store| Store::report(&store.log.view()?)).await?)
+                drop(self.peers.serving(self.from)?.write().await);
+                let is_ready = self.peers.have_all_been_surveyed();
+                Reply::Surveyed(if is_ready { Some(life.survey().await?) } else { None })
             }
             Request::Copy { after } => return self.copy(&life.store, after).await,
             Request::Append(request) => {
@@ -106,7 +115,7 @@ impl Caller {
     }
 
     async fn reply(&mut self, message: Reply) -> Result<(), PeerError> {
-        within(SEND_LIMIT, self.connection.send(&Stamped { boot: self.own_boot, message })).await
+        within(SEND_LIMIT, self.connection.send(&Stamped { boot: self.peers.boot, message })).await
     }
 }
 

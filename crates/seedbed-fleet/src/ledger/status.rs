@@ -59,6 +59,13 @@ pub enum Phase {
     },
     /// It has stopped for good.
     Stopped(Stopped),
+    /// Two disks hold different histories, and only an operator can choose between them.
+    Forked {
+        /// One that has saved a write.
+        applied_by: CoordinatorId,
+        /// The one that is furthest ahead, and lacks that write.
+        missing_from: CoordinatorId,
+    },
 }
 
 impl Phase {
@@ -96,6 +103,12 @@ impl fmt::Display for Phase {
                 f,
                 "stalled: no coordinator has any data; restore a disk, or create a new cluster with `seedbed \
                  cluster init`"
+            ),
+            Phase::Forked { applied_by, missing_from } => write!(
+                f,
+                "stalled: coordinator {applied_by} has saved writes that are not in coordinator \
+                 {missing_from}'s history, so one has a disk from before the cluster lost data; move aside the \
+                 data that you do not want, and start its coordinator on an empty directory"
             ),
             Phase::DiskFailed { reason } => {
                 write!(f, "its disk failed ({reason}); free some space or replace it; retrying")

@@ -57,7 +57,7 @@ pub async fn compact_state(store: &Arc<Store>) -> StoreError {
     }
 }
 
-/// While leading, writes a `Tidy` every minute, after a submission or deletion, and until nothing is left.
+/// While leading, writes a `Tidy` every minute, after an election, submission or deletion, and until nothing is left.
 pub async fn tidy(replica: &Replica, life: &Life) -> Infallible {
     let settings = &replica.config.settings;
     let mut counted_to = Instant::now();

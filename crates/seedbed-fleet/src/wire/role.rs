@@ -74,7 +74,7 @@ impl Service {
     /// The application protocol's name. Its number changes whenever the service's messages do.
     pub(crate) fn protocol(self) -> &'static [u8] {
         match self {
-            Service::Peer => b"seedbed-peer/1",
+            Service::Peer => b"seedbed-peer/2",
             Service::Work => b"seedbed-work/1",
             Service::Builds => b"seedbed-builds/1",
             Service::Sweeps => b"seedbed-sweeps/1",

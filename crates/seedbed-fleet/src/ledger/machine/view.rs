@@ -43,6 +43,13 @@ impl<'a> View<'a> {
         Ok(position.index <= self.position()?.index && position.tenure == tenure.map_or(0, |row| row.1))
     }
 
+    /// The first write of each tenure, in order.
+    pub(in crate::ledger) fn tenures(&self) -> Result<Vec<Position>, StoreError> {
+        let rows = self.rows.rows_from(schema::tenures(), 0);
+        let starts = rows.map(|row| row.map(|(complement, tenure)| Position { index: !complement, tenure }));
+        Ok(starts.collect::<Result<Vec<_>, _>>()?.into_iter().rev().collect())
+    }
+
     /// One sweep.
     pub fn sweep(&self, id: SweepId) -> Result<Sweep, ReadError> {
         match self.rows.row(&schema::sweeps().at(id.0))? {

@@ -14,10 +14,10 @@ use openraft::{Config, EmptyNode, EntryPayload, Membership, SnapshotPolicy};
 use serde::{Deserialize, Serialize};
 
 pub use self::patience::Patience;
-use super::Answer;
 use super::machine::rows::StoreError;
 use super::peers::Peers;
 use super::store::Store;
+use super::{Answer, Position};
 use crate::wire::CoordinatorId;
 
 /// Followers wait out a lease of the longer election timeout and then a random one, so a failover takes
@@ -64,6 +64,12 @@ pub fn founding_entry(coordinators: usize) -> Entry {
     let voters: BTreeSet<CoordinatorId> = (1..).take(coordinators).collect();
     let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
     Entry { log_id: LogId::new(Ballot { term: 0, node_id: 0 }, 0), payload }
+}
+
+/// An entry's place in history, if it is a write.
+pub fn position_of(entry: &Entry) -> Option<Position> {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return None };
+    Some(Position { index: entry.log_id.index, tenure: proposal.tenure })
 }
 
 /// Roughly what an entry takes on disk or in a message.

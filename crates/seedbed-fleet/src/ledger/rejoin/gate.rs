@@ -4,19 +4,22 @@
 //! a peer that lacks entries which it once acknowledged, or follow a leader that it once deposed. So on every
 //! start, before Raft runs:
 //!
-//! 1. **Survey every peer.** Any one of them may be counting on a vote or an acknowledgement that we have
-//!    forgotten. The highest last entry among them is the *floor*.
-//! 2. **Restore the vote** to the highest that any peer holds.
-//! 3. **Copy up to the floor,** even if a leader exists, and only from a peer that is still at or above it.
+//! 1. **Survey every peer, twice,** until none has restarted in between. Any one of them may be counting on a
+//!    vote or an acknowledgement that we have forgotten. One round could miss an entry that moves: to a peer
+//!    that has answered already, from one that then loses its disk. The highest last entry is the *floor*.
+//! 2. **Stall on a fork.** The disk that is furthest ahead must hold all that any disk has applied.
+//! 3. **Restore the vote** to the highest that any peer holds.
+//! 4. **Copy up to the floor,** even if a leader exists, and only from a peer that is still at or above it.
 //!    After any failure, begin again with a new [`Gate`].
 //!
-//! This is safe while at most one disk is bad at a time. The tests in `model` run this very code, and show
-//! that leaving out a step is unsafe.
+//! However many disks go bad, a committed entry then survives as long as one coordinator's disk holds it. The
+//! tests in `model` run this very code, and show that leaving out a step is unsafe.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::lineage::Lineage;
 use crate::ledger::raft::{Ballot, LogId};
 use crate::wire::CoordinatorId;
 
@@ -31,6 +34,15 @@ pub struct Report {
     pub blank: bool,
 }
 
+/// One coordinator's answer to a survey.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Survey {
+    /// Changes whenever it opens its disk.
+    pub life: u64,
+    pub report: Report,
+    pub lineage: Lineage,
+}
+
 /// What the rejoining coordinator must do next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -40,6 +52,8 @@ pub enum Step {
     Stall(Vec<CoordinatorId>),
     /// Every disk is blank: there is no history to join. Begin again later.
     NoHistory,
+    /// One disk has applied a write that the disk furthest ahead lacks. Begin again later.
+    Fork { applied_by: CoordinatorId, missing_from: CoordinatorId },
     /// Store this vote, uncommitted.
     RestoreVote(Ballot),
     /// Read more of this peer's history, check it with [`Gate::handle_source`], and store it.
@@ -51,39 +65,59 @@ pub enum Step {
 /// One attempt at rejoining.
 #[derive(Clone, Debug)]
 pub struct Gate {
-    reports: BTreeMap<CoordinatorId, Option<Report>>,
+    own: (CoordinatorId, Survey),
+    /// Each peer's life, from the first round.
+    lives: BTreeMap<CoordinatorId, Option<u64>>,
+    /// The second round.
+    surveys: BTreeMap<CoordinatorId, Survey>,
     accept_loss: bool,
 }
 
 impl Gate {
     /// With `accept_loss`, the operator has chosen the best history that remains over stalling.
-    pub fn new(peers: impl IntoIterator<Item = CoordinatorId>, accept_loss: bool) -> Gate {
-        Gate { reports: peers.into_iter().map(|peer| (peer, None)).collect(), accept_loss }
+    pub fn new(
+        own: (CoordinatorId, Survey),
+        peers: impl IntoIterator<Item = CoordinatorId>,
+        accept_loss: bool,
+    ) -> Gate {
+        let lives = peers.into_iter().map(|peer| (peer, None)).collect();
+        Gate { own, lives, surveys: BTreeMap::new(), accept_loss }
     }
 
-    /// Takes a peer's answer to the survey.
-    pub fn handle_report(&mut self, peer: CoordinatorId, report: Report) {
-        self.reports.insert(peer, Some(report));
+    /// Takes a peer's answer to the latest [`Step::Survey`].
+    pub fn handle_survey(&mut self, peer: CoordinatorId, survey: Survey) {
+        match self.lives[&peer] {
+            None => drop(self.lives.insert(peer, Some(survey.life))),
+            Some(life) if life == survey.life => drop(self.surveys.insert(peer, survey)),
+            Some(_) => {
+                self.lives.values_mut().for_each(|life| *life = None);
+                self.surveys.clear();
+            }
+        }
     }
 
     /// The next step, given what is on our own disk now.
     pub fn poll_step(&self, own: Report) -> Step {
-        let peers_where = |test: fn(&Option<Report>) -> bool| -> Vec<_> {
-            self.reports.iter().filter(|(_, report)| test(report)).map(|(peer, _)| *peer).collect()
-        };
-        let silent = peers_where(Option::is_none);
+        let first_round_is_over = self.lives.values().all(Option::is_some);
+        let silent = self.peers_where(|peer| match first_round_is_over {
+            false => self.lives[peer].is_none(),
+            true => !self.surveys.contains_key(peer),
+        });
         if !silent.is_empty() {
             return Step::Survey(silent);
         }
         let source = self.source();
-        let blank = peers_where(|report| report.is_some_and(|report| report.blank));
+        let blank = self.peers_where(|peer| self.surveys[peer].report.blank);
         if own.blank && source.is_none() && own.last.is_none() {
             return Step::NoHistory;
         }
         if own.blank && !blank.is_empty() && !self.accept_loss {
             return Step::Stall(blank);
         }
-        let highest_vote = self.reports.values().flatten().filter_map(|report| report.vote).max();
+        if let Some(fork) = self.fork() {
+            return fork;
+        }
+        let highest_vote = self.surveys.values().filter_map(|survey| survey.report.vote).max();
         match (highest_vote, source) {
             (Some(vote), _) if own.vote < Some(vote) => Step::RestoreVote(vote),
             (_, Some((floor, peer))) if own.last < Some(floor) => Step::Copy(peer),
@@ -99,6 +133,20 @@ impl Gate {
 
     /// The floor, and a peer that has reached it.
     fn source(&self) -> Option<(LogId, CoordinatorId)> {
-        self.reports.iter().filter_map(|(peer, report)| Some((report.as_ref()?.last?, *peer))).max()
+        self.surveys.iter().filter_map(|(peer, survey)| Some((survey.report.last?, *peer))).max()
+    }
+
+    /// Going on would overwrite a saved write, or leave two coordinators with different ledgers.
+    fn fork(&self) -> Option<Step> {
+        let disks = || self.surveys.iter().chain([(&self.own.0, &self.own.1)]);
+        let furthest = disks().map(|(_, disk)| disk.report.last).max()?;
+        disks().filter(|(_, disk)| disk.report.last == furthest).find_map(|(&missing_from, ahead)| {
+            let (&applied_by, _) = disks().find(|(_, disk)| !ahead.lineage.includes(disk.lineage.applied))?;
+            Some(Step::Fork { applied_by, missing_from })
+        })
+    }
+
+    fn peers_where(&self, test: impl Fn(&CoordinatorId) -> bool) -> Vec<CoordinatorId> {
+        self.lives.keys().copied().filter(test).collect()
     }
 }

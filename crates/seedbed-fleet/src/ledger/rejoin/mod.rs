@@ -1,6 +1,7 @@
 //! Catching up before voting or answering: the [`Gate`]'s steps, carried out on a real disk and network.
 
 mod gate;
+mod lineage;
 #[cfg(test)]
 mod model;
 
@@ -10,11 +11,13 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-pub use self::gate::Report;
 use self::gate::{Gate, Step};
+pub use self::gate::{Report, Survey};
+pub use self::lineage::Lineage;
 use super::machine::rows::StoreError;
 use super::peers::{PeerError, Peers, Reply, Request};
-use super::raft::{Ballot, Entry, LogId, Vote};
+use super::raft::{Ballot, Entry, LogId, Vote, position_of};
+use super::replica::Life;
 use super::snapshot;
 use super::status::Phase;
 use super::store::Store;
@@ -23,12 +26,15 @@ use crate::wire::CoordinatorId;
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Returns once Raft may start on `store`, telling `show` what it is waiting for meanwhile. It returns no
+/// Returns once Raft may start in `life`, telling `show` what it is waiting for meanwhile. It returns no
 /// error: a peer's is retried, and the store records its own.
-pub async fn rejoin(store: &Arc<Store>, peers: &Peers, accept_loss: bool, show: &(dyn Fn(Phase) + Sync)) {
+pub async fn rejoin(life: &Life, peers: &Peers, accept_loss: bool, show: &(dyn Fn(Phase) + Sync)) {
     loop {
-        let attempt = Attempt { gate: Gate::new(peers.ids(), accept_loss), store, peers, show };
-        match attempt.run().await {
+        let attempt = async {
+            let gate = Gate::new((peers.own_id, life.survey().await?), peers.ids(), accept_loss);
+            Attempt { gate, store: &life.store, peers, show }.run().await
+        };
+        match attempt.await {
             Ok(true) => return,
             Ok(false) => sleep(STALL_INTERVAL).await,
             Err(error) => {
@@ -57,6 +63,9 @@ impl Attempt<'_> {
                 Step::Survey(peers) => self.survey(peers).await,
                 Step::Stall(blank) => return Ok(self.stall(Phase::TooManyBlank { blank })),
                 Step::NoHistory => return Ok(self.stall(Phase::NoHistory)),
+                Step::Fork { applied_by, missing_from } => {
+                    return Ok(self.stall(Phase::Forked { applied_by, missing_from }));
+                }
                 Step::RestoreVote(vote) => self.raise_vote(own, Some(vote)).await?,
                 Step::Copy(from) => {
                     (self.show)(Phase::Copying { from });
@@ -74,13 +83,21 @@ impl Attempt<'_> {
 
     async fn survey(&mut self, peers: Vec<CoordinatorId>) {
         let replies = join_all(peers.iter().map(|&peer| self.peers.call(peer, Request::Survey))).await;
-        let mut waiting_for = Vec::new();
+        let (mut silent, mut unready) = (Vec::new(), Vec::new());
         for (peer, reply) in peers.into_iter().zip(replies) {
             match reply {
-                Ok(Reply::Report(report)) => self.gate.handle_report(peer, report),
-                _ => waiting_for.push(peer),
+                Ok(Reply::Surveyed(survey)) => {
+                    self.peers.note_surveyed(peer);
+                    match survey {
+                        Some(survey) => self.gate.handle_survey(peer, survey),
+                        None => unready.push(peer),
+                    }
+                }
+                _ => silent.push(peer),
             }
         }
+        // Those that are not ready are most likely waiting for the silent ones too.
+        let waiting_for = if silent.is_empty() { unready } else { silent };
         if !waiting_for.is_empty() {
             (self.show)(Phase::Surveying { waiting_for });
             sleep(RETRY_INTERVAL).await;
@@ -132,8 +149,16 @@ impl Attempt<'_> {
 /// Stores `entries` from the first that the log lacks. Removing any more would forget acknowledgements.
 fn store_new(store: &Store, entries: &[Entry]) -> Result<(), StoreError> {
     let log = store.log.view()?;
+    // An entry left over from a lost history can have the id of another.
+    let holds = |entry: &Entry| -> Result<bool, StoreError> {
+        let stored = log.entries(entry.log_id.index..entry.log_id.index + 1, 0)?;
+        Ok(match stored.first() {
+            Some(stored) => (stored.log_id, position_of(stored)) == (entry.log_id, position_of(entry)),
+            None => Some(entry.log_id) == log.head.purged,
+        })
+    };
     let mut known = 0;
-    while known < entries.len() && log.holds(Some(entries[known].log_id))? {
+    while known < entries.len() && holds(&entries[known])? {
         known += 1;
     }
     store.log.append(&entries[known..])

@@ -1,8 +1,7 @@
 //! The replicated log and the vote, on disk.
 //!
-//! Every change is one batch that is synced before anyone can read it, on leaders too. The rejoin rule
-//! depends on that: otherwise a leader could commit on an acknowledgement that a follower then forgets, and
-//! lose its own copy before that follower surveys it.
+//! Every change is one batch that is synced before anyone can read it, on leaders too. The rejoin rule's
+//! model assumes that: a survey must see every entry on which a leader may count an acknowledgement.
 
 use std::fmt;
 use std::ops::Range;

@@ -23,6 +23,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use openraft::LogIdOptionExt;
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
 
@@ -31,8 +32,8 @@ pub use self::log::{Identity, LogView};
 pub use self::state::{State, StateView};
 use super::machine::View;
 use super::machine::rows::StoreError;
-use super::raft::founding_entry;
-use super::rejoin::Report;
+use super::raft::{MESSAGE_BYTES, founding_entry, position_of};
+use super::rejoin::{Lineage, Report, Survey};
 use super::{Position, raft};
 
 /// Changes whenever stored rows or commands change their meaning.
@@ -143,6 +144,22 @@ impl Store {
     }
 
     /// What a survey learns about this disk.
+    pub fn survey(&self, life: u64) -> Result<Survey, StoreError> {
+        let generation = self.state();
+        // The state is read first, so that the log has all that it has applied.
+        let (state, log) = (generation.view(), self.log.view()?);
+        let (view, mut lineage) = (View::new(state.rows()), Lineage::default());
+        lineage.applied = view.position()?;
+        view.tenures()?.into_iter().chain([lineage.applied]).for_each(|write| lineage.extend_to(write));
+        let mut next = state.meta()?.last_log_id.next_index();
+        while let entries @ [.., last] = &log.entries(next..u64::MAX, MESSAGE_BYTES)?[..] {
+            entries.iter().filter_map(position_of).for_each(|write| lineage.extend_to(write));
+            next = last.log_id.index + 1;
+        }
+        Ok(Survey { life, report: Store::report(&log)?, lineage })
+    }
+
+    /// The vote and the end of the log.
     pub fn report(log: &LogView) -> Result<Report, StoreError> {
         let vote = log.head.vote.map(|vote| vote.leader_id);
         Ok(Report { vote, last: log.head.last, blank: log.identity()?.is_none() })

@@ -27,11 +27,24 @@ pub async fn soon<T>(what: &str, work: impl Future<Output = T>) -> T {
 
 type Running = watch::Sender<BTreeMap<CoordinatorId, Ledger>>;
 
+/// Coordinators that reach no peer, and pairs that do not reach each other.
+#[derive(Default)]
+struct Cuts {
+    alone: Vec<CoordinatorId>,
+    links: Vec<(CoordinatorId, CoordinatorId)>,
+}
+
+impl Cuts {
+    fn separate(&self, a: CoordinatorId, b: CoordinatorId) -> bool {
+        [(a, b), (b, a)].iter().any(|link| self.alone.contains(&link.0) || self.links.contains(link))
+    }
+}
+
 pub struct Cluster {
     pub settings: LedgerSettings,
     endpoints: Vec<Endpoint>,
     running: Running,
-    cut_off: watch::Sender<BTreeSet<CoordinatorId>>,
+    cut_off: watch::Sender<Cuts>,
     _listeners: JoinSet<()>,
     directory: TempDir,
 }
@@ -134,7 +147,12 @@ impl Cluster {
 
     /// Cuts each of `ids` off from every peer, and heals all others.
     pub fn cut_off(&self, ids: &[CoordinatorId]) {
-        self.cut_off.send_replace(ids.iter().copied().collect());
+        self.cut_off.send_replace(Cuts { alone: ids.to_vec(), links: Vec::new() });
+    }
+
+    /// Cuts these pairs off from each other, and heals all others.
+    pub fn cut_links(&self, links: &[(CoordinatorId, CoordinatorId)]) {
+        self.cut_off.send_replace(Cuts { alone: Vec::new(), links: links.to_vec() });
     }
 
     pub async fn until(&self, id: CoordinatorId, reached: impl FnMut(&Phase) -> bool) -> Phase {
@@ -152,7 +170,7 @@ impl Cluster {
                 let mut started = self.running.subscribe();
                 let mut cut_off = self.cut_off.subscribe();
                 let mut candidates = started.borrow_and_update().clone();
-                candidates.retain(|id, _| !cut_off.borrow().contains(id));
+                candidates.retain(|id, _| !cut_off.borrow().alone.contains(id));
                 let leading = candidates.into_values().map(async |ledger| {
                     ledger.phase().wait_for(|phase| matches!(phase, Phase::Leading { .. })).await.unwrap();
                     ledger
@@ -243,12 +261,7 @@ pub fn files_under(directory: &Path) -> Vec<PathBuf> {
     paths.into_iter().flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
 }
 
-async fn accept(
-    id: CoordinatorId,
-    mut socket: Listener,
-    running: Running,
-    cut_off: watch::Sender<BTreeSet<CoordinatorId>>,
-) {
+async fn accept(id: CoordinatorId, mut socket: Listener, running: Running, cut_off: watch::Sender<Cuts>) {
     loop {
         let accepted = socket.accept().await;
         let Role::Coordinator(from) = accepted.role else { continue };
@@ -257,7 +270,7 @@ async fn accept(
         tokio::spawn(async move {
             tokio::select! {
                 biased;
-                _ = cut_off.wait_for(|ids| ids.contains(&id) || ids.contains(&from)) => {}
+                _ = cut_off.wait_for(|cuts| cuts.separate(id, from)) => {}
                 () = ledger.serve_peer(from, accepted.connection) => {}
             }
         });

@@ -49,6 +49,91 @@ async fn an_old_disk_waits_for_the_only_other_copy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_copy_is_enough_when_every_other_disk_is_old_or_empty() {
+    for coordinators in [3, 5] {
+        let cluster = Cluster::new(coordinators).await;
+        for id in 2..coordinators {
+            cluster.back_up(id).await;
+        }
+        cluster.save(0..100).await;
+        cluster.assert_saved(1, 100).await;
+        for id in cluster.ids() {
+            cluster.stop(id).await;
+        }
+        (2..coordinators).for_each(|id| cluster.roll_back(id));
+        cluster.empty_disk(coordinators);
+
+        cluster.ids().for_each(|id| drop(cluster.start(id)));
+
+        cluster.assert_saved(coordinators, 100).await;
+    }
+}
+
+/// 1 hears from 3, which lags. 3 then catches up from 2, and 2 loses the verdicts before 1 hears from it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_moves_during_a_survey_is_found() {
+    let cluster = Cluster::new(3).await;
+    cluster.back_up(1).await;
+    cluster.back_up(2).await;
+    cluster.cut_off(&[3]);
+    cluster.save(0..100).await;
+    cluster.stop(1).await;
+    cluster.roll_back(1);
+    cluster.cut_links(&[(1, 2), (2, 3)]);
+    cluster.start(1);
+    cluster.until(1, |phase| *phase == Phase::Surveying { waiting_for: vec![2] }).await;
+    cluster.cut_links(&[(1, 2)]);
+    cluster.assert_saved(3, 100).await;
+    cluster.stop(2).await;
+    cluster.roll_back(2);
+    // Without a leader, 1 can get the verdicts only by rejoining.
+    cluster.stop(3).await;
+    cluster.cut_links(&[(1, 3), (2, 3)]);
+    cluster.start(2);
+
+    let waiting = [2, 3].map(|peer| Phase::Surveying { waiting_for: vec![peer] });
+    cluster.until(2, |phase| *phase == waiting[1]).await;
+    cluster.start(3);
+    cluster.cut_links(&[(1, 3)]);
+    let phase = cluster.until(1, |phase| *phase == waiting[1] || phase.has_rejoined()).await;
+    assert_eq!(phase, waiting[1], "it trusted what 3 said before catching up");
+    cluster.cut_links(&[]);
+    cluster.assert_saved(1, 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disk_from_a_lost_history_overwrites_nothing_and_is_left_alone() {
+    let cluster = Cluster::new(3).await;
+    cluster.back_up(1).await;
+    cluster.back_up(2).await;
+    cluster.cut_off(&[3]);
+    for run in 100..150 {
+        cluster.save(run..run + 1).await;
+    }
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    let mislaid = cluster.data(1).with_extension("mislaid");
+    fs::rename(cluster.data(1), &mislaid).unwrap();
+    cluster.roll_back(2);
+    cluster.cut_off(&[]);
+    cluster.start(1);
+    cluster.start(2);
+    cluster.save(0..10).await;
+    cluster.assert_saved(1, 10).await;
+    cluster.stop(1).await;
+
+    cluster.start_on(1, mislaid);
+
+    let phase = cluster.until(1, |phase| {
+        phase.has_rejoined() || matches!(phase, Phase::Forked { .. } | Phase::Copying { .. })
+    });
+    assert!(matches!(phase.await, Phase::Forked { .. }));
+    cluster.assert_saved(2, 10).await;
+    let kept = cluster.ledger(1).read_local(saved_runs).await.unwrap();
+    assert!(kept.starts_with(&[100]), "{kept:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn every_disk_in_turn_is_replaced_from_a_snapshot() {
     for coordinators in [3, 5] {
         let cluster = Cluster::with_log_kib(coordinators, 8).await;

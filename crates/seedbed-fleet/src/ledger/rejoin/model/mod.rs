@@ -11,7 +11,7 @@ use self::world::{Action, Boot, Violation, World};
 
 const STEPS: usize = 600;
 
-/// A departure from the rule, or from its assumptions.
+/// A departure from the rule.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Shortcut {
     NoVoteRestore,
@@ -23,16 +23,17 @@ enum Shortcut {
     AnySource,
     /// Drops whatever follows a copied piece or snapshot, even if nothing conflicts.
     ReplaceLog,
-    /// Leaders send entries before they have synced them.
-    BackgroundSync,
-    TwoBadDisks,
+    /// Takes each peer's first answer for its second too.
+    SurveyOnce,
+    NoForkCheck,
 }
 
 /// One walk, with its own mix of actions and its own shifting partitions, and then a calm ending.
 fn walk(size: usize, shortcut: Option<Shortcut>, seed: u64) -> Result<World, Violation> {
     let mut random = Rng::with_seed(seed);
     let mut world = World::new(size, shortcut);
-    let weights = [1, 16, 1, 1, 3, 1, 1, 16, 1, 1, 1, 1].map(|weight| weight << random.u32(0..3));
+    world.many_bad = random.bool();
+    let weights = [1, 16, 1, 1, 3, 1, 24, 1, 1, 1, 1].map(|weight| weight << random.u32(0..3));
     let menu: Vec<_> =
         (0..).zip(weights).flat_map(|(kind, weight)| std::iter::repeat_n(kind, weight)).collect();
     let (mut sides, calm) = (0, 10 << random.u32(0..4));
@@ -50,14 +51,13 @@ fn walk(size: usize, shortcut: Option<Shortcut>, seed: u64) -> Result<World, Vio
             2 => Action::SendSlowly { to },
             3 => Action::Deliver,
             4 => Action::Propose,
-            5 => Action::Sync,
-            6 => Action::ApplyAndPurge { length },
-            7 => Action::Rejoin { to, length },
-            8 => Action::BackUp,
-            9..=11 if random.u32(0..size as u32) > 0 => continue,
-            9 => Action::Restart(Boot::Intact),
-            10 => Action::Restart(Boot::Empty),
-            11 => Action::Restart(Boot::Old),
+            5 => Action::ApplyAndPurge { length },
+            6 => Action::Rejoin { to, length },
+            7 => Action::BackUp,
+            8..=10 if random.u32(0..size as u32) > 0 => continue,
+            8 => Action::Restart(Boot::Intact),
+            9 => Action::Restart(Boot::Empty),
+            10 => Action::Restart(Boot::Old),
             _ => continue,
         };
         world.step(id, action)?;
@@ -84,18 +84,22 @@ fn recover(world: &mut World, size: usize) -> Result<(), Violation> {
             return Ok(());
         }
     }
-    Err(Violation::Stuck)
+    if world.is_forked() { Ok(()) } else { Err(Violation::Stuck) }
 }
 
 fn assert_rule_holds(size: usize, walks: u64) {
-    let (mut commits, mut snapshots) = (0, 0);
+    let (mut commits, mut snapshots, mut double_faults, mut written_off) = (0, 0, 0, 0);
     for seed in 0..walks {
         let world = walk(size, None, seed).unwrap_or_else(|found| panic!("{found:?} with seed {seed}"));
         commits += world.commits() as u64;
         snapshots += u64::from(world.snapshots_installed);
+        double_faults += u64::from(world.double_faults);
+        written_off += world.written_off;
     }
     println!("{size} coordinators, {walks} walks: {commits} commits, {snapshots} snapshots installed");
-    assert!(commits > 3 * walks && snapshots > walks / 10, "the walks reach too little to mean much");
+    println!("{double_faults} disks went bad while another was, and {written_off} entries lost every copy");
+    let reach_enough = commits > 3 * walks && snapshots > walks / 10 && double_faults > walks;
+    assert!(reach_enough && written_off > 0, "the walks reach too little to mean much");
 }
 
 #[test]
@@ -121,7 +125,7 @@ fn the_rule_holds_in_a_long_search() {
 #[test]
 fn the_walks_catch_shortcuts() {
     use Shortcut::*;
-    for shortcut in [NoVoteRestore, NoFloor, SkipOnePeer, NoSourceVote, ReplaceLog, TwoBadDisks] {
+    for shortcut in [NoVoteRestore, NoFloor, SkipOnePeer, NoSourceVote, ReplaceLog] {
         let is_unsafe = |seed| walk(3, Some(shortcut), seed).is_err_and(|found| found != Violation::Stuck);
         assert!((0..100_000).any(is_unsafe), "{shortcut:?} went unnoticed");
     }
@@ -130,6 +134,8 @@ fn the_walks_catch_shortcuts() {
 const A: usize = 0;
 const B: usize = 1;
 const C: usize = 2;
+const D: usize = 3;
+const E: usize = 4;
 
 fn send(to: usize) -> Action {
     Action::Send { to, length: usize::MAX }
@@ -140,13 +146,14 @@ fn rejoin(to: usize) -> Action {
 }
 
 /// For shortcuts whose harm takes too many exact steps for a random walk to find.
-fn assert_only_the_shortcut_fails(shortcut: Shortcut, story: &[(usize, &[Action])]) {
+fn assert_only_the_shortcut_fails(shortcut: Shortcut, size: usize, story: &[(usize, &[Action])]) {
     let tell = |shortcut| {
-        let mut world = World::new(3, shortcut);
+        let mut world = World::new(size, shortcut);
+        world.keep_orphans = true;
         for (id, actions) in story {
             actions.iter().try_for_each(|&action| world.step(*id, action))?;
         }
-        recover(&mut world, 3)
+        recover(&mut world, size)
     };
     assert_eq!(tell(None), Ok(()));
     assert_eq!(tell(Some(shortcut)), Err(Violation::StaleElectable));
@@ -157,13 +164,14 @@ fn a_source_that_was_rolled_back_must_not_be_copied() {
     use Action::*;
     assert_only_the_shortcut_fails(
         Shortcut::AnySource,
+        3,
         &[
             // A's backup holds an entry that is never committed. B commits another, on A and itself.
             (A, &[Campaign, send(B), send(C), Propose, BackUp]),
             (B, &[Campaign, send(C), Propose, send(A)]),
             (A, &[Campaign, send(C), Propose]),
             // B chooses A as its source, and then A's old entry comes back.
-            (B, &[Restart(Boot::Intact), rejoin(A), rejoin(C), rejoin(A)]),
+            (B, &[Restart(Boot::Intact), rejoin(A), rejoin(C), rejoin(A), rejoin(C), rejoin(A)]),
             (A, &[Restart(Boot::Old)]),
             (B, &[rejoin(A), rejoin(A), Restart(Boot::Intact)]),
         ],
@@ -171,18 +179,38 @@ fn a_source_that_was_rolled_back_must_not_be_copied() {
 }
 
 #[test]
-fn a_leader_must_sync_an_entry_before_sending_it() {
+fn one_round_of_surveys_misses_a_copy_that_moves() {
     use Action::*;
     assert_only_the_shortcut_fails(
-        Shortcut::BackgroundSync,
+        Shortcut::SurveyOnce,
+        5,
         &[
-            (A, &[Campaign, send(B), Propose, send(B)]),
-            // A commits on C's acknowledgement and B's forgotten one, and then loses its own copy.
-            (B, &[Restart(Boot::Empty), rejoin(C)]),
-            (A, &[send(C), Restart(Boot::Intact)]),
-            // B has caught up with all that it was shown, so C's disk may now fail.
-            (B, &[rejoin(A), rejoin(A), Rejoin { to: C, length: 1 }, rejoin(A), rejoin(A)]),
-            (C, &[Restart(Boot::Empty)]),
+            (A, &[Campaign, send(B), send(C), Propose, send(B)]),
+            // B forgets its acknowledgement, and hears from all but the leader.
+            (B, &[Restart(Boot::Old), rejoin(C), rejoin(D), rejoin(E)]),
+            // The entry is committed on reaching C, which then has the only copy.
+            (A, &[send(C), Restart(Boot::Old)]),
+            (B, &[rejoin(A), rejoin(A), rejoin(A)]),
+        ],
+    );
+}
+
+#[test]
+fn a_backup_from_a_lost_history_must_not_overwrite_the_new_one() {
+    use Action::*;
+    let rejoin_with = |a, b| [a, b, a, b, a, a].map(rejoin);
+    assert_only_the_shortcut_fails(
+        Shortcut::NoForkCheck,
+        3,
+        &[
+            // A and B commit an entry in term 2, and both lose it.
+            (A, &[Campaign, Campaign, send(B), Propose, send(B), BackUp, Restart(Boot::Empty)]),
+            (B, &[Restart(Boot::Old)]),
+            (B, &rejoin_with(A, C)),
+            // B and C commit another in term 1, which A's backup outranks.
+            (C, &[Campaign, send(B), Propose, send(B), ApplyAndPurge { length: usize::MAX }]),
+            (A, &[Restart(Boot::Old)]),
+            (A, &rejoin_with(B, C)),
         ],
     );
 }

@@ -2,10 +2,14 @@
 //!
 //! Each action is atomic, and stands for one message handled or one durable write. Requests can outlive their
 //! sender, and a copy can lose its source or crash between any two writes. Time is not modelled.
+//!
+//! Any number of disks may be bad. A committed entry is written off only when no disk holds a copy of it.
 
 use super::Shortcut;
+use crate::ledger::Position;
 use crate::ledger::raft::{Ballot, LogId};
-use crate::ledger::rejoin::gate::{Gate, Report, Step};
+use crate::ledger::rejoin::Lineage;
+use crate::ledger::rejoin::gate::{Gate, Report, Step, Survey};
 
 /// Two entries can share a ballot and an index, yet differ, only if one ballot won two elections.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,6 +44,15 @@ impl Disk {
         Report { vote: self.vote, last: last_id(&self.log), blank: self.blank }
     }
 
+    fn survey(&self, life: u64) -> Survey {
+        let position =
+            |index: usize| Position { index: index as u64, tenure: self.log[index].election.into() };
+        let mut lineage = Lineage::default();
+        (0..self.log.len()).for_each(|index| lineage.extend_to(position(index)));
+        lineage.applied = self.applied.checked_sub(1).map(position).unwrap_or_default();
+        Survey { life, report: self.report(), lineage }
+    }
+
     /// Takes over `prefix`, keeping what follows it unless there is a conflict.
     fn merge(&mut self, prefix: &[Entry]) {
         let known = shared(&self.log, prefix);
@@ -58,7 +71,7 @@ struct Piece {
 }
 
 enum Role {
-    Rejoining { gate: Gate, agreed: Vec<Entry>, piece: Option<Piece> },
+    Rejoining { gate: Box<Gate>, agreed: Vec<Entry>, piece: Option<Piece> },
     Follower,
     Candidate { election: u32, granted: Vec<bool> },
     Leader { election: u32, acknowledged: Vec<usize> },
@@ -67,8 +80,7 @@ enum Role {
 struct Coordinator {
     disk: Disk,
     role: Role,
-    /// Entries at the end of the log that a crash would take. Only [`Shortcut::BackgroundSync`] has any.
-    unsynced: usize,
+    life: u64,
     backup: Disk,
     /// Its disk lost data, and it has not yet caught up.
     bad: bool,
@@ -76,6 +88,8 @@ struct Coordinator {
 
 /// A candidate's or leader's request, with its log.
 struct Request {
+    /// The sender, and its life.
+    from: (usize, u64),
     to: usize,
     ballot: Ballot,
     log: Vec<Entry>,
@@ -105,7 +119,6 @@ pub enum Action {
     },
     Deliver,
     Propose,
-    Sync,
     ApplyAndPurge {
         length: usize,
     },
@@ -133,6 +146,15 @@ pub enum Violation {
 pub struct World {
     coordinators: Vec<Coordinator>,
     committed: Vec<Entry>,
+    /// The lengths of `committed` that end in an entry of the leader that committed it. A shorter copy, if it
+    /// has not been applied, cannot be told from one of entries that were never committed.
+    commit_points: Vec<usize>,
+    /// Whether a disk may go bad while another is.
+    pub many_bad: bool,
+    /// Whether a backup stays available after the cluster has forgotten its entries.
+    pub keep_orphans: bool,
+    pub double_faults: u32,
+    pub written_off: usize,
     in_flight: Option<Request>,
     elections: u32,
     shortcut: Option<Shortcut>,
@@ -145,7 +167,7 @@ impl World {
         let founder = |_| Coordinator {
             disk: disk.clone(),
             role: Role::Follower,
-            unsynced: 0,
+            life: 0,
             backup: disk.clone(),
             bad: false,
         };
@@ -153,6 +175,11 @@ impl World {
         World {
             coordinators,
             committed: vec![FOUNDING],
+            commit_points: vec![1],
+            many_bad: true,
+            keep_orphans: false,
+            double_faults: 0,
+            written_off: 0,
             in_flight: None,
             elections: 0,
             shortcut,
@@ -172,6 +199,16 @@ impl World {
         last_id(&self.coordinators[id].disk.log)
     }
 
+    /// Whether the disk that is furthest ahead lacks a committed entry, so that the rule must stall.
+    pub fn is_forked(&self) -> bool {
+        let furthest = self.disks().max_by_key(|disk| last_id(&disk.log)).expect("there are coordinators");
+        self.written_off > 0 && !furthest.log.starts_with(&self.committed)
+    }
+
+    fn disks(&self) -> impl Iterator<Item = &Disk> {
+        self.coordinators.iter().map(|coordinator| &coordinator.disk)
+    }
+
     /// Lets coordinator `id` take `action`, if its role allows that, and checks the result.
     pub fn step(&mut self, id: usize, action: Action) -> Result<(), Violation> {
         let (size, running) = (self.coordinators.len(), self.is_running(id));
@@ -188,7 +225,7 @@ impl World {
             }
             Action::Send { to, length } => self.send(id, to, length),
             Action::SendSlowly { to } => {
-                self.in_flight = own.request(to, usize::MAX).or(self.in_flight.take())
+                self.in_flight = own.request(id, to, usize::MAX).or(self.in_flight.take())
             }
             Action::Deliver => {
                 if let Some(late) = self.in_flight.take() {
@@ -198,25 +235,25 @@ impl World {
             Action::Propose => {
                 if let (Role::Leader { election, .. }, Some(ballot)) = (&own.role, own.disk.vote) {
                     own.disk.log.push(Entry { ballot, election: *election });
-                    own.unsynced += usize::from(self.shortcut == Some(Shortcut::BackgroundSync));
                 }
             }
-            Action::Sync => own.unsynced = 0,
-            Action::ApplyAndPurge { length } if running && own.unsynced == 0 => {
+            Action::ApplyAndPurge { length } if running => {
                 own.disk.applied = own.disk.applied.max(shared(&own.disk.log, &self.committed).min(length));
                 own.disk.purged = own.disk.applied;
             }
             Action::Rejoin { to, length } => self.rejoin(id, to, length),
-            Action::BackUp => own.backup = own.durable(),
+            Action::BackUp => own.backup = own.disk.clone(),
             Action::Restart(boot) => self.restart(id, boot),
             Action::Campaign | Action::ApplyAndPurge { .. } => {}
         }
         self.commit(id)?;
+        self.discard_orphans();
         self.check()
     }
 
     fn send(&mut self, id: usize, to: usize, length: usize) {
-        let Some(request) = self.coordinators[id].request(to, length).filter(|_| self.is_running(to)) else {
+        let Some(request) = self.coordinators[id].request(id, to, length).filter(|_| self.is_running(to))
+        else {
             return;
         };
         let accepted = self.coordinators[to].handle(&request);
@@ -242,13 +279,11 @@ impl World {
 
     /// A leader commits the entries of its own ballot that a majority has acknowledged, and those before.
     fn commit(&mut self, id: usize) -> Result<(), Violation> {
-        let Coordinator { role: Role::Leader { acknowledged, .. }, disk, unsynced, .. } =
-            &self.coordinators[id]
-        else {
+        let Coordinator { role: Role::Leader { acknowledged, .. }, disk, .. } = &self.coordinators[id] else {
             return Ok(());
         };
         let mut lengths = acknowledged.clone();
-        lengths[id] = disk.log.len() - unsynced;
+        lengths[id] = disk.log.len();
         lengths.sort_unstable();
         let prefix = &disk.log[..lengths[lengths.len() / 2]];
         if prefix.last().map(|entry| entry.ballot) != disk.vote || self.committed.starts_with(prefix) {
@@ -257,6 +292,8 @@ impl World {
         if !prefix.starts_with(&self.committed) {
             return Err(Violation::ConflictingCommits);
         }
+        let own_ballot = |&length: &usize| Some(prefix[length - 1].ballot) == disk.vote;
+        self.commit_points.extend((self.committed.len() + 1..=prefix.len()).filter(own_ballot));
         self.committed = prefix.to_vec();
         Ok(())
     }
@@ -279,23 +316,58 @@ impl World {
     }
 
     fn restart(&mut self, id: usize, boot: Boot) {
-        let another_is_bad =
-            self.coordinators.iter().enumerate().any(|(other, peer)| other != id && peer.bad);
-        if boot != Boot::Intact && another_is_bad && self.shortcut != Some(Shortcut::TwoBadDisks) {
+        let others = || self.coordinators.iter().enumerate().filter(|(other, _)| *other != id);
+        let is_double_fault = boot != Boot::Intact && others().any(|(_, peer)| peer.bad);
+        let has_last_history = others().all(|(_, peer)| peer.disk.log.is_empty());
+        if is_double_fault && (!self.many_bad || has_last_history) {
             return;
         }
+        self.double_faults += u32::from(is_double_fault);
+        let own = &mut self.coordinators[id];
+        match boot {
+            Boot::Intact => {}
+            Boot::Empty => own.disk = Disk { blank: true, ..Disk::default() },
+            Boot::Old => own.disk = own.backup.clone(),
+        }
+        (own.life, own.bad) = (own.life + 1, own.bad || boot != Boot::Intact);
+        self.write_off();
+        self.survey_again(id);
+    }
+
+    /// The operator accepts every loss, which is the more dangerous choice.
+    fn survey_again(&mut self, id: usize) {
         let size = self.coordinators.len();
         let skipped = (self.shortcut == Some(Shortcut::SkipOnePeer)).then_some((id + 1) % size);
         let peers = (0..size).filter(|&peer| peer != id && Some(peer) != skipped).map(|peer| peer as u64);
         let own = &mut self.coordinators[id];
-        own.disk = match boot {
-            Boot::Intact => own.durable(),
-            Boot::Empty => Disk { blank: true, ..Disk::default() },
-            Boot::Old => own.backup.clone(),
+        let gate = Box::new(Gate::new((id as u64, own.disk.survey(own.life)), peers, true));
+        own.role = Role::Rejoining { gate, agreed: own.disk.log[..own.disk.applied].to_vec(), piece: None };
+    }
+
+    /// Gives up the committed entries of which no disk has a copy. One bad disk never excuses that.
+    fn write_off(&mut self) {
+        let copied = |disk: &Disk| {
+            let held = shared(&disk.log, &self.committed);
+            let point = self.commit_points.iter().rfind(|&&length| length <= held);
+            held.min(disk.applied).max(point.copied().unwrap_or(0))
         };
-        (own.unsynced, own.bad) = (0, own.bad || boot != Boot::Intact);
-        let agreed = own.disk.log[..own.disk.applied].to_vec();
-        own.role = Role::Rejoining { gate: Gate::new(peers, false), agreed, piece: None };
+        if let Some(surviving) = self.disks().map(copied).max().filter(|_| self.double_faults > 0) {
+            self.written_off += self.committed.len() - surviving;
+            self.committed.truncate(surviving);
+            self.commit_points.retain(|&length| length <= surviving);
+        }
+    }
+
+    /// Restoring a backup from a forgotten future forks the history. The rule sees that only once either side has
+    /// applied a write, so walks leave it out, and a story covers it.
+    fn discard_orphans(&mut self) {
+        if self.double_faults == 0 || self.keep_orphans {
+            return;
+        }
+        let last = self.disks().map(|disk| last_id(&disk.log)).max().flatten();
+        for own in self.coordinators.iter_mut().filter(|own| last_id(&own.backup.log) > last) {
+            own.backup = own.disk.clone();
+        }
     }
 
     /// The counterpart of `rejoin::Attempt` and `serve::Caller::copy`, one write at a time.
@@ -307,7 +379,7 @@ impl World {
         if let Some(Piece { source, prefix, is_snapshot }) = piece {
             let any_source = takes(Shortcut::AnySource).then_some(source.vote.max(own.disk.vote));
             match any_source.or(gate.handle_source(*source, own.disk.report())) {
-                None => return self.restart(id, Boot::Intact),
+                None => return self.survey_again(id),
                 Some(vote) if vote > own.disk.vote && !takes(Shortcut::NoSourceVote) => own.disk.vote = vote,
                 Some(_) => {
                     if takes(Shortcut::ReplaceLog) {
@@ -324,47 +396,57 @@ impl World {
             }
             return;
         }
-        let mut report = peer.disk.report();
+        let report = peer.disk.report();
         match gate.poll_step(own.disk.report()) {
             Step::Survey(silent) if silent.contains(&(to as u64)) => {
-                report.vote = report.vote.filter(|_| !takes(Shortcut::NoVoteRestore));
-                report.last = if takes(Shortcut::NoFloor) { last_id(&[FOUNDING]) } else { report.last };
-                gate.handle_report(to as u64, report);
+                let mut survey = peer.disk.survey(peer.life);
+                survey.report.vote = report.vote.filter(|_| !takes(Shortcut::NoVoteRestore));
+                survey.report.last =
+                    if takes(Shortcut::NoFloor) { last_id(&[FOUNDING]) } else { report.last };
+                if takes(Shortcut::NoFloor) || takes(Shortcut::NoForkCheck) {
+                    survey.lineage.applied = Position::default();
+                }
+                if takes(Shortcut::SurveyOnce) {
+                    gate.handle_survey(to as u64, survey.clone());
+                }
+                gate.handle_survey(to as u64, survey);
+                // Each now knows the other's boot, and fences any earlier one.
+                let fences = |late: &mut Request, sender, life, receiver| {
+                    late.from.0 == sender && late.from.1 != life && late.to == receiver
+                };
+                self.in_flight
+                    .take_if(|late| fences(late, id, own.life, to) || fences(late, to, peer.life, id));
             }
             Step::RestoreVote(vote) => own.disk.vote = Some(vote),
             Step::Copy(from) if from == to as u64 => {
                 let Disk { log, applied, purged, .. } = &peer.disk;
                 let is_snapshot = agreed.len() < *purged;
                 if !is_snapshot && (shared(agreed, log) < agreed.len() || log.len() == agreed.len()) {
-                    return self.restart(id, Boot::Intact);
+                    return self.survey_again(id);
                 }
                 let end = if is_snapshot { *applied } else { length.clamp(agreed.len() + 1, log.len()) };
                 *piece = Some(Piece { source: report, prefix: log[..end].to_vec(), is_snapshot });
             }
             Step::Survey(_) | Step::Copy(_) => {}
-            Step::Stall(_) | Step::NoHistory => self.restart(id, Boot::Intact),
+            Step::Stall(_) | Step::NoHistory | Step::Fork { .. } => self.survey_again(id),
             Step::Open => (own.role, own.disk.blank, own.bad) = (Role::Follower, false, false),
         }
     }
 }
 
 impl Coordinator {
-    fn durable(&self) -> Disk {
-        Disk { log: self.disk.log[..self.disk.log.len() - self.unsynced].to_vec(), ..self.disk }
-    }
-
     fn follow(&mut self, ballot: Ballot) {
-        (self.disk.vote, self.role, self.unsynced) = (Some(ballot), Role::Follower, 0);
+        (self.disk.vote, self.role) = (Some(ballot), Role::Follower);
     }
 
-    fn request(&self, to: usize, length: usize) -> Option<Request> {
+    fn request(&self, id: usize, to: usize, length: usize) -> Option<Request> {
         let log = &self.disk.log;
         let (log, is_append) = match self.role {
             Role::Candidate { .. } => (log.clone(), false),
             Role::Leader { .. } => (log[..length.clamp(self.disk.purged, log.len())].to_vec(), true),
             _ => return None,
         };
-        Some(Request { to, ballot: self.disk.vote?, log, is_append })
+        Some(Request { from: (id, self.life), to, ballot: self.disk.vote?, log, is_append })
     }
 
     /// Whether it grants the vote or acknowledges the entries.

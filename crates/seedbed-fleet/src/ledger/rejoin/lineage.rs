@@ -1,0 +1,35 @@
+//! Which history a disk belongs to.
+//!
+//! Raft tells entries apart by term and index. Once every copy of some entries is gone, the cluster uses their
+//! terms and indexes again, and a backup that still holds them passes for a longer copy of the same history.
+//! A write's [`Position`] has a random part, and so does not repeat.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::Position;
+
+/// The writes on one disk, in brief.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The latest write that it has applied, and so knows to be committed.
+    pub applied: Position,
+    /// The first write of each tenure, in order.
+    starts: Vec<Position>,
+    last_index: u64,
+}
+
+impl Lineage {
+    /// Adds the writes up to `position`. Any that were skipped belong to the tenure before.
+    pub fn extend_to(&mut self, position: Position) {
+        if self.starts.last().map_or(0, |start| start.tenure) != position.tenure {
+            self.starts.push(position);
+        }
+        self.last_index = position.index;
+    }
+
+    /// Whether the disk holds the write at `position`, applied or not.
+    pub fn includes(&self, position: Position) -> bool {
+        let start = self.starts.iter().rfind(|start| start.index <= position.index);
+        position.index <= self.last_index && position.tenure == start.map_or(0, |start| start.tenure)
+    }
+}

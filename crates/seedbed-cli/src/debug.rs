@@ -1,18 +1,22 @@
 //! `seedbed debug`: a replay under gdb.
 //!
 //! gdb needs the terminal, so the build reads its one attempt from a file. It offers two functions
-//! as breakpoints: `seedbed_node_runs(node, nanoseconds)` and `seedbed_node_fails`.
+//! as breakpoints: `seedbed_node_runs(node, nanoseconds)` and `seedbed_node_fails`. Its answer comes
+//! back through a pipe, which tells whether the replay still had the trace's event log.
 
 use std::ffi::OsString;
-use std::os::fd::AsRawFd;
-use std::os::unix::process::CommandExt;
+use std::io::{self, PipeReader};
+use std::os::fd::{AsFd, AsRawFd};
 use std::process::{Command, ExitCode};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use seedbed_format::Trace;
 use seedbed_format::log::Filter;
-use seedbed_format::protocol;
+use seedbed_format::protocol::{self, Hello};
+use seedbed_format::{Conclusion, Digest, Ending, Trace};
+use seedbed_report::say;
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::args::TraceArgs;
 use crate::log::{SelectionArgs, participants};
@@ -43,16 +47,18 @@ impl Args {
         let build = build.resolve_for(file, &trace)?;
         let mut runner = limits.start(&build)?;
         let filter = self.selection.filter(&participants(&mut runner, &trace, which)?)?;
-        let (attempt, _) = runner.recorded(&trace, which)?;
+        let (attempt, log) = runner.recorded(&trace, which)?;
         drop(runner);
 
         let mut terms = limits.options().terms;
         (terms.limits.cpu, terms.limits.stuck) = (Duration::MAX, Duration::MAX);
         terms.log_filter.get_or_insert_with(|| "off".into());
-        // gdb replaces this process, so that Ctrl-C is its own. It inherits the nameless file.
-        let mut request = tempfile::tempfile()?;
+        // gdb inherits the nameless file and one end of the pipe.
+        let (mut request, (replies, reply_end)) = (tempfile::tempfile()?, io::pipe()?);
         protocol::send_attempt(&mut request, &terms, &attempt)?;
-        rustix::io::fcntl_setfd(&request, rustix::io::FdFlags::empty())?;
+        for inherited in [request.as_fd(), reply_end.as_fd()] {
+            rustix::io::fcntl_setfd(inherited, rustix::io::FdFlags::empty())?;
+        }
 
         let stop = if self.selection.is_given() { "break" } else { "tbreak" };
         let commands = [
@@ -63,13 +69,42 @@ impl Args {
             format!("{stop} *seedbed_node_runs if {}", condition(&filter)),
             "break seedbed_node_fails".into(),
             "set language auto".into(),
-            format!("run < /proc/self/fd/{} > /dev/null", request.as_raw_fd()),
+            format!("run < /proc/self/fd/{} > /proc/self/fd/{}", request.as_raw_fd(), reply_end.as_raw_fd()),
         ];
         let commands = commands.iter().flat_map(|command| ["-ex", command]);
-        let error =
-            Command::new("gdb").arg("--quiet").args(commands).args(&self.gdb).arg(build.path()).exec();
-        Err(error).context("cannot start gdb; is it installed?")
+        // Ctrl-C is for gdb. With a handler installed, it no longer ends this process.
+        tokio::runtime::Runtime::new()?.block_on(async { signal(SignalKind::interrupt()).map(drop) })?;
+        let mut gdb = Command::new("gdb");
+        gdb.arg("--quiet").args(commands).args(&self.gdb).arg(build.path());
+        let mut gdb = gdb.spawn().context("cannot start gdb; is it installed?")?;
+        drop(reply_end);
+        let status = thread::scope(|scope| {
+            scope.spawn(|| tell_endings(replies, log.hash));
+            gdb.wait()
+        })?;
+        Ok(status.code().map_or(ExitCode::FAILURE, |code| ExitCode::from(code as u8)))
     }
+}
+
+/// Says how each replay that reaches its end compares with the trace. gdb's `run` starts another.
+fn tell_endings(mut replies: PipeReader, expected: Digest) {
+    while protocol::receive::<Hello>(&mut replies).is_ok()
+        && let Ok(result) = protocol::receive_result(&mut replies, drop)
+    {
+        let Ok(Ending { conclusion, log_hash, .. }) = result.ending else { continue };
+        let what = match conclusion {
+            Conclusion::Failed(failure) => format!("fails {:?}", failure.check),
+            Conclusion::Passed => "passes".into(),
+            Conclusion::Unfinished(_) | Conclusion::Rejected(_) => "stops early".into(),
+        };
+        say(&if log_hash == expected {
+            format!("Reproduced: the replay {what}, with the same event log ({log_hash:.8}).")
+        } else {
+            format!("DIVERGED the replay {what}, with another event log than the file.")
+        });
+    }
+    // A build that is stopped halfway leaves the pipe out of step. A later one must still be able to write.
+    let _ = io::copy(&mut replies, &mut io::sink());
 }
 
 /// A test of the registers that hold the breakpoint's arguments.

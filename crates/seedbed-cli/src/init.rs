@@ -5,6 +5,7 @@
 //! spellings of one git source for different crates, and a node of one is no `Node` to the other.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::{env, fs};
@@ -25,6 +26,10 @@ const FILES: [(&str, &str); 3] = [
 
 /// Cargo would refuse two test targets of one name.
 const RIVAL: &str = "tests/scenarios.rs";
+
+const OWN_SCRIPT: &str = "\
+note: how this package is built was left alone. For runs to repeat in a container that keeps addresses random,
+have its build script print `cargo:rustc-link-arg-tests=-no-pie`.";
 
 const NEXT: &str = "
 Next:
@@ -71,14 +76,34 @@ impl Args {
         say("Added seedbed for tests, and seedbed-node and serde for a node in src/");
         optimise_tests(&package.workspace_root.join("Cargo.toml"))?;
         for (name, template) in FILES {
-            let text = template.replace("PACKAGE", &package.name);
-            write_whole(&root.join(name), 0o666, |file| std::io::Write::write_all(file, text.as_bytes()))
-                .with_context(|| format!("cannot write {name}"))?;
-            say(&format!("Created {name}"));
+            create(&package, name, template)?;
         }
+        link_without_pie(&package)?;
         say(NEXT);
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn create(package: &Package, name: &str, template: &str) -> anyhow::Result<()> {
+    let text = template.replace("PACKAGE", &package.name);
+    write_whole(&package.directory().join(name), 0o666, |file| file.write_all(text.as_bytes()))
+        .with_context(|| format!("cannot write {name}"))?;
+    say(&format!("Created {name}"));
+    Ok(())
+}
+
+/// Only a build script can give a link argument to tests alone. Flags in cargo's configuration would reach
+/// production binaries too, and `RUSTFLAGS` would replace them.
+fn link_without_pie(package: &Package) -> anyhow::Result<()> {
+    let manifest: DocumentMut = fs::read_to_string(&package.manifest_path)?.parse()?;
+    let has_script =
+        manifest["package"].get("build").is_some() || package.directory().join("build.rs").exists();
+    // With `autotests = false` there may be no test target, and cargo would refuse the argument.
+    if has_script || !Package::find(Some(&package.name))?.has_crate("scenarios") {
+        say(OWN_SCRIPT);
+        return Ok(());
+    }
+    create(package, "build.rs", include_str!("../templates/build.rs"))
 }
 
 fn optimise_tests(manifest: &Path) -> anyhow::Result<()> {

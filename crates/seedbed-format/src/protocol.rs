@@ -80,7 +80,8 @@ impl fmt::Display for Guard {
         f.write_str(match self {
             Self::FixedAddresses => {
                 "this kernel will not switch address randomisation off, so code addresses vary; \
-                 link with `-C relocation-model=static` to fix them"
+                 to fix them, have a build script print `cargo:rustc-link-arg-tests=-no-pie`, as `seedbed init` \
+                 does, or compile with `-C relocation-model=static`"
             }
             Self::SystemCalls => {
                 "this kernel withholds syscall user dispatch, so only common C library calls are refused"

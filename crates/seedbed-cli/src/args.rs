@@ -7,7 +7,7 @@ use std::time::Duration;
 use seedbed_format::protocol::Origin;
 use seedbed_format::{Setting, Trace, Which};
 use seedbed_report::say;
-use seedbed_runner::{Build, Error, Options, Runner, Target};
+use seedbed_runner::{Build, Error, Features, Options, Runner, Target};
 
 use crate::exit::BadInput;
 
@@ -24,15 +24,35 @@ pub struct BuildArgs {
     /// The test target that holds them, if several do
     #[arg(long, value_name = "NAME")]
     pub test: Option<String>,
+    /// Activate these features of the package, separated by commas or spaces
+    #[arg(long, short = 'F', value_name = "FEATURES")]
+    pub features: Vec<String>,
+    /// Activate all of its features
+    #[arg(long)]
+    pub all_features: bool,
+    /// Do not activate its `default` feature
+    #[arg(long)]
+    pub no_default_features: bool,
     /// Use this executable, as printed by `seedbed build`
     #[arg(long, value_name = "FILE", conflicts_with_all = ["package", "test"])]
+    #[arg(conflicts_with_all = ["features", "all_features", "no_default_features"])]
     pub build: Option<PathBuf>,
 }
 
 impl BuildArgs {
     /// Whether the user named a build in any way.
     pub fn is_given(&self) -> bool {
-        self.package.is_some() || self.test.is_some() || self.build.is_some()
+        self.package.is_some() || self.test.is_some() || self.build.is_some() || self.chooses_features()
+    }
+
+    /// Whether the user said anything about features.
+    pub fn chooses_features(&self) -> bool {
+        self.features() != Features::default()
+    }
+
+    fn features(&self) -> Features {
+        let Self { all_features, no_default_features, .. } = *self;
+        Features { features: self.features.clone(), all_features, no_default_features }
     }
 
     /// Opens or compiles the build.
@@ -48,7 +68,8 @@ impl BuildArgs {
         // A test target's name belongs to its package.
         let same_package = self.package.is_none() || self.package == default.package;
         let test = self.test.clone().or(default.test.filter(|_| same_package));
-        Target { package: self.package.clone().or(default.package), test, ..default }.compile()
+        Target { package: self.package.clone().or(default.package), test, ..default }
+            .compile_with(&self.features())
     }
 
     /// The build that was named, or else the one kept beside `file`, or else this project's.

@@ -165,10 +165,11 @@ impl Args {
             return Ok(build.resolve()?);
         };
         let target = Target::from(origin(&kept, trace)?);
-        if build.is_given()
-            || self.set.settings().is_empty()
-            || Package::find(target.package.as_deref()).is_ok()
-        {
+        let package = Package::find(target.package.as_deref());
+        if !build.chooses_features() && package.as_ref().is_ok_and(|package| !package.features.is_empty()) {
+            say("note: compiling the default features; if the failure's build had others, add --features");
+        }
+        if build.is_given() || self.set.settings().is_empty() || package.is_ok() {
             return Ok(build.resolve_or(target)?);
         }
         say("note: using the build that made the file; run this in its project to try changed code");

@@ -1,5 +1,6 @@
 //! Asks cargo for the test target that holds a package's scenarios.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
@@ -30,6 +31,26 @@ impl From<Origin> for Target {
     }
 }
 
+/// Which of a package's features to compile, as cargo's flags of the same names say.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Features {
+    /// Each is a list separated by commas or spaces.
+    pub features: Vec<String>,
+    /// Whether to activate them all.
+    pub all_features: bool,
+    /// Whether to leave `default` out.
+    pub no_default_features: bool,
+}
+
+impl Features {
+    fn flags(&self) -> Vec<&str> {
+        let switches =
+            [(self.all_features, "--all-features"), (self.no_default_features, "--no-default-features")];
+        let switches = switches.into_iter().filter_map(|(is_on, flag)| is_on.then_some(flag));
+        self.features.iter().flat_map(|list| ["--features", list]).chain(switches).collect()
+    }
+}
+
 /// A member of the cargo workspace around the current directory.
 #[derive(Clone, Debug, Deserialize)]
 pub struct Package {
@@ -40,6 +61,8 @@ pub struct Package {
     /// The directory of its workspace's manifest, which may be its own.
     #[serde(skip)]
     pub workspace_root: PathBuf,
+    /// Its features, and what each activates.
+    pub features: BTreeMap<String, Vec<String>>,
     targets: Vec<CargoTarget>,
 }
 
@@ -132,6 +155,11 @@ impl Target {
 
     /// Compiles it. Cargo's progress and diagnostics go to stderr.
     pub fn compile(&self) -> Result<Build, Error> {
+        self.compile_with(&Features::default())
+    }
+
+    /// Compiles it with these features.
+    pub fn compile_with(&self, features: &Features) -> Result<Build, Error> {
         let package = Package::find(self.package.as_deref())?;
         let selection = match &self.test {
             Some(test) => package.select(test)?,
@@ -139,8 +167,8 @@ impl Target {
         };
         let profile = if self.debug { "--profile=test" } else { "--release" };
         let command = ["test", "--no-run", profile, "--message-format=json-render-diagnostics"];
-        let output =
-            cargo(&[&command[..], &["--package", &package.name], &selection].concat(), Stdio::inherit())?;
+        let arguments = [&command[..], &["--package", &package.name], &selection, &features.flags()].concat();
+        let output = cargo(&arguments, Stdio::inherit())?;
         if !output.status.success() {
             return Err(Error::Compile(package.name));
         }

@@ -31,7 +31,7 @@ mod server;
 mod shrink;
 
 pub use build::Build;
-pub use cargo::{Package, Target};
+pub use cargo::{Features, Package, Target};
 pub use dispute::{Dispute, Party};
 pub use error::Error;
 pub use jobs::Jobs;

@@ -2,8 +2,10 @@
 //!
 //! This executable is also the build under test: `planted` registers its scenarios.
 
+mod features;
 mod fixture;
 mod harness;
+mod init;
 mod log;
 mod mistakes;
 mod planted;

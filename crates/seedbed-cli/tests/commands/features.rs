@@ -1,0 +1,25 @@
+//! Cargo's flags for features.
+
+use std::fs;
+
+use crate::fixture::Project;
+
+#[test]
+fn features_reach_the_compiler_as_they_do_from_cargo() {
+    let project = Project::new();
+    project.sh("printf '[features]\\ndefault = [\"d\"]\\na = []\\nb = []\\nd = []' >> Cargo.toml").exits(0);
+    let announce = |name| format!("#[cfg(feature = \"{name}\")] compile_error!(\"{name} is on\");\n");
+    fs::write(project.path("lib.rs"), ["a", "b", "d"].map(announce).concat()).unwrap();
+    let active = |flags: &str| {
+        let said = project.sh(&format!("seedbed build {flags}")).exits(101);
+        String::from_iter("abd".chars().filter(|name| said.stderr.contains(&format!("error: {name} is on"))))
+    };
+    assert_eq!(active(""), "d");
+    assert_eq!(active("--features a"), "ad");
+    assert_eq!(active("--no-default-features -F b"), "b");
+    for all in ["--all-features", "--features a,b", "--features 'a b'", "-F a -F b"] {
+        assert_eq!(active(all), "abd");
+    }
+    project.sh("seedbed list --features c").exits(101).says("does not contain this feature: c");
+    project.sh("seedbed list --build ./build --all-features").exits(2).says("cannot be used with");
+}

@@ -15,7 +15,7 @@ use seedbed_format::{
 
 use crate::divergence::Seen;
 use crate::runner::On;
-use crate::shrink::shrink;
+use crate::shrink::{first_survey, shrink};
 use crate::{Error, Runner};
 
 /// How often a run may hang or die before its verdict is `inconclusive`.
@@ -128,14 +128,21 @@ impl Runner {
     ) -> Result<End, Error> {
         let run = &seen.attempt.run;
         let replay = Attempt::new(run.clone(), Choices::Recorded(recorded.clone()));
-        if let Some(divergence) = self.repeat(seen, "its replay", &replay)? {
+        // Shrinking begins by replaying the whole run too, and one execution serves both.
+        let replay = Attempt { survey: first_survey(failed), ..replay };
+        let replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
+        if let Some(divergence) = self.compare(seen, &Seen::new("its replay", &replay, &replayed))? {
             return Ok(End::Diverged(divergence));
         }
 
         let budget = self.options.shrink_budget;
-        let mut try_candidate = |candidate: &Attempt| match self.execute(On::First, candidate, &mut drop) {
-            Err(Error::Unfinished(_)) => Ok(None),
-            other => other.map(Some),
+        let mut replayed = Some(replayed);
+        let mut try_candidate = |candidate: &Attempt| {
+            let known = replayed.take().filter(|_| *candidate == replay);
+            match known.map_or_else(|| self.execute(On::First, candidate, &mut drop), Ok) {
+                Err(Error::Unfinished(_)) => Ok(None),
+                other => other.map(Some),
+            }
         };
         let schedule = shrink(run, failed, budget, &mut try_candidate)?;
 

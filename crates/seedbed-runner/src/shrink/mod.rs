@@ -16,6 +16,7 @@ mod trial;
 mod wander;
 
 use fastrand::Rng;
+pub(crate) use nodes::first_survey;
 use search::Search;
 use seedbed_format::{Attempt, Ending, Run, Schedule};
 use trial::{Case, Trials};
@@ -43,7 +44,8 @@ pub(crate) fn shrink<E>(
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
     let (search, rng) = (&mut Search::default(), &mut Rng::with_seed(run.seed));
-    let mut best = nodes::narrow(trials, search, original).and_then(|case| polish(trials, case, rng))?;
+    let mut best = nodes::narrow(trials, search, original, first_survey(failed))
+        .and_then(|case| polish(trials, case, rng))?;
     for _ in 0..SECOND_OPINIONS {
         if is_readable(&best) {
             break;

@@ -5,7 +5,7 @@ use super::extraction::extract;
 use super::search::Search;
 use super::trial::{Case, Trials};
 use seedbed_format::schedule::{Action, Decision};
-use seedbed_format::{NodeId, Schedule};
+use seedbed_format::{Conclusion, Ending, NodeId, Schedule};
 
 /// With this few removable nodes, deletion is as quick as anything.
 const FEW: usize = 4;
@@ -14,12 +14,21 @@ const CONTACTS: [usize; 4] = [1, 3, 8, 24];
 /// A search this short is tried before the larger extractions, which need another replay of the whole run.
 const FIRST_SEARCH_EVENTS: u64 = 100_000;
 
+/// The nodes whose conversation the shrinker's first attempt asks for, unless the network is small already.
+pub(crate) fn first_survey(failed: &Ending) -> Option<Vec<NodeId>> {
+    let Conclusion::Failed(failure) = &failed.conclusion else { return None };
+    let fixed = Vec::from_iter(failed.participants.iter().filter(|node| !node.removable).map(|node| node.id));
+    (failed.participants.len() - fixed.len() > FEW).then(|| [&fixed[..], &failure.nodes].concat())
+}
+
 /// Gets from a large network to a small one in a few attempts, or returns the case as it is.
-pub(super) fn narrow<E>(trials: &mut Trials<'_, E>, search: &mut Search, mut case: Case) -> Result<Case, E> {
-    if case.removable.len() <= FEW {
-        return Ok(case);
-    }
-    let suspects = [&case.fixed[..], &case.failure.nodes].concat();
+pub(super) fn narrow<E>(
+    trials: &mut Trials<'_, E>,
+    search: &mut Search,
+    mut case: Case,
+    suspects: Option<Vec<NodeId>>,
+) -> Result<Case, E> {
+    let Some(suspects) = suspects else { return Ok(case) };
     let Some(survey) = trials.survey(&case, &suspects)? else { return Ok(case) };
     if let Some(small) =
         trials.within(trials.events / 4, |trials| extract(trials, &case, &suspects, &survey))?

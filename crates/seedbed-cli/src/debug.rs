@@ -19,7 +19,7 @@ use seedbed_report::say;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::args::TraceArgs;
-use crate::log::{SelectionArgs, participants};
+use crate::log::SelectionArgs;
 
 /// Step through a replay in gdb
 #[derive(clap::Args)]
@@ -46,7 +46,7 @@ impl Args {
         let (trace, which) = (Trace::read(file)?, self.trace.which());
         let build = build.resolve_for(file, &trace)?;
         let mut runner = limits.start(&build)?;
-        let filter = self.selection.filter(&participants(&mut runner, &trace, which)?)?;
+        let filter = self.selection.filter(&mut runner, &trace, which)?;
         let (attempt, log) = runner.recorded(&trace, which)?;
         drop(runner);
 

@@ -10,7 +10,7 @@ use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Ending, NodeId, Participant, Trace, VirtualTime, Which, suggest, write_whole};
 use seedbed_report::json::{self, EventLine};
 use seedbed_report::{Capture, Names, say};
-use seedbed_runner::{Cancel, Runner};
+use seedbed_runner::{Build, Options, Runner};
 
 use crate::args::TraceArgs;
 use crate::exit::BadInput;
@@ -53,18 +53,23 @@ pub struct SelectionArgs {
 }
 
 impl SelectionArgs {
-    /// Whether the user named any nodes.
-    pub fn has_nodes(&self) -> bool {
-        !self.nodes.is_empty()
-    }
-
     /// Whether the user narrowed the log in any way.
     pub fn is_given(&self) -> bool {
-        self.has_nodes() || self.from.is_some() || self.to.is_some()
+        !self.nodes.is_empty() || self.from.is_some() || self.to.is_some()
     }
 
-    /// The filter for a log in which `participants` take part.
-    pub fn filter(&self, participants: &[Participant]) -> Result<Filter, BadInput> {
+    /// The filter for one of a trace's logs. A pass is executed only as far as it takes to learn the names.
+    pub fn filter(&self, runner: &mut Runner, trace: &Trace, which: Which) -> anyhow::Result<Filter> {
+        let mut known: Vec<Participant> = Vec::new();
+        for until in [VirtualTime::ZERO, VirtualTime::NEVER] {
+            if !self.nodes.iter().all(|name| known.iter().any(|node| node.name == *name)) {
+                known = runner.participants(trace, which, until)?;
+            }
+        }
+        Ok(self.filter_among(&known)?)
+    }
+
+    fn filter_among(&self, participants: &[Participant]) -> Result<Filter, BadInput> {
         let find = |name: &String| -> Result<NodeId, BadInput> {
             participants.iter().find(|node| node.name == *name).map(|node| node.id).ok_or_else(|| {
                 let hint = suggest(name, participants.iter().map(|node| node.name.as_str()));
@@ -84,28 +89,20 @@ impl SelectionArgs {
     }
 }
 
-/// The nodes of a trace's log. A pass stores none, so it is executed once to learn them.
-pub fn participants(runner: &mut Runner, trace: &Trace, which: Which) -> anyhow::Result<Vec<Participant>> {
-    Ok(match trace.artifact() {
-        Some(artifact) => artifact.get(which).participants.clone(),
-        None => runner.log(trace, which, Filter { indices: 0..0, ..Filter::default() }, drop)?.participants,
-    })
-}
-
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let TraceArgs { file, limits, build, .. } = &self.trace;
         let (trace, which, options) = (Trace::read(file)?, self.trace.which(), limits.options());
-        let cancel = options.cancel.clone();
-        let mut runner = Runner::start(&build.resolve_for(file, &trace)?, options)?;
-        let participants = participants(&mut runner, &trace, which)?;
+        let build = build.resolve_for(file, &trace)?;
+        let mut runner = Runner::start(&build, options.clone())?;
         let payloads = self.payloads || self.pcapng.is_some();
-        let filter = Filter { last: self.last, payloads, ..self.selection.filter(&participants)? };
-        let (names, mut log) = (Names::new(&participants), Log { runner, cancel, trace, which, filter });
+        let filter =
+            Filter { last: self.last, payloads, ..self.selection.filter(&mut runner, &trace, which)? };
+        let mut log = Log { runner, build: &build, options: &options, trace: &trace, which, filter };
 
         let Ending { log_hash, events, .. } = match &self.pcapng {
-            Some(path) => log.capture(names, path)?,
-            None => log.print(&names, json)?,
+            Some(path) => log.capture(path)?,
+            None => log.print(json)?,
         };
         say(&format!("The log has {events} events, and its hash {log_hash:.12} is the trace's."));
         if json {
@@ -118,34 +115,48 @@ impl Args {
 }
 
 /// A log that is ready to be regenerated.
-struct Log {
+struct Log<'a> {
     runner: Runner,
-    cancel: Cancel,
-    trace: Trace,
+    build: &'a Build,
+    options: &'a Options,
+    trace: &'a Trace,
     which: Which,
     filter: Filter,
 }
 
-impl Log {
-    fn print(&mut self, names: &Names, json: bool) -> anyhow::Result<Ending> {
-        let (mut out, payloads) = (BufWriter::new(io::stdout().lock()), self.filter.payloads);
+impl Log<'_> {
+    fn print(&mut self, json: bool) -> anyhow::Result<Ending> {
+        let Self { build, options, trace, which, .. } = *self;
+        let (mut out, payloads) =
+            (BufWriter::with_capacity(1 << 16, io::stdout().lock()), self.filter.payloads);
+        // Most scenarios declare their nodes at once. Only a latecomer costs a second execution of a pass.
+        let mut names = Names::new(&self.runner.participants(trace, which, VirtualTime::ZERO)?);
+        let (mut has_all, mut line) = (trace.artifact().is_some(), String::new());
         let ending = self.write(|entry| {
-            if json {
-                json::write(&mut out, &EventLine::new(names, entry, payloads))
-            } else {
-                writeln!(out, "{}", if payloads { names.line_with_payload(entry) } else { names.line(entry) })
+            if !has_all && !names.knows_those_in(entry) {
+                let mut runner = Runner::start(build, options.clone())?;
+                (names, has_all) =
+                    (Names::new(&runner.participants(trace, which, VirtualTime::NEVER)?), true);
             }
+            if json {
+                return Ok(json::write(&mut out, &EventLine::new(&names, entry, payloads))?);
+            }
+            line.clear();
+            names.write_line(&mut line, entry, payloads)?;
+            line.push('\n');
+            Ok(out.write_all(line.as_bytes())?)
         })?;
         out.flush()?;
         Ok(ending)
     }
 
     /// The file appears only once the hash has been checked.
-    fn capture(&mut self, names: Names, path: &Path) -> anyhow::Result<Ending> {
+    fn capture(&mut self, path: &Path) -> anyhow::Result<Ending> {
+        let names = Names::new(&self.runner.participants(self.trace, self.which, VirtualTime::NEVER)?);
         let mut regenerated = None;
         let written = write_whole(path, 0o666, |file| {
             let mut capture = Capture::new(BufWriter::new(file), names)?;
-            let ending = regenerated.insert(self.write(|entry| capture.push(entry)));
+            let ending = regenerated.insert(self.write(|entry| Ok(capture.push(entry)?)));
             if ending.is_ok() { capture.finish() } else { Err(io::ErrorKind::Other.into()) }
         });
         // The runner's error comes first, since it says why and sets the exit status.
@@ -156,11 +167,11 @@ impl Log {
     }
 
     /// Passes each entry to `write`. Its first error, such as a closed pipe, ends the attempt early.
-    fn write(&mut self, mut write: impl FnMut(&Entry) -> io::Result<()>) -> anyhow::Result<Ending> {
+    fn write(&mut self, mut write: impl FnMut(&Entry) -> anyhow::Result<()>) -> anyhow::Result<Ending> {
         let mut written = Ok(());
-        let ending = self.runner.log(&self.trace, self.which, self.filter.clone(), |entry| {
+        let ending = self.runner.log(self.trace, self.which, self.filter.clone(), |entry| {
             if written.is_ok() {
-                written = write(&entry).inspect_err(|_| self.cancel.cancel());
+                written = write(&entry).inspect_err(|_| self.options.cancel.cancel());
             }
         });
         written?;

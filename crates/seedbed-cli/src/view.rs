@@ -13,7 +13,7 @@ use seedbed_runner::Runner;
 
 use crate::args::{BuildArgs, LimitArgs};
 use crate::exit::BadInput;
-use crate::log::{SelectionArgs, participants};
+use crate::log::SelectionArgs;
 
 /// Write a run as one self-contained HTML page
 ///
@@ -69,10 +69,7 @@ impl Args {
 
     fn timeline(&self, runner: &mut Runner, trace: &Trace, which: Which) -> anyhow::Result<Timeline> {
         // Names are looked up in the original, which has the nodes that shrinking left out too.
-        let mut filter = match self.selection.has_nodes() {
-            true => self.selection.filter(&participants(runner, trace, Which::Original)?)?,
-            false => self.selection.filter(&[])?,
-        };
+        let mut filter = self.selection.filter(runner, trace, Which::Original)?;
         let failed = trace.artifact().map(|artifact| artifact.get(which));
         if let Some(long) =
             failed.filter(|of| of.log.events > EVENTS_MAX as u64 && !self.selection.is_given())

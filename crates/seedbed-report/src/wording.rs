@@ -4,9 +4,12 @@ use crate::text::{printable, to_the_microsecond};
 use seedbed_format::log::{Datagram, Entry, Loss, What};
 use seedbed_format::{NodeId, Participant};
 use std::collections::BTreeMap;
+use std::fmt::{self, Display, Write};
 
 /// The most nodes that a list names.
 const LISTED_MAX: usize = 4;
+/// What fills a log's column of names, and the space after it.
+const WHO_COLUMN: &str = "                       ";
 
 /// The scenario's names for a run's nodes.
 #[derive(Clone, Debug)]
@@ -19,7 +22,16 @@ impl Names {
     }
 
     pub(crate) fn of(&self, node: NodeId) -> String {
-        self.0.get(&node).cloned().unwrap_or_else(|| format!("node {}", node.0))
+        self.at_boot(node, 0).to_string()
+    }
+
+    /// Whether it has a name for every node that `entry` mentions.
+    pub fn knows_those_in(&self, entry: &Entry) -> bool {
+        let knows = |node: &NodeId| self.0.contains_key(node);
+        match &entry.what {
+            What::Partition { from, to, .. } => from.iter().chain(to).all(knows),
+            _ => entry.node.iter().chain(&peer(entry)).all(knows),
+        }
     }
 
     /// Whether the schedule leaves this node out. Others may still write to it.
@@ -29,8 +41,14 @@ impl Names {
     }
 
     /// A node's name, with the boot once it has restarted: `bob#2`.
-    fn at_boot(&self, node: NodeId, boot: u32) -> String {
-        if boot > 1 { format!("{}#{boot}", self.of(node)) } else { self.of(node) }
+    fn at_boot(&self, node: NodeId, boot: u32) -> impl Display {
+        fmt::from_fn(move |f| {
+            match self.0.get(&node) {
+                Some(name) => f.write_str(name)?,
+                None => write!(f, "node {}", node.0)?,
+            }
+            if boot > 1 { write!(f, "#{boot}") } else { Ok(()) }
+        })
     }
 
     pub(crate) fn list(&self, nodes: &[NodeId]) -> String {
@@ -43,56 +61,73 @@ impl Names {
 
     /// Where an entry happened; for a datagram, both ends. `send` tells an arrival which boot sent it.
     pub(crate) fn who(&self, entry: &Entry, send: Option<&Entry>) -> String {
+        written(|out| self.write_who(out, entry, send))
+    }
+
+    fn write_who(&self, out: &mut String, entry: &Entry, send: Option<&Entry>) -> fmt::Result {
         let Some(datagram) = entry.what.datagram() else {
-            return entry.node.map(|node| self.at_boot(node, entry.boot)).unwrap_or_default();
+            return entry.node.map_or(Ok(()), |node| write!(out, "{}", self.at_boot(node, entry.boot)));
         };
         let (from_boot, to_boot) =
             if is_arrival(entry) { (send.map_or(0, |send| send.boot), entry.boot) } else { (entry.boot, 0) };
-        let to = datagram.to.map_or_else(|| datagram.destination.to_string(), |to| self.at_boot(to, to_boot));
-        format!("{} -> {to}", self.at_boot(datagram.from, from_boot))
+        let from = self.at_boot(datagram.from, from_boot);
+        match datagram.to {
+            Some(to) => write!(out, "{from} -> {}", self.at_boot(to, to_boot)),
+            None => write!(out, "{from} -> {}", datagram.destination),
+        }
     }
 
     /// What happened, on one line.
     pub(crate) fn what(&self, entry: &Entry) -> String {
-        printable(&match &entry.what {
-            What::Send(Datagram { label, .. }, _) => format!("{label} sent"),
-            What::Deliver(Datagram { label, .. }) => format!("{label} delivered"),
+        written(|out| self.write_what(out, entry))
+    }
+
+    fn write_what(&self, out: &mut String, entry: &Entry) -> fmt::Result {
+        let start = out.len();
+        match &entry.what {
+            What::Send(Datagram { label, .. }, _) => write!(out, "{label} sent"),
+            What::Deliver(Datagram { label, .. }) => write!(out, "{label} delivered"),
             What::Drop(Datagram { label, .. }, loss) => match loss {
-                Loss::Dropped => format!("{label} dropped"),
-                Loss::Partitioned => format!("{label} lost at a partition"),
-                Loss::Down => format!("{label} lost: the receiver is down"),
-                Loss::Unreachable => format!("{label} lost: nobody has that address"),
+                Loss::Dropped => write!(out, "{label} dropped"),
+                Loss::Partitioned => write!(out, "{label} lost at a partition"),
+                Loss::Down => write!(out, "{label} lost: the receiver is down"),
+                Loss::Unreachable => write!(out, "{label} lost: nobody has that address"),
             },
-            What::Duplicate(Datagram { label, .. }) => format!("{label} duplicated"),
+            What::Duplicate(Datagram { label, .. }) => write!(out, "{label} duplicated"),
             What::Delay(Datagram { label, .. }, latency) => {
-                format!("{label} will take {}", to_the_microsecond(*latency))
+                write!(out, "{label} will take {}", to_the_microsecond(*latency))
             }
-            What::Hold(Datagram { label, .. }) => format!("{label} held"),
-            What::Timer(token, None) => format!("timer {token}"),
-            What::Timer(token, Some(peer)) => format!("timer {token}, waiting for {}", self.of(*peer)),
-            What::Synced => "synced its disk".into(),
-            What::Command(command) => format!("asked: {command}"),
-            What::Event(event) => format!("emitted {event}"),
-            What::Publish(name, _) => format!("published {name}"),
-            What::Boot(address) => format!("booted at {address}"),
-            What::Crash => "crashed".into(),
-            What::Wipe => "lost its disk".into(),
-            What::Pause => "paused".into(),
-            What::Resume => "resumed".into(),
-            What::Partition { from, to, one_way } => {
-                let way = if *one_way { "one-way partition from" } else { "partition of" };
-                format!(
-                    "{way} {} {} {}",
-                    self.list(from),
-                    if *one_way { "to" } else { "from" },
-                    self.list(to)
-                )
+            What::Hold(Datagram { label, .. }) => write!(out, "{label} held"),
+            What::Timer(token, None) => write!(out, "timer {token}"),
+            What::Timer(token, Some(peer)) => {
+                write!(out, "timer {token}, waiting for {}", self.at_boot(*peer, 0))
             }
-            What::Heal => "partition healed".into(),
-            What::WindowOpen(check) => format!("window opened: {check}"),
-            What::CheckHeld(check) => format!("check held: {check}"),
-            What::CheckFailed(check) => format!("check failed: {check}"),
-        })
+            What::Synced => write!(out, "synced its disk"),
+            What::Command(command) => write!(out, "asked: {command}"),
+            What::Event(event) => write!(out, "emitted {event}"),
+            What::Publish(name, _) => write!(out, "published {name}"),
+            What::Boot(address) => write!(out, "booted at {address}"),
+            What::Crash => write!(out, "crashed"),
+            What::Wipe => write!(out, "lost its disk"),
+            What::Pause => write!(out, "paused"),
+            What::Resume => write!(out, "resumed"),
+            What::Partition { from, to, one_way: true } => {
+                write!(out, "one-way partition from {} to {}", self.list(from), self.list(to))
+            }
+            What::Partition { from, to, .. } => {
+                write!(out, "partition of {} from {}", self.list(from), self.list(to))
+            }
+            What::Heal => write!(out, "partition healed"),
+            What::WindowOpen(check) => write!(out, "window opened: {check}"),
+            What::CheckHeld(check) => write!(out, "check held: {check}"),
+            What::CheckFailed(check) => write!(out, "check failed: {check}"),
+        }?;
+        // Nearly every line is plain already.
+        if !out[start..].bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~')) {
+            let raw = out.split_off(start);
+            out.push_str(&printable(&raw));
+        }
+        Ok(())
     }
 
     /// The same, but where `earlier` shows that the datagram is a copy, it says so.
@@ -103,20 +138,31 @@ impl Names {
 
     /// An entry as a line of the text log. A star marks a decision of the schedule.
     pub fn line(&self, entry: &Entry) -> String {
-        let star = if entry.decided { '*' } else { ' ' };
-        format!(
-            "{:>8} {star} {:>11}  {:<22} {}",
-            entry.index,
-            entry.time,
-            self.who(entry, None),
-            self.what(entry)
-        )
+        written(|out| self.write_line(out, entry, false))
     }
 
     /// The same line, followed by the entry's bytes in hexadecimal.
     pub fn line_with_payload(&self, entry: &Entry) -> String {
-        payload(entry).map_or_else(|| self.line(entry), |hex| format!("{}  {hex}", self.line(entry)))
+        written(|out| self.write_line(out, entry, true))
     }
+
+    /// Appends either of those lines to `out`. A log has millions, so this spares an allocation for each part.
+    pub fn write_line(&self, out: &mut String, entry: &Entry, with_payload: bool) -> fmt::Result {
+        let star = if entry.decided { '*' } else { ' ' };
+        write!(out, "{:>8} {star} {:>11}  ", entry.index, entry.time)?;
+        let start = out.len();
+        self.write_who(out, entry, None)?;
+        let width = out[start..].chars().count();
+        out.push_str(&WHO_COLUMN[width.min(WHO_COLUMN.len() - 1)..]);
+        self.write_what(out, entry)?;
+        with_payload.then(|| payload(entry)).flatten().map_or(Ok(()), |hex| write!(out, "  {hex}"))
+    }
+}
+
+fn written(write: impl FnOnce(&mut String) -> fmt::Result) -> String {
+    let mut text = String::with_capacity(64);
+    write(&mut text).expect("a string takes any text");
+    text
 }
 
 /// Whether an entry ends a datagram's flight.
@@ -164,5 +210,5 @@ pub(crate) fn kind(entry: &Entry) -> &'static str {
 /// The bytes that an entry carries, in hexadecimal.
 pub(crate) fn payload(entry: &Entry) -> Option<String> {
     let (What::Send(_, bytes) | What::Publish(_, bytes)) = &entry.what else { return None };
-    (!bytes.is_empty()).then(|| bytes.iter().map(|byte| format!("{byte:02x}")).collect())
+    (!bytes.is_empty()).then(|| hex::encode(bytes))
 }

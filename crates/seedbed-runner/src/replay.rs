@@ -1,18 +1,19 @@
 //! Executing a stored trace again: to show it, to regenerate its log, or to try a fix.
 //!
 //! All but [`Runner::adapt`] refuse any build but the trace's own. A schedule that is stored as its
-//! digest is first regenerated from the run's strategy, and from then on treated like any other.
+//! digest is first regenerated from the run's strategy, and then replayed like any other.
 
 use std::collections::BTreeMap;
 
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{
-    Attempt, Choices, Divergence, End, Ending, LogSummary, Reproduction, Schedule, StoredSchedule, Trace,
-    Which,
+    Attempt, Choices, Divergence, End, Ending, LogSummary, Participant, Reproduction, Schedule,
+    StoredSchedule, Trace, VirtualTime, Which,
 };
 
 use crate::dispute::expect_log;
 use crate::divergence::Seen;
+use crate::runner::On;
 use crate::{Error, Judged, Runner};
 
 /// What a replay showed.
@@ -46,12 +47,15 @@ impl Runner {
         };
         self.check_build(trace)?;
         let attempt = |choices| Attempt::new(trace.run.clone(), choices);
-        let regenerated =
+        let mut regenerated =
             self.quietly(|runner| runner.replay_attempt(&attempt(Choices::Strategy), &of.log))?;
         if regenerated.divergence.is_some() {
             return Ok(regenerated);
         }
-        self.replay_attempt(&attempt(Choices::Recorded(expect_schedule(of, regenerated.ending)?)), &of.log)
+        self.replay_attempt(
+            &attempt(Choices::Recorded(expect_schedule(of, &mut regenerated.ending)?)),
+            &of.log,
+        )
     }
 
     fn replay_attempt(&mut self, attempt: &Attempt, log: &LogSummary) -> Result<Replay, Error> {
@@ -79,7 +83,7 @@ impl Runner {
         }
         self.check_build(trace)?;
         let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
-        expect_schedule(of, self.quietly(|runner| runner.attempt(&attempt, drop))?)
+        expect_schedule(of, &mut self.quietly(|runner| runner.attempt(&attempt, drop))?)
     }
 
     /// Withholds the nodes' own logging during `work`, since the replay that follows will print it.
@@ -101,9 +105,33 @@ impl Runner {
         filter: Filter,
         on_entry: impl FnMut(Entry),
     ) -> Result<Ending, Error> {
-        let (attempt, log) = self.recorded(trace, which)?;
-        let ending = self.attempt(&Attempt { log: Some(filter), ..attempt }, on_entry)?;
-        expect_log(log.hash, ending.log_hash).map(|()| ending)
+        let Some(of) = trace.digested(which) else {
+            let (attempt, log) = self.recorded(trace, which)?;
+            let ending = self.attempt(&Attempt { log: Some(filter), ..attempt }, on_entry)?;
+            return expect_log(log.hash, ending.log_hash).map(|()| ending);
+        };
+        // Regenerating the schedule regenerates its log too.
+        self.check_build(trace)?;
+        let attempt = Attempt { log: Some(filter), ..Attempt::new(trace.run.clone(), Choices::Strategy) };
+        let mut ending = self.attempt(&attempt, on_entry)?;
+        ending.schedule = Some(expect_schedule(of, &mut ending)?);
+        Ok(ending)
+    }
+
+    /// The nodes of a trace's log: at least those that are declared by the time `until`. A pass stores
+    /// none, so it is executed that far.
+    pub fn participants(
+        &mut self,
+        trace: &Trace,
+        which: Which,
+        until: VirtualTime,
+    ) -> Result<Vec<Participant>, Error> {
+        if let Some(artifact) = trace.artifact() {
+            return Ok(artifact.get(which).participants.clone());
+        }
+        let log = Some(Filter { indices: 0..0, ..Filter::default() });
+        let attempt = Attempt { log, give_up_at: until, ..self.recorded(trace, which)?.0 };
+        Ok(self.quietly(|runner| runner.execute(On::First, &attempt, &mut drop))?.participants)
     }
 
     /// Applies a failure's schedule to this build, whichever it is, with some parameters changed.
@@ -171,10 +199,14 @@ impl Runner {
     }
 }
 
-/// The schedule that `regenerated` recorded, if it is the one that `of` describes.
-fn expect_schedule(of: &Reproduction, regenerated: Ending) -> Result<Schedule, Error> {
+/// Takes the schedule that `regenerated` recorded, if it is the one that `of` describes.
+fn expect_schedule(of: &Reproduction, regenerated: &mut Ending) -> Result<Schedule, Error> {
     expect_log(of.log.hash, regenerated.log_hash)?;
-    regenerated.schedule.filter(|schedule| of.schedule.matches(schedule)).ok_or(Error::ScheduleMismatch)
+    regenerated
+        .schedule
+        .take()
+        .filter(|schedule| of.schedule.matches(schedule))
+        .ok_or(Error::ScheduleMismatch)
 }
 
 pub(crate) fn only_failures(trace: &Trace, what: &str) -> Error {

@@ -104,3 +104,14 @@ fn a_capture_or_page_is_written_only_if_the_hash_is_right() {
     project.sh("seedbed view doctored --build ./build --out wrong").exits(107);
     assert!(!project.path("wrong").exists());
 }
+
+#[test]
+fn nodes_that_are_declared_late_have_their_names_in_the_log_of_a_pass() {
+    let project = Project::new();
+    project.run("latecomers --seed 1 --traces --out out").exits(0);
+    let log = |flags: &str| project.sh(&format!("seedbed log out/*.seedbed {flags}")).exits(0).stdout;
+    for flags in ["", "--node ada", "--node bob", "--last 2"] {
+        assert!(log(flags).contains("bob -> ada             Answer delivered"), "{}", log(flags));
+    }
+    assert!(log("").contains("cy") && !log("--node bob").contains("cy"));
+}

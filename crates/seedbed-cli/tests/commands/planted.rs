@@ -178,3 +178,13 @@ fn truce(sim: &mut Sim<Asker>) -> Outcome {
     }
     Ok(())
 }
+
+/// A pass in which two of the nodes are declared only after a second.
+#[seedbed::scenario]
+fn latecomers(sim: &mut Sim<Asker>) -> Outcome {
+    let ada = sim.start("ada", Flaw::None);
+    sim.run_for(secs(1))?;
+    let (bob, _) = (sim.start("bob", Flaw::None), sim.start("cy", Flaw::None));
+    sim.command(ada, sim.view().address(bob));
+    sim.run_for(secs(1))
+}

@@ -3,27 +3,45 @@
 //! Each unsafe function here requires that its arguments be valid for the call that it stands for.
 
 use std::ffi::c_int;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use libc::{EPOLLIN, socklen_t};
 use seedbed_node::{Label, Transport};
 use syscalls::Sysno;
 
-use super::address;
+use super::address::Address;
 use super::descriptors::{Descriptors, FIRST, Target};
 use super::machine::Machine;
 use super::socket::Socket;
 use crate::seal::fault::refuse;
-use crate::seal::system::{Answer, buffer, call_without_descriptors};
+use crate::seal::hooks::system_calls;
+use crate::seal::system::{Answer, DESCRIPTORS, buffer, call_without_descriptors};
 
 const PAYLOAD_MAX: usize = 65_507;
 const SOCKET_BUFFER: c_int = 212_992;
+
+// A runtime makes these for each datagram, so each has its part of `call` compiled in.
+system_calls! { answer: epoll_wait, recvfrom, sendto }
+
+/// # Safety
+/// See the module's contract.
+#[inline(always)]
+unsafe fn answer(number: Sysno, arguments: &[usize; 6]) -> Answer {
+    // SAFETY: the caller's promise.
+    unsafe {
+        if DESCRIPTORS.get().is_some() {
+            call(number, arguments)
+        } else {
+            call_without_descriptors(number, arguments)
+        }
+    }
+}
 
 /// Answers a system call of the running tokio node.
 ///
 /// # Safety
 /// See the module's contract.
+#[inline(always)]
 pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     use Sysno::*;
     let machine = Machine::current();
@@ -63,7 +81,7 @@ pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn poll_edges(machine: &Machine, events: &mut [libc::epoll_event], timeout: c_int) -> usize {
     machine.count_poll();
     let count = machine.descriptors.borrow_mut().take_edges(events);
@@ -84,7 +102,7 @@ unsafe fn control(table: &mut Descriptors, number: Sysno, &[a, b, c, d, e, _]: &
             Sysno::close => return table.close(a),
             Sysno::read => return Err(libc::EAGAIN),
             Sysno::write => {
-                table.get(a)?.ready |= if target == Target::Waker { EPOLLIN } else { 0 };
+                table.signal(a, if target == Target::Waker { EPOLLIN } else { 0 })?;
                 return Ok(c);
             }
             Sysno::epoll_ctl if b as c_int == libc::EPOLL_CTL_DEL => return table.register(c, None),
@@ -101,17 +119,17 @@ unsafe fn control(table: &mut Descriptors, number: Sysno, &[a, b, c, d, e, _]: &
                 _ => {}
             },
             Sysno::bind if table.socket(a)?.local.is_some() => return Err(libc::EINVAL),
-            Sysno::bind => _ = table.bind(a, address::read(b, c as socklen_t)?)?,
+            Sysno::bind => _ = table.bind(a, Address::read(b, c as socklen_t)?)?,
             Sysno::connect => {
                 table.bind_if_unbound(a)?;
                 let socket = table.socket(a)?;
-                socket.peer = Some(socket.express(address::read(b, c as socklen_t)?));
+                socket.peer = Some(Address::read(b, c as socklen_t)?.in_family(socket.is_v6));
             }
             Sysno::getsockname => {
                 let socket = table.socket(a)?;
-                address::write(socket.local.unwrap_or(socket.unspecified()), b, c as _);
+                socket.local.unwrap_or(Address::unspecified(socket.is_v6)).write(b, c as _);
             }
-            Sysno::getpeername => address::write(table.socket(a)?.peer.ok_or(libc::ENOTCONN)?, b, c as _),
+            Sysno::getpeername => table.socket(a)?.peer.ok_or(libc::ENOTCONN)?.write(b, c as _),
             Sysno::setsockopt if option == (libc::IPPROTO_IPV6, libc::IPV6_V6ONLY) => {
                 table.socket(a)?.only_v6 = *(d as *const c_int) != 0;
             }
@@ -135,7 +153,7 @@ unsafe fn control(table: &mut Descriptors, number: Sysno, &[a, b, c, d, e, _]: &
     Ok(0)
 }
 
-#[inline]
+#[inline(always)]
 unsafe fn send(machine: &Machine, number: usize, payload: &[u8], to: usize, to_length: socklen_t) -> Answer {
     let mut table = machine.descriptors.borrow_mut();
     let local = table.bind_if_unbound(number)?;
@@ -144,24 +162,26 @@ unsafe fn send(machine: &Machine, number: usize, payload: &[u8], to: usize, to_l
         socket.peer.ok_or(libc::EDESTADDRREQ)?
     } else {
         // SAFETY: see the module's contract.
-        unsafe { address::read(to, to_length) }?
+        unsafe { Address::read(to, to_length) }?
     };
-    if to.is_ipv6() && !socket.is_v6 {
+    if to.is_v6 && !socket.is_v6 {
         return Err(libc::EAFNOSUPPORT);
     }
     if payload.len() > PAYLOAD_MAX {
         return Err(libc::EMSGSIZE);
     }
-    let from = socket.express(SocketAddr::new(machine.with_port(|port| port.address()).ip(), local.port()));
+    let mut from = Address::from(&machine.with_port(|port| port.address())).in_family(socket.is_v6);
+    from.port = local.port;
     // The classifier may wake a task, which writes to a descriptor.
     drop(table);
-    let label = machine.classifier.borrow_mut().as_mut().map_or(Label::NONE, |each| each.sent(to, payload));
-    machine.with_port(|port| port.send_from(from, to, payload, label));
+    let label =
+        machine.classifier.borrow_mut().as_mut().map_or(Label::NONE, |each| each.sent(to.into(), payload));
+    machine.with_port(|port| port.send_from(from.into(), to.into(), payload, label));
     Ok(payload.len())
 }
 
 /// Returns the datagram's whole length, even if `parts` had less room.
-#[inline]
+#[inline(always)]
 unsafe fn receive(
     machine: &Machine,
     number: usize,
@@ -181,7 +201,7 @@ unsafe fn receive(
     let (length, mut rest) = (payload.len(), payload);
     // SAFETY: see the module's contract.
     unsafe {
-        address::write(sender, from, from_length);
+        sender.write(from, from_length);
         for part in parts {
             let (fitting, after) = rest.split_at(part.iov_len.min(rest.len()));
             buffer(part.iov_base.addr(), fitting.len()).copy_from_slice(fitting);

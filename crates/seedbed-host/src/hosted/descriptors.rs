@@ -3,10 +3,10 @@
 //! Readiness is edge-triggered, as mio asks for. A socket is always writable.
 
 use std::ffi::c_int;
-use std::net::SocketAddr;
 
 use libc::{EPOLLIN, EPOLLOUT};
 
+use super::address::Address;
 use super::socket::Socket;
 use crate::seal::system::Answer;
 
@@ -29,13 +29,15 @@ pub(super) struct Descriptor {
     /// What the poller calls it, if it is registered.
     token: Option<u64>,
     /// Edges that the poller has not reported yet.
-    pub(super) ready: c_int,
+    ready: c_int,
 }
 
 #[derive(Default)]
 pub(super) struct Descriptors {
     open: Vec<Option<Descriptor>>,
     sockets: Vec<Option<Socket>>,
+    /// While this is false, the poller has nothing to report.
+    may_have_edges: bool,
 }
 
 /// Stores `value` in the first vacant place, and returns its index.
@@ -49,6 +51,13 @@ fn occupy<T>(places: &mut Vec<Option<T>>, value: T) -> usize {
 impl Descriptors {
     pub(super) fn open(&mut self, target: Target) -> usize {
         FIRST as usize + occupy(&mut self.open, Descriptor { target, token: None, ready: 0 })
+    }
+
+    /// Starts bringing the table into the cache.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        seedbed_node::prefetch(self.open.as_slice());
+        seedbed_node::prefetch(self.sockets.as_slice());
     }
 
     pub(super) fn open_socket(&mut self, socket: Socket) -> usize {
@@ -82,22 +91,21 @@ impl Descriptors {
     }
 
     /// Binds to a port. A node has one IP address, so the one asked for does not matter.
-    pub(super) fn bind(&mut self, number: usize, mut local: SocketAddr) -> Result<SocketAddr, c_int> {
+    pub(super) fn bind(&mut self, number: usize, mut local: Address) -> Result<Address, c_int> {
         let is_free = |port| {
             let mut bound = self.sockets.iter().flatten().filter_map(|socket| socket.local);
-            bound.all(|other| other.port() != port || other.is_ipv6() != local.is_ipv6())
+            bound.all(|other| other.port != port || other.is_v6 != local.is_v6)
         };
-        let choices =
-            if local.port() == 0 { FIRST_EPHEMERAL_PORT..=u16::MAX } else { local.port()..=local.port() };
-        local.set_port(choices.into_iter().find(|&port| is_free(port)).ok_or(libc::EADDRINUSE)?);
+        let choices = if local.port == 0 { FIRST_EPHEMERAL_PORT..=u16::MAX } else { local.port..=local.port };
+        local.port = choices.into_iter().find(|&port| is_free(port)).ok_or(libc::EADDRINUSE)?;
         self.socket(number)?.local = Some(local);
         Ok(local)
     }
 
     #[inline]
-    pub(super) fn bind_if_unbound(&mut self, number: usize) -> Result<SocketAddr, c_int> {
+    pub(super) fn bind_if_unbound(&mut self, number: usize) -> Result<Address, c_int> {
         let socket = self.socket(number)?;
-        let (local, unspecified) = (socket.local, socket.unspecified());
+        let (local, unspecified) = (socket.local, Address::unspecified(socket.is_v6));
         local.map_or_else(|| self.bind(number, unspecified), Ok)
     }
 
@@ -106,17 +114,28 @@ impl Descriptors {
     /// # Safety
     /// [`keep_unread`](Self::keep_unread) must be called before `payload` goes away.
     #[inline]
-    pub(super) unsafe fn deliver(&mut self, from: SocketAddr, to: SocketAddr, payload: &[u8]) {
-        let sockets = self.sockets.iter_mut().enumerate().filter_map(|(index, s)| Some((index, s.as_mut()?)));
-        let takers = sockets.filter(|(_, socket)| socket.accepts(from, to));
-        let Some((index, socket)) = takers.min_by_key(|(_, socket)| socket.is_v6 != to.is_ipv6()) else {
-            return;
-        };
+    pub(super) unsafe fn deliver(&mut self, from: Address, to: Address, payload: &[u8]) {
+        let mut taker = None;
+        for (index, socket) in self.sockets.iter_mut().enumerate() {
+            let Some(socket) = socket.as_mut().filter(|socket| socket.accepts(from, to)) else { continue };
+            if taker.is_none() || socket.is_v6 == to.is_v6 {
+                taker = Some((index, socket));
+            }
+        }
+        let Some((index, socket)) = taker else { return };
         // SAFETY: the caller's promise.
         unsafe { socket.lend(from, payload) };
         for descriptor in self.open.iter_mut().flatten().filter(|each| each.target == Target::Socket(index)) {
             descriptor.ready |= EPOLLIN | EPOLLOUT;
         }
+        self.may_have_edges = true;
+    }
+
+    /// Gives a descriptor edges for the poller to report.
+    pub(super) fn signal(&mut self, number: usize, edges: c_int) -> Result<(), c_int> {
+        self.get(number)?.ready |= edges;
+        self.may_have_edges = true;
+        Ok(())
     }
 
     /// Copies the datagram just delivered, if the node has not read it.
@@ -127,17 +146,21 @@ impl Descriptors {
 
     pub(super) fn register(&mut self, number: usize, token: Option<u64>) -> Answer {
         let ready = self.socket(number).map_or(0, |socket| EPOLLOUT | socket.peek().map_or(0, |_| EPOLLIN));
-        let descriptor = self.get(number)?;
-        (descriptor.token, descriptor.ready) = (token, descriptor.ready | ready);
-        Ok(0)
+        self.get(number)?.token = token;
+        self.signal(number, ready).map(|()| 0)
     }
 
     #[inline]
     pub(super) fn take_edges(&mut self, events: &mut [libc::epoll_event]) -> usize {
+        if !self.may_have_edges {
+            return 0;
+        }
         let edges = self.open.iter_mut().flatten().filter(|each| each.ready != 0).filter_map(|descriptor| {
             let token = descriptor.token?;
             Some(libc::epoll_event { events: std::mem::take(&mut descriptor.ready) as u32, u64: token })
         });
-        events.iter_mut().zip(edges).map(|(place, edge)| *place = edge).count()
+        let count = events.iter_mut().zip(edges).map(|(place, edge)| *place = edge).count();
+        self.may_have_edges = count == events.len();
+        count
     }
 }

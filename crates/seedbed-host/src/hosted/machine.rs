@@ -1,6 +1,6 @@
 //! What one boot of a tokio node has in place of an operating system.
 //!
-//! The node's runtime lives on the node's own stack. When it has nothing to do it calls
+//! The node's runtime runs on a stack apart from the simulator's. When it has nothing to do it calls
 //! `epoll_wait`, which switches back to the simulator, and the next input switches in again.
 //!
 //! Invariants: a machine is in its node's private memory and is reached only through that node's
@@ -59,29 +59,40 @@ impl Machine {
     ///
     /// # Safety
     /// The stack must be unused. `main` must never return, and what it borrows must outlive the node.
-    pub(super) unsafe fn boot(port: &mut Port<'_>, stack_top: usize, main: impl FnOnce() + Copy) {
+    pub(super) unsafe fn boot(
+        port: &mut Port<'_>,
+        stack_top: usize,
+        main: impl FnOnce() + Copy,
+    ) -> &'static Self {
         let machine: &Self = Box::leak(Box::default());
         MACHINE.set(Some(machine));
         // SAFETY: the caller's promise. `main` is copied to the new stack before the first switch.
         machine.with_input(port, || unsafe { machine.simulator.call_on(stack_top, &mut || { main }()) });
+        machine
+    }
+
+    /// Where the frames of the waiting runtime end.
+    #[inline]
+    pub(super) fn stack_pointer(&self) -> usize {
+        self.runtime.stack_pointer()
     }
 
     /// Gives the node an input, and runs it until it waits again.
     #[inline]
-    pub(super) fn handle(&self, input: Input<'_>, port: &mut Port<'_>) {
+    pub(super) fn handle(&self, input: &Input<'_>, port: &mut Port<'_>) {
         self.with_input(port, || {
             match input {
                 Input::Boot => unreachable!("the simulator boots only a node that is down"),
                 Input::Datagram { from, to, payload } => {
                     if let Some(classifier) = &mut *self.classifier.borrow_mut() {
-                        classifier.received(from, payload);
+                        classifier.received(*from, payload);
                     }
                     // SAFETY: `keep_unread` is called below, while the payload is still there.
-                    unsafe { self.descriptors.borrow_mut().deliver(from, to, payload) };
+                    unsafe { self.descriptors.borrow_mut().deliver(from.into(), to.into(), payload) };
                 }
                 Input::Timer(_) => self.timer.set(None),
                 Input::Synced(token) => {
-                    self.syncs_finished.set(self.syncs_finished.get().max(token));
+                    self.syncs_finished.set(self.syncs_finished.get().max(*token));
                     self.news.notify_waiters();
                 }
                 Input::Command(bytes) => {
@@ -123,7 +134,7 @@ impl Machine {
     ///
     /// It may come sooner. Most timeouts are cut short by a datagram and then asked for again, so an
     /// earlier timer is left in place, and the runtime sets a new one if it wakes too soon.
-    #[inline]
+    #[inline(always)]
     pub(super) fn wait(&self, timeout: Option<Duration>) {
         self.with_port(|port| {
             let Some(deadline) = timeout.map(|timeout| port.now() + timeout) else { return };

@@ -1,12 +1,17 @@
 //! Unmodified tokio code as a node.
 
+use std::convert::Infallible;
 use std::marker::PhantomData;
+use std::net::SocketAddr;
+use std::pin::Pin;
 
-use seedbed_node::Message;
+use seedbed_node::{Message, Stage, prefetch};
 use seedbed_sim::{Input, Launch, Port, Process};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::runtime::Runtime;
 
+use super::frames::{Frames, STACK_TOP};
 use super::machine::Machine;
 use super::{Link, decode, encode};
 use crate::seal::PrivateMemory;
@@ -63,48 +68,84 @@ impl<T: TokioNode> Launch for Tokio<T> {
     }
 }
 
-fn main<T: TokioNode>(config: &[u8]) -> ! {
+/// A node's main task. It is boxed so that neither it nor its locals are among the waiting [`Frames`].
+type Main = Pin<Box<dyn Future<Output = Infallible>>>;
+
+fn main<T: TokioNode>(config: &[u8]) -> Main {
+    let config = config.to_vec();
+    Box::pin(async move {
+        T::run(decode(&config), Link::new()).await;
+        std::future::pending().await
+    })
+}
+
+/// Not inlined, for the same reason.
+#[inline(never)]
+fn runtime() -> &'static Runtime {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    match runtime.expect("the seal answers every call that a runtime needs").block_on(async {
-        T::run(decode(config), Link::new()).await;
-        std::future::pending::<std::convert::Infallible>().await
-    }) {}
+    Box::leak(Box::new(runtime.expect("the seal answers every call that a runtime needs")))
 }
 
 struct TokioProcess {
-    main: fn(&[u8]) -> !,
+    main: fn(&[u8]) -> Main,
     config: Vec<u8>,
-    life: Option<PrivateMemory>,
+    life: Option<Life>,
+}
+
+struct Life {
+    memory: PrivateMemory,
+    /// It is in the memory.
+    machine: &'static Machine,
+    frames: Frames,
+}
+
+impl TokioProcess {
+    #[cold]
+    fn boot(&mut self, port: &mut Port<'_>) -> &mut Life {
+        let (mut memory, main, config) = (PrivateMemory::new(), self.main, self.config.as_slice());
+        let run = move || match runtime().block_on(main(config)) {};
+        // SAFETY: the machine is dropped with the memory and hands out only bytes. The stack is unused
+        // between inputs, and `config` outlives the memory.
+        let machine = unsafe { memory.enter(|| Machine::boot(port, STACK_TOP, run)) };
+        self.life.insert(Life { memory, machine, frames: Frames::default() })
+    }
 }
 
 impl Process for TokioProcess {
     fn handle(&mut self, input: Input<'_>, port: &mut Port<'_>) {
-        if let Input::Datagram { payload, .. } = input {
-            prefetch(payload);
-        }
-        let memory = self.life.get_or_insert_with(PrivateMemory::new);
-        let (stack_top, main, config) = (memory.stack_top(), self.main, self.config.as_slice());
-        // SAFETY: the machine is found through the node's thread-locals and hands out only bytes.
-        // A boot is the first input to this memory, so its stack is unused, and `config` outlives it.
-        unsafe {
-            memory.enter(|| match input {
-                Input::Boot => Machine::boot(port, stack_top, move || main(config)),
-                input => Machine::current().handle(input, port),
-            });
-        }
+        let life = match &mut self.life {
+            None => self.boot(port),
+            Some(life) => {
+                // SAFETY: the stack is unused between inputs, and the machine hands out only bytes.
+                unsafe {
+                    life.frames.restore();
+                    life.memory.enter(|| life.machine.handle(&input, port));
+                }
+                life
+            }
+        };
+        // SAFETY: the runtime is waiting on the stack.
+        unsafe { life.frames.save(life.machine.stack_pointer()) };
     }
 
     fn crash(&mut self) {
         self.life = None;
     }
-}
 
-/// A datagram has left the cache while in flight. It can come back while the runtime wakes up.
-#[inline]
-fn prefetch(bytes: &[u8]) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    for line in bytes.chunks(64) {
-        // SAFETY: every x86-64 processor has this instruction.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>(line.as_ptr().cast()) };
+    fn prefetches(&self) -> bool {
+        true
+    }
+
+    fn prefetch(&self, _: SocketAddr, stage: Stage) {
+        let Some(life) = &self.life else { return };
+        match stage {
+            Stage::First => {}
+            Stage::Second => prefetch(life.machine),
+            Stage::Third => {
+                life.memory.prefetch();
+                life.frames.prefetch();
+                life.machine.descriptors.try_borrow().iter().for_each(|table| table.prefetch());
+            }
+        }
     }
 }

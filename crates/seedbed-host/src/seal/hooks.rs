@@ -16,7 +16,7 @@ use super::system::{self, Answer};
 
 /// Reports an error as the C library does.
 #[inline]
-fn with_errno(answer: Answer) -> isize {
+pub(crate) fn with_errno(answer: Answer) -> isize {
     answer.map_or_else(
         |errno| {
             // SAFETY: the location is this thread's.
@@ -27,25 +27,30 @@ fn with_errno(answer: Answer) -> isize {
     )
 }
 
-/// Defines functions that are a system call and nothing more. Unused argument registers are passed
-/// along and ignored, so one signature fits all.
+/// Defines functions that are a system call and nothing more, which `$answer` answers. Unused argument
+/// registers are passed along and ignored, so one signature fits all.
 macro_rules! system_calls {
-    ($($name:ident $(= $number:ident)?),* $(,)?) => { $(system_calls!(@one $name $($number)? $name);)* };
-    (@one $name:ident $number:ident $($unused:ident)?) => {
-        interpose! {
+    ($answer:path: $($name:ident $(= $number:ident)?),* $(,)?) => {
+        $(system_calls!(@one $answer, $name $($number)? $name);)*
+    };
+    (@one $answer:path, $name:ident $number:ident $($unused:ident)?) => {
+        $crate::seal::interpose::interpose! {
             fn $name(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
-                with_errno(system::call(Sysno::$number, &[a, b, c, d, e, f]))
+                $crate::seal::hooks::with_errno($answer(syscalls::Sysno::$number, &[a, b, c, d, e, f]))
             }
         }
     };
 }
+pub(crate) use system_calls;
 
+// `epoll_wait`, `recvfrom` and `sendto` are defined beside a tokio node's descriptors.
 system_calls! {
+    system::call:
     clock_gettime, gettimeofday, time, nanosleep, clock_nanosleep, getrandom, getpid, gettid, sched_getaffinity,
     open, open64 = open, read, write, writev, close, fcntl, fcntl64 = fcntl, ioctl,
-    epoll_create1, epoll_ctl, epoll_wait, eventfd = eventfd2,
+    epoll_create1, epoll_ctl, eventfd = eventfd2,
     socket, socketpair, bind, connect, getsockname, getpeername, getsockopt, setsockopt,
-    sendto, sendmsg, sendmmsg, recvfrom, recvmsg, recvmmsg,
+    sendmsg, sendmmsg, recvmsg, recvmmsg,
     fork, posix_spawn = fork, posix_spawnp = fork, exit = exit_group,
 }
 

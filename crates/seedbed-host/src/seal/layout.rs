@@ -11,7 +11,10 @@ use seedbed_format::NodeId;
 use super::state::unsealed;
 
 const PAGE: usize = 4096;
-const STACK: usize = 8 << 20;
+/// A stack and the page below it. It ends short of a huge page's boundary, so that the busy ends of the
+/// stack and of the heap above it share a page table.
+const STACK: usize = 7 << 20;
+const HUGE_PAGE: usize = 2 << 20;
 const BASE: usize = 0x1000_0000_0000;
 const SHARED_SPAN: usize = 64 << 30;
 /// An odd number of pages and of page tables. With a round stride, every node's busiest pages compete
@@ -19,39 +22,45 @@ const SHARED_SPAN: usize = 64 << 30;
 const PRIVATE_SPAN: usize = (514 << 20) + 37 * PAGE;
 const PRIVATE_BASE: usize = BASE + 2 * SHARED_SPAN;
 
-/// The range that holds every [`Region`].
+/// The range that holds every heap.
 pub(super) const ALL: Range<usize> = BASE..0x5000_0000_0000;
 
-/// An unmapped page, a stack that grows down towards it, and a heap above the stack.
+/// An unmapped page, a stack that grows down towards it, and a heap above the stack. Either may be empty.
 #[derive(Clone, Copy)]
 pub(crate) struct Region {
     start: usize,
-    length: usize,
+    heap: usize,
+    end: usize,
 }
 
 impl Region {
     /// For the simulator and the scenario.
-    pub(crate) const SIMULATOR: Self = Self { start: BASE, length: SHARED_SPAN };
+    pub(crate) const SIMULATOR: Self = Self::new(BASE, STACK, SHARED_SPAN);
     /// For all native nodes. It is apart from the simulator's so that searching, replaying and
     /// logging, which allocate differently, leave the nodes' addresses alone.
-    pub(super) const NODES: Self = Self { start: BASE + SHARED_SPAN, length: SHARED_SPAN };
+    pub(super) const NODES: Self = Self::new(BASE + SHARED_SPAN, STACK, SHARED_SPAN);
+    /// The stack on which tokio nodes take turns.
+    pub(crate) const RUNTIMES: Self = Self::new(BASE - STACK, STACK, STACK);
 
-    /// For one node that has private memory.
+    const fn new(start: usize, below_heap: usize, length: usize) -> Self {
+        Self { start, heap: start + below_heap, end: start + length }
+    }
+
+    /// The heap of one node that has private memory.
     pub(super) fn private(node: NodeId) -> Self {
         let start = PRIVATE_BASE + node.index() * PRIVATE_SPAN;
         assert!(ALL.contains(&start), "node {} is beyond the room for private memory", node.0);
-        Self { start, length: PRIVATE_SPAN }
+        Self::new(start, PAGE, PRIVATE_SPAN)
     }
 
-    /// The stack's addresses. It ends short of a huge page's boundary, so that the busy ends of the
-    /// stack and the heap share a page table.
+    /// The stack's addresses.
     pub(crate) const fn stack(self) -> Range<usize> {
-        self.start + PAGE..self.start + STACK - (1 << 20)
+        self.start + PAGE..self.heap
     }
 
     /// The heap's addresses.
     pub(super) const fn heap(self) -> Range<usize> {
-        self.stack().end..self.start + self.length
+        self.heap..self.end
     }
 
     /// Reserves the region, zeroed. Pages cost nothing until they are touched.
@@ -60,15 +69,15 @@ impl Region {
         let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
         let access = libc::PROT_READ | libc::PROT_WRITE;
         // SAFETY: `MAP_FIXED_NOREPLACE` fails rather than replace another mapping.
-        let at = unsealed(|| unsafe { libc::mmap(start as _, self.length - PAGE, access, flags, -1, 0) });
+        let at = unsealed(|| unsafe { libc::mmap(start as _, self.end - start, access, flags, -1, 0) });
         if at.addr() == start { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     /// Uses huge pages once the heap is large enough that clearing one costs less than its faults.
     pub(super) fn prefer_huge_pages(self) {
-        let start = self.start + STACK;
+        let start = self.heap.next_multiple_of(HUGE_PAGE);
         // SAFETY: this advice changes no contents. A kernel that declines it is only slower.
-        unsafe { libc::madvise(start as _, self.length - STACK, libc::MADV_HUGEPAGE) };
+        unsafe { libc::madvise(start as _, self.end - start, libc::MADV_HUGEPAGE) };
     }
 
     /// Gives the region back.
@@ -77,7 +86,7 @@ impl Region {
     /// Nothing may refer to its stack or heap again.
     pub(super) unsafe fn unmap(self) {
         // SAFETY: the caller's promise.
-        unsealed(|| unsafe { libc::munmap(self.start as _, self.length) });
+        unsealed(|| unsafe { libc::munmap(self.start as _, self.end - self.start) });
     }
 }
 

@@ -7,21 +7,22 @@
 //! | Threads, sockets, files, blocking | [`hooks`], [`traps`], [`system`], [`fault`], [`source`] |
 //! | Floating-point functions | [`math`] |
 //! | Log level and printing | [`logging`], [`output`] |
-//! | Statics that would survive a crash | [`private`], [`statics`] |
+//! | Statics that would survive a crash | [`private`], [`statics`], [`mirror`] |
 //!
 //! Until [`close`] is called every hook passes its call to the C library, so the same executable
 //! runs ordinary tests too.
 
 pub(crate) mod executable;
 pub(crate) mod fault;
-mod heap;
-mod hooks;
+pub(crate) mod heap;
+pub(crate) mod hooks;
 pub(crate) mod interpose;
 mod layout;
 mod logging;
 mod malloc;
 mod map_keys;
 mod math;
+mod mirror;
 mod moment;
 mod output;
 mod private;
@@ -44,6 +45,7 @@ pub(crate) use private::PrivateMemory;
 
 /// Reserves the simulator's and the native nodes' memory, once for all attempts.
 pub(crate) fn map_memory() -> io::Result<()> {
+    Region::RUNTIMES.map()?;
     [Region::SIMULATOR, Region::NODES].into_iter().try_for_each(|region| {
         region.map()?;
         region.prefer_huge_pages();

@@ -1,4 +1,4 @@
-//! What a process would have to itself: statics, thread-locals, a heap and a stack.
+//! What a process would have to itself: statics, thread-locals and a heap.
 
 use seedbed_format::NodeId;
 
@@ -30,9 +30,10 @@ impl PrivateMemory {
         memory
     }
 
-    /// The end of the stack.
-    pub(crate) fn stack_top(&self) -> usize {
-        self.region.stack().end
+    /// Starts bringing into the cache what [`enter`](Self::enter) needs.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.image.prefetch();
     }
 
     /// Runs `code` with this memory's statics, thread-locals and heap.

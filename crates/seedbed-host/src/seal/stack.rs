@@ -1,8 +1,9 @@
 //! Running code on another stack, and leaving it at any point.
 //!
-//! A suspended computation is its stack pointer; the six callee-saved registers lie on its stack.
+//! A suspended computation is its stack pointer; on its stack lie the address to jump to, and the
+//! callee-saved registers.
 
-use std::arch::naked_asm;
+use std::arch::{asm, naked_asm};
 use std::cell::Cell;
 
 /// Where a suspended computation carries on.
@@ -36,10 +37,26 @@ impl Resumption {
     ///
     /// # Safety
     /// `other` must hold a computation whose stack is intact, and each is resumed at most once.
-    #[inline]
+    #[inline(always)]
     pub(crate) unsafe fn switch_to(&self, other: &Self) {
-        // SAFETY: the caller's promise.
-        unsafe { switch(self, other.0.get()) }
+        // The processor mispredicts each return from a frame made before the switch, so this makes none.
+        // SAFETY: the caller's promise. Every register is either restored or declared lost.
+        unsafe {
+            asm!(
+                "push rbp; push rbx; lea rax, [rip + 2f]; push rax",
+                "mov [rdi], rsp; mov rsp, rsi",
+                "pop rax; jmp rax",
+                "2: pop rbx; pop rbp",
+                in("rdi") self, in("rsi") other.0.get(),
+                out("r12") _, out("r13") _, out("r14") _, out("r15") _, clobber_abi("C"),
+            );
+        }
+    }
+
+    /// The lowest address in use on the suspended stack.
+    #[inline]
+    pub(crate) fn stack_pointer(&self) -> usize {
+        self.0.get()
     }
 }
 
@@ -50,19 +67,11 @@ unsafe extern "C" fn call_on(data: *mut (), start: extern "C" fn(*mut ()), save:
         ".cfi_startproc",
         ".cfi_undefined rip",
         "push rbp; push rbx; push r12; push r13; push r14; push r15",
-        "mov [rdx], rsp; mov rbx, rsp; mov rsp, rcx",
+        "lea rax, [rip + 2f]; push rax",
+        "mov [rdx], rsp; lea rbx, [rsp + 8]; mov rsp, rcx",
         "call rsi",
         "mov rsp, rbx",
-        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp; ret",
+        "2: pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp; ret",
         ".cfi_endproc",
-    )
-}
-
-#[unsafe(naked)]
-unsafe extern "C" fn switch(save: &Resumption, to: usize) {
-    naked_asm!(
-        "push rbp; push rbx; push r12; push r13; push r14; push r15",
-        "mov [rdi], rsp; mov rsp, rsi",
-        "pop r15; pop r14; pop r13; pop r12; pop rbx; pop rbp; ret",
     )
 }

@@ -10,34 +10,27 @@
 
 use std::cell::RefCell;
 use std::ops::Range;
-use std::slice;
 
 use super::executable::Executable;
 use super::heap::Heap;
+use super::mirror::Mirror;
 use super::state::{self, seal_state};
-
-const WORD: usize = size_of::<u64>();
 
 /// One owner's values of the tracked words. Words tracked since it was saved are pristine.
 #[derive(Default)]
 pub(super) struct Image(Vec<u64>);
 
-/// A stretch of swapped memory.
-struct Span {
-    live: *mut u64,
-    /// What the live words were just after the last switch.
-    mirror: *mut u64,
-    words: usize,
-}
-
-struct Word {
-    live: *mut u64,
-    mirror: *mut u64,
+impl Image {
+    /// Starts bringing it into the cache.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        seedbed_node::prefetch(self.0.as_slice());
+    }
 }
 
 struct Statics {
-    spans: Vec<Span>,
-    tracked: Vec<Word>,
+    untracked: Mirror,
+    tracked: Vec<*mut u64>,
     pristine: Vec<u64>,
     simulator: Image,
     node_is_live: bool,
@@ -45,7 +38,7 @@ struct Statics {
 
 seal_state! {
     static STATICS: RefCell<Statics> = RefCell::new(Statics {
-        spans: Vec::new(),
+        untracked: Mirror::empty(),
         tracked: Vec::new(),
         pristine: Vec::new(),
         simulator: Image(Vec::new()),
@@ -60,14 +53,9 @@ pub(super) fn snapshot(executable: &Executable) {
     for hole in executable.frozen().chain(tables).chain([state::section()]) {
         ranges = ranges.into_iter().flat_map(|range| without(range, &hole)).collect();
     }
-    let span = |range: Range<usize>| {
-        let first = range.start / WORD;
-        let (live, words) = ((first * WORD) as *mut u64, range.end.div_ceil(WORD) - first);
-        // SAFETY: the range is mapped, and rounding it to words crosses no page.
-        let mirror = unsafe { slice::from_raw_parts(live, words) }.to_vec().leak().as_mut_ptr();
-        Span { live, mirror, words }
-    };
-    STATICS.borrow_mut().spans = ranges.into_iter().map(span).collect();
+    // SAFETY: rounding a range to cache lines crosses no page, and the only other thread is waiting.
+    let untracked = unsafe { Mirror::of(&ranges) };
+    STATICS.borrow_mut().untracked = untracked;
 }
 
 fn without(range: Range<usize>, hole: &Range<usize>) -> impl Iterator<Item = Range<usize>> + use<> {
@@ -105,58 +93,31 @@ pub(super) unsafe fn leave(node: &mut Image) {
 
 impl Statics {
     fn swap(&mut self, save: &mut Image, load: &Image) {
-        if save.0.len() < self.tracked.len() {
-            Heap::SIMULATOR.during(|| save.0.resize(self.tracked.len(), 0));
+        if save.0.len() < self.tracked.len() || self.untracked.differs() {
+            Heap::SIMULATOR.during(|| self.track_changes(save));
         }
         let known = load.0.len();
         exchange(&self.tracked[..known], &mut save.0[..known], &load.0);
         exchange(&self.tracked[known..], &mut save.0[known..], &self.pristine[known..]);
-        if self.spans.iter().any(|span| span.values(span.live) != span.values(span.mirror)) {
-            Heap::SIMULATOR.during(|| self.track_changes(save));
-        }
     }
 
-    /// Starts tracking each word that differs from its mirror. The owner of `save` changed it.
+    /// Starts tracking each word that has changed, and makes room for all tracked words in `save`.
     #[cold]
     fn track_changes(&mut self, save: &mut Image) {
-        for span in &self.spans {
-            for index in 0..span.words {
-                let pristine = span.values(span.mirror)[index];
-                if span.values(span.live)[index] != pristine {
-                    let word =
-                        Word { live: span.live.wrapping_add(index), mirror: span.mirror.wrapping_add(index) };
-                    save.0.push(word.replace(pristine));
-                    self.pristine.push(pristine);
-                    self.tracked.push(word);
-                }
-            }
+        if self.untracked.differs() {
+            self.untracked.release_changed(|word, pristine| {
+                self.tracked.push(word);
+                self.pristine.push(pristine);
+            });
         }
+        save.0.resize(self.tracked.len(), 0);
     }
 }
 
 #[inline]
-fn exchange(words: &[Word], save: &mut [u64], load: &[u64]) {
+fn exchange(words: &[*mut u64], save: &mut [u64], load: &[u64]) {
     for ((word, saved), value) in words.iter().zip(save).zip(load) {
-        *saved = word.replace(*value);
-    }
-}
-
-impl Span {
-    /// The span's live or mirrored words.
-    #[inline]
-    fn values(&self, start: *mut u64) -> &[u64] {
-        // SAFETY: both are mapped for good, and callers keep no slice across a write.
-        unsafe { slice::from_raw_parts(start, self.words) }
-    }
-}
-
-impl Word {
-    #[inline]
-    fn replace(&self, value: u64) -> u64 {
-        // SAFETY: both point into a span, and see the module's invariants.
-        unsafe {
-            *self.mirror = value;
-            self.live.replace(value)
-        }
+        // SAFETY: the word is a static or a thread-local, and see the module's invariants.
+        *saved = unsafe { word.replace(*value) };
     }
 }

@@ -1,5 +1,6 @@
 //! What ordinary tokio code finds when it runs as a node.
 
+use std::hint::black_box;
 use std::io::{ErrorKind, IoSliceMut};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsRawFd;
@@ -34,6 +35,11 @@ enum Errand {
     Sign(u8),
     SendOnDrop(SocketAddr),
     SpawnBlocking,
+    /// Suspends the whole runtime beneath this many frames, each filled with the mark.
+    WaitBeneath {
+        frames: u32,
+        mark: u8,
+    },
 }
 
 struct Farewell(std::net::UdpSocket, SocketAddr);
@@ -98,8 +104,22 @@ impl Errand {
                 "holding".into()
             }
             Self::SpawnBlocking => tokio::task::spawn_blocking(String::new).await?,
+            Self::WaitBeneath { frames, mark } => format!("{} intact", wait_beneath(frames, mark)),
         })
     }
+}
+
+/// Returns how many of the frames kept their contents.
+fn wait_beneath(frames: u32, mark: u8) -> u32 {
+    if frames == 0 {
+        let mut event = libc::epoll_event { events: 0, u64: 0 };
+        // SAFETY: there is room for one event.
+        unsafe { libc::epoll_wait(libc::epoll_create1(0), &mut event, 1, 100) };
+        return 0;
+    }
+    let mut frame = [mark; 1000];
+    black_box(&mut frame);
+    wait_beneath(frames - 1, mark) + u32::from(*black_box(&frame) == [mark; 1000])
 }
 
 impl TokioNode for Clerk {
@@ -203,6 +223,25 @@ fn thousands_of_boots_exhaust_nothing_and_each_can_use_a_curve_table(sim: &mut C
 fn the_blocking_pool_is_refused(sim: &mut Clerks) -> Outcome {
     let ada = sim.start("ada", ());
     expect(sim, ada, Errand::SpawnBlocking, "")
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_waiting_node_keeps_its_stack_while_others_run(sim: &mut Clerks) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, Errand::WaitBeneath { frames: 300, mark: 1 });
+    sim.command(bob, Errand::WaitBeneath { frames: 300, mark: 2 });
+    for _ in [ada, bob] {
+        let seen = sim.wait(event!(_)).within(secs(1))?;
+        sim.check("it was suspended", seen.time.elapsed() >= millis(100))?;
+        sim.check_eq("its frames", seen.event, "300 intact".to_string())?;
+    }
+    Ok(())
+}
+
+#[seedbed::test(seeds = 1, fails = "no-escape")]
+fn overflowing_the_stack_is_a_failure(sim: &mut Clerks) -> Outcome {
+    let ada = sim.start("ada", ());
+    expect(sim, ada, Errand::WaitBeneath { frames: u32::MAX, mark: 1 }, "")
 }
 
 #[seedbed::test(seeds = 1)]

@@ -107,12 +107,13 @@ impl Runner {
     ) -> Result<Ending, Error> {
         let Some(of) = trace.digested(which) else {
             let (attempt, log) = self.recorded(trace, which)?;
-            let ending = self.attempt(&Attempt { log: Some(filter), ..attempt }, on_entry)?;
+            let ending = self.attempt(&Attempt { log: Some(narrowed(filter, log)), ..attempt }, on_entry)?;
             return expect_log(log.hash, ending.log_hash).map(|()| ending);
         };
         // Regenerating the schedule regenerates its log too.
         self.check_build(trace)?;
-        let attempt = Attempt { log: Some(filter), ..Attempt::new(trace.run.clone(), Choices::Strategy) };
+        let log = Some(narrowed(filter, &of.log));
+        let attempt = Attempt { log, ..Attempt::new(trace.run.clone(), Choices::Strategy) };
         let mut ending = self.attempt(&attempt, on_entry)?;
         ending.schedule = Some(expect_schedule(of, &mut ending)?);
         Ok(ending)
@@ -196,6 +197,17 @@ impl Runner {
             }
         };
         Ok((Attempt::new(trace.run.clone(), choices), log))
+    }
+}
+
+/// Where it is known which entries will be the last, says so. The build then need not describe the others.
+fn narrowed(filter: Filter, log: &LogSummary) -> Filter {
+    let whole = Filter { last: filter.last, payloads: filter.payloads, ..Filter::default() };
+    match filter.last {
+        Some(last) if filter == whole => {
+            Filter { indices: log.events.saturating_sub(last.into())..u64::MAX, ..filter }
+        }
+        _ => filter,
     }
 }
 

@@ -47,7 +47,11 @@ impl Sum {
 
 /// Adds each of a run's values to the sum of its name. Runs mostly have the same names, so the two are walked
 /// side by side as far as that works, and only the rest are looked up.
-fn merge<S: Default, V: Copy>(sums: &mut BTreeMap<String, S>, run: &BTreeMap<String, V>, add: impl Fn(&mut S, V)) {
+fn merge<S: Default, V: Copy>(
+    sums: &mut BTreeMap<String, S>,
+    run: &BTreeMap<String, V>,
+    add: impl Fn(&mut S, V),
+) {
     let mut values = run.iter().peekable();
     for (name, sum) in sums.iter_mut().take(2 * run.len()) {
         if let Some((_, &value)) = values.next_if(|(next, _)| *next == name) {

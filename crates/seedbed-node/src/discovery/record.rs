@@ -84,6 +84,7 @@ pub struct Record {
     /// A digest of its fields, without the signature.
     pub content: Digest,
     /// The record as it travels. The kit only passes this on.
+    #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
 
@@ -210,6 +211,15 @@ mod tests {
         let target = id(0x80, 0).tag();
         assert!(target.distance(id(0x80, 0xff).tag()) < target.distance(id(0x81, 0).tag()));
         assert!(target.distance(id(0xff, 0).tag()) < target.distance(id(0x00, 0).tag()));
+    }
+
+    #[test]
+    fn a_record_is_encoded_as_its_plain_fields_are() {
+        let (id, addr, content) = (PeerId([7; 32]), ([127, 0, 0, 1], 9000).into(), Digest([1; 8]));
+        let record = Record { id, seq: 300, addr, content, bytes: (0..=255).collect() };
+        let bytes = postcard::to_stdvec(&(id, record.seq, addr, content, &record.bytes)).unwrap();
+        assert_eq!(postcard::to_stdvec(&record).unwrap(), bytes);
+        assert_eq!(postcard::from_bytes::<Record>(&bytes).unwrap(), record);
     }
 
     #[test]

@@ -47,7 +47,7 @@ impl Judge {
         self.see(Observation::Emitted { node, event });
         match event {
             Event::RequestEnded { request, reply } => {
-                if let Some(request) = &self.world[node].requests.close(*request) {
+                if let Some(request) = &self.world.close_request(node, *request) {
                     let peer = self.world.node_of(request.peer);
                     let undisturbed = peer.is_some_and(|peer| self.world.has_no_excuse(node, request, peer));
                     self.see(Observation::RequestOver(&Ending { node, request, reply, peer, undisturbed }));

@@ -103,11 +103,11 @@ impl Monitor<Event> for Observer {
     }
 
     fn report(&self, coverage: &mut Coverage) {
-        let judge = &self.shared.borrow().judge;
+        let judge = &mut self.shared.borrow_mut().judge;
         for check in judge.enabled.iter() {
             coverage.exercised.insert(check.name().into(), judge.findings.exercised[check as usize]);
         }
-        coverage.reached.extend(judge.races.counts().map(|(race, count)| (race.into(), count)));
+        coverage.reached.extend(judge.races.counts(&judge.world).map(|(race, count)| (race.into(), count)));
     }
 }
 
@@ -122,7 +122,7 @@ fn between_members<'a>(
     Some(Datagram { from, to, label, payload, sent_at: datagram.sent })
 }
 
-#[inline]
+#[inline(always)]
 fn land(judge: &mut Judge, datagram: &seedbed_sim::Datagram, mark: Option<Mark>) {
     if let (Some(Mark::Held), Some(to)) = (mark, datagram.to) {
         judge.see(Observation::Released { from: datagram.from, to });
@@ -135,14 +135,19 @@ fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, lost: bool) {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
+    if !judge.findings.wakes.is_empty() || judge.findings.violation.is_some() {
+        pass_on_findings(judge, review);
+    }
+}
+
+#[cold]
+fn pass_on_findings(judge: &mut Judge, review: &mut Review<'_>) {
     while let Some(wake) = judge.findings.wakes.pop() {
         review.set_alarm(wake.at, (wake.check as u64) << 32 | u64::from(wake.node.0));
     }
-    if judge.findings.violation.is_some()
-        && let Some(Violation { check, cause, message, nodes }) = judge.findings.violation.take()
-    {
+    if let Some(Violation { check, cause, message, nodes }) = judge.findings.violation.take() {
         // No line of the user's is at fault, and one of the kit's would only distract.
         review.fail_with(Failure {
             check: check.name().into(),

@@ -3,6 +3,7 @@
 use super::checks::{Check, CheckSet};
 use super::judge::Judge;
 use super::observation::{Datagram, Observation};
+use super::world::World;
 pub(super) use seedbed_format::NodeId;
 pub(super) use seedbed_node::discovery::*;
 use seedbed_node::{Label, VirtualTime};
@@ -115,6 +116,10 @@ impl Story {
 
     pub fn counting() -> Story {
         Story::of(Check::DatagramFits)
+    }
+
+    pub fn world(&mut self) -> &mut World {
+        &mut self.judge.world
     }
 
     fn serial(&mut self) -> u32 {
@@ -293,8 +298,8 @@ impl Story {
         self.judge.world.event_text(event)
     }
 
-    pub fn reached(&self, race: &str) -> u64 {
-        self.judge.races.counts().find(|&(name, _)| name == race).expect("a known race").1
+    pub fn reached(&mut self, race: &str) -> u64 {
+        self.judge.races.counts(&self.judge.world).find(|&(name, _)| name == race).expect("a known race").1
     }
 
     #[track_caller]

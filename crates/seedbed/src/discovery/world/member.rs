@@ -5,7 +5,6 @@ use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply};
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -66,8 +65,6 @@ pub(crate) struct Member {
     tag: Option<PeerTag>,
     /// Its address, while it is up.
     pub addr: Option<SocketAddr>,
-    /// When it sent to whom, for at least as far back as a disturbance can matter.
-    pub(super) recent_sends: VecDeque<(VirtualTime, NodeId)>,
 
     paused_for: Duration,
     /// The open lookups, oldest first.
@@ -97,7 +94,6 @@ impl Member {
             published_at: VirtualTime::NEVER,
             wiped: false,
             ready_at: VirtualTime::NEVER,
-            recent_sends: VecDeque::new(),
             resumed_at: None,
             paused_at: None,
             paused_for: Duration::ZERO,
@@ -132,29 +128,15 @@ impl Member {
 
     /// Tells the lookup that made a request, if one did, how it ended.
     pub(super) fn credit_lookup(&mut self, request: &Request, reply: &Reply) {
-        if let Origin::Lookup(id) = request.origin
-            && let Some(lookup) = self.lookups.iter_mut().find(|lookup| lookup.id == id)
-        {
-            lookup.hear(request.peer, reply);
+        if let Some(place) = self.lookup_behind(request) {
+            self.lookups[place].hear(request.peer, reply);
         }
     }
 
-    /// Notes a send. Old ones are forgotten only when the room is needed, since that means reading them.
-    #[inline]
-    pub(super) fn send(&mut self, to: NodeId, now: VirtualTime, settling: Duration) {
-        if self.recent_sends.len() == self.recent_sends.capacity() {
-            self.forget_sends(settling);
-            self.recent_sends.reserve(self.recent_sends.len() / 4);
-        }
-        self.recent_sends.push_back((now, to));
-    }
-
-    /// Forgets the sends that came more than `settling` before the latest.
-    pub(super) fn forget_sends(&mut self, settling: Duration) {
-        if let Some(&(latest, _)) = self.recent_sends.back() {
-            let old = self.recent_sends.partition_point(|&(sent_at, _)| sent_at + settling < latest);
-            self.recent_sends.drain(..old);
-        }
+    /// The place of the lookup that made a request.
+    pub(super) fn lookup_behind(&self, request: &Request) -> Option<usize> {
+        let Origin::Lookup(id) = request.origin else { return None };
+        self.lookups.iter().position(|lookup| lookup.id == id)
     }
 
     pub(super) fn publish(&mut self, record: &Record, now: VirtualTime) {

@@ -2,24 +2,27 @@
 //!
 //! Taking in an observation costs constant time, apart from short scans of one node's open requests.
 
+mod answers;
 mod challenges;
 mod links;
 mod member;
 mod requests;
+mod sends;
 
 pub(super) use challenges::Challenges;
 pub(super) use member::{Member, PerNode};
 pub(super) use requests::{Answer, Lookup, Request, Requests};
 
 use super::observation::{Datagram, Observation};
+use answers::Unfiled;
 use links::Links;
 use member::Entry;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RecordTags, kind};
-use seedbed_node::{VirtualTime, prefetch, prefetch_start};
+use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RequestId, kind};
+use seedbed_node::{VirtualTime, prefetch};
+use sends::Sends;
 use smallvec::SmallVec;
-use std::mem::offset_of;
 use std::ops::{Index, IndexMut};
 use std::rc::Rc;
 use std::time::Duration;
@@ -55,6 +58,8 @@ pub(super) struct World {
     /// The different profiles that members have, or the first few of them.
     profiles: Vec<Rc<Profile>>,
     links: Links,
+    sends: Sends,
+    unfiled: Vec<Unfiled>,
 }
 
 impl World {
@@ -70,6 +75,8 @@ impl World {
             by_tag: FxHashMap::default(),
             profiles: Vec::new(),
             links: Links::default(),
+            sends: Sends::default(),
+            unfiled: Vec::new(),
         }
     }
 
@@ -77,7 +84,7 @@ impl World {
     pub fn enrol(&mut self, node: NodeId, name: String, profile: Profile, bootnodes: Vec<Record>) {
         if profile.settling > self.settling {
             // A longer memory does not bring back what was already too old.
-            self.members.values_mut().flatten().for_each(|member| member.forget_sends(self.settling));
+            self.sends.forget_old(self.settling);
             self.settling = profile.settling;
         }
         let known = self.profiles.iter().find(|known| ***known == profile).cloned();
@@ -137,6 +144,11 @@ impl World {
         self.links.faulted_since(one, other, start - self.settling, 0)
     }
 
+    /// Closes a request, if it is open, and gives it with all of its answers.
+    pub fn close_request(&mut self, node: NodeId, request: RequestId) -> Option<Box<Request>> {
+        self.up_to_date(node).requests.close(request)
+    }
+
     /// Takes in an observation that the checks have seen.
     #[inline(always)]
     pub fn take_in(&mut self, seen: Observation<'_>) {
@@ -161,24 +173,20 @@ impl World {
     /// A crash disturbs only the links that were busy. On a quiet one it leaves just a lost session, as a crash
     /// long ago would.
     fn crashed(&mut self, node: NodeId) {
-        let busy_since = self.now - self.settling;
-        for (sent_at, peer) in std::mem::take(&mut self[node].recent_sends) {
-            if sent_at >= busy_since {
-                self.links.disturb(node, peer, false, self.now);
-            }
+        for peer in self.sends.take(node, self.now, self.settling) {
+            self.links.disturb(node, peer, false, self.now);
         }
-        self[node].crash();
+        self.up_to_date(node).crash();
         self.challenges.forget(node);
     }
 
-    #[inline]
+    #[inline(always)]
     fn sent(&mut self, datagram: Datagram<'_>) {
         let Datagram { from, to, label, payload, .. } = datagram;
         if label.part > 1 {
             return; // The first part has said all that there is to say.
         }
-        let (now, settling) = (self.now, self.settling);
-        self[from].send(to, now, settling);
+        self.sends.note(from, to, self.now, self.settling);
         if label.kind == kind::Challenge {
             let challenger = self.members.get(from).and_then(Option::as_deref).expect("senders are members");
             self.challenges.issue(from, challenger, to, Digest::of(payload), self.now);
@@ -190,7 +198,7 @@ impl World {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn delivered(&mut self, Datagram { from, to, label, payload, sent_at }: Datagram<'_>) {
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
         self.handling = Some(Handling { from, to, sent_at, challenge });
@@ -200,24 +208,24 @@ impl World {
         if label.kind == kind::Handshake {
             self.challenges.receive(to, Digest::of(payload));
         }
-        if label.part < label.parts {
+        if matches!(label.part, 1 | 2) {
             self.prefetch_for_end(from, to, label.part);
         }
     }
 
     /// Fetches what the end of a request will read, while the parts of its reply arrive. That is a chain of loads, and
-    /// each part asks for one more link.
-    fn prefetch_for_end(&self, peer: NodeId, asker: NodeId, part: u8) {
-        let (peer, asker) = (&self[peer], &self[asker]);
+    /// the first two parts each ask for one link.
+    fn prefetch_for_end(&mut self, peer: NodeId, asker: NodeId, part: u8) {
+        let member = &self[asker];
+        let Some(request) = self[peer].tag().and_then(|peer| member.requests.likely_to(peer)) else { return };
         if part == 1 {
-            prefetch_start(asker, offset_of!(Member, table));
-            prefetch_start(peer, offset_of!(Member, recent_sends));
-        } else if let Some(request) = peer.tag().and_then(|peer| asker.requests.likely_to(peer)) {
-            if part == 2 {
-                prefetch(request);
-                prefetch(asker.lookups.as_slice());
-            } else if let Some(answer) = request.answers.first() {
-                prefetch(answer.records.as_bytes());
+            prefetch(request);
+            prefetch(&self[peer].addr);
+            prefetch(member.lookups.as_slice());
+        } else if let Some(answer) = request.answers.first() {
+            prefetch(answer.records.as_bytes());
+            if let Some(place) = member.lookup_behind(request) {
+                self[asker].lookups[place].prefetch_room();
             }
         }
     }
@@ -231,7 +239,7 @@ impl World {
                 self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
-                let member = &mut self[node];
+                let member = self.up_to_date(node);
                 let due = member.unpaused(now) + member.profile.request_deadline;
                 let answers = SmallVec::new();
                 member.requests.open(Request { id, origin, peer, to, wire_id, started: now, due, answers });
@@ -260,21 +268,6 @@ impl World {
             | Event::Bootstrapped => {}
         }
     }
-
-    /// Files an answer under the request that caused it.
-    ///
-    /// The id on the wire is not enough, since a node may use one twice. The datagram being answered must also have
-    /// left after the request began, and in the same boot.
-    fn answered(&mut self, responder: NodeId, asker: PeerTag, wire_id: Digest, records: &RecordTags) {
-        let (Some(asker), Some(peer)) = (self.node_of(asker), self[responder].tag()) else { return };
-        let asked_at = self.handled_by(responder).map_or(self.now, |handling| handling.sent_at);
-        let (at, boot) = (self.now, self[responder].boots);
-        let caused_it =
-            |request: &&mut Request| request.wire_id == Some(wire_id) && request.started <= asked_at;
-        if let Some(request) = self[asker].requests.to(peer).find(caused_it) {
-            request.answers.push(Answer { at, boot, records: records.clone() });
-        }
-    }
 }
 
 impl Index<NodeId> for World {
@@ -290,36 +283,5 @@ impl IndexMut<NodeId> for World {
     #[inline]
     fn index_mut(&mut self, node: NodeId) -> &mut Member {
         self.members.get_mut(node).as_deref_mut().expect("only members are observed")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::discovery::story::{ADA, PROFILE, millis};
-    use seedbed_sim::Dice;
-
-    #[test]
-    fn a_crash_disturbs_the_links_that_it_would_if_each_send_forgot_the_old_ones() {
-        for seed in 0..200 {
-            let (mut dice, mut world, mut recent) = (Dice::new(seed, "sends"), World::new(), Vec::new());
-            for peer in (0..dice.below(300) as u32 + 1).map(NodeId) {
-                if peer == ADA || dice.chance(1, 40) {
-                    let profile = Profile { settling: millis(dice.below(100)), ..PROFILE };
-                    world.enrol(peer, String::new(), profile, Vec::new());
-                }
-                let (now, settling) = (world.now, world.settling);
-                recent.retain(|&(sent_at, _)| sent_at + settling >= now);
-                recent.push((now, peer));
-                world[ADA].send(peer, now, settling);
-                world.now = now + millis(dice.below(3));
-            }
-            world.crashed(ADA);
-            for peer in (0..300).map(NodeId) {
-                let busy =
-                    recent.iter().any(|&(sent_at, to)| to == peer && sent_at + world.settling >= world.now);
-                assert_eq!(world.links.faulted_since(ADA, peer, VirtualTime::ZERO, 0), busy);
-            }
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! Open requests and lookups, with the evidence on which their ends are judged.
 
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, RecordTags, Reply, RequestId};
+use seedbed_node::{VirtualTime, prefetch_start};
 use smallvec::SmallVec;
 use std::net::SocketAddr;
 
@@ -43,7 +43,7 @@ impl Requests {
         self.0.iter().any(|listed| listed.id == id)
     }
 
-    pub fn close(&mut self, id: RequestId) -> Option<Box<Request>> {
+    pub(super) fn close(&mut self, id: RequestId) -> Option<Box<Request>> {
         let place = self.0.iter().position(|listed| listed.id == id)?;
         let closed = self.0.remove(place);
         if self.0.spilled() && self.0.len() <= OPEN_USUAL / 2 {
@@ -76,8 +76,9 @@ pub(crate) struct Answer {
     pub records: RecordTags,
 }
 
-/// Room for two dozen full replies.
-const NAMED_USUAL: usize = 24 * 16;
+/// How many peers a full reply names.
+const REPLY_USUAL: usize = 16;
+const NAMED_USUAL: usize = 24 * REPLY_USUAL;
 
 /// A lookup that has started and not ended.
 pub(crate) struct Lookup {
@@ -104,6 +105,11 @@ impl Lookup {
     ) -> Self {
         let named = Vec::with_capacity(if calm { NAMED_USUAL } else { 0 });
         Lookup { id, target, started, due, calm, named, unanswered: Vec::new() }
+    }
+
+    /// Fetches the memory that the next reply's peers will be written to.
+    pub(super) fn prefetch_room(&mut self) {
+        prefetch_start(self.named.spare_capacity_mut(), REPLY_USUAL * size_of::<PeerTag>());
     }
 
     pub(super) fn hear(&mut self, peer: PeerTag, reply: &Reply) {

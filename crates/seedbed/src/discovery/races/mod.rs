@@ -3,11 +3,13 @@
 //! The counts rest on labels. A restart is matched against the restarted node's own exchanges and the last peer that
 //! it answered, so the counts of restarts inside something are lower bounds.
 
+mod splits;
+
 use super::observation::{Datagram, Observation};
 use super::world::{PerNode, World};
 use seedbed_format::NodeId;
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, kind};
+use splits::Splits;
 
 /// A situation worth counting.
 #[derive(Clone, Copy, Debug)]
@@ -34,32 +36,17 @@ const NAMES: [&str; 8] = [
     "reordered parts",
 ];
 
-/// A split reply of which some part has yet to arrive.
-struct Split {
-    from: NodeId,
-    request: u32,
-    /// Bit `n` is set while part `n + 1` is awaited.
-    awaited: u64,
-    /// When its receiver must have given up.
-    stale_at: VirtualTime,
-}
-
-#[derive(Default)]
-struct Exchanges {
-    incoming: Vec<Split>,
-    last_asker: Option<NodeId>,
-    last_challenger: Option<NodeId>,
-}
-
 /// The counts, and the unfinished exchanges behind them.
 #[derive(Default)]
 pub(super) struct Races {
     counts: [u64; NAMES.len()],
-    exchanges: PerNode<Exchanges>,
+    last_challenger: PerNode<Option<NodeId>>,
+    splits: Splits,
 }
 
 impl Races {
-    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> {
+    pub fn counts(&mut self, world: &World) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        self.counts[Race::ReorderedPart as usize] = self.splits.reordered(world);
         NAMES.into_iter().zip(self.counts)
     }
 
@@ -78,47 +65,29 @@ impl Races {
         }
     }
 
-    #[inline]
-    fn sent(&mut self, Datagram { from, to, label, .. }: Datagram<'_>, world: &World) {
+    #[inline(always)]
+    fn sent(&mut self, datagram @ Datagram { from, to, label, .. }: Datagram<'_>, world: &World) {
         if label.parts > 1 && label.part == 1 {
             self.count(Race::SplitReply, true);
-            self.exchanges.get_mut(from).last_asker = Some(to);
-            let awaited = u64::MAX >> (64 - label.parts.min(64));
-            let stale_at = world.now + world[to].profile.request_deadline;
-            let incoming = &mut self.exchanges.get_mut(to).incoming;
-            incoming.retain(|split| {
-                split.stale_at > world.now && (split.from, split.request) != (from, label.request)
-            });
-            incoming.push(Split { from, request: label.request, awaited, stale_at });
+            self.splits.note(datagram, false, world);
         } else if label.kind == kind::Challenge {
-            self.exchanges.get_mut(to).last_challenger = Some(from);
+            *self.last_challenger.get_mut(to) = Some(from);
         } else if label.kind == kind::Handshake {
-            let mut own = world.challenges.unexpired(from, world.now);
-            let crossed = own.any(|challenge| challenge.peer == to && challenge.answer_is_on_its_way());
-            self.count(Race::CrossedHandshakes, crossed);
+            self.count(Race::CrossedHandshakes, world.challenges.awaits_answer(from, to, world.now));
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn delivered(
         &mut self,
-        Datagram { from, to, label, payload, .. }: Datagram<'_>,
+        datagram @ Datagram { to, label, payload, .. }: Datagram<'_>,
         again: bool,
         world: &World,
     ) {
         if label.parts > 1 && again {
             self.count(Race::DuplicatePart, true);
         } else if label.parts > 1 {
-            let incoming = &mut self.exchanges.get_mut(to).incoming;
-            let same_reply = |split: &Split| (split.from, split.request) == (from, label.request);
-            let Some(place) = incoming.iter().position(same_reply) else { return };
-            let part = 1 << (label.part.clamp(1, 64) - 1);
-            let overtook = incoming[place].awaited & (part - 1) != 0;
-            incoming[place].awaited &= !part;
-            if incoming[place].awaited == 0 {
-                incoming.swap_remove(place);
-            }
-            self.count(Race::ReorderedPart, overtook);
+            self.splits.note(datagram, true, world);
         } else if label.kind == kind::Handshake {
             let challenge = world.challenges.answered_by(to, Digest::of(payload), world.now);
             self.count(Race::Handshake, challenge.is_some_and(|challenge| !challenge.answer_arrived));
@@ -126,16 +95,12 @@ impl Races {
     }
 
     fn crashed(&mut self, node: NodeId, world: &World) {
-        let Exchanges { incoming, last_asker, last_challenger } =
-            std::mem::take(self.exchanges.get_mut(node));
+        let last_challenger = self.last_challenger.get_mut(node).take();
         let open =
             |challenger| world.challenges.unexpired(challenger, world.now).filter(|c| !c.answer_arrived);
         let challenged = last_challenger.is_some_and(|challenger| open(challenger).any(|c| c.peer == node));
         self.count(Race::RestartInHandshake, challenged || open(node).next().is_some());
-
-        let outgoing = last_asker.and_then(|asker| self.exchanges.get(asker)).into_iter();
-        let outgoing = outgoing.flat_map(|asker| &asker.incoming).filter(|split| split.from == node);
-        let mid_reply = incoming.iter().chain(outgoing).any(|split| split.stale_at > world.now);
+        let mid_reply = self.splits.crash(node, world);
         self.count(Race::RestartInSplitReply, mid_reply);
     }
 }

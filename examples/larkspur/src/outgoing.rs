@@ -30,6 +30,7 @@ impl<'a> Writer<'a> {
     }
 
     /// The datagram that carries `message`, under the keys' next nonce.
+    #[inline]
     pub fn seal(&mut self, cx: &mut Context, auth: Auth, message: &Message) -> &[u8] {
         let (nonce, datagram) = (self.keys.next_nonce(), &mut self.datagram);
         Header { iv: cx.random(), nonce, auth }.write(datagram);

@@ -13,23 +13,38 @@ use super::part;
 /// The field's polynomial, less x¹²⁸.
 const POLYNOMIAL: u128 = 0xc2 << 120 | 1;
 
+/// The hash's key, and its square, cube and fourth power.
+pub struct Powers(Factor);
+
+impl Powers {
+    /// Each quarter of `keys` is the key.
+    #[rite(v4x)]
+    pub fn new(keys: __m512i) -> Self {
+        // POLYVAL's key is GHASH's times x.
+        let halves = |low: u64, high: u64| cast([[low, high]; 4]);
+        let (first_half, second_half) = (0x0001_0203_0405_0607, 0x0809_0a0b_0c0d_0e0f);
+        let key = _mm512_shuffle_epi8(keys, halves(second_half, first_half));
+        let high = _mm512_shuffle_epi8(keys, halves(first_half, first_half));
+        let carries = _mm512_shuffle_epi8(keys, halves(u64::MAX, second_half));
+        let overflow = _mm512_and_si512(_mm512_srai_epi64::<63>(high), cast([POLYNOMIAL; 4]));
+        let first = _mm512_xor_si512(_mm512_shldi_epi64::<1>(key, carries), overflow);
+        let square = Factor::new(first).times(first);
+        let lower = _mm512_mask_blend_epi64(0b1100_1100, first, square);
+        Powers(Factor::new(_mm512_mask_blend_epi64(0b1111_0000, lower, Factor::new(square).times(lower))))
+    }
+}
+
 /// A hash under way. Its value is the sum of each quarter of `sums` times that quarter of `powers`.
 pub struct Ghash {
-    /// The key, and its square, cube and fourth power.
     powers: Factor,
-    sums: __m512i,
+    /// Nothing at first, so that the first blocks wait for no multiplication.
+    sums: Option<__m512i>,
 }
 
 impl Ghash {
-    #[rite(v4x)]
-    pub fn new(key: [u8; 16]) -> Self {
-        let key = u128::from_be_bytes(key);
-        let times_x = key << 1 ^ (key.cast_signed() >> 127).cast_unsigned() & POLYNOMIAL;
-        let first = _mm512_broadcast_i32x4(cast(times_x));
-        let square = Factor::new(first).times(first);
-        let lower = _mm512_mask_blend_epi64(0b1100_1100, first, square);
-        let powers = _mm512_mask_blend_epi64(0b1111_0000, lower, Factor::new(square).times(lower));
-        Ghash { powers: Factor::new(powers), sums: _mm512_setzero_si512() }
+    #[inline]
+    pub fn new(powers: &Powers) -> Self {
+        Ghash { powers: powers.0, sums: None }
     }
 
     /// Hashes the first `len` of `bytes`, from 1 to 64, padded with zeros to whole blocks.
@@ -40,12 +55,15 @@ impl Ghash {
         let sources = _mm512_sub_epi8(_mm512_set1_epi8(16 * blocks as i8 - 1), part::places());
         let present = _mm512_cmplt_epu8_mask(sources, _mm512_set1_epi8(len as i8));
         let reversed = _mm512_maskz_permutexvar_epi8(present, sources, bytes);
-        self.sums = _mm512_xor_si512(self.powers.quarter(blocks - 1).times(self.sums), reversed);
+        self.sums = Some(match self.sums {
+            Some(sums) => _mm512_xor_si512(self.powers.quarter(blocks - 1).times(sums), reversed),
+            None => reversed,
+        });
     }
 
     #[rite(v4x)]
     pub fn finish(self) -> __m128i {
-        let [low, high]: [__m256i; 2] = cast(self.powers.times(self.sums));
+        let [low, high]: [__m256i; 2] = cast(self.powers.times(self.sums.unwrap_or(_mm512_setzero_si512())));
         let [low, high]: [__m128i; 2] = cast(_mm256_xor_si256(low, high));
         _mm_shuffle_epi8(
             _mm_xor_si128(low, high),

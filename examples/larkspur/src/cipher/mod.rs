@@ -1,8 +1,10 @@
 //! The symmetric cryptography of discv5: header masking, message encryption and key derivation.
 //!
-//! Nearly every datagram is under another key than the last, so a library spends most of its time setting up.
-//! Where the processor has AVX-512, `wide` does the same work in a fraction of the time. Both take constant time.
+//! Nearly every datagram is under another key than the last, and a library spends most of its time on what does not
+//! depend on the length. So where the processor has the instructions, this module uses them itself. Either way takes
+//! constant time, and neither allocates.
 
+mod counter;
 mod general;
 mod ghash;
 mod part;
@@ -13,6 +15,7 @@ use archmage::{SimdToken, X64V4xToken};
 use hkdf::Hkdf;
 use sha2::Sha256;
 
+use self::counter::Counter;
 use crate::curve::PublicKey;
 use crate::id::Id;
 
@@ -26,50 +29,58 @@ pub const TAG_LEN: usize = 16;
 type Tag = [u8; TAG_LEN];
 
 /// AES-CTR keyed by a recipient's id. It hides headers from casual inspection and is not secret.
-pub struct Masking(Key);
+pub struct Masking(Counter);
 
 impl Masking {
     /// The masking of packets sent to `recipient`.
+    #[inline]
     pub fn new(recipient: &Id) -> Self {
-        Masking(recipient.0.as_chunks().0[0])
+        Masking(Counter::new(&recipient.0.as_chunks().0[0]))
     }
 
     /// Masks or unmasks `header`.
     #[inline]
     pub fn apply(&self, iv: &[u8; 16], header: &mut [u8]) {
-        match X64V4xToken::summon() {
-            Some(proof) => wide::mask(proof, &self.0, iv, header),
-            None => general::mask(&self.0, iv, header),
-        }
+        self.0.apply(iv, header);
     }
 }
 
-/// AES-GCM under one key.
-pub struct Cipher(Key);
+/// Seals messages with AES-GCM under one key.
+pub struct Cipher(Expanded);
+
+#[expect(clippy::large_enum_variant, reason = "a box would make the heap depend on the processor")]
+enum Expanded {
+    Wide(wide::Gcm),
+    General(general::Gcm),
+}
 
 impl Cipher {
-    /// The cipher of `key`.
+    /// Expands `key`.
+    #[inline]
     pub fn new(key: &Key) -> Self {
-        Cipher(*key)
+        match X64V4xToken::summon() {
+            Some(proof) => Cipher(Expanded::Wide(wide::Gcm::new(proof, key))),
+            None => Cipher(Expanded::General(general::Gcm::new(key))),
+        }
     }
 
     /// Encrypts `message` in place and returns its tag.
     #[inline]
     pub fn seal(&self, nonce: &Nonce, associated: &[u8], message: &mut [u8]) -> Tag {
-        match X64V4xToken::summon() {
-            Some(proof) => wide::seal(proof, &self.0, nonce, associated, message),
-            None => general::seal(&self.0, nonce, associated, message),
+        match &self.0 {
+            Expanded::Wide(gcm) => gcm.seal(nonce, associated, message),
+            Expanded::General(gcm) => gcm.seal(nonce, associated, message),
         }
     }
+}
 
-    /// Decrypts `message` in place, and says whether `tag` is right. If not, `message` is of no use.
-    #[inline]
-    #[must_use]
-    pub fn open(&self, nonce: &Nonce, associated: &[u8], message: &mut [u8], tag: &Tag) -> bool {
-        match X64V4xToken::summon() {
-            Some(proof) => wide::open(proof, &self.0, nonce, associated, message, tag),
-            None => general::open(&self.0, nonce, associated, message, tag),
-        }
+/// Decrypts `message` in place, and says whether `tag` is right. If it is not, `message` must not be used.
+#[inline]
+#[must_use]
+pub fn open(key: &Key, nonce: &Nonce, associated: &[u8], message: &mut [u8], tag: &Tag) -> bool {
+    match X64V4xToken::summon() {
+        Some(proof) => wide::open(proof, key, nonce, associated, message, tag),
+        None => general::open(key, nonce, associated, message, tag),
     }
 }
 

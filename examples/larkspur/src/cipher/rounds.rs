@@ -1,4 +1,4 @@
-//! AES-128 (FIPS 197) on four blocks at once.
+//! AES-128 (FIPS 197) in the processor's own instructions.
 
 use std::arch::x86_64::*;
 
@@ -7,32 +7,42 @@ use bytemuck::cast;
 
 use super::Key;
 
-/// The round keys, each in all four quarters of a vector.
-pub struct Rounds([__m512i; 11]);
+/// The round keys.
+pub struct Rounds([__m128i; 11]);
 
 impl Rounds {
-    #[rite(v4x)]
+    #[rite(x64_crypto)]
     pub fn new(key: &Key) -> Self {
-        let mut keys = [_mm512_broadcast_i32x4(cast(*key)); 11];
+        let mut keys = [cast(*key); 11];
         for (round, constant) in [1, 2, 4, 8, 0x10, 0x20, 0x40, 0x80, 0x1b, 0x36].into_iter().enumerate() {
             let key = keys[round];
             // With the rotated last word in every column, a last round only substitutes and adds the constant.
-            let rotated = _mm512_shuffle_epi8(key, _mm512_set1_epi32(0x0c0f_0e0d));
-            let substituted = _mm512_aesenclast_epi128(rotated, _mm512_set1_epi32(constant));
-            let pairs = _mm512_xor_si512(key, _mm512_bslli_epi128::<4>(key));
-            let prefixes = _mm512_xor_si512(pairs, _mm512_bslli_epi128::<8>(pairs));
-            keys[round + 1] = _mm512_xor_si512(prefixes, substituted);
+            let rotated = _mm_shuffle_epi8(key, _mm_set1_epi32(0x0c0f_0e0d));
+            let substituted = _mm_aesenclast_si128(rotated, _mm_set1_epi32(constant));
+            let pairs = _mm_xor_si128(key, _mm_bslli_si128::<4>(key));
+            let prefixes = _mm_xor_si128(pairs, _mm_bslli_si128::<8>(pairs));
+            keys[round + 1] = _mm_xor_si128(prefixes, substituted);
         }
         Rounds(keys)
     }
 
-    #[rite(v4x)]
-    pub fn encrypt(&self, blocks: __m512i) -> __m512i {
+    #[rite(x64_crypto)]
+    pub fn encrypt_one(&self, block: __m128i) -> __m128i {
         let [first, middle @ .., last] = &self.0;
-        let mut blocks = _mm512_xor_si512(blocks, *first);
+        let mut block = _mm_xor_si128(block, *first);
         for key in middle {
-            blocks = _mm512_aesenc_epi128(blocks, *key);
+            block = _mm_aesenc_si128(block, *key);
         }
-        _mm512_aesenclast_epi128(blocks, *last)
+        _mm_aesenclast_si128(block, *last)
+    }
+
+    #[rite(v4x)]
+    pub fn encrypt_four(&self, blocks: __m512i) -> __m512i {
+        let [first, middle @ .., last] = &self.0;
+        let mut blocks = _mm512_xor_si512(blocks, _mm512_broadcast_i32x4(*first));
+        for key in middle {
+            blocks = _mm512_aesenc_epi128(blocks, _mm512_broadcast_i32x4(*key));
+        }
+        _mm512_aesenclast_epi128(blocks, _mm512_broadcast_i32x4(*last))
     }
 }

@@ -70,24 +70,30 @@ pub struct Handshake<'a> {
 
 impl Header<'_> {
     /// Replaces the contents of `out` with this header, unmasked.
+    #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
-        let mut write = |flag: u8, authdata: &[&[u8]]| {
-            let authdata_len = authdata.iter().map(|field| field.len() as u16).sum::<u16>();
-            out.clear();
-            out.extend_from_slice(&self.iv);
-            out.extend_from_slice(&PROTOCOL);
-            out.push(flag);
-            out.extend_from_slice(&self.nonce);
-            out.extend_from_slice(&authdata_len.to_be_bytes());
-            authdata.iter().for_each(|field| out.extend_from_slice(field));
-        };
         match &self.auth {
-            Auth::Message { source } => write(0, &[&source.0]),
-            Auth::Challenge { id_nonce, known_seq } => write(1, &[id_nonce, &known_seq.to_be_bytes()]),
+            Auth::Message { source } => self.write_fields(out, 0, &[&source.0]),
+            Auth::Challenge { id_nonce, known_seq } => {
+                self.write_fields(out, 1, &[id_nonce, &known_seq.to_be_bytes()])
+            }
             Auth::Handshake(Handshake { source, signature, ephemeral, record }) => {
-                write(2, &[&source.0, &V4_LENGTHS, *signature, *ephemeral, record]);
+                self.write_fields(out, 2, &[&source.0, &V4_LENGTHS, *signature, *ephemeral, record]);
             }
         }
+    }
+
+    /// Inlined, so that each copy has a known length.
+    #[inline(always)]
+    fn write_fields(&self, out: &mut Vec<u8>, flag: u8, authdata: &[&[u8]]) {
+        let authdata_len = authdata.iter().map(|field| field.len() as u16).sum::<u16>();
+        out.clear();
+        out.extend_from_slice(&self.iv);
+        out.extend_from_slice(&PROTOCOL);
+        out.push(flag);
+        out.extend_from_slice(&self.nonce);
+        out.extend_from_slice(&authdata_len.to_be_bytes());
+        authdata.iter().for_each(|field| out.extend_from_slice(field));
     }
 }
 
@@ -152,7 +158,7 @@ impl<'a> Packet<'a> {
         let Some((body, tag)) = self.ciphertext.split_last_chunk() else { return false };
         message.clear();
         message.extend_from_slice(body);
-        Cipher::new(key).open(&self.header.nonce, self.header_bytes, message, tag)
+        cipher::open(key, &self.header.nonce, self.header_bytes, message, tag)
     }
 }
 

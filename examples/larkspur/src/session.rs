@@ -58,12 +58,9 @@ impl Keys {
 
     /// A nonce that these keys have never used.
     pub fn next_nonce(&mut self) -> Nonce {
-        for byte in self.nonce[..6].iter_mut().rev() {
-            *byte = byte.wrapping_add(1);
-            if *byte != 0 {
-                break;
-            }
-        }
+        // Written as a whole word, since it is read back at once.
+        let start = self.nonce.first_chunk_mut().expect("a nonce has 12 bytes");
+        *start = u64::from_be_bytes(*start).wrapping_add(1 << 16).to_be_bytes();
         self.nonce
     }
 }

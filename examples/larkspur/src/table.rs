@@ -136,6 +136,11 @@ impl Table {
         self.buckets.get(self.index(id)).into_iter().for_each(Bucket::prefetch);
     }
 
+    /// Fetches the buckets that most lookups ask for: the nearest that are not nearly empty.
+    pub fn prefetch_middle(&self) {
+        self.buckets.iter().skip(self.buckets.len() / 3).take(4).for_each(Bucket::prefetch);
+    }
+
     /// For every entry, its bucket's index and its position there.
     fn places(&self) -> impl Iterator<Item = (usize, usize)> {
         let buckets = self.buckets.iter().enumerate();

@@ -17,6 +17,8 @@ impl Larkspur {
                 if let Some(request) = awaiting() {
                     prefetch(request);
                     prefetch(self.lookups.as_slice());
+                } else {
+                    self.table.prefetch_middle();
                 }
             }
             Stage::Second => {

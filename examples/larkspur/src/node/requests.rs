@@ -144,7 +144,7 @@ impl Larkspur {
         self.requests.push(Box::new(Request {
             id,
             peer: Peer { id: record.id, addr },
-            seq: self.seq_to_state(&record.id),
+            seq: if query == Query::Ping { self.seq_to_state(&record.id) } else { 0 },
             record,
             origin,
             answered: Vec::new(),

@@ -79,9 +79,10 @@ impl<'a> Distances<'a> {
 
 impl<'a> Records<'a> {
     /// Each record's bytes, up to the first item that is not RLP.
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = &'a [u8]> {
         let mut items = Items(self.0);
-        std::iter::from_fn(move || items.raw().ok())
+        std::iter::from_fn(move || if items.is_empty() { None } else { items.raw().ok() })
     }
 }
 

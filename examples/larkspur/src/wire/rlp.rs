@@ -40,6 +40,11 @@ impl<'a> Items<'a> {
         if let &[0xf8, length @ 56..=255, ..] = self.0 {
             return self.0.split_off(..2 + usize::from(length)).ok_or(alloy_rlp::Error::InputTooShort.into());
         }
+        self.any_raw()
+    }
+
+    #[inline(never)]
+    fn any_raw(&mut self) -> Result<&'a [u8], Malformed> {
         let whole = self.0;
         let header = Header::decode(&mut self.0)?;
         let (item, rest) = whole.split_at(whole.len() - self.0.len() + header.payload_length);

@@ -73,12 +73,12 @@ impl<'a, E: Serialize> Context<'a, E> {
 
     /// Reports an event.
     pub fn emit(&mut self, event: &E) {
-        encode(self.scratch, event);
-        self.driver.emit(self.scratch);
+        self.driver.emit_with(self.scratch, &|buffer| encode(buffer, event));
     }
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
     pub fn publish(&mut self, name: &str, value: &impl Serialize) {
+        self.scratch.clear();
         encode(self.scratch, value);
         self.driver.publish(name, self.scratch);
     }
@@ -121,7 +121,30 @@ impl<'a, E: Serialize> Context<'a, E> {
     }
 }
 
-fn encode(scratch: &mut Vec<u8>, value: &impl Serialize) {
-    scratch.clear();
-    postcard::to_io(value, scratch).expect("events and published values must be encodable with postcard");
+/// Postcard's own sinks either own their vector or write each byte as a slice.
+struct Appending<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appending<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+fn encode(buffer: &mut Vec<u8>, value: &impl Serialize) {
+    postcard::serialize_with_flavor(value, Appending(buffer))
+        .expect("events and published values must be encodable with postcard");
 }

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 use twox_hash::XxHash3_64;
 
-const GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
+pub(crate) const GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
 
 #[inline]
 const fn scramble(mut bits: u64) -> u64 {

@@ -92,7 +92,7 @@ impl Entries {
             Deed::Pause => What::Pause,
             Deed::Resume => What::Resume,
             Deed::Partition(index) => {
-                let cut = &world.network.cuts[index];
+                let cut = &world.cuts.all[index];
                 What::Partition { from: cut.from.clone(), to: cut.to.clone(), one_way: cut.one_way }
             }
             Deed::Heal(_) => What::Heal,

@@ -10,6 +10,8 @@ pub(crate) struct Flight {
     pub id: EventId,
     pub datagram: Datagram,
     pub payload: Vec<u8>,
+    /// The payload's XXH3, for the entry that logs its send. A duplicate has none.
+    pub digest: u64,
     /// When it will arrive, if that is after the base latency.
     pub base_arrival: Option<VirtualTime>,
     /// When it did arrive, once it has. A paused receiver gets it later.
@@ -63,6 +65,7 @@ impl Flights {
             id: EventId(0),
             datagram,
             payload: Vec::new(),
+            digest: 0,
             base_arrival: None,
             arrival: never,
         });

@@ -12,6 +12,7 @@
 
 mod address;
 mod condition;
+mod cuts;
 mod dice;
 mod disk;
 mod entries;
@@ -23,6 +24,7 @@ mod host;
 mod log_hash;
 mod memo;
 mod monitor;
+mod order;
 mod port;
 mod process;
 mod prompter;

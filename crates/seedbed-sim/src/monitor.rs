@@ -81,7 +81,7 @@ impl<'a, E> Seen<'a, E> {
         let datagram = |slot| &world.flights[slot].datagram;
         let payload = |slot| world.flights[slot].payload.as_slice();
         let cut = |index: usize, healed| {
-            let cut = &world.network.cuts[index];
+            let cut = &world.cuts.all[index];
             Happening::Partition { from: &cut.from, to: &cut.to, one_way: cut.one_way, healed }
         };
         let what = match fact.deed {

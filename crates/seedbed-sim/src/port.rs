@@ -1,13 +1,15 @@
 //! The simulated driver. It only notes what a node does; the world acts once the node returns.
 //!
 //! That keeps the simulator's work off the node's stack and heap, so a node sees the same
-//! addresses whether a strategy, a recorded schedule or a log reader is at work.
+//! addresses whether a strategy, a recorded schedule or a log reader is at work. Nothing here may
+//! allocate, except by growing a buffer that exists.
 
 use crate::address;
 use crate::dice::mix;
 use crate::flights::{Flight, Flights};
 use crate::memo::Memo;
 use crate::timers::Timers;
+use crate::xxh3::Xxh3;
 use seedbed_format::{EventId, Label, NodeId, VirtualTime};
 use seedbed_node::{Clock, Disk, Entropy, Observer, TimerId, Transport};
 use std::net::SocketAddr;
@@ -51,18 +53,17 @@ pub(crate) struct Outbox {
     pub outputs: Vec<Output>,
     /// Outlives the outputs: facts refer to it until they are cleared.
     pub bytes: Vec<u8>,
+    xxh3: Xxh3,
 }
 
 impl Outbox {
     pub fn new() -> Self {
-        Self { outputs: Vec::with_capacity(64), bytes: Vec::with_capacity(8192) }
+        Self { outputs: Vec::with_capacity(64), bytes: Vec::with_capacity(8192), xxh3: Xxh3::new() }
     }
 
     #[inline]
     pub fn store(&mut self, bytes: &[u8]) -> Span {
-        let start = self.bytes.len();
-        self.bytes.extend_from_slice(bytes);
-        Span { start, end: self.bytes.len() }
+        self.store_with(|stored| stored.extend_from_slice(bytes))
     }
 
     #[inline]
@@ -74,9 +75,10 @@ impl Outbox {
         str::from_utf8(self.get(span)).expect("names are stored from strings")
     }
 
-    fn store_inputs(&mut self, inputs: &[&[u8]]) -> Span {
+    #[inline]
+    fn store_with(&mut self, append: impl FnOnce(&mut Vec<u8>)) -> Span {
         let start = self.bytes.len();
-        Memo::encode(inputs, &mut self.bytes);
+        append(&mut self.bytes);
         Span { start, end: self.bytes.len() }
     }
 }
@@ -101,12 +103,15 @@ impl Port<'_> {
     /// Sends from another port of the node's address, or from its mapped IPv6 form.
     #[inline(always)]
     pub fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label) {
-        let (slot, Flight { datagram, payload: buffer, .. }) = self.flights.reserve(payload.len() as u32);
+        let (slot, Flight { datagram, payload: buffer, digest, .. }) =
+            self.flights.reserve(payload.len() as u32);
         // Field by field, since a whole datagram is built on the stack first. The world finds the receiver.
         datagram.source = source;
         datagram.destination = destination;
         datagram.label = label;
         (datagram.from, datagram.length, datagram.sent) = (self.node, payload.len() as u32, self.now);
+        // The node's copy is in the cache, and the flight's may not be.
+        *digest = self.outbox.xxh3.hash(payload);
         // A first allocation here would come from the node's heap.
         let stored = if buffer.capacity() == 0 {
             Some(self.outbox.store(payload))
@@ -186,6 +191,11 @@ impl Observer for Port<'_> {
         self.outbox.outputs.push(Output::Emit(event));
     }
 
+    fn emit_with(&mut self, _: &mut Vec<u8>, encode: &dyn Fn(&mut Vec<u8>)) {
+        let event = self.outbox.store_with(encode);
+        self.outbox.outputs.push(Output::Emit(event));
+    }
+
     fn publish(&mut self, name: &str, value: &[u8]) {
         let (name, value) = (self.outbox.store(name.as_bytes()), self.outbox.store(value));
         self.outbox.outputs.push(Output::Publish { name, value });
@@ -200,7 +210,8 @@ impl seedbed_node::Memo for Port<'_> {
 
     fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
         let function = self.outbox.store(function.as_bytes());
-        let (inputs, result) = (self.outbox.store_inputs(inputs), self.outbox.store(result));
+        let inputs = self.outbox.store_with(|stored| Memo::encode(inputs, stored));
+        let result = self.outbox.store(result);
         self.outbox.outputs.push(Output::Supply { function, inputs, result });
     }
 }

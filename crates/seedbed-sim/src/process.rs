@@ -1,6 +1,7 @@
 //! A node as the simulator sees it: bytes in, bytes out.
 
 use crate::Port;
+use postcard::de_flavors::Slice;
 use seedbed_node::{Context, Message, Node, Stage, Transport};
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
@@ -68,11 +69,12 @@ impl<N: Node> Launch for N {
 }
 
 /// A [`Node`] as a [`Process`].
+#[repr(C)] // The simulator fetches the start ahead, and only a boot reads the configuration.
 pub struct Hosted<N: Node> {
-    config: N::Config,
     /// Never dropped: a crash runs no `Drop` code, which could show through a static.
     life: Option<ManuallyDrop<N>>,
     scratch: Vec<u8>,
+    config: N::Config,
 }
 
 impl<N: Node> Hosted<N> {
@@ -118,9 +120,28 @@ pub(crate) fn encode(message: &impl Message) -> Vec<u8> {
 }
 
 pub(crate) fn decode<T: Message>(bytes: &[u8]) -> T {
+    let mut reader = postcard::Deserializer::from_bytes(bytes);
+    let message = T::deserialize(&mut reader);
+    check_decoded(&message, reader);
+    message.expect("it was checked")
+}
+
+/// Lends out a decoded message. Moving one that was just written in small pieces would stall the processor.
+#[inline(always)]
+pub(crate) fn with_decoded<T: Message>(bytes: &[u8], visit: impl FnOnce(&T)) {
+    let mut reader = postcard::Deserializer::from_bytes(bytes);
+    let message = T::deserialize(&mut reader);
+    visit(check_decoded(&message, reader));
+}
+
+#[inline(always)]
+fn check_decoded<'a, 'b, T>(
+    message: &'a postcard::Result<T>,
+    reader: postcard::Deserializer<'b, Slice<'b>>,
+) -> &'a T {
     let name = std::any::type_name::<T>();
-    match postcard::take_from_bytes(bytes) {
-        Ok((message, [])) => message,
+    match message {
+        Ok(message) if matches!(reader.finalize(), Ok([])) => message,
         Ok(_) => panic!("cannot read these bytes as `{name}`: they hold more than that"),
         Err(error) => panic!("cannot read these bytes as `{name}`: {error}"),
     }

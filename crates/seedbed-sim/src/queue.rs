@@ -34,7 +34,7 @@ pub(crate) enum Task {
     Unhold,
     /// The timer in this slot expires.
     Timer(u32),
-    /// The distant timers of this period are about to fall due.
+    /// A period's events, which have waited outside the queue, are about to fall due.
     Sift,
     Sync(NodeId),
     Boot(NodeId),

@@ -72,7 +72,7 @@ impl<'a> View<'a> {
 
     /// Whether a partition stops datagrams that go this way.
     pub fn is_cut(self, from: NodeId, to: NodeId) -> bool {
-        self.0.network.is_cut(from, to)
+        self.0.cuts.block(from, to)
     }
 
     /// Whether the monitor that is being added has still to be shown a boot, crash or command of the node.

@@ -22,14 +22,24 @@ const START: [u64; 8] =
     [PRIME32[2], PRIME64[0], PRIME64[1], PRIME64[2], PRIME64[3], PRIME32[1], PRIME64[4], PRIME32[0]];
 const SECRET: [u8; 192] = xxhash_rust::const_xxh3::const_custom_default_secret(0);
 
-#[inline]
-pub(crate) fn xxh3(bytes: &[u8]) -> u64 {
-    if bytes.len() <= SHORT_MAX { XxHash3_64::oneshot(bytes) } else { long(Level::new(), bytes) }
-}
+/// The choice of vectors. Making it reads a static, which must not happen among a node's private ones.
+#[derive(Clone, Copy)]
+pub(crate) struct Xxh3(Level);
 
-#[inline]
-fn long(level: Level, bytes: &[u8]) -> u64 {
-    dispatch!(level, simd => long_with(simd, bytes))
+impl Xxh3 {
+    #[inline]
+    pub fn new() -> Self {
+        Self(Level::new())
+    }
+
+    #[inline]
+    pub fn hash(self, bytes: &[u8]) -> u64 {
+        if bytes.len() <= SHORT_MAX {
+            XxHash3_64::oneshot(bytes)
+        } else {
+            dispatch!(self.0, simd => long(simd, bytes))
+        }
+    }
 }
 
 #[inline(always)]
@@ -46,7 +56,7 @@ fn contribution<S: Simd>(simd: S, stripe: &[u8], place: usize) -> u64x8<S> {
 }
 
 #[inline(always)]
-fn long_with<S: Simd>(simd: S, bytes: &[u8]) -> u64 {
+fn long<S: Simd>(simd: S, bytes: &[u8]) -> u64 {
     let mut sums = u64x8::from_slice(simd, &START);
     // The last stripe is treated apart, even when it is a whole one.
     let (stripes, _) = bytes[..bytes.len() - 1].as_chunks::<STRIPE>();
@@ -95,9 +105,8 @@ mod tests {
         for length in 0..bytes.len() - 64 {
             let bytes = &bytes[length % 64..][..length];
             let expected = XxHash3_64::oneshot(bytes);
-            assert_eq!(xxh3(bytes), expected, "{length} bytes");
-            for &level in levels.iter().filter(|_| length > SHORT_MAX) {
-                assert_eq!(long(level, bytes), expected, "{length} bytes with {level:?}");
+            for &level in &levels {
+                assert_eq!(Xxh3(level).hash(bytes), expected, "{length} bytes with {level:?}");
             }
         }
     }

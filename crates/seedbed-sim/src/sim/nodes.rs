@@ -128,8 +128,8 @@ impl<L: Launch> Sim<L> {
     /// Ends every partition.
     pub fn heal(&mut self) {
         self.act(|world, _| {
-            while let Some(&cut) = world.network.open_cuts.first() {
-                world.heal(world.network.cuts[cut].id);
+            while let Some(id) = world.cuts.oldest_open() {
+                world.heal(id);
             }
         });
     }

@@ -3,7 +3,7 @@
 use super::Move;
 use crate::world::{Cue, Handled, World};
 use seedbed_format::schedule::{Arrival, Fate};
-use seedbed_format::{EventId, Kind, NodeId};
+use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
 
 /// The sort of event that a hold counts.
 #[derive(Clone, Copy)]
@@ -23,12 +23,22 @@ pub(super) struct Hold {
     /// Whether counting starts only once the node has booted again.
     pub after_boot: bool,
     pub awaited: Awaited,
+    /// At least 1, unless `after_boot`.
     pub count: u64,
 }
 
-/// For each node, the holds that count its events.
 #[derive(Default)]
-pub(super) struct Holds(Vec<Vec<Hold>>);
+pub(super) struct Holds {
+    /// For each node, the holds that count its events, each with the time by which the world has ended it.
+    /// One may outlast its datagram's wait, since releasing a datagram that is not held does nothing.
+    by_node: Vec<Vec<(Hold, VirtualTime)>>,
+    /// For each node, the union of its holds' [`bit`]s, so that most events need not read the list.
+    peers: Vec<u64>,
+}
+
+fn bit(peer: NodeId) -> u64 {
+    1 << (peer.0 % 64)
+}
 
 impl Holds {
     /// Starts a hold, and returns the fate that goes with it. `Fate::Arrive` holds the datagram
@@ -38,31 +48,44 @@ impl Holds {
         if matches!(fate, Fate::Duplicate(_)) {
             hold.datagram = World::copy_id(hold.datagram);
         }
-        self.0.resize_with(world.nodes.len(), Vec::new);
-        self.0[hold.node.index()].push(hold);
+        self.by_node.resize_with(world.nodes.len(), Vec::new);
+        self.peers.resize(world.nodes.len(), 0);
+        self.by_node[hold.node.index()].push((hold, world.now + world.allowance.longest));
+        self.peers[hold.node.index()] |= bit(hold.peer);
         Move::Fate(fate)
     }
 
     /// Releases the holds for which this was the last awaited event.
+    #[inline]
     pub fn after(&mut self, world: &World, handled: &Handled<'_>, moves: &mut Vec<Move>) {
-        let Some(holds) = self.0.get_mut(handled.node.index()) else { return };
-        holds.retain_mut(|hold| {
-            let counts = match (handled.cue, hold.awaited) {
-                (Cue::Datagram(slot), Awaited::Anything) => world.flights[slot].datagram.from == hold.peer,
-                (Cue::Datagram(slot), Awaited::Packet(kind)) => {
-                    let datagram = &world.flights[slot].datagram;
-                    datagram.from == hold.peer && datagram.label.kind == kind
-                }
-                (Cue::Timer(_, peer), Awaited::Anything | Awaited::Timer) => peer == Some(hold.peer),
-                _ => false,
-            };
+        let Some(peers) = self.peers.get_mut(handled.node.index()) else { return };
+        let (peer, kind) = match handled.cue {
+            Cue::Datagram(slot) => {
+                (Some(world.flights[slot].datagram.from), Some(world.flights[slot].datagram.label.kind))
+            }
+            Cue::Timer(_, peer @ Some(_)) => (peer, None),
+            Cue::Boot => (None, None),
+            _ => return,
+        };
+        if peer.is_some_and(|peer| *peers & bit(peer) == 0) {
+            return;
+        }
+        let holds = &mut self.by_node[handled.node.index()];
+        holds.retain_mut(|(hold, end)| {
+            let counts = peer == Some(hold.peer)
+                && match hold.awaited {
+                    Awaited::Anything => true,
+                    Awaited::Packet(awaited) => kind == Some(awaited),
+                    Awaited::Timer => kind.is_none(),
+                };
             hold.count -= u64::from(counts && !hold.after_boot);
             hold.after_boot &= !matches!(handled.cue, Cue::Boot);
             let over = hold.count == 0 && !hold.after_boot;
             if over {
                 moves.push(Move::Release(hold.datagram));
             }
-            !over && world.network.is_held(hold.datagram)
+            !over && *end >= world.now
         });
+        *peers = holds.iter().fold(0, |peers, (hold, _)| peers | bit(hold.peer));
     }
 }

@@ -4,7 +4,7 @@ use super::World;
 use crate::dice::{Branch, follow, mix};
 use crate::fact::Deed;
 use crate::port::{Output, Port};
-use crate::queue::{Due, Task};
+use crate::queue::Task;
 use crate::timers::Timer;
 use crate::{Activation, Input, address};
 use seedbed_format::{EventId, NodeId};
@@ -142,7 +142,7 @@ impl World {
                 let peer = peer.filter(|peer| peer.index() < self.nodes.len());
                 let id = self.siblings.next(cause, Branch::Timer, peer);
                 let slot = self.timers.set(reserved, Timer { id, cause, node, peer, deadline, token });
-                self.schedule_timer(Due { time: deadline, id, task: Task::Timer(slot) });
+                self.schedule(deadline, id, Task::Timer(slot));
             }
             Output::CancelTimer(timer) => self.timers.cancel(node, timer),
             Output::Write { name, value } => {

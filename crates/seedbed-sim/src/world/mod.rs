@@ -3,7 +3,7 @@
 //! Each call of [`World::step`] handles one due event and leaves [`Fact`]s for the monitors.
 
 mod activation;
-mod distant;
+mod later;
 mod lives;
 mod network;
 mod prefetch;
@@ -15,6 +15,8 @@ pub(crate) use lives::NodeState;
 pub(crate) use rules::{Rule, Treatment};
 pub(crate) use steps::{Origin, Prompts};
 
+use crate::cuts::Cuts;
+use crate::dice::mix;
 use crate::fact::{Deed, Fact, NOBODY, TAGS};
 use crate::faults::{Allowance, Faults, Links};
 use crate::flights::{Flight, Flights};
@@ -46,6 +48,7 @@ pub(crate) struct World {
     pub allowance: Allowance,
     pub network: network::Network,
     pub flights: Flights,
+    pub cuts: Cuts,
     pub rules: Vec<Rule>,
     pub memo: Memo,
     pub outbox: Outbox,
@@ -66,7 +69,7 @@ pub(crate) struct World {
     /// Whether any node wants to hear of its datagrams in advance.
     nodes_prefetch: bool,
     queue: Queue,
-    distant: distant::DistantTimers,
+    later: later::Later,
     /// Inputs of nodes that have just resumed, in the order in which they fell due.
     resumed: VecDeque<(NodeId, lives::Deferred)>,
     steps: steps::Steps,
@@ -90,6 +93,7 @@ impl World {
             links: Links::default(),
             allowance: Allowance::new(faults),
             network: network::Network::default(),
+            cuts: Cuts::default(),
             flights: Flights::default(),
             rules: Vec::new(),
             memo: Memo::default(),
@@ -105,7 +109,7 @@ impl World {
             has_prompter: false,
             nodes_prefetch: false,
             queue: Queue::default(),
-            distant: distant::DistantTimers::default(),
+            later: later::Later::default(),
             resumed: VecDeque::new(),
             steps: steps::Steps::default(),
             siblings: activation::Siblings::default(),
@@ -153,7 +157,7 @@ impl World {
             Task::Arrive(slot) => self.arrive(slot),
             Task::Unhold => self.release_held(due.id, None),
             Task::Timer(slot) => self.fire_timer(due, slot),
-            Task::Sift => self.sift_timers(due.time),
+            Task::Sift => self.sift(due.time),
             Task::Sync(node) => self.finish_sync(node, due.id),
             Task::Boot(node) => self.boot_if_awaited(node, due.id),
             Task::Resume(node) => self.resume_if_awaited(node, due.id),
@@ -165,7 +169,7 @@ impl World {
 
     #[inline]
     fn is_flooded(&self) -> bool {
-        self.queue.len() + self.distant.len() > QUEUE_MAX
+        self.queue.len() + self.later.len() > QUEUE_MAX
     }
 
     #[cold]
@@ -176,11 +180,6 @@ impl World {
             format!("livelock: more than {INSTANT_EVENTS_MAX} events at the instant {}", self.now)
         };
         self.conclusion.get_or_insert(Conclusion::Unfinished(reason));
-    }
-
-    #[inline(always)]
-    fn schedule(&mut self, time: VirtualTime, id: EventId, task: Task) {
-        self.queue.push(Due { time, id, task });
     }
 
     /// Asks the strategy something, and says whether that left any moves in `self.moves`.
@@ -197,8 +196,8 @@ impl World {
         let of = |span: Span| self.outbox.get(span);
         let detail = match deed {
             Deed::Send(slot) => {
-                let Flight { datagram, payload, .. } = &self.flights[slot];
-                fold(address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
+                let Flight { datagram, digest, .. } = &self.flights[slot];
+                mix(*digest, address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48)
             }
             Deed::Lose(_, loss) => loss as u64,
             Deed::Delay(_, latency) => latency.as_nanos() as u64,

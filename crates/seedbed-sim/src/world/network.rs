@@ -5,6 +5,7 @@ use super::{Cue, World};
 use crate::dice::{Branch, follow, scale};
 use crate::fact::{Deed, NOBODY};
 use crate::flights::Flight;
+use crate::order::{Link, Order};
 use crate::queue::Task;
 use crate::strategy::Move;
 use crate::{Datagram, Faults, Loss};
@@ -14,21 +15,6 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::time::Duration;
 
 const TICK: Duration = Duration::from_nanos(1);
-
-pub(crate) struct Cut {
-    pub id: EventId,
-    /// Both sides are sorted.
-    pub from: Vec<NodeId>,
-    pub to: Vec<NodeId>,
-    pub one_way: bool,
-}
-
-impl Cut {
-    fn blocks(&self, from: NodeId, to: NodeId) -> bool {
-        let crosses = |from, to| self.from.binary_search(&from).is_ok() && self.to.binary_search(&to).is_ok();
-        crosses(from, to) || !self.one_way && crosses(to, from)
-    }
-}
 
 /// A datagram that waits for an event.
 struct Held {
@@ -43,40 +29,12 @@ struct Held {
 pub(crate) struct Network {
     /// The schedule's constant base latency, if it has one.
     pub constant_latency: Option<Duration>,
-    /// Every cut that there has been; facts refer to them by index.
-    pub cuts: Vec<Cut>,
-    pub open_cuts: Vec<usize>,
     /// How many datagrams were held for a known event that has not released them.
     pub unmet_holds: usize,
-    last_arrivals: FxHashMap<(NodeId, NodeId), VirtualTime>,
-    /// The size at which `last_arrivals` is next pruned.
-    last_arrivals_max: usize,
+    pub(super) order: Order,
     held: FxHashMap<EventId, Held>,
     /// For each event, the held datagrams that it releases.
     behind: FxHashMap<EventId, Vec<EventId>>,
-}
-
-impl Network {
-    #[inline]
-    pub fn is_cut(&self, from: NodeId, to: NodeId) -> bool {
-        self.open_cuts.iter().any(|&cut| self.cuts[cut].blocks(from, to))
-    }
-
-    pub fn is_held(&self, id: EventId) -> bool {
-        self.held.contains_key(&id)
-    }
-
-    /// The earliest time from `wanted` on that comes after everything else sent on the link.
-    fn in_order(&mut self, link: (NodeId, NodeId), now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
-        // Only links with something in flight matter. Forgetting the rest keeps the map in the cache.
-        if self.last_arrivals.len() > self.last_arrivals_max {
-            self.last_arrivals.retain(|_, last| *last >= now);
-            self.last_arrivals_max = 2 * self.last_arrivals.len().max(self.last_arrivals.capacity() / 4);
-        }
-        let last = self.last_arrivals.entry(link).or_default();
-        *last = wanted.max(*last + TICK);
-        *last
-    }
 }
 
 impl World {
@@ -116,7 +74,8 @@ impl World {
         }
     }
 
-    fn keeps_order(&self) -> bool {
+    #[inline]
+    pub(super) fn keeps_order(&self) -> bool {
         self.links.keep_order && !self.allowance.faults.contains(Faults::REORDER)
     }
 
@@ -139,14 +98,14 @@ impl World {
         let mut time = VirtualTime(self.now.0.saturating_add(self.base_latency_nanos(id)));
         // A constant latency keeps order too, or ties would hide a reordering in the seed.
         if self.keeps_order() || self.network.constant_latency.is_some() {
-            time = self.network.in_order(self.link(slot), self.now, time);
+            time = self.network.order.next(self.link(slot), self.now, time);
         }
         self.flights[slot].base_arrival = Some(time);
         self.schedule(time, id, Task::Arrive(slot));
     }
 
     #[inline]
-    fn link(&self, slot: u32) -> (NodeId, NodeId) {
+    fn link(&self, slot: u32) -> Link {
         let datagram = &self.flights[slot].datagram;
         (datagram.from, datagram.to.unwrap_or(NOBODY))
     }
@@ -212,7 +171,7 @@ impl World {
         self.record(id, None, link.0, decided, Deed::Delay(slot, latency));
         let time = self.now + latency;
         let time =
-            if decided && self.keeps_order() { self.network.in_order(link, self.now, time) } else { time };
+            if decided && self.keeps_order() { self.network.order.next(link, self.now, time) } else { time };
         self.land_at(time, slot);
     }
 
@@ -267,11 +226,7 @@ impl World {
         };
         let flight = &mut self.flights[slot];
         (flight.datagram.to, flight.arrival) = (Some(to), self.now);
-        if self.network.is_cut(from, to) {
-            self.lose(slot, Loss::Partitioned, false)
-        } else {
-            self.deliver(slot)
-        }
+        if self.cuts.block(from, to) { self.lose(slot, Loss::Partitioned, false) } else { self.deliver(slot) }
     }
 
     #[inline]
@@ -297,22 +252,13 @@ impl World {
         end: VirtualTime,
         decided: bool,
     ) {
-        let [from, to] = sides.map(|side| {
-            let mut side = side.to_vec();
-            side.sort_unstable();
-            side
-        });
-        let index = self.network.cuts.len();
-        self.network.cuts.push(Cut { id, from, to, one_way });
-        self.network.open_cuts.push(index);
+        let index = self.cuts.open(id, sides, one_way);
         self.record(id, None, NOBODY, decided, Deed::Partition(index));
         self.schedule(end, id, Task::Heal);
     }
 
     pub fn heal(&mut self, id: EventId) {
-        let Network { cuts, open_cuts, .. } = &mut self.network;
-        if let Some(position) = open_cuts.iter().position(|&cut| cuts[cut].id == id) {
-            let cut = open_cuts.remove(position);
+        if let Some(cut) = self.cuts.close(id) {
             self.record(id, None, NOBODY, false, Deed::Heal(cut));
         }
     }

@@ -28,9 +28,14 @@ impl World {
         if let Some(process) = arrival(5).and_then(|(_, receiver)| receiver.process.as_deref()) {
             prefetch_start(process, PROCESS_BYTES_MAX);
         }
-        if let Some((flight, receiver)) = arrival(8) {
+        if let Some((flight, receiver)) = arrival(8)
+            && let Some(to) = flight.datagram.to
+        {
             prefetch_start(receiver, NodeState::HOT_BYTES);
-            self.timers.prefetch_node(flight.datagram.to.unwrap());
+            self.timers.prefetch_node(to);
+            if self.keeps_order() {
+                self.network.order.prefetch((to, flight.datagram.from));
+            }
             prefetch(flight.payload.as_slice());
         }
         if self.nodes_prefetch {

@@ -55,7 +55,9 @@ pub fn sign(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
 
 /// Whether the holder of `key` signed `digest`.
 pub fn verify(cx: &mut Context, key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
-    let compute = || [curve::signer(key, digest, signature).is_some().into()];
+    let known = cx.recall(SECRET_KEY, &[key]);
+    let exposed = || known.and_then(|secret| exposed::verify(secret, digest, signature));
+    let compute = || [exposed().unwrap_or_else(|| curve::signer(key, digest, signature).is_some()).into()];
     cx.shared(SIGNATURE, &[key, digest, signature], compute) == [true.into()]
 }
 

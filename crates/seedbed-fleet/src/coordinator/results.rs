@@ -11,12 +11,15 @@ use futures_util::future::join_all;
 use metrics::counter;
 use seedbed_format::{Digest, End, Outcome, Trace, Verdict};
 use seedbed_runner::{Dispute, Party};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::sleep;
 
 use super::term::{OpenSweep, Term, UNSAVED_BYTES_MAX};
 use super::workers::Worker;
-use crate::dispatch::Origin;
+use crate::dispatch::{Origin, TICK};
 use crate::ledger::{
-    Answer, Applied, Audit, Command, Finding, INLINE_BYTES_MAX, ReadError, Refusal, SweepId, Unfinished, View,
+    Answer, Applied, Audit, Command, Finding, INLINE_BYTES_MAX, LedgerError, ReadError, Refusal, SweepId,
+    SweepState, Unfinished, View, is_repeatable,
 };
 use crate::protocol::work::{Job, JobResult, Report, ToWorker};
 use crate::wire::{WireError, encoded_size};
@@ -47,6 +50,7 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
     term.at_desk(|desk, now| {
         for Report { job, result } in &mut reports {
             match result {
+                JobResult::Verdict { .. } if job.audit => desk.dispatcher.finished_early(key, *job, now),
                 JobResult::Verdict { verdict, .. } => desk.dispatcher.finished(key, *job, Some(verdict), now),
                 JobResult::Audited(_) | JobResult::Disputed(_) => {
                     desk.dispatcher.finished(key, *job, None, now)
@@ -62,11 +66,30 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
         desk.dispatcher.top_up(key, now);
     });
 
+    // An early audit waits for another worker's verdict, and must hold up nothing meanwhile.
+    let is_early =
+        |(report, _): &Vetted| report.job.audit && matches!(report.result, JobResult::Verdict { .. });
+    let (early, others): (Vec<_>, _) = reports.into_iter().zip(sweeps).partition(is_early);
+    early.into_iter().for_each(|report| record_and_confirm(term, worker, vec![report], None));
+    if !others.is_empty() {
+        record_and_confirm(term, worker, others, Some(room));
+    }
+}
+
+/// A report, and its sweep if that is open.
+type Vetted = (Report, Option<Arc<OpenSweep>>);
+
+fn record_and_confirm(
+    term: &Arc<Term>,
+    worker: &Worker,
+    reports: Vec<Vetted>,
+    room: Option<OwnedSemaphorePermit>,
+) {
     let (leader, worker) = (term.clone(), worker.clone());
     term.spawn(async move {
-        let jobs: Vec<Job> = reports.iter().map(|report| report.job).collect();
+        let jobs: Vec<Job> = reports.iter().map(|(report, _)| report.job).collect();
         let (term, worker) = (&*leader, &worker);
-        let records = reports.into_iter().zip(sweeps).map(|(Report { job, result }, open)| async move {
+        let records = reports.into_iter().map(|(Report { job, result }, open)| async move {
             let Some(open) = &open else { return Next::Retire };
             Recorder { term, worker, open, job }.record(result).await
         });
@@ -77,12 +100,10 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
                 match next {
                     Next::Retire => desk.dispatcher.retire(job, now),
                     Next::Requeue => desk.dispatcher.requeue(job),
-                    Next::Summon(witness, dispute) => {
-                        desk.dispatcher.summon(job, witness, Some(dispute), now)
-                    }
+                    Next::Summon(witness, dispute) => desk.dispatcher.summon(job, witness, dispute, now),
                 }
             }
-            desk.sessions.tell(key, ToWorker::Confirmed(jobs));
+            desk.sessions.tell(worker.origin.worker, ToWorker::Confirmed(jobs));
         });
     });
 }
@@ -125,7 +146,7 @@ fn vet(Report { job, result }: &mut Report, open: &OpenSweep) {
         JobResult::Verdict { verdict, .. } if encoded_size(verdict) > VERDICT_BYTES_MAX => {
             (format!("its failure message and counts take more than {VERDICT_BYTES_MAX} bytes"), true)
         }
-        JobResult::Verdict { verdict, trace } if !job.audit && is_evidence(trace, verdict, *job, open) => {
+        JobResult::Verdict { verdict, trace } if is_evidence(trace, verdict, *job, open) => {
             return;
         }
         _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
@@ -153,7 +174,7 @@ fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, open: &OpenSweep) -> bo
 enum Next {
     Retire,
     Requeue,
-    Summon(Origin, Box<Dispute>),
+    Summon(Origin, Option<Box<Dispute>>),
 }
 
 /// The workers that have given a log for one run.
@@ -184,12 +205,13 @@ impl Recorder<'_> {
     async fn record(self, result: JobResult) -> Next {
         let Self { term, worker, job, .. } = self;
         let answer = match result {
+            JobResult::Verdict { verdict, trace } if job.audit => return self.compare(*verdict, trace).await,
             JobResult::Verdict { verdict, trace } => self.save(*verdict, trace).await,
             JobResult::Audited(finding) => self.save_audit(finding).await,
             JobResult::Disputed(dispute) => {
                 let saved = self.save_audit(mismatch(&dispute)).await;
                 match self.witness(&dispute).await {
-                    Some(witness) if saved.is_ok() => return Next::Summon(witness, dispute),
+                    Some(witness) if saved.is_ok() => return Next::Summon(witness, Some(dispute)),
                     _ => saved,
                 }
             }
@@ -202,12 +224,48 @@ impl Recorder<'_> {
                 }
             }
         };
+        self.conclude(answer)
+    }
+
+    fn conclude(&self, answer: Answer) -> Next {
+        let Self { term, worker, .. } = self;
         match answer {
-            Ok(_) => {}
+            // An early audit may be abandoned before there is a verdict. Another will follow that.
+            Ok(_) | Err(Refusal::NoVerdict(_)) => {}
             Err(Refusal::Ended(_) | Refusal::Deleted(_)) => term.sweeps_changed.notify_one(),
             Err(refusal) => tracing::warn!("the ledger refused a result from {}: {refusal}", worker.name),
         }
         Next::Retire
+    }
+
+    /// Compares an early audit's result with its run's verdict, once there is one.
+    async fn compare(&self, second: Verdict, file: Bytes) -> Next {
+        let Job { sweep, run, .. } = self.job;
+        let first = loop {
+            let read = self
+                .term
+                .ledger
+                .read_local(move |view| Ok((view.sweep(sweep)?.state, view.verdict(sweep, run)?)));
+            match read.await {
+                Ok((SweepState::Open, Some(first))) if is_repeatable(first.verdict.outcome) => break first,
+                Ok((SweepState::Open, None)) | Err(LedgerError::NotLeader) => sleep(TICK).await,
+                _ => return Next::Retire,
+            }
+        };
+        if (first.verdict.outcome, first.verdict.log_hash) != (second.outcome, second.log_hash) {
+            // The ledger keeps a second verdict that differs as a mismatch, and an ordinary audit locates it.
+            return match self.save(second, file).await {
+                Ok(_) => Next::Summon(self.worker.origin, None),
+                refused => self.conclude(refused),
+            };
+        }
+        let author = Origin::named(&first.worker);
+        if author.shares_machine_with(self.worker.origin) {
+            // The run moved after its audit had begun.
+            self.term.at_desk(|desk, _| desk.dispatcher.audit(sweep, run, author));
+            return Next::Requeue;
+        }
+        self.conclude(self.save_audit(Finding::Match).await)
     }
 
     async fn save(&self, verdict: Verdict, file: Bytes) -> Answer {
@@ -227,8 +285,11 @@ impl Recorder<'_> {
         let applied = term.commits.commit(save).await?;
         if applied == Applied::New {
             counter!("seedbed_verdicts_total", "outcome" => outcome.to_string()).increment(1);
-            if matches!(outcome, Outcome::Pass | Outcome::Fail) && self.open.sweep.audits(run) {
-                term.at_desk(|desk, _| desk.dispatcher.audit(sweep, run, worker.origin));
+            if self.open.sweep.audits(run) {
+                term.at_desk(|desk, now| match is_repeatable(outcome) {
+                    true => desk.dispatcher.audit(sweep, run, worker.origin),
+                    false => desk.dispatcher.retire(Job { sweep, run, audit: true }, now),
+                });
             }
         }
         Ok(applied)

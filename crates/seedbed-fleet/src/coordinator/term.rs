@@ -167,14 +167,14 @@ impl Term {
     }
 
     async fn open(&self, sweep: Sweep) -> Result<(), LedgerError> {
-        let id = sweep.id;
+        let (id, as_submitted) = (sweep.id, sweep.clone());
         let read = self.ledger.read(Position::default(), move |view| {
             let (plan, pending) = (Arc::new(view.plan(id)?), view.pending(id)?);
             let mut audits = Vec::new();
             for &run in &pending.audits {
                 audits.extend(Parties::read(view, id, run)?.map(|parties| (run, parties)));
             }
-            Ok((Backlog::new(id, plan.clone(), &pending), plan, audits))
+            Ok((Backlog::new(id, plan.clone(), &pending, move |run| as_submitted.audits(run)), plan, audits))
         });
         let ((backlog, plan, audits), _) = read.await?;
         tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());

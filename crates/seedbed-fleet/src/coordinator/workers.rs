@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use super::term::{OpenSweep, Term};
 use super::{BEAT_INTERVAL, results};
 use crate::dispatch::{Order, Origin, WorkerKey};
-use crate::ledger::{LedgerError, SweepId, SweepSpec};
+use crate::ledger::{LedgerError, Refusal, SweepId, SweepSpec};
 use crate::protocol::work::{Audited, FromWorker, Job, Join, Lease, ToWorker};
 use crate::wire::{Connection, Receiver, Sender, WireError};
 
@@ -126,7 +126,7 @@ async fn listen(
                 term.spawn(answer);
             }
             FromWorker::Alarm(job) => {
-                term.at_desk(|desk, _| desk.dispatcher.alarm(worker.origin.worker, job))
+                term.at_desk(|desk, now| desk.dispatcher.alarm(worker.origin.worker, job, now))
             }
             FromWorker::Join(_) => tracing::debug!("worker {} introduced itself twice", worker.name),
         }
@@ -174,7 +174,7 @@ async fn speak(
 async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<OpenSweep>)>) -> Vec<Lease> {
     let mut leases = Vec::with_capacity(grants.len());
     for (job, memory, open) in grants {
-        let audited = if job.audit { audited(term, job).await.map(Some) } else { Ok(None) };
+        let audited = if job.audit { audited(term, job).await } else { Ok(None) };
         let Ok(audited) = audited else {
             // The sweep was deleted, or this copy is being repaired. Either way the ledger is asked again.
             term.at_desk(|desk, now| desk.dispatcher.retire(job, now));
@@ -187,10 +187,14 @@ async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<OpenSweep>)>) -> Vec<Le
     leases
 }
 
-async fn audited(term: &Term, job: Job) -> Result<Audited, LedgerError> {
-    match term.at_desk(|desk, _| desk.dispatcher.dispute(job)) {
-        Some(dispute) => Ok(Audited::Dispute(dispute)),
-        // The verdict was applied here before its audit was queued, so a local read finds it.
-        None => term.ledger.read_local(move |view| view.trace(job.sweep, job.run)).await.map(Audited::Trace),
+/// `None` for an early audit.
+async fn audited(term: &Term, job: Job) -> Result<Option<Audited>, LedgerError> {
+    if let Some(dispute) = term.at_desk(|desk, _| desk.dispatcher.dispute(job)) {
+        return Ok(Some(Audited::Dispute(dispute)));
+    }
+    // A saved verdict has been applied here, so a local read finds it.
+    match term.ledger.read_local(move |view| view.trace(job.sweep, job.run)).await {
+        Err(LedgerError::Refused(Refusal::NoVerdict(_))) => Ok(None),
+        trace => Ok(Some(Audited::Trace(trace?))),
     }
 }

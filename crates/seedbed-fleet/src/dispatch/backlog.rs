@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use seedbed_format::Plan;
 use seedbed_runner::Dispute;
@@ -43,7 +43,7 @@ pub(super) struct Progress {
     pub(super) overruled: bool,
     /// Who failed to finish it.
     pub(super) failed_on: Vec<Origin>,
-    /// For an audit, who gave the verdict.
+    /// For an audit, who gave the verdict, or is expected to.
     pub(super) author: Option<Origin>,
     /// For an audit that has found a mismatch, whose log is needed next.
     pub(super) witness: Option<Origin>,
@@ -55,6 +55,7 @@ pub(super) struct Progress {
 pub struct Backlog {
     pub(super) sweep: SweepId,
     plan: Arc<Plan>,
+    is_audited: Box<dyn Fn(u64) -> bool + Send>,
     /// By run: whether it has no verdict, and no entry in `progress`.
     untouched: Vec<bool>,
     untouched_count: u64,
@@ -67,16 +68,24 @@ pub struct Backlog {
     progress: HashMap<Job, Progress>,
     /// The share of the fleet that its leases take up; see [`super::holder::Held::weight`].
     pub(super) weight: Duration,
+    /// When it was opened, until it has had a lease or way has been made for it.
+    pub(super) waiting_since: Option<Instant>,
 }
 
 impl Backlog {
     /// The `pending` runs of a sweep. Its audits are added one by one, with their authors.
-    pub fn new(sweep: SweepId, plan: Arc<Plan>, pending: &Pending) -> Backlog {
+    pub fn new(
+        sweep: SweepId,
+        plan: Arc<Plan>,
+        pending: &Pending,
+        is_audited: impl Fn(u64) -> bool + Send + 'static,
+    ) -> Backlog {
         let mut untouched = vec![false; plan.len() as usize];
         pending.runs.iter().for_each(|runs| untouched[runs.start as usize..runs.end as usize].fill(true));
         let mut backlog = Backlog {
             sweep,
             plan,
+            is_audited: Box::new(is_audited),
             untouched,
             untouched_count: pending.runs.iter().map(|runs| runs.end - runs.start).sum(),
             unsorted_from: 0,
@@ -84,6 +93,7 @@ impl Backlog {
             urgent: VecDeque::new(),
             progress: HashMap::new(),
             weight: Duration::ZERO,
+            waiting_since: None,
         };
         backlog.sort_more(SORTED_AT_FIRST);
         backlog
@@ -135,6 +145,30 @@ impl Backlog {
     pub(super) fn begin(&mut self, job: Job) -> Option<&mut Progress> {
         let class = self.class(job.run)?;
         Some(self.progress.entry(job).or_insert_with(|| Progress { class, ..Progress::default() }))
+    }
+
+    /// Whether `run` lacks a verdict, has shown no sign of failing, and will need an audit that has not begun.
+    pub(super) fn may_audit_early(&self, run: u64) -> bool {
+        let [job, audit] = [false, true].map(|audit| Job { sweep: self.sweep, run, audit });
+        let is_untouched = || self.untouched.get(run as usize) == Some(&true);
+        (self.is_audited)(run)
+            && self.progress(audit).is_none()
+            && self.progress(job).map_or_else(is_untouched, |progress| progress.alarmed.is_empty())
+    }
+
+    /// Makes a run's audit needed, away from `author`. If it has begun early, it goes on.
+    pub(super) fn audit(&mut self, run: u64, author: Origin) {
+        let job = Job { sweep: self.sweep, run, audit: true };
+        let has_begun = self.progress(job).is_some();
+        if let Some(progress) = self.begin(job) {
+            progress.author = Some(author);
+            self.urgent.extend((!has_begun).then_some(job));
+        }
+    }
+
+    /// How many runs have waited for longer than `patience` without any being leased. They are counted once.
+    pub(super) fn take_overdue(&mut self, patience: Duration, now: Instant) -> u64 {
+        self.waiting_since.take_if(|since| now - *since > patience).map_or(0, |_| self.untouched_count)
     }
 
     /// Marks a job as having its result.

@@ -46,6 +46,11 @@ impl Origin {
         let machine = name.rsplit_once('/').map_or(name, |(machine, _)| machine);
         Origin { worker: WorkerKey(hash(name)), machine: hash(machine) }
     }
+
+    /// Whether the two have one host name.
+    pub fn shares_machine_with(self, other: Origin) -> bool {
+        self.machine == other.machine
+    }
 }
 
 /// A lease.

@@ -10,10 +10,12 @@
 //!   backlog runs out, so that no worker hoards the end of a sweep.
 //! - **Idle slots** take over other workers' queued leases, then start a second copy of each straggler.
 //!   A copy that passes does not count against one that has already seen the run fail or diverge.
+//! - **Long runs** are audited as they go, and may make way for another sweep: see `intervene`.
 
 mod backlog;
 mod costs;
 mod holder;
+mod intervene;
 #[cfg(test)]
 mod tests;
 
@@ -88,8 +90,9 @@ impl Dispatcher {
     }
 
     /// Starts dispatching a sweep, in place of any earlier backlog of it.
-    pub fn open(&mut self, backlog: Backlog, now: Instant) {
+    pub fn open(&mut self, mut backlog: Backlog, now: Instant) {
         self.close(backlog.sweep, now);
+        backlog.waiting_since = Some(now);
         self.backlogs.insert(backlog.sweep, backlog);
     }
 
@@ -114,6 +117,12 @@ impl Dispatcher {
         let worker = holder.origin.worker;
         self.holders.insert(worker, holder);
         for &job in &join.held {
+            if let Some(backlog) = self.backlogs.get_mut(&job.sweep)
+                && job.audit
+                && backlog.may_audit_early(job.run)
+            {
+                backlog.begin(job);
+            }
             if self.hold(worker, job, now).is_none() {
                 self.orders.entry(worker).or_default().cancel.push(job);
             }
@@ -147,14 +156,25 @@ impl Dispatcher {
         }
     }
 
+    /// A worker has finished an audit that began before its run had a verdict. The job waits for
+    /// [`requeue`](Self::requeue), [`summon`](Self::summon) or [`retire`](Self::retire).
+    pub fn finished_early(&mut self, worker: WorkerKey, job: Job, now: Instant) {
+        self.release(worker, job, now);
+        self.holders.entry(worker).and_modify(Holder::note_finished);
+    }
+
     /// A worker has seen a job fail or diverge, and is still gathering the evidence.
-    pub fn alarm(&mut self, worker: WorkerKey, job: Job) {
+    pub fn alarm(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         let holds =
             |progress: &Progress| progress.holders.contains(&worker) && !progress.alarmed.contains(&worker);
         let backlog =
             self.backlogs.get_mut(&job.sweep).filter(|backlog| backlog.progress(job).is_some_and(holds));
         if let Some(progress) = backlog.and_then(|backlog| backlog.touch(job)) {
             progress.alarmed.push(worker);
+            if !job.audit {
+                // An early audit would shrink the failure too. One that waits for the verdict only repeats it.
+                self.retire(Job { audit: true, ..job }, now);
+            }
         }
     }
 
@@ -199,11 +219,7 @@ impl Dispatcher {
 
     /// Asks for a run to be repeated, away from the `author` of its verdict.
     pub fn audit(&mut self, sweep: SweepId, run: u64, author: Origin) {
-        let job = Job { sweep, run, audit: true };
-        if let Some(progress) = self.backlogs.get_mut(&sweep).and_then(|backlog| backlog.begin(job)) {
-            progress.author = Some(author);
-            self.requeue(job);
-        }
+        self.backlogs.entry(sweep).and_modify(|backlog| backlog.audit(run, author));
     }
 
     /// Asks for the next step in a mismatch of a run, from the `witness` or else from whoever is most like
@@ -249,6 +265,8 @@ impl Dispatcher {
         let waiting: Duration = self.backlogs.values_mut().map(|backlog| backlog.reorder(&self.costs)).sum();
         let slots: usize = self.holders.values().map(|holder| holder.slots).sum();
         self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * slots.max(1) as u32));
+        self.start_early_audits(now);
+        self.make_way(now);
 
         // A slot each in turn, so that the longest runs are spread over machines.
         let workers: Vec<WorkerKey> = self.holders.keys().copied().collect();
@@ -358,6 +376,7 @@ impl Dispatcher {
         if !holders.contains(&worker) {
             holders.push(worker);
             backlog.weight += held.weight();
+            backlog.waiting_since = None;
             self.holders.get_mut(&worker).expect("only a present worker holds jobs").add(held);
         }
         Some(held.cost)

@@ -36,6 +36,7 @@ pub use command::{
 pub use handle::{Ledger, LedgerConfig, LedgerError, LedgerSettings};
 pub use machine::rows::StoreError;
 pub use machine::{ReadError, View};
+pub(crate) use record::is_repeatable;
 pub use record::{
     Audit, Finding, PackedVerdict, Pending, Position, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState,
     Totals, Unfinished,

@@ -155,6 +155,11 @@ impl From<Verdict> for PackedVerdict {
     }
 }
 
+/// Whether another attempt must give the same log hash.
+pub(crate) fn is_repeatable(outcome: Outcome) -> bool {
+    matches!(outcome, Outcome::Pass | Outcome::Fail)
+}
+
 /// A verdict as the ledger keeps it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SavedVerdict {

@@ -24,7 +24,7 @@ pub struct Job {
     pub sweep: SweepId,
     /// The run's place in the plan.
     pub run: u64,
-    /// Whether the run has its verdict, and is to be repeated and compared.
+    /// Whether the run is to be repeated, and compared with its verdict.
     pub audit: bool,
 }
 
@@ -141,7 +141,7 @@ pub struct Lease {
     pub memory_limit: u64,
     /// How many bytes the attempt is expected to use.
     pub memory: u64,
-    /// Present for an audit.
+    /// Present for an audit, unless its run has no verdict yet. It is then executed and reported like a run.
     pub audited: Option<Audited>,
 }
 

@@ -1,9 +1,9 @@
 use seedbed_fleet::client::Until;
-use seedbed_fleet::ledger::{Finding, SweepSpec, SweepState};
+use seedbed_fleet::ledger::{Finding, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{Audited, JobResult, Lease};
 use seedbed_format::{Digest, End, Outcome, Trace};
 
-use crate::fixture::{Cluster, diverged, passed, story, unfinished};
+use crate::fixture::{Cluster, Worker, diverged, passed, story, unfinished};
 
 #[test]
 fn a_lost_workers_attempt_is_listed_and_uses_no_try() {
@@ -154,6 +154,81 @@ fn a_mismatch_goes_back_to_its_dissenter_after_a_failover_and_stands_if_it_does_
 
         let news = cluster.read(sweep, Until::Ended).await;
         assert_eq!((news.sweep.totals.audit_matches, news.mismatches.len()), (0, 1));
+    });
+}
+
+/// A sweep of one run, which is under way at its author while its early audit is at an auditor.
+async fn run_and_early_audit(cluster: &Cluster) -> (SweepId, [(Worker, Lease); 2]) {
+    let sweep = cluster.submit_with(1, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
+    let mut author = cluster.worker("author").await;
+    let run = author.lease().await;
+    let mut auditor = cluster.worker("auditor").await;
+    let audit = auditor.lease().await;
+    assert!(audit.job.audit && audit.audited.is_none());
+    (sweep, [(author, run), (auditor, audit)])
+}
+
+#[test]
+fn a_long_run_is_audited_as_it_goes_whichever_ends_first() {
+    for audit_first in [false, true] {
+        story(async {
+            let cluster = Cluster::start(1);
+            let (sweep, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+            let audited = auditor.report(&audit, passed(&audit, "log"));
+            let saved = author.report(&run, passed(&run, "log"));
+            if audit_first {
+                tokio::join!(audited, saved);
+            } else {
+                saved.await;
+                audited.await;
+            }
+
+            let news = cluster.read(sweep, Until::Ended).await;
+            assert!(news.verdicts[0].worker.starts_with("author"));
+            assert_eq!(news.sweep.totals.audit_matches, 1);
+        });
+    }
+}
+
+#[test]
+fn an_early_audit_that_differs_is_a_mismatch_through_a_failover() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        let (sweep, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+        tokio::join!(auditor.report(&audit, passed(&audit, "other")), async {
+            cluster.stop_leader().await;
+            author.report(&run, passed(&run, "log")).await;
+        });
+
+        let again = auditor.lease().await;
+        assert!(matches!(again.audited, Some(Audited::Trace(_))));
+        auditor.report(&again, JobResult::Audited(Finding::Match)).await;
+        let news = cluster.read(sweep, Until::Ended).await;
+        assert_eq!(news.verdicts[0].verdict.log_hash, Some(Digest::of(b"log")));
+        assert_eq!((news.sweep.totals.audit_matches, news.mismatches.len()), (0, 1));
+    });
+}
+
+#[test]
+fn an_early_audit_does_not_count_on_the_machine_that_gave_the_verdict() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (sweep, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+        cluster.worker("auditor").await.report(&run, passed(&run, "log")).await;
+        auditor.report(&audit, passed(&audit, "log")).await;
+
+        assert_eq!(cluster.read(sweep, Until::CaughtUp).await.sweep.totals.audits_pending, 1);
+        assert!(matches!(author.lease().await.audited, Some(Audited::Trace(_))));
+    });
+}
+
+#[test]
+fn an_early_audit_stops_when_its_run_fails_or_diverges() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (_, [(author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+        author.raise_alarm(&run);
+        auditor.is_told_to_drop(&audit).await;
     });
 }
 

@@ -53,6 +53,49 @@ fn a_night_ends_near_the_bound_even_when_nothing_is_known_of_it() {
 }
 
 #[test]
+fn audits_of_the_longest_runs_do_not_prolong_a_night() {
+    let mut fleet = Model::with_workers(1000);
+    fleet.is_audited = |run| run % 20 == 0;
+    let night =
+        plan(&[networks(18_000, "50..91"), networks(2400, "250..501"), series("storm", 100)].concat());
+    let bound = bound(&night, 1000).mul_f64(1.05);
+    let sweep = fleet.submit(night);
+
+    let time = fleet.finish(sweep);
+    println!("with audits: {time:.1?} against a bound of {bound:.1?}");
+    assert!(time < bound.mul_f64(1.05));
+    let audits = fleet.starts.iter().filter(|start| start.job.audit).count();
+    assert!(audits < 20_500 / 20 + 10, "{audits} audits were started");
+}
+
+#[test]
+fn long_runs_that_fill_a_small_fleet_make_way_once() {
+    let mut fleet = Model::with_workers(8);
+    let long = fleet.submit(plan(&series("storm", 24)));
+    fleet.run_for(secs(0.5));
+    let small = plan(&networks(50, "50..91"));
+    let alone = bound(&small, 8);
+    let sweep = fleet.submit(small);
+
+    let time = fleet.finish(sweep);
+    fleet.finish(long);
+    println!("{time:.1?} behind long runs, {alone:.1?} alone; the long runs end at {:.1?}", fleet.time);
+    assert!(time < alone * 2 + secs(2.5));
+    assert_eq!(fleet.starts.iter().filter(|start| start.job.sweep == long).count(), 24 + 4);
+}
+
+#[test]
+fn a_run_that_is_past_halfway_does_not_make_way() {
+    let mut fleet = Model::with_workers(8);
+    let long = fleet.submit(plan(&series("storm", 8)));
+    fleet.run_for(secs(10.0));
+    fleet.submit(plan(&networks(50, "50..91")));
+    fleet.finish(long);
+    let repeats = fleet.starts.iter().filter(|start| start.job.sweep == long && start.time < secs(20.0));
+    assert_eq!(repeats.count(), 8);
+}
+
+#[test]
 fn a_night_loses_little_to_a_failover_and_a_tenth_of_its_workers() {
     let mut fleet = Model::with_workers(1000);
     let sweep = fleet.submit(night());
@@ -190,7 +233,7 @@ fn every_audit_goes_to_another_machine() {
     for machine in ["a", "a", "a", "b"] {
         fleet.add(machine, PLAIN);
     }
-    fleet.audit_all = true;
+    fleet.is_audited = |_| true;
     let sweep = fleet.submit(plan(&networks(300, "50..91")));
     fleet.finish(sweep);
 
@@ -204,7 +247,7 @@ fn every_audit_goes_to_another_machine() {
 #[test]
 fn a_lone_worker_audits_its_own_runs() {
     let mut fleet = Model::with_workers(1);
-    fleet.audit_all = true;
+    fleet.is_audited = |_| true;
     let sweep = fleet.submit(plan(&networks(10, "50")));
     fleet.finish(sweep);
     assert_eq!(fleet.starts.len(), 20);
@@ -231,7 +274,7 @@ proptest! {
         audit_all: bool,
     ) {
         let mut fleet = Model::with_workers(2);
-        fleet.audit_all = audit_all;
+        fleet.is_audited = if audit_all { |_| true } else { |_| false };
         let mut sweeps = vec![fleet.submit(plan(&networks(40, "10..300")))];
         for (step, pick, pause_ms) in steps {
             let (machine, workers) = (*pick.get(&["a", "b", "c"]), fleet.workers());

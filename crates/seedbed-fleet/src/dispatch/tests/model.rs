@@ -86,7 +86,9 @@ pub struct Model {
     plans: BTreeMap<SweepId, Arc<Plan>>,
     /// What the ledger would say is pending.
     needed: BTreeSet<Job>,
-    pub audit_all: bool,
+    pub is_audited: fn(u64) -> bool,
+    /// Audits that were leased before their runs had verdicts, and who has finished each.
+    early: BTreeMap<Job, Option<String>>,
     pub starts: Vec<Start>,
     pub authors: BTreeMap<Job, String>,
     pub tries: BTreeMap<Job, u32>,
@@ -105,7 +107,8 @@ impl Model {
             workers: BTreeMap::new(),
             plans: BTreeMap::new(),
             needed: BTreeSet::new(),
-            audit_all: false,
+            is_audited: |_| false,
+            early: BTreeMap::new(),
             starts: Vec::new(),
             authors: BTreeMap::new(),
             tries: BTreeMap::new(),
@@ -154,7 +157,8 @@ impl Model {
             self.needed.iter().filter(|job| job.sweep == sweep).partition(|job| job.audit);
         let pending =
             Pending { runs: runs.iter().map(|job| job.run..job.run + 1).collect(), ..Pending::default() };
-        self.dispatcher.open(Backlog::new(sweep, self.plans[&sweep].clone(), &pending), self.now());
+        self.dispatcher
+            .open(Backlog::new(sweep, self.plans[&sweep].clone(), &pending, self.is_audited), self.now());
         for job in audits {
             self.dispatcher.audit(
                 sweep,
@@ -221,6 +225,11 @@ impl Model {
             Event::Report { worker, job } => self.report(worker, job),
         }
         for (worker, order) in self.dispatcher.take_orders() {
+            for &(job, _) in order.lease.iter().filter(|(job, _)| job.audit) {
+                if self.needed.contains(&Job { audit: false, ..job }) {
+                    self.early.insert(job, None);
+                }
+            }
             self.lease_messages += usize::from(!order.lease.is_empty());
             let lease = order.lease.iter().map(|(job, _)| *job).collect();
             self.after(LATENCY, Event::Order { worker, cancel: order.cancel, lease });
@@ -261,6 +270,9 @@ impl Model {
             self.dispatcher.unfinished(key, job, true, now);
             *self.tries.entry(job).or_default() += 1;
             self.dispatcher.requeue(job);
+        } else if let Some(auditor) = self.early.get_mut(&job) {
+            *auditor = Some(worker.join.name());
+            self.dispatcher.finished_early(key, job, now);
         } else {
             let run = self.run_of(job);
             let verdict = Verdict {
@@ -279,12 +291,29 @@ impl Model {
             self.dispatcher.finished(key, job, (!job.audit).then_some(&verdict), now);
             if self.needed.remove(&job) {
                 self.authors.insert(job, worker.join.name());
-                if self.audit_all && !job.audit {
+                if (self.is_audited)(job.run) && !job.audit {
                     self.needed.insert(Job { audit: true, ..job });
                     self.dispatcher.audit(job.sweep, job.run, Origin::named(&worker.join.name()));
                 }
             }
         }
+        self.compare(Job { audit: true, ..job });
         self.dispatcher.top_up(key, now);
+    }
+
+    /// Settles an early audit, if both it and its run have ended.
+    fn compare(&mut self, audit: Job) {
+        let (Some(Some(auditor)), Some(author)) =
+            (self.early.get(&audit), self.authors.get(&Job { audit: false, ..audit }))
+        else {
+            return;
+        };
+        if Origin::named(auditor).shares_machine_with(Origin::named(author)) {
+            self.dispatcher.requeue(audit);
+        } else {
+            self.needed.remove(&audit);
+            self.dispatcher.retire(audit, self.now());
+        }
+        self.early.remove(&audit);
     }
 }

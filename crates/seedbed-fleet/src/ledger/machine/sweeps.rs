@@ -8,7 +8,7 @@ use super::schema::{self, TraceRow};
 use super::{Machine, ReadError};
 use crate::ledger::{
     Applied, Audit, Finding, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId,
-    SweepSpec, SweepState, Totals, Unfinished,
+    SweepSpec, SweepState, Totals, Unfinished, is_repeatable,
 };
 
 impl Machine<'_> {
@@ -181,11 +181,6 @@ impl Machine<'_> {
 
 fn require_open(sweep: &Sweep) -> Result<(), Refusal> {
     if sweep.state == SweepState::Open { Ok(()) } else { Err(Refusal::Ended(sweep.id)) }
-}
-
-/// Whether another attempt must give the same log hash.
-fn is_repeatable(outcome: Outcome) -> bool {
-    matches!(outcome, Outcome::Pass | Outcome::Fail)
 }
 
 fn count_of<'a>(finding: &Finding, totals: &'a mut Totals) -> &'a mut u64 {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::TcpListener;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -15,21 +16,24 @@ use tokio::process::{Child, Command};
 
 pub struct Coordinators {
     pub files: ClusterFiles,
+    seedbed: PathBuf,
     endpoint: Endpoint,
     processes: Vec<Child>,
     _directory: TempDir,
 }
 
 impl Coordinators {
-    pub async fn start(count: usize) -> Result<Coordinators> {
+    pub async fn start(seedbed: &Path, count: usize) -> Result<Coordinators> {
         let directory = TempDir::new()?;
         let ports = (0..count).map(|_| TcpListener::bind("127.0.0.1:0")).collect::<Result<Vec<_>, _>>()?;
         let addresses = ports.into_iter().map(|port| Ok(port.local_addr()?.to_string()));
         let files =
             config::init(directory.path(), &Layout { coordinators: addresses.collect::<Result<_>>()? })?;
         let endpoint = ClientConfig::load(&files.client())?;
-        let processes = endpoint.coordinators().map(|id| spawn(&files, id)).collect::<Result<_>>()?;
-        let cluster = Coordinators { files, endpoint, processes, _directory: directory };
+        let processes =
+            endpoint.coordinators().map(|id| spawn(seedbed, &files, id)).collect::<Result<_>>()?;
+        let cluster =
+            Coordinators { files, seedbed: seedbed.into(), endpoint, processes, _directory: directory };
         for id in cluster.endpoint.coordinators() {
             cluster.until(|status| status.id == id && status.phase.has_rejoined()).await;
         }
@@ -52,7 +56,7 @@ impl Coordinators {
             fs::remove_dir_all(CoordinatorConfig::load(&self.files.coordinator(id))?.0.data)?;
         }
         let start = Instant::now();
-        self.processes[id as usize - 1] = spawn(&self.files, id)?;
+        self.processes[id as usize - 1] = spawn(&self.seedbed, &self.files, id)?;
         self.until(|status| status.id == id && status.phase.has_rejoined()).await;
         Ok(start.elapsed())
     }
@@ -93,7 +97,8 @@ impl Coordinators {
     }
 }
 
-fn spawn(files: &ClusterFiles, id: CoordinatorId) -> Result<Child> {
-    let mut command = Command::new(std::env::current_exe()?);
-    Ok(command.arg("--serve").arg(files.coordinator(id)).kill_on_drop(true).spawn()?)
+fn spawn(seedbed: &Path, files: &ClusterFiles, id: CoordinatorId) -> Result<Child> {
+    let mut command = Command::new(seedbed);
+    command.arg("coordinator").arg(files.coordinator(id)).env("SEEDBED_LOG", "seedbed_fleet=warn");
+    command.kill_on_drop(true).spawn().with_context(|| format!("cannot start {}", seedbed.display()))
 }

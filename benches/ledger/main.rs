@@ -1,14 +1,18 @@
 //! How fast real coordinator processes save verdicts, in how much memory, and how a failover feels.
 //!
-//!     cargo bench -p seedbed-fleet --bench ledger -- [--rate 25000] [--fault kill|pause|empty] [--runs N]
+//!     cargo build --release -p seedbed-cli
+//!     cargo bench -p seedbed-fleet --bench ledger -- [--rate 25000] [--fault kill|pause|empty]
 //!
-//! The workers are stand-ins that answer each lease at once, so the coordinators are all that is measured:
-//! TLS, dispatch, the check of every trace, replication and syncs.
+//! A real build first executes every run of the suite. The workers are stand-ins that answer each lease at once
+//! with that run's result, so the coordinators are all that is measured: TLS, dispatch, the check of every trace,
+//! replication and syncs. Every verdict and trace is then read back and compared. Paths start at the repository.
 
 mod coordinators;
+mod corpus;
 mod stand_in;
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,21 +20,27 @@ use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use rustix::process::Signal;
 use seedbed_fleet::client::{Client, Follower, Until};
-use seedbed_fleet::config::{ClientConfig, CoordinatorConfig, WorkerConfig};
+use seedbed_fleet::config::{ClientConfig, WorkerConfig};
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
-use seedbed_format::{Outcome, Plan, Seeds, Series};
+use seedbed_format::{Plan, Suite};
+use seedbed_runner::{Build, Target};
 use tokio::task::JoinSet;
 
 use coordinators::Coordinators;
+use corpus::Corpus;
 use stand_in::{Confirmation, Tally};
 
 const SWEEP: SweepId = SweepId(1);
-const BUILD_BYTES: usize = 50_000_000;
 
 #[derive(Parser)]
 struct Options {
-    #[arg(long, default_value_t = 1_000_000)]
-    runs: u64,
+    #[arg(long, default_value = "benches/ledger/suite.toml")]
+    suite: PathBuf,
+    /// As printed by `seedbed build`. Without it, the suite's package is compiled.
+    #[arg(long)]
+    build: Option<PathBuf>,
+    #[arg(long, default_value = "target/release/seedbed")]
+    seedbed: PathBuf,
     #[arg(long, default_value_t = 3)]
     coordinators: usize,
     #[arg(long, default_value_t = 200)]
@@ -41,9 +51,6 @@ struct Options {
     /// What happens to the leader halfway.
     #[arg(long)]
     fault: Option<Fault>,
-    /// Be the coordinator that this file configures.
-    #[arg(long, hide = true)]
-    serve: Option<PathBuf>,
     /// Cargo passes this.
     #[arg(long, hide = true)]
     bench: bool,
@@ -57,44 +64,50 @@ enum Fault {
     Empty,
 }
 
-#[tokio::main(worker_threads = 4)]
+#[tokio::main(worker_threads = 6)]
 async fn main() -> Result<()> {
     let options = Options::parse();
-    if let Some(path) = options.serve {
-        let (config, endpoint) = CoordinatorConfig::load(&path)?;
-        return seedbed_fleet::coordinator::run(config, endpoint, std::future::pending()).await;
-    }
-    let mut cluster = Coordinators::start(options.coordinators).await?;
+    std::env::set_current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))?;
+    let suite = Suite::read(&options.suite)?;
+    let build = match &options.build {
+        Some(path) => Build::open(path)?,
+        None => {
+            Target { package: suite.package.clone(), test: suite.test.clone(), debug: false }.compile()?
+        }
+    };
+    let corpus = Arc::new(Corpus::load_or_make(&build, suite.plan(), Path::new("target/benches"))?);
+    println!("{}", corpus.describe());
+
+    let mut cluster = Coordinators::start(&options.seedbed, options.coordinators).await?;
     let mut client = Client::new(&ClientConfig::load(&cluster.files.client())?);
-    submit(&cluster, &mut client, options.runs).await?;
-    sweep(&mut cluster, &options).await?;
-    read_back(&mut client, options.runs).await?;
+    submit(&cluster, &mut client, &build, suite.plan()).await?;
+    sweep(&mut cluster, &corpus, &options).await?;
+    read_back(&mut client, &corpus).await?;
     rejoin(&mut cluster).await
 }
 
-async fn submit(cluster: &Coordinators, client: &mut Client, runs: u64) -> Result<()> {
-    let mut build = vec![0; BUILD_BYTES];
-    fastrand::Rng::with_seed(0).fill(&mut build);
-    let plan = Plan::new(vec![Series::new("network", Seeds::new(0..runs).expect("there are runs"))])?;
+async fn submit(cluster: &Coordinators, client: &mut Client, build: &Build, plan: &Plan) -> Result<()> {
+    let executable = fs::read(build.path())?;
     let (term, start) = (cluster.leader().await.term, Instant::now());
-    client.submit(SWEEP, SweepSpec::default(), plan, &build).await?;
+    client.submit(SWEEP, SweepSpec::default(), plan.clone(), &executable).await?;
     let (took, elections) = (start.elapsed(), cluster.leader().await.term - term);
-    println!("submitting an incompressible build of {BUILD_BYTES} bytes: {took:.2?}, {elections} elections");
+    println!("submitting a build of {} bytes: {took:.2?}, {elections} elections", executable.len());
     Ok(())
 }
 
-async fn sweep(cluster: &mut Coordinators, options: &Options) -> Result<()> {
+async fn sweep(cluster: &mut Coordinators, corpus: &Arc<Corpus>, options: &Options) -> Result<()> {
+    let runs = corpus.len();
     let (_, endpoint) = WorkerConfig::load(&cluster.files.worker())?;
-    let tally = Arc::new(Tally::default());
+    let tally = Arc::new(Tally::new(runs as usize));
     let pace =
         options.rate.map(|rate| Duration::from_secs(1) * options.workers * stand_in::BATCH as u32 / rate);
     let (leader, start) = (cluster.leader().await, Instant::now());
     let workers: JoinSet<()> = (0..options.workers)
-        .map(|number| stand_in::work(endpoint.clone(), number, pace, tally.clone()))
+        .map(|number| stand_in::work(endpoint.clone(), number, pace, corpus.clone(), tally.clone()))
         .collect();
     let mut fault_at = None;
     for tenth in 1..=10 {
-        tally.until(options.runs * tenth / 10).await;
+        tally.until(runs * tenth / 10).await;
         println!("  {:>3}% after {:>5.1?}: {}", tenth * 10, start.elapsed(), cluster.memory());
         if let (5, Some(fault)) = (tenth, options.fault) {
             fault_at = Some(Instant::now());
@@ -112,9 +125,9 @@ async fn sweep(cluster: &mut Coordinators, options: &Options) -> Result<()> {
     let confirmations = tally.confirmations();
     let took = confirmations.last().expect("there are runs").at - start;
     let elections = cluster.leader().await.term - leader.term;
-    let rate = options.runs as f64 / took.as_secs_f64();
-    println!("{} verdicts in {took:.1?}: {rate:.0} a second, {elections} elections", options.runs);
-    println!("  each with {}; {}", stand_in::sizes(), cluster.processor_time());
+    let rate = runs as f64 / took.as_secs_f64();
+    println!("{runs} verdicts in {took:.1?}: {rate:.0} a second, {elections} elections");
+    println!("  {}", cluster.processor_time());
     println!("  from report to confirmation: {}", latencies(confirmations.iter()));
     let gaps = confirmations.windows(2).map(|pair| pair[1].at - pair[0].at);
     println!("  longest time without a confirmation: {:.2?}", gaps.max().unwrap_or_default());
@@ -134,17 +147,25 @@ fn latencies<'a>(confirmations: impl Iterator<Item = &'a Confirmation>) -> Strin
     format!("median {:.1?}, 99th percentile {:.1?}, slowest {:.1?}", at(50), at(99), at(100))
 }
 
-async fn read_back(client: &mut Client, runs: u64) -> Result<()> {
+async fn read_back(client: &mut Client, corpus: &Corpus) -> Result<()> {
     let (mut follower, start) = (Follower::new(SWEEP, Until::CaughtUp), Instant::now());
-    let mut counts = vec![0; runs as usize];
+    let mut count = 0;
+    // A follower fails on a run's second verdict, so the count shows that none is missing.
     while let Some(news) = follower.next(client).await? {
-        for saved in news.verdicts {
-            ensure!(saved.verdict.unpack()?.outcome == Outcome::Pass, "a verdict changed");
-            counts[saved.run as usize] += 1;
+        let mut unchecked = &news.verdicts[..];
+        while !unchecked.is_empty() {
+            let traces = client.traces(SWEEP, unchecked.iter().map(|saved| saved.run).collect()).await?;
+            for (trace, saved) in traces.iter().zip(unchecked) {
+                let is_same =
+                    saved.verdict.unpack()? == corpus.verdict(saved.run) && trace == corpus.trace(saved.run);
+                ensure!(is_same, "the verdict or trace of run {} changed", saved.run);
+                count += 1;
+            }
+            unchecked = &unchecked[traces.len()..];
         }
     }
-    ensure!(counts.iter().all(|&count| count == 1), "some run lacks its one verdict");
-    println!("reading back one verdict for each run: {:.2?}", start.elapsed());
+    ensure!(count == corpus.len(), "only {count} runs have a verdict");
+    println!("reading back and comparing every verdict and trace: {:.2?}", start.elapsed());
     Ok(())
 }
 

@@ -199,10 +199,11 @@ impl World {
         last_id(&self.coordinators[id].disk.log)
     }
 
-    /// Whether the disk that is furthest ahead lacks a committed entry, so that the rule must stall.
+    /// Whether the disk that is furthest ahead lacks an applied entry, so that the rule must stall. Only a
+    /// loss can lead to that.
     pub fn is_forked(&self) -> bool {
         let furthest = self.disks().max_by_key(|disk| last_id(&disk.log)).expect("there are coordinators");
-        self.written_off > 0 && !furthest.log.starts_with(&self.committed)
+        self.written_off > 0 && self.disks().any(|disk| !furthest.log.starts_with(&disk.log[..disk.applied]))
     }
 
     fn disks(&self) -> impl Iterator<Item = &Disk> {

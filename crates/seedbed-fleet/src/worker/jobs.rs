@@ -4,7 +4,7 @@
 //! overtaken; if small jobs could pass a large one, it might never find room. Reports are never discarded
 //! to save memory. Instead nothing starts while too many await confirmation.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use seedbed_format::Digest;
 
@@ -24,6 +24,8 @@ pub(super) type SlotId = usize;
 pub(super) struct Jobs {
     memory: u64,
     queued: VecDeque<Lease>,
+    /// The jobs that are queued or running. Thousands of short runs may be, too many to search for each lease.
+    under_way: HashSet<Job>,
     slots: Vec<Option<Running>>,
     reports: BTreeMap<Job, Report>,
     report_bytes: usize,
@@ -42,6 +44,7 @@ impl Jobs {
         Self {
             memory: capacity.memory,
             queued: VecDeque::new(),
+            under_way: HashSet::new(),
             slots: (0..capacity.slots).map(|_| None).collect(),
             reports: BTreeMap::new(),
             report_bytes: 0,
@@ -52,15 +55,14 @@ impl Jobs {
     pub fn accept(&mut self, lease: Lease) {
         // A retry may overtake the confirmation of the attempt before it. It then waits in the queue.
         let is_done = |report: &Report| !matches!(report.result, JobResult::Unfinished { .. });
-        if !self.reports.get(&lease.job).is_some_and(is_done)
-            && !self.unreported().any(|job| job == lease.job)
-        {
+        if !self.reports.get(&lease.job).is_some_and(is_done) && self.under_way.insert(lease.job) {
             self.queued.push_back(lease);
         }
     }
 
     /// Drops a job that has no report yet. Returns the slot to interrupt, if it is running.
     pub fn cancel(&mut self, job: Job) -> Option<SlotId> {
+        self.under_way.take(&job)?;
         self.queued.retain(|lease| lease.job != job);
         let mut slots = self.slots.iter_mut();
         slots.position(|slot| {
@@ -109,6 +111,7 @@ impl Jobs {
     }
 
     fn keep(&mut self, report: Report) -> Report {
+        self.under_way.remove(&report.job);
         self.report_bytes += size_of_report(&report);
         self.reports.insert(report.job, report.clone());
         report
@@ -123,12 +126,8 @@ impl Jobs {
 
     /// The jobs awaiting confirmation, then those running, then those queued.
     pub fn held(&self) -> Vec<Job> {
-        self.reports.keys().copied().chain(self.unreported()).collect()
-    }
-
-    fn unreported(&self) -> impl Iterator<Item = Job> {
         let running = self.slots.iter().flatten().filter_map(|running| running.job);
-        running.chain(self.queued().map(|lease| lease.job))
+        self.reports.keys().copied().chain(running).chain(self.queued().map(|lease| lease.job)).collect()
     }
 
     pub fn queued(&self) -> impl Iterator<Item = &Lease> {

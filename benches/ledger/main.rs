@@ -21,6 +21,7 @@ use clap::{Parser, ValueEnum};
 use rustix::process::Signal;
 use seedbed_fleet::client::{Client, Follower, Until};
 use seedbed_fleet::config::{ClientConfig, WorkerConfig};
+use seedbed_fleet::coordinator::Allocator;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_format::{Plan, Suite};
 use seedbed_runner::{Build, Target};
@@ -29,6 +30,10 @@ use tokio::task::JoinSet;
 use coordinators::Coordinators;
 use corpus::Corpus;
 use stand_in::{Confirmation, Tally};
+
+/// The stand-ins would otherwise stall as a coordinator does, and that would count as waiting for it.
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 const SWEEP: SweepId = SweepId(1);
 

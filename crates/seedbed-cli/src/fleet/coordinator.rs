@@ -5,6 +5,10 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use seedbed_fleet::config::CoordinatorConfig;
+use seedbed_fleet::coordinator::Allocator;
+
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
 
 /// Run one of a cluster's coordinators, until it is told to stop
 #[derive(clap::Args)]

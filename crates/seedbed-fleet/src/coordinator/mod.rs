@@ -18,6 +18,9 @@ use std::time::Duration;
 use anyhow::Context;
 use metrics::gauge;
 use metrics_exporter_prometheus::PrometheusBuilder;
+/// The allocator that a coordinator's binary should use. Its threads free what others allocated, a memtable at a
+/// time, and the C library's then stalls the thread that applies entries.
+pub use mimalloc::MiMalloc as Allocator;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};

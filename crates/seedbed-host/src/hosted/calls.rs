@@ -11,6 +11,7 @@ use syscalls::Sysno;
 
 use super::address::Address;
 use super::descriptors::{Descriptors, FIRST, Target};
+use super::footprint;
 use super::machine::Machine;
 use super::socket::Socket;
 use crate::seal::fault::refuse;
@@ -190,6 +191,7 @@ unsafe fn receive(
     from: usize,
     from_length: *mut socklen_t,
 ) -> Answer {
+    footprint::observe();
     let mut table = machine.descriptors.borrow_mut();
     let socket = table.socket(number)?;
     let Some((sender, payload)) = socket.peek() else {

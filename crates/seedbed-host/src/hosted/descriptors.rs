@@ -53,13 +53,6 @@ impl Descriptors {
         FIRST as usize + occupy(&mut self.open, Descriptor { target, token: None, ready: 0 })
     }
 
-    /// Starts bringing the table into the cache.
-    #[inline]
-    pub(super) fn prefetch(&self) {
-        seedbed_node::prefetch(self.open.as_slice());
-        seedbed_node::prefetch(self.sockets.as_slice());
-    }
-
     pub(super) fn open_socket(&mut self, socket: Socket) -> usize {
         let index = occupy(&mut self.sockets, socket);
         self.open(Target::Socket(index))

@@ -6,6 +6,7 @@
 mod address;
 mod calls;
 mod descriptors;
+mod footprint;
 mod frames;
 mod link;
 mod machine;

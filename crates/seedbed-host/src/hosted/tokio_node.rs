@@ -13,7 +13,7 @@ use tokio::runtime::Runtime;
 
 use super::frames::{Frames, STACK_TOP};
 use super::machine::Machine;
-use super::{Link, decode, encode};
+use super::{Link, decode, encode, footprint};
 use crate::seal::PrivateMemory;
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
@@ -79,10 +79,14 @@ fn main<T: TokioNode>(config: &[u8]) -> Main {
     })
 }
 
-/// Not inlined, for the same reason.
+/// An input wakes one socket. Room for tokio's usual 1,024 events would take a third of the nursery.
+const EVENTS_MAX: usize = 64;
+
+/// It is not inlined, to keep the builder out of the waiting [`Frames`].
 #[inline(never)]
 fn runtime() -> &'static Runtime {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().max_io_events_per_tick(EVENTS_MAX).build();
     Box::leak(Box::new(runtime.expect("the seal answers every call that a runtime needs")))
 }
 
@@ -119,7 +123,9 @@ impl Process for TokioProcess {
                 // SAFETY: the stack is unused between inputs, and the machine hands out only bytes.
                 unsafe {
                     life.frames.restore();
-                    life.memory.enter(|| life.machine.handle(&input, port));
+                    footprint::study(&mut life.memory, |memory| {
+                        memory.enter(|| life.machine.handle(&input, port))
+                    });
                 }
                 life
             }
@@ -140,12 +146,12 @@ impl Process for TokioProcess {
         let Some(life) = &self.life else { return };
         match stage {
             Stage::First => {}
-            Stage::Second => prefetch(life.machine),
-            Stage::Third => {
+            Stage::Second => {
+                prefetch(life.machine);
                 life.memory.prefetch();
                 life.frames.prefetch();
-                life.machine.descriptors.try_borrow().iter().for_each(|table| table.prefetch());
             }
+            Stage::Third => footprint::prefetch(&life.memory),
         }
     }
 }

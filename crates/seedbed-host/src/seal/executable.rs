@@ -14,6 +14,10 @@ pub(crate) const PATH: &str = "/proc/self/exe";
 /// bytes and no pointers, and only read afterwards. Nodes can share these without noticing.
 const TABLE_CRATES: [&str; 5] = ["k256", "p224", "p256", "p384", "p521"];
 const TABLE_SIZE_MIN: usize = 4096;
+/// The standard library's cache of debug information, which is half of a small build's statics. Filling it
+/// starts with opening a file, which ends the attempt.
+const BACKTRACE_CACHE: &str = "::MAPPINGS_CACHE";
+const SHARED_SIZE_MIN: usize = 1024;
 
 /// The running executable, as the loader describes it to this thread.
 pub(crate) struct Executable(libc::dl_phdr_info);
@@ -62,16 +66,26 @@ impl Executable {
         self.segments(libc::PT_GNU_RELRO).map(|(_, range)| range)
     }
 
-    /// The large statics of [`TABLE_CRATES`]. Without a symbol table there are none, and each
-    /// private node computes its own, which is slower but changes nothing else.
-    pub(super) fn curve_tables(&self) -> Option<Vec<Range<usize>>> {
-        let is_table = |name: &str| TABLE_CRATES.contains(&crate_of(name));
+    /// The large statics that nodes can share: those of [`TABLE_CRATES`], and [`BACKTRACE_CACHE`]. Without
+    /// a symbol table there are none, which is slower but changes nothing else.
+    pub(super) fn shareable(&self) -> Option<Vec<Range<usize>>> {
+        let in_memory = |range: &Range<usize>| self.bias() + range.start..self.bias() + range.end;
+        let is_large_static = |range: &Range<usize>| {
+            range.len() >= SHARED_SIZE_MIN
+                && self.writable().any(|segment| segment.contains(&in_memory(range).start))
+        };
+        let is_shareable = |name: &str, size| match crate_of(name) {
+            "std" => name.ends_with(BACKTRACE_CACHE),
+            other => TABLE_CRATES.contains(&other) && size >= TABLE_SIZE_MIN,
+        };
         let bytes = map_file()?;
-        let tables = symbols(&ElfBytes::minimal_parse(&bytes).ok()?, |range| range.len() >= TABLE_SIZE_MIN)?
-            .filter(|(name, _)| is_table(name))
-            .map(|(_, range)| self.bias() + range.start..self.bias() + range.end)
-            .filter(|range| self.writable().any(|segment| segment.contains(&range.start)));
-        Some(tables.collect())
+        let statics = symbols(&ElfBytes::minimal_parse(&bytes).ok()?, is_large_static)?;
+        Some(
+            statics
+                .filter(|(name, range)| is_shareable(name, range.len()))
+                .map(|(_, range)| in_memory(&range))
+                .collect(),
+        )
     }
 }
 

@@ -7,7 +7,8 @@
 //! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s books outlives a call.
 
 use std::cell::Cell;
-use std::ptr;
+use std::ops::Range;
+use std::{mem, ptr};
 
 use super::layout::{self, Region};
 use super::state::seal_state;
@@ -34,13 +35,14 @@ seal_state! {
 }
 
 struct Books {
-    next: usize,
-    end: usize,
+    unused: Range<usize>,
+    /// Where to carry on once a block does not fit.
+    reserve: Range<usize>,
     charged: usize,
     free: [usize; CLASSES],
 }
 
-/// A handle to the heap of a [`Region`].
+/// A handle to a heap.
 #[derive(Clone, Copy)]
 pub(crate) struct Heap(ptr::NonNull<Books>);
 
@@ -59,16 +61,23 @@ impl Heap {
         Self(unsafe { ptr::NonNull::new_unchecked(address as _) })
     }
 
-    /// Starts an empty heap.
+    /// Starts an empty heap that uses `first`, and then `reserve`.
     ///
     /// # Safety
-    /// `region` must be freshly mapped, and stay mapped while the heap or its blocks are in use.
-    pub(super) unsafe fn create(region: Region) -> Self {
-        let heap = Self::of(region);
-        let next = (region.heap().start + size_of::<Books>()).next_multiple_of(ALIGNMENT) + HEADER;
+    /// Both must be zero and unused, and stay mapped while the heap or its blocks are in use.
+    pub(super) unsafe fn create(first: Range<usize>, reserve: Range<usize>) -> Self {
+        let heap = Self::at(first.start);
+        let [unused, reserve] = [first.start + size_of::<Books>()..first.end, reserve]
+            .map(|range| range.start.next_multiple_of(ALIGNMENT) + HEADER..range.end);
         // SAFETY: the caller's promise.
-        unsafe { heap.0.write(Books { next, end: region.heap().end, charged: 0, free: [0; CLASSES] }) };
+        unsafe { heap.0.write(Books { unused, reserve, charged: 0, free: [0; CLASSES] }) };
         heap
+    }
+
+    /// Where its memory begins.
+    #[inline]
+    pub(super) fn start(self) -> usize {
+        self.0.addr().get()
     }
 
     /// The heap that serves `malloc`, if the C library's does not.
@@ -129,14 +138,18 @@ impl Heap {
     }
 
     fn carve(mut self, class: usize) -> *mut u8 {
-        let header = self.0.addr().get() | class << ADDRESS_BITS;
+        let header = self.start() | class << ADDRESS_BITS;
         // SAFETY: see the module's invariants.
         let books = unsafe { self.0.as_mut() };
-        let (start, size) = (books.next, size_of_class(class));
-        if size > books.end - start {
+        let size = size_of_class(class);
+        if size > books.unused.len() {
+            books.unused = mem::take(&mut books.reserve);
+        }
+        if size > books.unused.len() {
             stop::die("a heap is full; a node with private memory has about 500 MiB");
         }
-        books.next += size;
+        let start = books.unused.start;
+        books.unused.start += size;
         books.charged += charge(size);
         // SAFETY: `start` is unused memory of this heap.
         unsafe { *(start as *mut usize) = header };

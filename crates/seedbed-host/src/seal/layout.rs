@@ -20,7 +20,10 @@ const SHARED_SPAN: usize = 64 << 30;
 /// An odd number of pages and of page tables. With a round stride, every node's busiest pages compete
 /// for the same few entries of the processor's address caches.
 const PRIVATE_SPAN: usize = (514 << 20) + 37 * PAGE;
-const PRIVATE_BASE: usize = BASE + 2 * SHARED_SPAN;
+const PRIVATE_BASE: usize = BASE + 3 * SHARED_SPAN;
+/// The size of the first part of a private heap. It is an odd number of cache lines, to spread the nodes
+/// over the cache's sets.
+pub(crate) const NURSERY: usize = (40 << 10) + 64;
 
 /// The range that holds every heap.
 pub(super) const ALL: Range<usize> = BASE..0x5000_0000_0000;
@@ -39,6 +42,8 @@ impl Region {
     /// For all native nodes. It is apart from the simulator's so that searching, replaying and
     /// logging, which allocate differently, leave the nodes' addresses alone.
     pub(super) const NODES: Self = Self::new(BASE + SHARED_SPAN, STACK, SHARED_SPAN);
+    /// The nurseries of all private heaps, packed so that hundreds of nodes need only a few huge pages.
+    pub(super) const NURSERIES: Self = Self::new(BASE + 2 * SHARED_SPAN, HUGE_PAGE / 2, SHARED_SPAN);
     /// The stack on which tokio nodes take turns.
     pub(crate) const RUNTIMES: Self = Self::new(BASE - STACK, STACK, STACK);
 
@@ -46,7 +51,13 @@ impl Region {
         Self { start, heap: start + below_heap, end: start + length }
     }
 
-    /// The heap of one node that has private memory.
+    /// Where the heap of a node that has private memory begins.
+    pub(super) fn nursery(node: NodeId) -> Range<usize> {
+        let start = Self::NURSERIES.heap + node.index() * NURSERY;
+        start..start + NURSERY
+    }
+
+    /// The rest of that heap.
     pub(super) fn private(node: NodeId) -> Self {
         let start = PRIVATE_BASE + node.index() * PRIVATE_SPAN;
         assert!(ALL.contains(&start), "node {} is beyond the room for private memory", node.0);

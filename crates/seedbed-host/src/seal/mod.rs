@@ -40,13 +40,13 @@ use seedbed_format::protocol::{Guard, Terms};
 
 use executable::Executable;
 use heap::Heap;
-pub(crate) use layout::Region;
+pub(crate) use layout::{NURSERY, Region};
 pub(crate) use private::PrivateMemory;
 
-/// Reserves the simulator's and the native nodes' memory, once for all attempts.
+/// Reserves the memory that is not one node's alone, once for all attempts.
 pub(crate) fn map_memory() -> io::Result<()> {
     Region::RUNTIMES.map()?;
-    [Region::SIMULATOR, Region::NODES].into_iter().try_for_each(|region| {
+    [Region::SIMULATOR, Region::NODES, Region::NURSERIES].into_iter().try_for_each(|region| {
         region.map()?;
         region.prefer_huge_pages();
         Ok(())
@@ -71,8 +71,8 @@ pub(crate) unsafe fn close(terms: &Terms) {
     heap::allow(terms.limits.memory as usize);
     // SAFETY: the server mapped both regions and never touches their heaps.
     unsafe {
-        Heap::create(Region::NODES);
-        Heap::create(Region::SIMULATOR).select();
+        Heap::create(Region::NODES.heap(), 0..0);
+        Heap::create(Region::SIMULATOR.heap(), 0..0).select();
     }
     // Another allocator would carry the server's past into attempts, and one node's memory into the next.
     if !layout::ALL.contains(&(&raw const **std::hint::black_box(&Box::new(0u8))).addr()) {

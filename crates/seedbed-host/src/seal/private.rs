@@ -3,7 +3,7 @@
 use seedbed_format::NodeId;
 
 use super::heap::{self, Heap};
-use super::layout::Region;
+use super::layout::{NURSERY, Region};
 use super::statics::{self, Image};
 use super::{logging, moment, stop};
 
@@ -23,11 +23,18 @@ impl PrivateMemory {
         if let Err(error) = region.map() {
             stop::die(&format!("cannot reserve memory for node {node}: {error}"));
         }
-        // SAFETY: the region stays mapped until `self` is dropped.
-        let mut memory = Self { region, heap: unsafe { Heap::create(region) }, image: Image::default() };
+        // SAFETY: the last boot left the nursery zero, and the region stays mapped until `self` is dropped.
+        let heap = unsafe { Heap::create(Region::nursery(NodeId(node)), region.heap()) };
+        let mut memory = Self { region, heap, image: Image::default() };
         // SAFETY: the subscriber stays in the node's thread-locals.
         unsafe { memory.enter(logging::subscribe) };
         memory
+    }
+
+    /// The address of the first [`NURSERY`] bytes of the heap. They are mapped for good.
+    #[inline]
+    pub(crate) fn nursery(&self) -> usize {
+        self.heap.start()
     }
 
     /// Starts bringing into the cache what [`enter`](Self::enter) needs.
@@ -55,7 +62,10 @@ impl PrivateMemory {
 impl Drop for PrivateMemory {
     fn drop(&mut self) {
         heap::refund(self.heap.charged());
-        // SAFETY: by the contract of `enter`, nothing outside refers to the region.
-        unsafe { self.region.unmap() };
+        // SAFETY: by the contract of `enter`, nothing outside refers to the heap.
+        unsafe {
+            (self.nursery() as *mut u8).write_bytes(0, NURSERY);
+            self.region.unmap();
+        }
     }
 }

@@ -49,8 +49,11 @@ seal_state! {
 /// Takes the present values as those with which every private node boots.
 pub(super) fn snapshot(executable: &Executable) {
     let mut ranges: Vec<_> = executable.writable().chain([executable.thread_locals()]).collect();
-    let tables = executable.curve_tables().unwrap_or_default();
-    for hole in executable.frozen().chain(tables).chain([state::section()]) {
+    let shared = executable.shareable().unwrap_or_default();
+    // The list of scenarios is writable only so that the loader can relocate it.
+    let scenarios = crate::SCENARIOS.as_ptr_range();
+    let scenarios = scenarios.start.addr()..scenarios.end.addr();
+    for hole in executable.frozen().chain(shared).chain([scenarios, state::section()]) {
         ranges = ranges.into_iter().flat_map(|range| without(range, &hole)).collect();
     }
     // SAFETY: rounding a range to cache lines crosses no page, and the only other thread is waiting.

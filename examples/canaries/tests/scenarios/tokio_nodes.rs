@@ -35,6 +35,9 @@ enum Errand {
     Sign(u8),
     SendOnDrop(SocketAddr),
     SpawnBlocking,
+    /// Takes 200 KB of zeroed blocks, scribbles on them, and counts the bytes that were not zero.
+    Scribble,
+    PrintBacktrace,
     /// Suspends the whole runtime beneath this many frames, each filled with the mark.
     WaitBeneath {
         frames: u32,
@@ -104,6 +107,11 @@ impl Errand {
                 "holding".into()
             }
             Self::SpawnBlocking => tokio::task::spawn_blocking(String::new).await?,
+            Self::PrintBacktrace => std::backtrace::Backtrace::force_capture().to_string(),
+            Self::Scribble => {
+                let bytes = (1..200).flat_map(|size| black_box(vec![0u8; size * 10]).leak());
+                bytes.map(|byte| usize::from(std::mem::replace(byte, 1))).sum::<usize>().to_string()
+            }
             Self::WaitBeneath { frames, mark } => format!("{} intact", wait_beneath(frames, mark)),
         })
     }
@@ -219,10 +227,27 @@ fn thousands_of_boots_exhaust_nothing_and_each_can_use_a_curve_table(sim: &mut C
     Ok(())
 }
 
+#[seedbed::test(seeds = 1)]
+fn a_heap_holds_nothing_of_a_neighbours_or_of_the_last_boots(sim: &mut Clerks) -> Outcome {
+    let nodes = [sim.start("ada", ()), sim.start("bob", ())];
+    for node in nodes.repeat(2) {
+        expect(sim, node, Errand::Scribble, 0)?;
+        sim.restart(node);
+    }
+    Ok(())
+}
+
 #[seedbed::test(seeds = 1, fails = "no-escape")]
 fn the_blocking_pool_is_refused(sim: &mut Clerks) -> Outcome {
     let ada = sim.start("ada", ());
     expect(sim, ada, Errand::SpawnBlocking, "")
+}
+
+/// Nodes share the static that this would fill, so it must never finish.
+#[seedbed::test(seeds = 1, fails = "no-escape")]
+fn resolving_a_backtrace_is_refused(sim: &mut Clerks) -> Outcome {
+    let ada = sim.start("ada", ());
+    expect(sim, ada, Errand::PrintBacktrace, "")
 }
 
 #[seedbed::test(seeds = 1)]

@@ -1,5 +1,8 @@
 //! Times each candidate for the reference node's cryptography, at the sizes that it uses.
 
+mod binary_gcd;
+mod sealing;
+
 use std::hint::black_box;
 use std::time::Instant;
 
@@ -83,8 +86,27 @@ fn masking() {
     time("four blocks of aes 0.8", |_| black_box(&cipher).encrypt_blocks(black_box(&mut blocks)));
 }
 
+fn inversion() {
+    use k256::elliptic_curve::{Curve, ops::Reduce};
+    use ruint::aliases::U256;
+
+    let values: Vec<[u64; 4]> = (0..PASSES * CALLS)
+        .map(|n| U256::from_be_bytes::<32>(Sha256::digest(n.to_le_bytes()).into()).into_limbs())
+        .collect();
+    let order = k256::Secp256k1::ORDER.to_words();
+    let modulus = black_box(binary_gcd::Modulus::new(order));
+    let lehmer = |value| U256::from_limbs(value).inv_mod(U256::from_limbs(order)).map(U256::into_limbs);
+    assert!(values.iter().all(|&value| modulus.invert(value) == lehmer(value)));
+    time("invert, k256", |n| k256::Scalar::reduce(&k256::U256::from_words(values[n])).invert_vartime());
+    time("invert, binary GCD", |n| modulus.invert(values[n]));
+    time("invert, ruint", |n| lehmer(values[n]));
+}
+
 fn main() {
     curve();
+    inversion();
+    sealing::under_new_keys(24);
+    sealing::under_new_keys(570);
     messages();
     masking();
 }

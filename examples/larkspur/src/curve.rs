@@ -40,6 +40,23 @@ impl KeyPair {
         self.secret.secret_bytes()
     }
 
+    /// Both halves, in a form that is quick to read back.
+    pub(crate) fn to_bytes(&self) -> [u8; 32 + 65] {
+        [&self.secret()[..], &self.point.serialize_uncompressed()]
+            .concat()
+            .try_into()
+            .expect("the lengths add up")
+    }
+
+    /// Undoes [`to_bytes`](Self::to_bytes).
+    pub(crate) fn from_bytes(bytes: &[u8; 32 + 65]) -> Self {
+        let (secret, point) = bytes.split_first_chunk().expect("the lengths add up");
+        KeyPair {
+            secret: SecretKey::from_byte_array(*secret).expect("it was a key"),
+            point: secp256k1::PublicKey::from_slice(point).expect("it was a key"),
+        }
+    }
+
     /// The id of the node that has this key.
     pub fn id(&self) -> Id {
         id_of_point(&self.point)

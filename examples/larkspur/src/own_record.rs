@@ -39,8 +39,7 @@ impl OwnRecord {
             // ahead of every number that an earlier boot used.
             None => (1 + cx.now().elapsed().as_millis() as u64, identity.payload.clone()),
         };
-        let newest =
-            Record::sign(key, seq, cx.address(), &payload).expect("the payload must fit in a record");
+        let newest = shared::sign_record(cx, key, seq, &payload).expect("the payload must fit in a record");
         save(cx, &newest);
         OwnRecord { published: None, newest: newest.into() }
     }
@@ -57,7 +56,7 @@ impl OwnRecord {
 
     /// Starts publishing a record with this payload. One that does not fit changes nothing.
     pub fn update(&mut self, cx: &mut Context, key: &KeyPair, payload: &[u8]) {
-        if let Ok(record) = Record::sign(key, self.newest.seq + 1, cx.address(), payload) {
+        if let Ok(record) = shared::sign_record(cx, key, self.newest.seq + 1, payload) {
             save(cx, &record);
             self.newest = record.into();
         }
@@ -78,7 +77,6 @@ impl OwnRecord {
 }
 
 fn save(cx: &mut Context, record: &Record) {
-    shared::vouch_for(cx, record);
     cx.write(FILE, &record.bytes);
     cx.sync(record.seq);
 }

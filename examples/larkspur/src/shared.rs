@@ -9,9 +9,11 @@ use crate::curve::{self, KeyPair, PublicKey, Signature};
 use crate::exposed;
 use crate::id::Id;
 use crate::node::Context;
+use crate::wire::Malformed;
 use crate::wire::record::Record;
 
 const RECORD: &str = "enr";
+const KEY_PAIR: &str = "secp256k1 key pair";
 const SECRET_KEY: &str = "secp256k1 secret";
 const SIGNATURE: &str = "secp256k1 verify";
 const AGREEMENT: &str = "secp256k1 ecdh";
@@ -21,7 +23,7 @@ const NO_POINT: PublicKey = [0; 33];
 
 /// The node key for `secret`. Its public half determines its secret half, so that too is a pure function.
 pub fn node_key(cx: &mut Context, secret: [u8; 32]) -> KeyPair {
-    let key = KeyPair::new(secret);
+    let key = KeyPair::from_bytes(&cx.shared(KEY_PAIR, &[&secret], || KeyPair::new(secret).to_bytes()));
     cx.supply(SECRET_KEY, &[&key.public()], &key.secret());
     key
 }
@@ -39,18 +41,23 @@ pub fn has_checked(cx: &mut Context, bytes: &[u8]) -> bool {
     cx.recall::<{ size_of::<Packed>() }>(RECORD, &[bytes]).is_some()
 }
 
-/// Spares everyone checking a record that this node has just signed.
-pub fn vouch_for(cx: &mut Context, record: &Record) {
+/// Makes the node's record for its present address, and spares everyone checking it.
+pub fn sign_record(cx: &mut Context, key: &KeyPair, seq: u64, payload: &[u8]) -> Result<Record, Malformed> {
+    let record = Record::sign_with(key, seq, cx.address(), payload, |digest| signature(cx, key, digest))?;
     cx.supply(RECORD, &[&record.bytes], &pack(&record.view()));
+    Ok(record)
 }
 
-/// Signs `digest` with the node key.
+/// Signs `digest` with the node key, and spares everyone checking that.
 pub fn sign(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
-    let known = cx.recall(SECRET_KEY, &[&key.public()]);
-    let signature =
-        known.and_then(|secret| exposed::sign(secret, digest)).unwrap_or_else(|| key.sign(digest));
+    let signature = signature(cx, key, digest);
     cx.supply(SIGNATURE, &[&key.public(), digest, &signature], &[true.into()]);
     signature
+}
+
+fn signature(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
+    let known = cx.recall(SECRET_KEY, &[&key.public()]);
+    known.and_then(|secret| exposed::sign(secret, digest)).unwrap_or_else(|| key.sign(digest))
 }
 
 /// Whether the holder of `key` signed `digest`.

@@ -38,6 +38,17 @@ pub struct Record<Bytes = ArrayVec<u8, RECORD_MAX>> {
 impl Record {
     /// Makes a record, unless `payload` would make it too long.
     pub fn sign(key: &KeyPair, seq: u64, addr: SocketAddr, payload: &[u8]) -> Result<Self, Malformed> {
+        Self::sign_with(key, seq, addr, payload, |digest| key.sign(digest))
+    }
+
+    /// [`sign`](Self::sign), with another way of making `key`'s signature of a digest.
+    pub(crate) fn sign_with(
+        key: &KeyPair,
+        seq: u64,
+        addr: SocketAddr,
+        payload: &[u8],
+        sign: impl FnOnce(&[u8; 32]) -> curve::Signature,
+    ) -> Result<Self, Malformed> {
         let (ip_key, port_key) = if addr.is_ipv4() { ("ip", "udp") } else { ("ip6", "udp6") };
         let items: [&dyn Encodable; _] =
             [&seq, &"id", &"v4", &ip_key, &addr.ip(), &"secp256k1", &key.public(), &port_key, &addr.port()];
@@ -47,7 +58,7 @@ impl Record {
             PAYLOAD_KEY.encode(&mut content);
             payload.encode(&mut content);
         }
-        let signature = alloy_rlp::encode(key.sign(&digest(&content)));
+        let signature = alloy_rlp::encode(sign(&digest(&content)));
         let bytes = alloy_rlp::encode(Items(&[signature, content].concat()));
         let bytes = bytes[..].try_into().map_err(|_| Malformed("a record over 300 bytes"))?;
         Ok(Record { id: key.id(), seq, addr: Some(addr), key: key.public(), bytes })

@@ -75,6 +75,18 @@ impl Jobs {
         let slot = self.slots.iter().position(Option::is_none)?;
         let can_start = |lease: &Lease| is_here(lease.build) && !self.reports.contains_key(&lease.job);
         let next = self.queued.iter().position(can_start)?;
+        Some((slot, self.start(slot, next)?))
+    }
+
+    /// Whether a slot that has just got a verdict from `build` can go straight on to the job that is next anyway.
+    pub fn can_go_on(&self, slot: SlotId, build: Digest) -> bool {
+        let is_wanted = |running: &Running| running.job.is_some_and(|job| !job.audit);
+        let follows = |next: &Lease| next.build == build && !self.reports.contains_key(&next.job);
+        self.slots[slot].as_ref().is_some_and(is_wanted) && self.queued.front().is_some_and(follows)
+    }
+
+    /// Starts the job at `next` in the queue in a free slot, if there is room.
+    pub fn start(&mut self, slot: SlotId, next: usize) -> Option<Lease> {
         let Lease { job, memory, .. } = self.queued[next];
         let in_use: u64 = self.slots.iter().flatten().map(|running| running.memory).sum();
         // An estimate beyond the whole budget may be wrong, so such a job runs alone rather than never.
@@ -83,7 +95,7 @@ impl Jobs {
             return None;
         }
         self.slots[slot] = Some(Running { job: Some(job), memory, alarmed: false });
-        Some((slot, self.queued.remove(next)?))
+        self.queued.remove(next)
     }
 
     /// Notes that a job has failed or diverged, if it is still running.
@@ -253,6 +265,17 @@ mod tests {
         assert!(start(&mut jobs).is_empty(), "the slot is taken until the attempt ends");
         assert!(jobs.finish(0, unfinished()).is_none());
         assert_eq!(start(&mut jobs), [0]);
+    }
+
+    #[test]
+    fn a_slot_goes_straight_on_only_to_the_first_job_and_only_if_it_was_not_interrupted() {
+        let mut jobs = worker(1, [lease(0, 1), Lease { build: ON_ITS_WAY, ..lease(1, 1) }, lease(2, 1)]);
+        start(&mut jobs);
+        assert!(!jobs.can_go_on(0, HERE));
+        jobs.cancel(job(1));
+        assert!(jobs.can_go_on(0, HERE));
+        jobs.cancel(job(0));
+        assert!(!jobs.can_go_on(0, HERE));
     }
 
     #[test]

@@ -10,11 +10,12 @@ mod slot;
 mod stock;
 
 use std::convert::Infallible;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tokio::sync::mpsc;
-use tokio::time::{MissedTickBehavior, interval};
+use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 pub use capacity::Capacity;
 use jobs::{Jobs, SlotId, size_of_report};
@@ -32,6 +33,9 @@ const CACHE_BYTES: u64 = 2 << 30;
 
 /// Reports share a message up to this size. With the largest trace on top, it still fits a frame.
 const BATCH_BYTES: usize = 1 << 20;
+
+/// While slots have work queued, their verdicts gather for this long. Short runs then share their messages and syncs.
+const GATHER_TIME: Duration = Duration::from_millis(5);
 
 /// How often unanswered questions are repeated, and unneeded builds let go.
 const TIDY_INTERVAL: Duration = Duration::from_secs(2);
@@ -55,10 +59,21 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
 
     let (done, finished) = mpsc::unbounded_channel();
     let (alarm, alarms) = mpsc::unbounded_channel();
+    let (gather, gathered) = mpsc::unbounded_channel();
+    let jobs = Arc::new(Mutex::new(Jobs::new(capacity)));
     let slot = |id| {
-        let (alarm, done) = (alarm.clone(), done.clone());
+        let (alarm, done, gather, jobs) = (alarm.clone(), done.clone(), gather.clone(), jobs.clone());
         let alarm = move |job| alarm.send(job).unwrap_or_default();
-        Slot::new(sandbox.prefix(), alarm, move |lease, result| drop(done.send((id, lease, result))))
+        Slot::new(sandbox.prefix(), alarm, move |lease, result| {
+            let mut jobs = lock(&jobs);
+            // Waking the worker's loop and being woken by it would take as long as a short run.
+            if matches!(result, JobResult::Verdict { .. }) && jobs.can_go_on(id, lease.build) {
+                let _the_worker_may_be_ending = gather.send(jobs.finish(id, result)?);
+                return jobs.start(id, 0);
+            }
+            let _the_worker_may_be_ending = done.send((id, lease, result));
+            None
+        })
     };
     let worker = Worker {
         identity: Join {
@@ -70,11 +85,12 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
             held: Vec::new(),
         },
         link: LeaderLink::new(endpoint, Service::Work),
-        jobs: Jobs::new(capacity),
+        jobs: jobs.clone(),
         stock: Stock::new(depot.clone()),
         slots: (0..capacity.slots as usize).map(slot).collect(),
         alarms,
         finished,
+        gathered,
     };
     tracing::info!(
         "{} has {} slots and {} MiB",
@@ -88,11 +104,13 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
 struct Worker {
     identity: Join,
     link: LeaderLink<ToWorker, FromWorker>,
-    jobs: Jobs,
+    jobs: Arc<Mutex<Jobs>>,
     stock: Stock,
     slots: Vec<Slot>,
     alarms: mpsc::UnboundedReceiver<Job>,
     finished: mpsc::UnboundedReceiver<(SlotId, Lease, JobResult)>,
+    /// Verdicts that slots have recorded in `jobs` themselves. One may be sent twice, if a session begins meanwhile.
+    gathered: mpsc::UnboundedReceiver<Report>,
 }
 
 impl Worker {
@@ -103,13 +121,22 @@ impl Worker {
             timer.reset_after(TIDY_INTERVAL);
             timer
         });
-        let mut finished = Vec::new();
+        let (mut finished, mut gathered) = (Vec::new(), Vec::new());
+        let mut gather_until = tokio::time::Instant::now();
         loop {
+            let gather = async {
+                sleep_until(gather_until).await;
+                self.gathered.recv_many(&mut gathered, usize::MAX).await
+            };
             tokio::select! {
                 event = self.link.next() => self.hear(event),
                 _ = self.finished.recv_many(&mut finished, self.slots.len()) => self.finish(finished.drain(..)),
+                _ = gather => {
+                    self.send(gathered.drain(..));
+                    gather_until = tokio::time::Instant::now() + GATHER_TIME;
+                }
                 Some(job) = self.alarms.recv() => {
-                    self.jobs.alarm(job);
+                    self.jobs().alarm(job);
                     self.link.send(FromWorker::Alarm(job));
                 }
                 news = self.stock.next() => self.learn(news),
@@ -118,35 +145,42 @@ impl Worker {
                     tracing::warn!("waiting for a leader:\n{}", self.link.obstacles());
                 }
             }
-            while let Some((slot, lease)) = self.jobs.start_next(|build| self.stock.get(build).is_some()) {
+            let mut jobs = self.jobs();
+            while let Some((slot, lease)) = jobs.start_next(|build| self.stock.get(build).is_some()) {
                 let executable = self.stock.get(lease.build).expect("only jobs whose build is here start");
                 self.slots[slot].start(lease, executable.clone());
             }
         }
     }
 
+    fn jobs(&self) -> MutexGuard<'_, Jobs> {
+        lock(&self.jobs)
+    }
+
     fn hear(&mut self, event: LeaderEvent<ToWorker>) {
         match event {
             LeaderEvent::Connected(leader) => {
-                let held = self.jobs.held();
+                let jobs = self.jobs();
+                let held = jobs.held();
                 tracing::info!("joining coordinator {leader}, holding {} jobs", held.len());
                 self.link.send(FromWorker::Join(Join { held, ..self.identity.clone() }));
-                self.jobs.alarmed().for_each(|job| self.link.send(FromWorker::Alarm(job)));
-                self.send(self.jobs.unconfirmed().cloned());
+                jobs.alarmed().for_each(|job| self.link.send(FromWorker::Alarm(job)));
+                self.send(jobs.unconfirmed().cloned());
+                drop(jobs);
                 self.stock.questions(Duration::ZERO).for_each(|question| self.link.send(question));
             }
             LeaderEvent::Lost => tracing::info!("lost the leader; carrying on"),
             LeaderEvent::Message(ToWorker::Leases(leases)) => {
                 for lease in leases {
                     self.stock.need(&lease, Instant::now());
-                    self.jobs.accept(lease);
+                    self.jobs().accept(lease);
                 }
             }
             LeaderEvent::Message(ToWorker::Confirmed(jobs)) => {
-                jobs.into_iter().for_each(|job| self.jobs.confirm(job))
+                jobs.into_iter().for_each(|job| self.jobs().confirm(job))
             }
             LeaderEvent::Message(ToWorker::Cancel(jobs)) => {
-                for slot in jobs.into_iter().filter_map(|job| self.jobs.cancel(job)) {
+                for slot in jobs.into_iter().filter_map(|job| lock(&self.jobs).cancel(job)) {
                     self.slots[slot].interrupt();
                 }
             }
@@ -159,7 +193,7 @@ impl Worker {
     fn finish(&mut self, finished: impl Iterator<Item = (SlotId, Lease, JobResult)>) {
         let mut reports = Vec::new();
         for (slot, lease, result) in finished {
-            let Some(report) = self.jobs.finish(slot, result) else { continue };
+            let Some(report) = self.jobs().finish(slot, result) else { continue };
             if let JobResult::Unfinished { reason, .. } = &report.result {
                 tracing::warn!("run {} of sweep {} did not finish: {reason}", lease.job.run, lease.job.sweep);
                 // The cause may be a cached build that has been damaged or deleted since it was checked.
@@ -180,7 +214,7 @@ impl Worker {
                 tracing::warn!("{reason}");
                 // A bad pack is bad everywhere, so its runs must come to an end. A bad disk is this worker's.
                 let uses_try = !matches!(error, PackError::Io(_));
-                let reports = self.jobs.give_up_on(build, || unfinished(&reason, uses_try));
+                let reports = self.jobs().give_up_on(build, || unfinished(&reason, uses_try));
                 self.send(reports);
             }
         }
@@ -194,7 +228,7 @@ impl Worker {
 
     fn need_queued_builds(&mut self) {
         let now = Instant::now();
-        self.jobs.queued().for_each(|lease| self.stock.need(lease, now));
+        lock(&self.jobs).queued().for_each(|lease| self.stock.need(lease, now));
     }
 
     fn send(&self, reports: impl IntoIterator<Item = Report>) {
@@ -209,6 +243,10 @@ impl Worker {
             }
         }
     }
+}
+
+fn lock(jobs: &Mutex<Jobs>) -> MutexGuard<'_, Jobs> {
+    jobs.lock().expect("no method of `Jobs` panics")
 }
 
 fn unfinished(reason: impl ToString, uses_try: bool) -> JobResult {

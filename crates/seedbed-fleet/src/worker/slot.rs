@@ -33,22 +33,23 @@ struct Task {
 }
 
 impl Slot {
-    /// Starts a thread that puts `wrapper` before each build's command line, and passes each result to `done`.
-    /// A run that fails or diverges is first passed to `alarm`.
+    /// Starts a thread that puts `wrapper` before each build's command line, and passes each result to `done`,
+    /// which may answer with another lease for the same build. A run that fails or diverges is first passed to `alarm`.
     pub fn new(
         wrapper: Vec<OsString>,
         alarm: impl Fn(Job) + Send + 'static,
-        done: impl Fn(Lease, JobResult) + Send + 'static,
+        done: impl Fn(Lease, JobResult) -> Option<Lease> + Send + 'static,
     ) -> Self {
         let (tasks, inbox) = mpsc::channel::<Task>();
         std::thread::spawn(move || {
             let mut started = None;
             loop {
                 match inbox.recv_timeout(IDLE_MAX) {
-                    Ok(task) => {
+                    Ok(mut task) => loop {
                         let result = execute(&mut started, &task, &wrapper, || alarm(task.lease.job));
-                        done(task.lease, result);
-                    }
+                        let Some(next) = done(task.lease, result) else { break };
+                        task.lease = next;
+                    },
                     Err(mpsc::RecvTimeoutError::Timeout) => started = None,
                     Err(mpsc::RecvTimeoutError::Disconnected) => return,
                 }

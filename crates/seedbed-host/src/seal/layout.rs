@@ -11,10 +11,12 @@ use seedbed_format::NodeId;
 use super::state::unsealed;
 
 const PAGE: usize = 4096;
-/// A stack and the page below it. It ends short of a huge page's boundary, so that the busy ends of the
-/// stack and of the heap above it share a page table.
-const STACK: usize = 7 << 20;
 const HUGE_PAGE: usize = 2 << 20;
+/// A heap begins this far short of a huge page's boundary. Faulting in this much costs about as much as
+/// clearing a huge page, and the busy ends of the stack and the heap share a page table.
+const SMALL_PAGES: usize = 320 << 10;
+/// A stack and the page below it.
+const STACK: usize = 4 * HUGE_PAGE - SMALL_PAGES;
 const BASE: usize = 0x1000_0000_0000;
 const SHARED_SPAN: usize = 64 << 30;
 /// An odd number of pages and of page tables. With a round stride, every node's busiest pages compete
@@ -43,7 +45,8 @@ impl Region {
     /// logging, which allocate differently, leave the nodes' addresses alone.
     pub(super) const NODES: Self = Self::new(BASE + SHARED_SPAN, STACK, SHARED_SPAN);
     /// The nurseries of all private heaps, packed so that hundreds of nodes need only a few huge pages.
-    pub(super) const NURSERIES: Self = Self::new(BASE + 2 * SHARED_SPAN, HUGE_PAGE / 2, SHARED_SPAN);
+    pub(super) const NURSERIES: Self =
+        Self::new(BASE + 2 * SHARED_SPAN, HUGE_PAGE - SMALL_PAGES, SHARED_SPAN);
     /// The stack on which tokio nodes take turns.
     pub(crate) const RUNTIMES: Self = Self::new(BASE - STACK, STACK, STACK);
 
@@ -84,7 +87,7 @@ impl Region {
         if at.addr() == start { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
-    /// Uses huge pages once the heap is large enough that clearing one costs less than its faults.
+    /// Uses huge pages for the heap, beyond its first [`SMALL_PAGES`].
     pub(super) fn prefer_huge_pages(self) {
         let start = self.heap.next_multiple_of(HUGE_PAGE);
         // SAFETY: this advice changes no contents. A kernel that declines it is only slower.

@@ -8,6 +8,7 @@ use crate::address;
 use crate::dice::mix;
 use crate::flights::{Flight, Flights};
 use crate::memo::Memo;
+use crate::order::Order;
 use crate::timers::Timers;
 use crate::xxh3::Xxh3;
 use seedbed_format::{EventId, Label, NodeId, VirtualTime};
@@ -94,6 +95,8 @@ pub struct Port<'a> {
     pub(crate) drawn: u64,
     pub(crate) outbox: &'a mut Outbox,
     pub(crate) flights: &'a mut Flights,
+    /// If links keep order.
+    pub(crate) order: Option<&'a Order>,
     pub(crate) timers: &'a mut Timers,
     pub(crate) disk: &'a crate::disk::Disk,
     pub(crate) memo: &'a Memo,
@@ -103,6 +106,11 @@ impl Port<'_> {
     /// Sends from another port of the node's address, or from its mapped IPv6 form.
     #[inline(always)]
     pub fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label) {
+        if let Some(order) = self.order
+            && let Some(to) = address::owner(destination)
+        {
+            order.prefetch((self.node, to));
+        }
         let (slot, Flight { datagram, payload: buffer, digest, .. }) =
             self.flights.reserve(payload.len() as u32);
         // Field by field, since a whole datagram is built on the stack first. The world finds the receiver.

@@ -53,6 +53,8 @@ pub(crate) struct Queue {
     sorted: Vec<Due>,
     /// Entries beyond the calendar, or pushed into a bucket that had been reached already.
     others: BinaryHeap<Reverse<Due>>,
+    /// Entries for the later buckets. Filing many at once lets the waits for their buckets' memory overlap.
+    unfiled: Vec<Due>,
     /// The later buckets, in a ring, and a bit for each that holds anything.
     buckets: Vec<Vec<Due>>,
     occupied: [u64; WORDS],
@@ -63,11 +65,12 @@ pub(crate) struct Queue {
 
 impl Default for Queue {
     fn default() -> Self {
-        let (sorted, others, spare) = Default::default();
+        let (sorted, others, unfiled, spare) = Default::default();
         Self {
             reached: 0,
             sorted,
             others,
+            unfiled,
             buckets: vec![Vec::new(); BUCKETS],
             occupied: [0; WORDS],
             spare,
@@ -86,26 +89,29 @@ impl Queue {
         self.len += 1;
         let number = due.time.0 >> BUCKET_SHIFT;
         if number <= self.reached || number - self.reached >= BUCKETS as u64 {
-            return self.others.push(Reverse(due));
+            self.others.push(Reverse(due));
+        } else {
+            self.unfiled.push(due);
         }
-        let bucket = number as usize % BUCKETS;
-        let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
-        if *word & bit == 0 {
-            *word |= bit;
-            self.buckets[bucket] = self.spare.pop().unwrap_or_default();
+    }
+
+    fn file(&mut self) {
+        for due in self.unfiled.drain(..) {
+            let bucket = (due.time.0 >> BUCKET_SHIFT) as usize % BUCKETS;
+            let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
+            if *word & bit == 0 {
+                *word |= bit;
+                self.buckets[bucket] = self.spare.pop().unwrap_or_default();
+            }
+            self.buckets[bucket].push(due);
         }
-        self.buckets[bucket].push(due);
     }
 
     /// Takes the first entry, if it is due before `limit`.
     #[inline]
     pub fn pop_before(&mut self, limit: VirtualTime) -> Option<Due> {
-        if self.sorted.is_empty() {
-            self.reach_next_bucket(limit);
-        } else if self.sorted.len() <= FORESIGHT
-            && !self.buckets[(self.reached + 1) as usize % BUCKETS].is_empty()
-        {
-            self.unpack(self.reached + 1);
+        if self.sorted.len() <= FORESIGHT {
+            self.refill(limit);
         }
         let other = self.others.peek().map(|first| &first.0);
         let first = match self.sorted.last() {
@@ -121,6 +127,15 @@ impl Queue {
     #[inline]
     pub fn upcoming(&self) -> &[Due] {
         &self.sorted
+    }
+
+    fn refill(&mut self, limit: VirtualTime) {
+        self.file();
+        if self.sorted.is_empty() {
+            self.reach_next_bucket(limit);
+        } else if !self.buckets[(self.reached + 1) as usize % BUCKETS].is_empty() {
+            self.unpack(self.reached + 1);
+        }
     }
 
     /// Moves on to the first bucket that holds anything, but not past the heap's first entry or `limit`.

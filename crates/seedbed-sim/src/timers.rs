@@ -59,7 +59,7 @@ impl Timers {
     }
 
     #[inline]
-    fn get(&self, slot: u32) -> Option<&Timer> {
+    pub fn get(&self, slot: u32) -> Option<&Timer> {
         self.slots[slot as usize].timer.as_ref()
     }
 

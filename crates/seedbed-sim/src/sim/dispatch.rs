@@ -1,9 +1,12 @@
 //! Letting time pass, and showing each fact to everything that watches the run.
 
 use super::{Outcome, Sim};
+use crate::entries::Entries;
 use crate::fact::{Deed, Fact};
 use crate::monitor::Effect;
 use crate::process::{decode, with_decoded};
+use crate::prompter::Prompting;
+use crate::survey::Surveyor;
 use crate::world::World;
 use crate::{Happening, Launch, Monitor, Review, Seen, StandIn, View};
 use seedbed_format::{Conclusion, Coverage, VirtualTime};
@@ -43,6 +46,61 @@ impl<E: 'static> Monitors<E> {
 #[inline]
 fn event_of<E: Message>(fact: &Fact, world: &World) -> Option<E> {
     if let Deed::Event(bytes) = fact.deed { Some(decode(world.outbox.get(bytes))) } else { None }
+}
+
+/// Everything that watches a run.
+struct Audience<'a, L: Launch> {
+    monitors: &'a mut Monitors<L::Event>,
+    prompting: &'a mut Prompting<L>,
+    entries: &'a mut Option<Entries>,
+    surveyor: &'a mut Option<Surveyor>,
+}
+
+impl<L: Launch> Audience<'_, L> {
+    #[inline(always)] // Each of the two callers then keeps only its own kinds of fact.
+    fn show(&mut self, fact: &Fact, event: Option<&L::Event>, world: &World) {
+        // Decoded whether or not the log is wanted, since decoding runs the user's code.
+        let command = match fact.deed {
+            Deed::Command(bytes) => Some(decode::<L::Command>(world.outbox.get(bytes))),
+            _ => None,
+        };
+        if let Some(entries) = self.entries {
+            let text = std::fmt::from_fn(|f| match (&self.prompting.prompter, event, &command) {
+                (Some(prompter), Some(event), _) => f.write_str(&prompter.event_text(event)),
+                (Some(prompter), _, Some(command)) => f.write_str(&prompter.command_text(command)),
+                (None, Some(event), _) => write!(f, "{event:?}"),
+                (None, _, Some(command)) => write!(f, "{command:?}"),
+                (_, None, None) => Ok(()),
+            });
+            entries.push(fact, &text, world);
+        }
+        let Some(seen) = Seen::of(fact, event, world) else { return };
+        let mut surveyor = self.surveyor.as_mut().filter(|surveyor| surveyor.covers(fact.node));
+        if let Some(surveyor) = &mut surveyor {
+            surveyor.observe(fact, world);
+        }
+        if let Some(prompter) = &mut self.prompting.prompter {
+            prompter.observe(&seen, View(world));
+            let natural = self.prompting.natural.as_mut().filter(|_| !world.standing_in);
+            if let Happening::Event(event) = seen.what
+                && (surveyor.is_some() || natural.is_some())
+                && let Some(stand_in) = prompter.stand_in(fact.node, event, View(world))
+            {
+                if let (Some(natural), StandIn::Request(prompt)) = (natural, &stand_in) {
+                    natural.insert((fact.id, prompt.peer));
+                }
+                if let Some(surveyor) = surveyor {
+                    surveyor.add(stand_in, fact, world.now);
+                }
+            }
+        }
+        let Monitors { active, effects, dispatched, .. } = self.monitors;
+        let mut review = Review { view: View(world), effects, monitor: 0, position: *dispatched };
+        for (number, monitor) in active {
+            review.monitor = *number;
+            monitor.observe(&seen, &mut review);
+        }
+    }
 }
 
 impl<L: Launch> Sim<L> {
@@ -135,61 +193,19 @@ impl<L: Launch> Sim<L> {
 
     fn show_facts(&mut self) {
         while let Some(fact) = self.world.facts.get(self.monitors.dispatched) {
-            let Self {
-                ref world,
-                ref mut monitors,
-                ref mut prompting,
-                ref mut entries,
-                ref mut surveyor,
-                ..
-            } = *self;
-            monitors.dispatched += 1;
-            let mut show = |event: Option<&L::Event>| {
-                // Decoded whether or not the log is wanted, since decoding runs the user's code.
-                let command = match fact.deed {
-                    Deed::Command(bytes) => Some(decode::<L::Command>(world.outbox.get(bytes))),
-                    _ => None,
-                };
-                if let Some(entries) = entries {
-                    let text = std::fmt::from_fn(|f| match (&prompting.prompter, event, &command) {
-                        (Some(prompter), Some(event), _) => f.write_str(&prompter.event_text(event)),
-                        (Some(prompter), _, Some(command)) => f.write_str(&prompter.command_text(command)),
-                        (None, Some(event), _) => write!(f, "{event:?}"),
-                        (None, _, Some(command)) => write!(f, "{command:?}"),
-                        (_, None, None) => Ok(()),
-                    });
-                    entries.push(fact, &text, world);
-                }
-                let Some(seen) = Seen::of(fact, event, world) else { return };
-                let mut surveyor = surveyor.as_mut().filter(|surveyor| surveyor.covers(fact.node));
-                if let Some(surveyor) = &mut surveyor {
-                    surveyor.observe(fact, world);
-                }
-                if let Some(prompter) = &mut prompting.prompter {
-                    prompter.observe(&seen, View(world));
-                    let natural = prompting.natural.as_mut().filter(|_| !world.standing_in);
-                    if let Happening::Event(event) = seen.what
-                        && (surveyor.is_some() || natural.is_some())
-                        && let Some(stand_in) = prompter.stand_in(fact.node, event, View(world))
-                    {
-                        if let (Some(natural), StandIn::Request(prompt)) = (natural, &stand_in) {
-                            natural.insert((fact.id, prompt.peer));
-                        }
-                        if let Some(surveyor) = surveyor {
-                            surveyor.add(stand_in, fact, world.now);
-                        }
-                    }
-                }
-                let Monitors { active, effects, dispatched, .. } = monitors;
-                let mut review = Review { view: View(world), effects, monitor: 0, position: *dispatched };
-                for (number, monitor) in active {
-                    review.monitor = *number;
-                    monitor.observe(&seen, &mut review);
-                }
+            self.monitors.dispatched += 1;
+            let mut audience = Audience {
+                monitors: &mut self.monitors,
+                prompting: &mut self.prompting,
+                entries: &mut self.entries,
+                surveyor: &mut self.surveyor,
             };
+            let world = &self.world;
             match fact.deed {
-                Deed::Event(bytes) => with_decoded(world.outbox.get(bytes), |event| show(Some(event))),
-                _ => show(None),
+                Deed::Event(bytes) => {
+                    with_decoded(world.outbox.get(bytes), |event| audience.show(fact, Some(event), world))
+                }
+                _ => audience.show(fact, None, world),
             }
             if !self.monitors.effects.is_empty() {
                 self.apply_effects();

@@ -71,6 +71,7 @@ impl World {
     #[inline(always)]
     pub(super) fn activate(&mut self, node: NodeId, id: EventId, cause: EventId, cue: Cue<'_>) {
         self.standing_in = id != cause;
+        let order = self.keeps_order().then_some(&self.network.order);
         let state = &mut self.nodes[node.index()];
         // The node may send while it reads, so the table of flights lends the payload out.
         let payload = match cue {
@@ -86,6 +87,7 @@ impl World {
             drawn: 0,
             outbox: &mut self.outbox,
             flights: &mut self.flights,
+            order,
             timers: &mut self.timers,
             disk: &state.disk,
             memo: &self.memo,

@@ -4,6 +4,7 @@
 //! they hold is a chain of loads, so each link of the chain is asked for an event or two before the next.
 
 use super::{NodeState, World};
+use crate::Datagram;
 use crate::queue::{FORESIGHT, Task};
 use seedbed_node::{Stage, prefetch, prefetch_start};
 
@@ -18,32 +19,35 @@ impl World {
         match task(FORESIGHT) {
             Some(Task::Arrive(slot)) => prefetch(&self.flights[slot]),
             Some(Task::Timer(slot)) => prefetch(self.timers.slot(slot)),
+            Some(Task::Step(index)) => self.steps.prefetch(index),
             _ => {}
         }
-        let arrival = |ahead| {
-            let Task::Arrive(slot) = task(ahead)? else { return None };
-            let flight = &self.flights[slot];
-            Some((flight, self.nodes.get(flight.datagram.to?.index())?))
+        let node = |ahead| match task(ahead)? {
+            Task::Arrive(slot) => self.flights[slot].datagram.to,
+            Task::Timer(slot) => Some(self.timers.get(slot)?.node),
+            _ => None,
         };
-        if let Some(process) = arrival(5).and_then(|(_, receiver)| receiver.process.as_deref()) {
+        if let Some(process) = node(5).and_then(|node| self.nodes[node.index()].process.as_deref()) {
             prefetch_start(process, PROCESS_BYTES_MAX);
         }
-        if let Some((flight, receiver)) = arrival(8)
-            && let Some(to) = flight.datagram.to
-        {
-            prefetch_start(receiver, NodeState::HOT_BYTES);
-            self.timers.prefetch_node(to);
-            if self.keeps_order() {
-                self.network.order.prefetch((to, flight.datagram.from));
+        if let Some(node) = node(8) {
+            prefetch_start(&self.nodes[node.index()], NodeState::HOT_BYTES);
+            self.timers.prefetch_node(node);
+            if let Some(Task::Arrive(slot)) = task(8) {
+                let flight = &self.flights[slot];
+                if self.keeps_order() {
+                    self.network.order.prefetch((node, flight.datagram.from));
+                }
+                prefetch(flight.payload.as_slice());
             }
-            prefetch(flight.payload.as_slice());
         }
         if self.nodes_prefetch {
             for (ahead, stage) in [(3, Stage::First), (2, Stage::Second), (1, Stage::Third)] {
-                if let Some((flight, receiver)) = arrival(ahead)
-                    && let Some(process) = &receiver.process
+                if let Some(Task::Arrive(slot)) = task(ahead)
+                    && let Datagram { to: Some(to), source, .. } = &self.flights[slot].datagram
+                    && let Some(process) = &self.nodes[to.index()].process
                 {
-                    process.prefetch(flight.datagram.source, stage);
+                    process.prefetch(*source, stage);
                 }
             }
         }

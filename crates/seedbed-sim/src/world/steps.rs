@@ -36,6 +36,13 @@ pub(super) struct Steps {
     by_event: FxHashMap<EventId, Vec<u32>>,
 }
 
+impl Steps {
+    #[inline]
+    pub fn prefetch(&self, index: u32) {
+        seedbed_node::prefetch(&self.waiting[index as usize]);
+    }
+}
+
 impl World {
     pub fn add_step(&mut self, mut step: Step, origin: Origin) {
         let index = self.steps.waiting.len() as u32;

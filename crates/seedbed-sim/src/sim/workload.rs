@@ -24,6 +24,7 @@ impl<L: Launch> Sim<L> {
     /// Lets the strategy use exactly these faults from now on.
     pub fn allow(&mut self, faults: Faults) {
         self.world.allowance.faults = faults;
+        self.world.strategy_is_active |= !faults.is_empty();
     }
 
     /// Allows no new faults. Those under way end within the [longest fault](Self::set_longest_fault).

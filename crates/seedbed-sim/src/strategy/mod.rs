@@ -34,6 +34,11 @@ pub(crate) enum Move {
 }
 
 pub(crate) trait Strategy {
+    /// Whether it follows a schedule, which may set latencies although no fault is allowed.
+    fn replays(&self) -> bool {
+        false
+    }
+
     /// A datagram for a known node has left, while its sender handled `cause`.
     fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>);
 

@@ -27,6 +27,10 @@ impl Recorded {
 }
 
 impl Strategy for Recorded {
+    fn replays(&self) -> bool {
+        true
+    }
+
     fn on_send(&mut self, _: &World, flight: &Flight, _: EventId, moves: &mut Vec<Move>) {
         moves.extend(self.take(flight.id).map(Move::Fate));
     }

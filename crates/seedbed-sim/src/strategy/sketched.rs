@@ -58,6 +58,10 @@ impl Sketched {
 }
 
 impl Strategy for Sketched {
+    fn replays(&self) -> bool {
+        true
+    }
+
     fn on_send(&mut self, world: &World, flight: &Flight, _: EventId, moves: &mut Vec<Move>) {
         let Some(expected) = self.recognise(flight) else {
             return moves.extend(self.drop_others.then_some(Move::Fate(Fate::Drop)));

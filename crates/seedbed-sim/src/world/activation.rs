@@ -78,6 +78,16 @@ impl World {
             Cue::Datagram(slot) => std::mem::take(&mut self.flights[slot].payload),
             _ => Vec::new(),
         };
+        let input = match cue {
+            Cue::Boot => Input::Boot,
+            Cue::Datagram(slot) => {
+                let datagram = &self.flights[slot].datagram;
+                Input::Datagram { from: datagram.source, to: datagram.destination, payload: &payload }
+            }
+            Cue::Timer(token, _) => Input::Timer(token),
+            Cue::Synced(token) => Input::Synced(token),
+            Cue::Command(bytes) => Input::Command(bytes),
+        };
         let mut port = Port {
             node,
             now: self.now,
@@ -95,19 +105,7 @@ impl World {
         let activation =
             Activation { node, boot: state.boots, now: self.now, entropy: mix(!state.boot_id.0, id.0) };
         let process = state.process.as_mut().expect("an absent node never boots");
-        let result = self.host.activate(activation, &mut || {
-            let input = match cue {
-                Cue::Boot => Input::Boot,
-                Cue::Datagram(slot) => {
-                    let datagram = &port.flights[slot].datagram;
-                    Input::Datagram { from: datagram.source, to: datagram.destination, payload: &payload }
-                }
-                Cue::Timer(token, _) => Input::Timer(token),
-                Cue::Synced(token) => Input::Synced(token),
-                Cue::Command(bytes) => Input::Command(bytes),
-            };
-            process.handle(input, &mut port);
-        });
+        let result = self.host.activate(activation, &mut || process.handle(input, &mut port));
         if let Cue::Datagram(slot) = cue {
             self.flights[slot].payload = payload;
         }

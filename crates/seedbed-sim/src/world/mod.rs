@@ -66,6 +66,8 @@ pub(crate) struct World {
     /// Whether the latest input was a stand-in for another event.
     pub standing_in: bool,
     pub has_prompter: bool,
+    /// Whether the strategy hears of sends and inputs. It has nothing to say until a fault is first allowed, unless it replays.
+    pub strategy_is_active: bool,
     /// Whether any node wants to hear of its datagrams in advance.
     nodes_prefetch: bool,
     queue: Queue,
@@ -107,6 +109,7 @@ impl World {
             conclusion: None,
             standing_in: false,
             has_prompter: false,
+            strategy_is_active: strategy.replays() || !faults.is_empty(),
             nodes_prefetch: false,
             queue: Queue::default(),
             later: later::Later::default(),

@@ -49,11 +49,14 @@ impl World {
         if !self.rules.is_empty() && self.apply_rules(slot) {
             return;
         }
-        if !self.consult(|strategy, world, moves| strategy.on_send(world, &world.flights[slot], cause, moves))
+        if self.strategy_is_active
+            && self
+                .consult(|strategy, world, moves| strategy.on_send(world, &world.flights[slot], cause, moves))
         {
-            return self.fly(slot);
+            self.follow_fates(slot, to, cause);
+        } else {
+            self.fly(slot);
         }
-        self.follow_fates(slot, to, cause);
     }
 
     #[inline(never)]

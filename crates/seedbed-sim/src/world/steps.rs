@@ -60,16 +60,21 @@ impl World {
     }
 
     /// Lets the strategy and the waiting decisions react to an event that a node has handled.
-    #[inline]
+    #[inline(always)]
     pub(super) fn follow_up(&mut self, handled: &Handled<'_>) {
-        if self.consult(|strategy, world, moves| strategy.after(world, handled, moves)) {
+        if self.strategy_is_active
+            && self.consult(|strategy, world, moves| strategy.after(world, handled, moves))
+        {
             self.make_moves(handled.id);
         }
         self.release_behind(handled.id);
-        if self.steps.by_event.is_empty() {
-            return;
+        if !self.steps.by_event.is_empty() {
+            self.start_followers(handled.id);
         }
-        for index in self.steps.by_event.remove(&handled.id).unwrap_or_default() {
+    }
+
+    fn start_followers(&mut self, event: EventId) {
+        for index in self.steps.by_event.remove(&event).unwrap_or_default() {
             match self.steps.waiting[index as usize] {
                 Some((Step { id, when: Trigger::After { delay, .. }, .. }, _)) if !delay.is_zero() => {
                     self.schedule(self.now + delay, id, Task::Step(index));

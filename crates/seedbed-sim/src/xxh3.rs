@@ -73,7 +73,7 @@ fn long<S: Simd>(simd: S, bytes: &[u8]) -> u64 {
     sums += contribution(simd, &bytes[bytes.len() - STRIPE..], SECRET.len() - STRIPE - 7);
 
     // Through memory, since the compiler otherwise shuffles the lanes about for longer than the rest takes.
-    let sums: [u64; 8] = (sums ^ lanes(simd, &SECRET, 11)).into();
+    let sums = sums ^ lanes(simd, &SECRET, 11);
     merge(&sums, bytes.len())
 }
 

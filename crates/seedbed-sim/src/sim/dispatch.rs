@@ -191,6 +191,7 @@ impl<L: Launch> Sim<L> {
         }
     }
 
+    #[inline(never)] // So that `dispatch` stays small enough to inline.
     fn show_facts(&mut self) {
         while let Some(fact) = self.world.facts.get(self.monitors.dispatched) {
             self.monitors.dispatched += 1;

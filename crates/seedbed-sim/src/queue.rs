@@ -2,7 +2,7 @@
 //!
 //! It is a calendar: the next second is cut into buckets, and a bucket is sorted only when time
 //! reaches it. Most events are datagrams and timeouts that land there, for a push of constant cost.
-//! Later ones wait in a heap.
+//! Later ones wait in a heap, though the world keeps nearly all of those back until they fit.
 
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use seedbed_node::prefetch;
@@ -192,6 +192,22 @@ mod tests {
     use crate::Dice;
     use seedbed_node::secs;
     use std::time::Duration;
+
+    #[test]
+    fn sorts_a_bucket_of_any_size_with_or_without_ties() {
+        let mut dice = Dice::new(1, "bucket");
+        for (count, spread) in (0..2 * FEW).flat_map(|count| [(count, 4), (count, 1 << BUCKET_SHIFT)]) {
+            let due = |_| {
+                let time = VirtualTime((7 << BUCKET_SHIFT) + dice.below(spread));
+                Due { time, id: EventId(dice.bits()), task: Task::Wake }
+            };
+            let mut entries: Vec<_> = (0..count).map(due).collect();
+            let mut expected = entries.clone();
+            expected.sort_by_key(|&due| Reverse(due));
+            sort(&mut entries);
+            assert_eq!(entries, expected);
+        }
+    }
 
     #[test]
     fn gives_the_same_order_as_a_heap() {

@@ -4,6 +4,7 @@ use crate::fixture::*;
 use seedbed_format::Conclusion;
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Action, NodeId, Outcome, Sim, delivered, event, sent};
+use std::time::Duration;
 
 #[test]
 fn a_crash_keeps_only_what_a_finished_sync_covered() {
@@ -86,6 +87,25 @@ fn a_one_way_partition_lets_the_other_way_through() {
         sim.heal();
         ask(sim, ada, bob);
         sim.wait(delivered!(Answer { part: 3, .. }).to(ada)).within(secs(1)).map(drop)
+    });
+}
+
+#[test]
+fn timers_fire_on_time_however_distant() {
+    passes(|sim| {
+        let ada = sim.start("ada", ());
+        let mut dice = sim.dice("delays");
+        let around_powers = (20..45).flat_map(|power| [-1, 0, 1].map(|step| (1i64 << power) + step));
+        let mut delays: Vec<_> = around_powers.map(|nanos| Duration::from_nanos(nanos as u64)).collect();
+        delays.extend((0..100).map(|_| dice.spread(millis(1)..secs(100))));
+        dice.shuffle(&mut delays);
+        delays.iter().for_each(|&delay| sim.command(ada, Command::Set(delay, vec![true])));
+        delays.sort();
+        for delay in delays {
+            let alarm = sim.wait(event!(Event::Alarm(true))).within(delay)?;
+            sim.check_eq("its time", alarm.time.elapsed(), delay)?;
+        }
+        Ok(())
     });
 }
 

@@ -3,6 +3,7 @@
 mod fixture;
 mod heap;
 mod seal;
+mod sending;
 mod tokio_nodes;
 
 use canaries::canary::{Canary, FLOOD, LIVELOCK};

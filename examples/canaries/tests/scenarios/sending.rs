@@ -4,10 +4,18 @@ use std::hint::black_box;
 use std::net::SocketAddr;
 
 use seedbed::{Context, Label, Node, Outcome, Sim, event, secs};
+use serde::{Deserialize, Serialize};
 
 /// Answers each datagram with two longer ones, so that flights are both added and reused.
 /// It reports whether the heap's next free blocks were the same afterwards.
 struct Doubler;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Heap {
+    Unknown,
+    Same,
+    Changed,
+}
 
 const LENGTH_MAX: usize = 400;
 
@@ -21,27 +29,27 @@ fn next_blocks() -> [usize; LENGTH_MAX] {
 impl Node for Doubler {
     type Config = ();
     type Command = ();
-    type Event = bool;
+    type Event = Heap;
 
-    fn boot((): &(), cx: &mut Context<bool>) -> Self {
+    fn boot((): &(), cx: &mut Context<Heap>) -> Self {
         Self.on_datagram(cx, cx.address(), &[]);
         Self
     }
 
-    fn on_datagram(&mut self, cx: &mut Context<bool>, from: SocketAddr, payload: &[u8]) {
+    fn on_datagram(&mut self, cx: &mut Context<Heap>, from: SocketAddr, payload: &[u8]) {
         let Some(answer) = [0; LENGTH_MAX].get(..payload.len() + 50) else { return };
         let before = next_blocks();
         for _ in 0..2 {
             cx.send(from, answer, Label::NONE);
             cx.set_timer(secs(1), 0);
-            cx.emit(&true);
+            cx.emit(&Heap::Unknown);
         }
-        cx.emit(&(next_blocks() == before));
+        cx.emit(&if next_blocks() == before { Heap::Same } else { Heap::Changed });
     }
 }
 
 #[seedbed::test(seeds = 2)]
 fn sending_leaves_the_nodes_heap_alone(sim: &mut Sim<Doubler>) -> Outcome {
     sim.start("ada", ());
-    sim.never("the heap changed", event!(false)).witnessed_by(event!(true)).during(secs(2))
+    sim.never("the heap changed", event!(Heap::Changed)).witnessed_by(event!(Heap::Same)).during(secs(2))
 }

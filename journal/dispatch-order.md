@@ -43,9 +43,24 @@ row is the second copy.
 **Fairness is by slots.** A lease weighs its expected time, up to the 2 s that a queue holds. One long run and a queue of
 short ones then weigh the same. This needs no history of what each sweep has used, so a new leader has it at once.
 
-**Nothing is interrupted.** On eight real slots, a 100-run sweep took 3.6 s alone and 17.3 s when it arrived just after
-500-node runs of up to 15 s had taken every slot. Longest-first makes the start of a night the worst time to arrive. That
-wait is bounded by one run, so we did not add pre-emption, which would throw the most expensive work away.
+**Long runs make way, once.** On eight real slots, a 100-run sweep took 3.6 s alone and 17.3 s when it arrived just after
+500-node runs of up to 15 s had taken every slot. Longest-first makes the start of a night the worst time to arrive. At first
+we accepted that, since pre-emption throws the most expensive work away. But the worst case is also the cheapest to fix: the runs
+in the way have only just begun. A sweep that has had no slot for a second now stops the youngest runs that are not halfway, up to
+its share, and only once. On a large fleet a slot usually comes free sooner, and nothing is stopped. In the model, a sweep of 4.1 s
+behind 20 s storms on eight slots takes 9.6 s, where it could not have started before the first storm ended.
+
+We did not build the two alternatives. Keeping a quarter of the slots for short runs would give the newcomer only that quarter, and
+running it on top of the others would break the memory budget.
+
+**A long run is audited as it goes.** A night of 64 s spent 4.2 s after its last verdict. Audits were already first in the queue,
+so the order was not at fault: a 36 s storm and then its audit simply take longer than the night. No order can shorten a chain, so
+the audit now starts once its run has taken a second. The worker needs nothing new, since it is leased as a plain run, and the
+leader holds its result unconfirmed until the verdict is saved. A modelled night with 20 s storms and 5% audits takes 29.0 s
+against a bound of 28.2 s; storm and audit in turn would take about 40 s.
+
+Letting whichever copy ends first be the verdict looked simpler. But the other copy then changes jobs under the dispatcher, and an
+audit that passes could close a run whose own attempt is about to fail.
 
 ## What the model caught
 

@@ -82,6 +82,10 @@ We expected random walks to find the moving copy. It takes five voters and exact
 also defeats the story that showed background syncs to be unsafe, since the leader's restart now begins the survey again. That is no
 proof that they are safe, so leaders still sync first, and the model no longer has the variant. The table above predates these changes.
 
+Ten million walks each on three and five voters, with 41 million disks going bad while another was, lost no entry that had a copy. They
+leave out backups from a lost history, which only the story and a test on real stores cover. One walk first reported a deadlock, which
+was the gate rightly stalling on such a backup that had slipped through.
+
 ## Around the rule
 
 - **Two empty disks stall.** The rule cannot see an old disk, but an empty one knows that it is, and says so in surveys. A second

@@ -66,7 +66,7 @@ async fn strike(cluster: &Cluster, random: &mut Rng, confirmed: &Confirmed) {
     for &id in &stopped {
         cluster.start(id);
     }
-    // The rule allows one bad disk at a time, and a restart needs every peer.
+    // One bad disk at a time always leaves a copy, and a restart needs every peer.
     for id in cluster.ids() {
         cluster.until(id, Phase::has_rejoined).await;
     }

@@ -89,3 +89,30 @@ trace of 298; medians and ranges of three runs:
 The last row's stand-ins also keep 40 reports unconfirmed rather than 20, so not all of that step is the ledger's. The fairer
 comparison offers a fixed 25,000 a second and kills the leader halfway. Before, the cluster never worked off the backlog, and the
 median wait in the next five seconds was 1.3 s. After, it was 65 ms.
+
+## Real traces, and the slowest commits
+
+Synthetic traces left it open whether real ones would do as well. The benchmark now has a real build execute a million runs first,
+0.6% of which fail, and compares every verdict and trace on reading it back. A pass has a verdict of 524 bytes and a trace of 161;
+a failure's artifact is about 6 KB.
+
+At 25,000 a second the median commit took 30 ms and the slowest 1% over 300 ms. We blamed the disk, since fjall syncs the state's
+journal under its write lock at every flush. `strace` showed no sync over 30 ms. Timing each stage instead showed the thread that
+applies entries in slow spells, during which a backlog built up that took a second to work off. A profile put `malloc` alone at
+15% of the leader, and at more than a quarter of that thread's time. The likely reason is that flushes free whole memtables into
+the arena that it allocates from.
+
+With mimalloc, run beside the old build on the same cores, the leader's processor time for a million verdicts fell from 48 s to
+33 s, and a follower's from 20 s to 15 s. Peak memory rose by about 30 MiB. On an idle machine, in one sweep of 600,000, the median was
+11 ms and the slowest 1% 128 ms. What remains is log writes and applies of up to 50 ms, and two ticks of the dispatcher, of up to 85 ms.
+
+## A million real runs
+
+`benches/night benches/million.toml` is not limited by the ledger. On 32 cores, 60% of the time went to the builds' processes, nearly
+all of it the kernel forking, faulting and unmapping. 21% was idle, and 18% was coordinators, workers and the client together.
+The idle time was the worst cost that is the fleet's own. After each run a slot woke the worker's loop and slept until woken in turn, and every
+verdict was a message of its own. A slot now records its verdict and takes the next lease itself, and such verdicts gather for 5 ms.
+In two alternating pairs of 40,000 runs on a busy machine, 5.2 s became 4.2 s, and 3.1 s became 2.3 s.
+
+Pinning each slot to a core gained 15% in one try with `seedbed run`. We left it, since two workers on one machine would have to agree
+on their cores, and a worker of one core gains nothing.

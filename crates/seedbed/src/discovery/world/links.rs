@@ -5,13 +5,27 @@ use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 
+/// When something last happened, if ever, in half the room of an `Option`: the instant after it, or zero.
+#[derive(Clone, Copy, Default)]
+struct Last(u64);
+
+impl Last {
+    fn at(time: VirtualTime) -> Last {
+        Last(time.0.saturating_add(1))
+    }
+
+    fn is_since(self, start: VirtualTime) -> bool {
+        self.0 > start.0
+    }
+}
+
 /// Both directions between two nodes.
 #[derive(Default)]
 struct Link {
     /// The last fault other than a loss.
-    faulted_at: Option<VirtualTime>,
+    faulted_at: Last,
     /// The last two losses, the latest first.
-    lost_at: [Option<VirtualTime>; 2],
+    lost_at: [Last; 2],
 }
 
 /// Every link that has been disturbed.
@@ -21,7 +35,7 @@ pub(super) struct Links {
     /// How many datagrams are held on each link that holds any.
     holding: FxHashMap<(NodeId, NodeId), u32>,
     /// For each node, the last time that any of its links was.
-    latest: PerNode<Option<VirtualTime>>,
+    latest: PerNode<Last>,
 }
 
 fn ends(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
@@ -51,19 +65,21 @@ impl Links {
         start: VirtualTime,
         losses_survived: usize,
     ) -> bool {
-        let faulted = |link: &Link| link.faulted_at.max(link.lost_at[losses_survived]) >= Some(start);
-        self.latest.get(one).is_some_and(|&latest| latest >= Some(start))
+        let faulted =
+            |link: &Link| link.faulted_at.is_since(start) || link.lost_at[losses_survived].is_since(start);
+        self.latest.get(one).is_some_and(|latest| latest.is_since(start))
             && self.links.get(&ends(one, other)).is_some_and(faulted)
     }
 
     pub fn disturb(&mut self, one: NodeId, other: NodeId, lost: bool, now: VirtualTime) {
-        *self.latest.get_mut(one) = Some(now);
-        *self.latest.get_mut(other) = Some(now);
+        let now = Last::at(now);
+        *self.latest.get_mut(one) = now;
+        *self.latest.get_mut(other) = now;
         let link = self.links.entry(ends(one, other)).or_default();
         if lost {
-            link.lost_at = [Some(now), link.lost_at[0]];
+            link.lost_at = [now, link.lost_at[0]];
         } else {
-            link.faulted_at = Some(now);
+            link.faulted_at = now;
         }
     }
 }

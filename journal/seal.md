@@ -41,6 +41,17 @@ each other at too many points to keep apart. Another library with the same trick
 Log level had the same shape of problem: a disabled `tracing` event does not evaluate its arguments, and they may allocate. We
 enable every event and filter only the printing.
 
+## What memory costs
+
+Shrinking makes hundreds of attempts of about 2 ms, and page faults took a fifth of them: 190 of an attempt's 300 were in the first
+megabyte of the simulator's heap, which had small pages. Starting huge pages after 256 KiB made shrinking from 500 nodes 11% cheaper and
+five-node runs 4%. After 128 KiB the smallest attempts cost 8% more, and after 320 KiB the same as before, so that is the choice. Each
+figure is from two builds sharing one core.
+
+In the lookup storm `malloc` and `free` take 3%, nearly all of it the first touch of a block. Prefetching the next free block gained
+nothing (9.87 s and 9.88 s). Clearing fresh pages takes 5%. About a quarter of the heaps is blocks that growing tables have left behind,
+so splitting those for smaller classes could save about 1%, and was not built.
+
 ## Refusing without unwinding
 
 The first design had the simulator call `enter` and `leave` around node code. A forbidden call would note the offence and return

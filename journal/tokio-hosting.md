@@ -16,8 +16,8 @@ nodes under faults, each seed twice in one process:
 | Also a stack and thread-locals for each node | 5 of 24 | `select!` and task ids use global counters; one node's ban list applied to all |
 | Also statics and a heap | 0 of 100 | |
 
-So each boot gets what a process has. Its runtime runs on its own stack, and `epoll_wait` switches back to the simulator. A crash
-unmaps the node's memory, which is why only bytes may cross the boundary, the configuration included.
+So each boot gets what a process has. Its runtime runs on a second stack, and `epoll_wait` switches back to the simulator. A crash
+takes the node's memory, which is why only bytes may cross the boundary, the configuration included.
 
 ## Swapping statics
 
@@ -32,15 +32,22 @@ Write protection can tell that a page is no longer written, but not that the sim
 boots that fill a static with equal bytes do not prove it constant. So the large statics of five named curve crates are found in the
 symbol table and shared, and any other large static is swapped, correctly and slowly.
 
+The comparison runs twice for each input, because the scenario may write statics too, and a change found after the node has run could
+be either's. As `memcmp` against a mirror that the swap had just written, it and the swap took 14% of the echo storm. Now the mirror is
+never written: a mask hides the tracked words, and lines that began as zero need no copy. Written as plain loops under
+`target_feature`, it became gathers across lines and took 29%, so it names its vector instructions. Write protection cannot help, since
+a small build's statics are two or three pages and each has a busy word. Half of those bytes were the standard library's backtrace cache and
+our list of scenarios, which no node can change without ending the attempt. Leaving them out gained 4%.
+
 ## Timers
 
 tokio names its next deadline each time it waits, rounded to a millisecond from a different starting point. Setting a simulator timer
 for each would cancel and set one for nearly every datagram. We keep the old timer if it is due no more than a millisecond later, and
 let the runtime ask again if it wakes too soon.
 
-## Speed: a miss
+## Speed: the first design
 
-The target was twice madsim's rate on the echo storm. We reach **1.2 times** at 500 nodes, and reached 1.1 times in a
+The target was twice madsim's rate on the echo storm. With a stack for each node we reached **1.2 times** at 500 nodes, and 1.1 times in a
 separate run of the full five million datagrams. These are wall seconds for a million
 datagrams, as whole processes on an otherwise idle AMD EPYC virtual machine: the median and range of six interleaved runs of
 [`experiments/tokio-switching`](../experiments/tokio-switching).
@@ -48,22 +55,69 @@ datagrams, as whole processes on an otherwise idle AMD EPYC virtual machine: the
 | Variant | 20 nodes | 500 nodes |
 | --- | --- | --- |
 | madsim 0.2.34, with fat LTO | 1.65 (1.61 to 1.70) | 2.89 (2.64 to 3.10) |
-| **Chosen** | 1.61 (1.57 to 1.73) | 2.37 (2.23 to 2.61) |
-| Chosen, with fat LTO | 1.41 (1.34 to 1.49) | 2.15 (2.02 to 2.37) |
+| As built | 1.61 (1.57 to 1.73) | 2.37 (2.23 to 2.61) |
+| As built, with fat LTO | 1.41 (1.34 to 1.49) | 2.15 (2.02 to 2.37) |
 | Nodes a round 512 MiB apart | 1.74 (1.65 to 2.03) | 2.47 (2.28 to 3.11) |
 | Small blocks kept together | 1.59 (1.57 to 1.71) | 2.38 (2.12 to 2.76) |
 | The same, prefetched at each wake | 1.69 (1.62 to 1.87) | 2.45 (2.27 to 2.71) |
 | Heaps packed into huge pages | 1.61 (1.58 to 1.66) | 2.38 (2.25 to 2.78) |
 | Statics not swapped at all (wrong) | 1.41 (1.35 to 1.70) | 2.17 (1.90 to 2.85) |
 
-Our guess was that cache and address-translation misses were the obstacle, since the profile at 500 nodes is full of them. Three
-layouts aimed at them gained nothing that we could measure. The 20-node column, where everything fits in the cache, shows why they could
-not have been enough: twice madsim at 500 nodes is 1.45 s, and we do not reach that with no misses at all.
+Three layouts aimed at cache and address-translation misses gained nothing that we could measure. We concluded that the cost was the
+wake itself, and that only several datagrams for each wake could double the rate. That was wrong twice over. The ranges above are wider
+than most gains worth having, and each layout removed only one of several misses that follow each other.
 
-The cost is the wake itself. Each datagram takes a real runtime through a poll of its I/O driver and timer wheel, a task wake, two
-receives and a park. In the 20-node profile tokio is about two fifths, the simulator and hashing a quarter, our system calls a fifth,
-and swapping an eighth. madsim has no such runtime to wake, because it replaces tokio. The remaining way to double the rate is to
-deliver several datagrams for each wake, and that would blur the very orderings that we exist to explore.
+## Speed: the second design
 
-It matters less than the target suggests. With real discv5 nodes the prototype spent 85% of its time in cryptography and under 3% in
-swapping and hooks.
+Two builds run at once on one core repeat their ratio within about 2%, even on a busy machine. Sharing the cache overstates what
+prefetching gains, so the total was checked with separate runs.
+
+A memory trace under valgrind showed what a wake is: about 8,700 instructions, a third of them tokio's, and 57 lines of the node's heap on
+six pages, besides its stack. There is no real system call, signal or eventfd write. Our own share could be cut in four places.
+
+**One stack.** A waiting runtime needs under 2 KB of frames, once its builder and main future are on the heap. Its tasks write
+several kilobytes below them, all cold on a stack of the node's own. So all runtimes take turns on one stack, and each node keeps a
+copy of its waiting frames. A node that waits from deep inside its own code is only slower.
+
+**Fewer frames across the switch.** Each return from a frame made before a switch is mispredicted, on both sides. The switch is now a jump
+inside `epoll_wait` itself, and that, `recvfrom` and `sendto` no longer pass through the general dispatcher. `SocketAddr` was being
+taken apart byte by byte at each change of family, so sockets keep addresses as integers. With the new comparison of statics, these
+took the storm to about three quarters of its time.
+
+**A learnt footprint.** Prefetching whole blocks fetches too much: the small ones alone are 216 lines. We sample a wake now and then,
+compare the heap with a copy, and prefetch for every node the lines that recent samples wrote. It compares inside `recvfrom` as well,
+because a task's state and most locks end a wake as they began it. Lines that are only read are missed. Trapping each access would find them,
+but puts signals under the debugger.
+
+| Lines prefetched | Count | Time, over no footprint |
+| --- | --- | --- |
+| Written by most wakes | 33 | 0.92 |
+| The same and their neighbours | 56 | 0.92 |
+| Written by one wake in ten | 61 | 0.90 |
+| **Written by one wake in fifty** | 113 | 0.84 |
+| The same, into the second-level cache only | 113 | 0.91 to 0.97 |
+
+We expected the shortest list to win. The rare lines matter most, because they have left every cache and each leads to the next. A
+first trial with only the common lines, in separate runs, showed 3% and nearly ended the idea.
+
+**Nurseries.** The first 40 KiB of every private heap lie side by side in huge pages, and a crash zeroes them.
+
+These are times over the chosen design's, in three runs of [`experiments/tokio-switching`](../experiments/tokio-switching) on a busy AMD EPYC
+virtual machine, with fat LTO.
+
+| Variant | Time |
+| --- | --- |
+| The chosen design against itself | 1.00 |
+| No prefetching | 1.15 to 1.18 |
+| No footprint | 1.12 to 1.19 |
+| Nurseries in small pages | 1.04 to 1.06 |
+| Statics compared with SSE2 | 1.04 to 1.06 |
+
+In five alternating runs there, with the simulator's own gains, madsim took 9.70 s (9.50 to 10.06), the first design 7.83 s (6.38 to 8.88)
+and this one 4.27 s (4.12 to 4.36). The log hashes did not change.
+
+A fifth of what remains is tokio's thirty or so atomic instructions for each wake. With one thread their `lock` prefixes could be patched
+out, but the code under test would then not be the code that ships. Suspending a node inside its second `recvfrom` would skip the park
+altogether, but we cannot know there whether another task is ready.
+
+It matters less than the target suggests. Real discv5 nodes spend most of their time in cryptography, and 500 of them gained 3%.

@@ -1,14 +1,17 @@
 #!/bin/bash
-# From the repository's root: `measure.sh build` compiles each variant, and `measure.sh run` times them in turn.
+# From the repository's root: `measure.sh build` compiles each variant, and `measure.sh run [CORE]` times each
+# against the chosen design. The two share one core, so that a busy machine slows both alike. Needs jq and taskset.
 set -euo pipefail
 here=$PWD/experiments/tokio-switching out=$PWD/target/tokio-switching
-mkdir -p "$out"
+mkdir -p "$out/builds"
 
-compile() { cp "$(target/release/seedbed build --package canaries)" "$out/$1"; }
+compile() {
+    cp "$(CARGO_PROFILE_RELEASE_LTO=fat CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1 CARGO_TARGET_DIR=target/lto \
+        target/release/seedbed build --package canaries)" "$out/builds/$1"
+}
 
 if [ "$1" = build ]; then
     cargo build --release -p seedbed-cli
-    (cd benches/madsim-echo && cargo build --release)
     compile chosen
     for change in "$here"/*.patch; do
         patch -p1 <"$change"
@@ -18,13 +21,13 @@ if [ "$1" = build ]; then
     exit
 fi
 
-TIMEFORMAT=%R
-for nodes in 20 500; do
-    for build in "$out"/*; do
-        printf '%s/%s ' "$(basename "$build")" $nodes
-        time target/release/seedbed run echo_tokio --build "$build" --seed 1 \
-            --set nodes=$nodes --set datagrams=1000000 >/dev/null 2>/dev/null
-    done
-    printf 'madsim/%s ' $nodes
-    time benches/madsim-echo/target/release/madsim-echo $nodes 1000000 >/dev/null
-done 2>&1
+core=${2:-0}
+seconds() {
+    taskset --cpu-list "$core" target/release/seedbed run echo_tokio --build "$1" --seed 1 --json --out "$out/$2" \
+        2>/dev/null | jq 'select(.type == "verdict").cpu_s'
+}
+
+for build in "$out"/builds/*; do
+    paste <(seconds "$out/builds/chosen" one) <(seconds "$build" other) |
+        awk -v name="$(basename "$build")" '{ printf "%s %.3f\n", name, $2 / $1 }'
+done

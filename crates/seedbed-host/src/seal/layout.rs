@@ -16,8 +16,8 @@ const HUGE_PAGE: usize = 2 << 20;
 /// clearing a huge page, and the busy ends of the stack and the heap share a page table.
 const SMALL_PAGES: usize = 320 << 10;
 /// A stack and the page below it.
-const STACK: usize = 4 * HUGE_PAGE - SMALL_PAGES;
-const BASE: usize = 0x1000_0000_0000;
+const STACK: usize = 7 << 20;
+const BASE: usize = 0x1000_0000_0000 + 4 * HUGE_PAGE - SMALL_PAGES - STACK;
 const SHARED_SPAN: usize = 64 << 30;
 /// An odd number of pages and of page tables. With a round stride, every node's busiest pages compete
 /// for the same few entries of the processor's address caches.
@@ -30,7 +30,7 @@ pub(crate) const NURSERY: usize = (40 << 10) + 64;
 /// The range that holds every heap.
 pub(super) const ALL: Range<usize> = BASE..0x5000_0000_0000;
 
-/// An unmapped page, a stack that grows down towards it, and a heap above the stack. Either may be empty.
+/// An unmapped page, a stack that grows down towards it, and a heap above the stack. Either may go unused.
 #[derive(Clone, Copy)]
 pub(crate) struct Region {
     start: usize,
@@ -45,8 +45,7 @@ impl Region {
     /// logging, which allocate differently, leave the nodes' addresses alone.
     pub(super) const NODES: Self = Self::new(BASE + SHARED_SPAN, STACK, SHARED_SPAN);
     /// The nurseries of all private heaps, packed so that hundreds of nodes need only a few huge pages.
-    pub(super) const NURSERIES: Self =
-        Self::new(BASE + 2 * SHARED_SPAN, HUGE_PAGE - SMALL_PAGES, SHARED_SPAN);
+    pub(super) const NURSERIES: Self = Self::new(BASE + 2 * SHARED_SPAN, STACK, SHARED_SPAN);
     /// The stack on which tokio nodes take turns.
     pub(crate) const RUNTIMES: Self = Self::new(BASE - STACK, STACK, STACK);
 

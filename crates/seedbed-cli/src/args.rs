@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use seedbed_format::protocol::Origin;
-use seedbed_format::{Setting, Trace, Which};
+use seedbed_format::{Setting, Suite, Trace, Which};
 use seedbed_report::say;
 use seedbed_runner::{Build, Error, Features, Options, Runner, Target};
 
@@ -70,6 +70,19 @@ impl BuildArgs {
         let test = self.test.clone().or(default.test.filter(|_| same_package));
         Target { package: self.package.clone().or(default.package), test, ..default }
             .compile_with(&self.features())
+    }
+
+    /// Opens or compiles the build for a suite. Its features count unless the user chose any, or another package.
+    pub fn resolve_for_suite(&self, suite: &Suite) -> Result<Build, Error> {
+        let mut chosen = self.clone();
+        if !self.chooses_features()
+            && (self.package.is_none() || suite.package.is_none() || self.package == suite.package)
+        {
+            chosen.features.extend(suite.features.clone());
+            (chosen.all_features, chosen.no_default_features) =
+                (suite.all_features, suite.no_default_features);
+        }
+        chosen.resolve_or(Target { package: suite.package.clone(), test: suite.test.clone(), debug: false })
     }
 
     /// The build that was named, or else the one kept beside `file`, or else this project's.

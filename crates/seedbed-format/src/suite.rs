@@ -41,6 +41,12 @@ pub struct Suite {
     pub package: Option<String>,
     /// Which of its test targets, if the file says.
     pub test: Option<String>,
+    /// The cargo features to activate, separated by commas, if the file says.
+    pub features: Option<String>,
+    /// Whether to activate all of the package's features.
+    pub all_features: bool,
+    /// Whether to leave its `default` feature out.
+    pub no_default_features: bool,
     plan: Plan,
     source: Source,
     /// Where each series' names are written.
@@ -89,9 +95,14 @@ impl Suite {
             source.error(span, "the suite is not valid TOML", label)
         })?;
         let root = root.get_ref();
-        source.only_keys(root, &["package", "test", "runs"])?;
+        source.only_keys(
+            root,
+            &["package", "test", "features", "all-features", "no-default-features", "runs"],
+        )?;
         let text_at = |key| root.get(key).map(|value| source.text_of(value)).transpose();
-        let (package, test) = (text_at("package")?, text_at("test")?);
+        let (package, test, features) = (text_at("package")?, text_at("test")?, text_at("features")?);
+        let flag_at = |key| root.get(key).map_or(Ok(false), |value| source.flag(value));
+        let (all_features, no_default_features) = (flag_at("all-features")?, flag_at("no-default-features")?);
 
         let Some(runs) = root.get("runs") else {
             return Err(SuiteError(format!("the suite {name} lists no runs; add a [[runs]] table")));
@@ -101,7 +112,7 @@ impl Suite {
         })?;
         let (series, names) = tables.iter().map(|table| source.series(table)).collect::<Result<_, _>>()?;
         let plan = Plan::new(series).map_err(|error| SuiteError(format!("{name}: {error}")))?;
-        Ok(Self { package, test, plan, names, source })
+        Ok(Self { package, test, features, all_features, no_default_features, plan, names, source })
     }
 
     /// The runs that it lists.
@@ -158,6 +169,11 @@ impl Source {
     fn table<'v, 'a>(&self, value: &'v Value<'a>, example: &str) -> Result<&'v DeTable<'a>, SuiteError> {
         let wrong = || self.error(value.span(), "expected a table", &format!("write it like `{example}`"));
         value.get_ref().as_table().ok_or_else(wrong)
+    }
+
+    fn flag(&self, value: &Value<'_>) -> Result<bool, SuiteError> {
+        let wrong = || self.error(value.span(), "expected `true` or `false`", "write one, without quotes");
+        value.get_ref().as_bool().ok_or_else(wrong)
     }
 
     /// A value as the text that it would be on a command line; a list is joined by commas.

@@ -14,7 +14,7 @@ use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{LocalCluster, Shape};
 use seedbed_format::{Attempt, Choices, Digest, Plan, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
-use seedbed_runner::{Build, Error, Runner, Target};
+use seedbed_runner::{Build, Error, Runner};
 
 use super::follow::{Files, follow};
 use crate::args::{BuildArgs, LimitArgs, OUT_DEFAULT};
@@ -76,11 +76,7 @@ impl Args {
         let suite = Suite::read(&self.suite)?;
         // A wrong file is reported before a long compilation rather than after it.
         self.cluster.as_deref().map(seedbed_fleet::config::ClientConfig::load).transpose()?;
-        let build = self.build.resolve_or(Target {
-            package: suite.package.clone(),
-            test: suite.test.clone(),
-            debug: false,
-        })?;
+        let build = self.build.resolve_for_suite(&suite)?;
         suite.check(self.limits.start(&build)?.scenarios())?;
         self.check_values(suite.plan(), &build)?;
         if let Some(out) = &self.out {

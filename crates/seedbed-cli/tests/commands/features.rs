@@ -10,10 +10,20 @@ fn features_reach_the_compiler_as_they_do_from_cargo() {
     project.sh("printf '[features]\\ndefault = [\"d\"]\\na = []\\nb = []\\nd = []' >> Cargo.toml").exits(0);
     let announce = |name| format!("#[cfg(feature = \"{name}\")] compile_error!(\"{name} is on\");\n");
     fs::write(project.path("lib.rs"), ["a", "b", "d"].map(announce).concat()).unwrap();
-    let active = |flags: &str| {
-        let said = project.sh(&format!("seedbed build {flags}")).exits(101);
+    let active = |line: &str| {
+        let said = project.sh(line).exits(101);
         String::from_iter("abd".chars().filter(|name| said.stderr.contains(&format!("error: {name} is on"))))
     };
+    let swept = |keys: &str, flags: &str| {
+        fs::write(project.path("suite.toml"), format!("{keys}\n[[runs]]\nscenario = 'any'\nseeds = 1"))
+            .unwrap();
+        active(&format!("seedbed sweep suite.toml {flags}"))
+    };
+    assert_eq!(swept("features = ['a', 'b']\nno-default-features = true", ""), "ab");
+    assert_eq!(swept("all-features = true", ""), "abd");
+    assert_eq!(swept("all-features = true", "-F b"), "bd");
+
+    let active = |flags: &str| active(&format!("seedbed build {flags}"));
     assert_eq!(active(""), "d");
     assert_eq!(active("--features a"), "ad");
     assert_eq!(active("--no-default-features -F b"), "b");

@@ -105,6 +105,7 @@ the arena that it allocates from.
 With mimalloc, run beside the old build on the same cores, the leader's processor time for a million verdicts fell from 48 s to
 33 s, and a follower's from 20 s to 15 s. Peak memory rose by about 30 MiB. On an idle machine, in one sweep of 600,000, the median was
 11 ms and the slowest 1% 128 ms. What remains is log writes and applies of up to 50 ms, and two ticks of the dispatcher, of up to 85 ms.
+With the final build, three sweeps of a million on a shared machine gave medians of 4 to 6 ms, and 48 to 70 ms for the slowest 1%.
 
 ## A million real runs
 

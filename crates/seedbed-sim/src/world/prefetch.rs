@@ -14,9 +14,20 @@ const PROCESS_BYTES_MAX: usize = 2048;
 impl World {
     #[inline]
     pub(super) fn prefetch_upcoming(&self) {
+        // Nodes that fetch their own state take the last three events. Otherwise later is faster.
+        if self.nodes_prefetch {
+            self.prefetch_from([FORESIGHT, 8, 5])
+        } else {
+            self.prefetch_from([8, 5, 3])
+        }
+    }
+
+    /// Follows the chain from an event to its node's process, starting each link this many events ahead.
+    #[inline(always)]
+    fn prefetch_from(&self, [first, second, third]: [usize; 3]) {
         let upcoming = self.queue.upcoming();
         let task = |ahead: usize| upcoming.len().checked_sub(ahead).map(|index| upcoming[index].task);
-        match task(FORESIGHT) {
+        match task(first) {
             Some(Task::Arrive(slot)) => prefetch(&self.flights[slot]),
             Some(Task::Timer(slot)) => prefetch(self.timers.slot(slot)),
             Some(Task::Step(index)) => self.steps.prefetch(index),
@@ -27,13 +38,13 @@ impl World {
             Task::Timer(slot) => Some(self.timers.get(slot)?.node),
             _ => None,
         };
-        if let Some(process) = node(5).and_then(|node| self.nodes[node.index()].process.as_deref()) {
+        if let Some(process) = node(third).and_then(|node| self.nodes[node.index()].process.as_deref()) {
             prefetch_start(process, PROCESS_BYTES_MAX);
         }
-        if let Some(node) = node(8) {
+        if let Some(node) = node(second) {
             prefetch_start(&self.nodes[node.index()], NodeState::HOT_BYTES);
             self.timers.prefetch_node(node);
-            if let Some(Task::Arrive(slot)) = task(8) {
+            if let Some(Task::Arrive(slot)) = task(second) {
                 let flight = &self.flights[slot];
                 if self.keeps_order() {
                     self.network.order.prefetch((node, flight.datagram.from));

@@ -3,7 +3,15 @@
 `echo` has to move ten times as many datagrams a second as madsim. It moved seven times as many on an AMD EPYC with
 AVX-512 (family 26): 1.00 s against 7.1 s, or 200 ns for each datagram. The same code was a fifth of larkspur's `storm`.
 
-RESULT
+These are whole processes on one core, as medians of seven alternating rounds with their ranges, before the last 2% below.
+The machine was busy, which slows madsim more than `echo`. Scaling the idle 1.00 s by the same ratio gives about 0.64 s, or 11 times madsim's idle rate.
+
+| Seconds | Before | After |
+| --- | --: | --: |
+| madsim | | 11.2 (9.6 to 13.1) |
+| `echo`, 500 nodes | 1.19 (1.05 to 1.31) | 0.75 (0.73 to 0.81) |
+| `echo`, 5,000 nodes | 2.06 (1.85 to 2.24) | 1.32 (1.12 to 1.48) |
+| `echo`, 50 nodes | 1.03 (0.92 to 1.10) | 0.78 (0.72 to 0.89) |
 
 Gains in the tables below come from builds that ran at once on one core of a busy machine, and compare processor
 times. They repeat within about 2%. Rows that name several changes were measured only together. No change altered a
@@ -19,6 +27,8 @@ log hash, which was checked on runs of every strategy and of twelve defects. `ex
 | Sorting small buckets by counting. Writing a datagram field by field | 2% |
 | Filing queue entries in batches | 2% |
 | Not consulting the strategy before any fault is allowed. Building a node's input outside the closure that runs it | 5% |
+| Fetching eight events ahead again, and the node at three, unless nodes fetch their own state | 2% |
+| Comparing IPv4 addresses without making them canonical first | 2% more. Not taken |
 
 **One copy of a payload.** Node code may only grow the simulator's buffers, since a first allocation would come from the
 nodes' heap and move their addresses whenever a strategy made one more flight. That is why payloads went through the

@@ -105,10 +105,12 @@ impl<Bytes> Record<Bytes> {
     }
 }
 
-/// Eight bytes of the signature in what may be a record. They tell honest records apart without reading them.
+/// Eight bytes of the signature in what may be a record. They tell valid records apart without reading them.
+///
+/// They are from `s`, which depends on the key and the content. `r` depends only on the signer's nonce.
 #[inline]
 pub(crate) fn fingerprint(bytes: &[u8]) -> u64 {
-    bytes.first_chunk::<16>().map_or(0, |start| u64::from_le_bytes(start.as_chunks().0[1]))
+    bytes.first_chunk::<48>().map_or(0, |start| u64::from_le_bytes(start.as_chunks().0[5]))
 }
 
 #[derive(Default)]
@@ -154,4 +156,32 @@ fn split(bytes: &[u8]) -> Result<(curve::Signature, Items<'_>), Malformed> {
 
 fn digest(content: &[u8]) -> [u8; 32] {
     Keccak256::digest(alloy_rlp::encode(Items(content))).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use k256::elliptic_curve::ops::Reduce;
+    use k256::elliptic_curve::scalar::IsHigh;
+    use k256::{FieldBytes, Scalar};
+
+    use super::*;
+
+    /// A record that is signed with the nonce 1, which makes `r` the generator's `x`.
+    fn carelessly_signed(secret: [u8; 32]) -> Record {
+        let scalar = |bytes: [u8; 32]| Scalar::reduce(&FieldBytes::from(bytes));
+        let sign = |digest: &[u8; 32]| {
+            let r = scalar(secp256k1::constants::GENERATOR_X);
+            let s = scalar(*digest) + r * scalar(secret);
+            let s = if s.is_high().into() { -s } else { s };
+            bytemuck::cast([r, s].map(|half| <[u8; 32]>::from(half.to_bytes())))
+        };
+        Record::sign_with(&KeyPair::new(secret), 1, ([127, 0, 0, 1], 1).into(), b"", sign).unwrap()
+    }
+
+    #[test]
+    fn valid_records_that_were_signed_with_one_nonce_have_different_fingerprints() {
+        let [one, other] = [[1; 32], [2; 32]].map(carelessly_signed);
+        assert!(Record::verify(&one.bytes).is_ok() && Record::verify(&other.bytes).is_ok());
+        assert_ne!(fingerprint(&one.bytes), fingerprint(&other.bytes));
+    }
 }

@@ -62,7 +62,7 @@ pub struct Part<'a> {
 #[derive(Default)]
 pub struct Assembly {
     total: u64,
-    /// Only a hint for prefetching.
+    /// How many parts [`foresee`](Self::foresee) has heard of. It misses some, so only prefetching may read this.
     foreseen: Cell<u64>,
     key: Key,
     seen: SmallVec<[u64; PART_RECORDS_MAX]>,

@@ -101,6 +101,9 @@ We expected the shortest list to win. The rare lines matter most, because they h
 first trial with only the common lines, in separate runs, showed 3% and nearly ended the idea.
 
 **Nurseries.** The first 40 KiB of every private heap lie side by side in huge pages, and a crash zeroes them.
+To save a third of that we also cut tokio's 1,024 events for each poll to 64, believing that an input wakes one socket. But every new
+socket is ready at once, so a node that bound hundreds found most of them not yet writable, unlike in production. The cut had never been
+measured alone. Side by side on one core, `echo_tokio` without it took 0.97 to 1.02 of the time, at 50 to 5,000 nodes, so it is gone.
 
 These are times over the chosen design's, in three runs of [`experiments/tokio-switching`](../experiments/tokio-switching) on a busy AMD EPYC
 virtual machine, with fat LTO.

@@ -3,12 +3,15 @@
 //! All tokio nodes run on one stack, which therefore stays in the cache. A runtime waits only a few
 //! calls deep, so copying those frames aside costs less than fetching all that its tasks scribble on.
 
+use std::ops::Range;
+
 use crate::seal::Region;
 use crate::seal::heap::Heap;
 use crate::seal::system::buffer;
 
+const STACK: Range<usize> = Region::RUNTIMES.stack();
 /// The end of the stack.
-pub(super) const STACK_TOP: usize = Region::RUNTIMES.stack().end;
+pub(super) const STACK_TOP: usize = STACK.end;
 
 /// A copy of the top of the stack.
 #[derive(Default)]
@@ -19,14 +22,15 @@ pub(super) struct Frames(Vec<Line>);
 struct Line(#[expect(dead_code, reason = "it is only copied")] std::mem::MaybeUninit<[u8; 64]>);
 
 impl Frames {
-    /// Copies the stack from `pointer` up.
+    /// Copies the stack from `pointer` up. If that is on a coroutine's own stack, any of this one may be in use.
     ///
     /// # Safety
-    /// `pointer` must be within the stack, and nothing may be running on it.
+    /// Nothing may be running on the stack.
     #[inline]
     pub(super) unsafe fn save(&mut self, pointer: usize) {
+        let lowest = if STACK.contains(&pointer) { pointer } else { STACK.start };
         // SAFETY: the caller's promise.
-        let frames = unsafe { top((STACK_TOP - pointer).div_ceil(size_of::<Line>())) };
+        let frames = unsafe { top((STACK_TOP - lowest).div_ceil(size_of::<Line>())) };
         self.0.clear();
         Heap::SIMULATOR.during(|| self.0.extend_from_slice(frames));
     }

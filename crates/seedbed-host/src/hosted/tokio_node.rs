@@ -79,14 +79,10 @@ fn main<T: TokioNode>(config: &[u8]) -> Main {
     })
 }
 
-/// An input wakes one socket. Room for tokio's usual 1,024 events would take a third of the nursery.
-const EVENTS_MAX: usize = 64;
-
 /// It is not inlined, to keep the builder out of the waiting [`Frames`].
 #[inline(never)]
 fn runtime() -> &'static Runtime {
-    let runtime =
-        tokio::runtime::Builder::new_current_thread().enable_all().max_io_events_per_tick(EVENTS_MAX).build();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     Box::leak(Box::new(runtime.expect("the seal answers every call that a runtime needs")))
 }
 

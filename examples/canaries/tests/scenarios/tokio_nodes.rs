@@ -11,6 +11,7 @@ use k256::ecdsa::{Signature, SigningKey};
 use seedbed::prelude::*;
 use seedbed::{Link, Tokio, TokioNode};
 use serde::{Deserialize, Serialize};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
@@ -43,6 +44,10 @@ enum Errand {
         frames: u32,
         mark: u8,
     },
+    /// Suspends it from a coroutine that has a stack of its own.
+    WaitInCoroutine,
+    /// Binds this many sockets, waits for one, and counts those then known to be writable. It waits for the rest too.
+    BindMany(u16),
 }
 
 struct Farewell(std::net::UdpSocket, SocketAddr);
@@ -113,8 +118,40 @@ impl Errand {
                 bytes.map(|byte| usize::from(std::mem::replace(byte, 1))).sum::<usize>().to_string()
             }
             Self::WaitBeneath { frames, mark } => format!("{} intact", wait_beneath(frames, mark)),
+            Self::WaitInCoroutine => wait_in_coroutine(),
+            Self::BindMany(count) => bind_many(count).await?.to_string(),
         })
     }
+}
+
+async fn bind_many(count: u16) -> std::io::Result<usize> {
+    let mut sockets = Vec::new();
+    for port in 1..=count {
+        sockets.push(UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).await?);
+    }
+    sockets[0].writable().await?;
+    let known = sockets.iter().filter(|socket| socket.try_io(Interest::WRITABLE, || Ok(())).is_ok()).count();
+    for socket in sockets {
+        socket.writable().await?;
+    }
+    Ok(known)
+}
+
+fn wait_in_coroutine() -> String {
+    extern "C" fn coroutine() {
+        wait_beneath(0, 0);
+    }
+    let mut stack = vec![0u8; 256 << 10];
+    // SAFETY: both contexts and the stack stay in place until the coroutine has returned.
+    unsafe {
+        let [mut caller, mut callee]: [libc::ucontext_t; 2] = std::mem::zeroed();
+        libc::getcontext(&mut callee);
+        (callee.uc_stack.ss_sp, callee.uc_stack.ss_size) = (stack.as_mut_ptr().cast(), stack.len());
+        callee.uc_link = &raw mut caller;
+        libc::makecontext(&mut callee, coroutine, 0);
+        libc::swapcontext(&raw mut caller, &callee);
+    }
+    "back".into()
 }
 
 /// Returns how many of the frames kept their contents.
@@ -261,6 +298,26 @@ fn a_waiting_node_keeps_its_stack_while_others_run(sim: &mut Clerks) -> Outcome 
         sim.check_eq("its frames", seen.event, "300 intact".to_string())?;
     }
     Ok(())
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_node_may_wait_on_a_stack_of_its_own(sim: &mut Clerks) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, Errand::WaitInCoroutine);
+    sim.run_for(millis(10))?;
+    expect(sim, bob, Errand::Load, "")?;
+    let seen = sim.wait(event!(_).on(ada)).within(secs(1))?;
+    sim.check("it was suspended", seen.time.elapsed() >= millis(100))
+}
+
+#[seedbed::test(seeds = 1)]
+fn one_poll_reports_as_many_sockets_as_tokios_default_allows(sim: &mut Clerks) -> Outcome {
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    expect(sim, ada, Errand::BindMany(500), 500)?;
+    sim.command(bob, Errand::BindMany(1500));
+    let known: usize = sim.wait(event!(_).on(bob)).within(secs(1))?.event.parse().unwrap();
+    // The runtime's own waker may take one of the 1,024 places.
+    sim.check("the rest waited for another poll", (1023..=1024).contains(&known))
 }
 
 #[seedbed::test(seeds = 1, fails = "no-escape")]

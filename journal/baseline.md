@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `637096ee46a8de6ae6207fb3b989fc09b3aa5c22`, tagged `baseline`, is the first in which the whole path worked: a suite goes in, a
+Commit `637096ee46a8de6ae6207fb3b989fc09b3aa5c22` is the first in which the whole path worked: a suite goes in, a
 cluster of processes returns durable verdicts, and failures replay and shrink. Speed work is measured against it. It has a binary heap for
 its queue, shares no cryptographic results between nodes, and uses the first design of `guided`.
 

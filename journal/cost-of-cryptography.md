@@ -85,4 +85,4 @@ challenge. With the signer's secret, the check is one multiple of the generator.
 
 Without AVX-512, sealing and the sums cost what they did. A 256-bit version of each would be a third path to keep.
 
-In `network`, signing records and deriving the node key at each boot still go through libsecp256k1, and take about 7%.
+Signing records and deriving the node key at each boot took another 7% of `network`, and [now use the memo](shared-records.md).

@@ -2,6 +2,7 @@
 
 The goal was a `storm` (500 nodes, 5.1 million datagrams, 125,000 handshakes) no slower than madsim's unencrypted echo
 storm. It was missed: the storm takes 1.7 times as long. It does keep within the 60 s and 512 MiB limits.
+[shared-records.md](shared-records.md) carries on from there.
 
 These are whole processes pinned to one core of an otherwise idle AMD EPYC machine with AVX2, as medians of three with
 their ranges. `benches/one-run.sh` runs the same commands. The last column's builds have link-time optimisation, as

@@ -89,7 +89,7 @@ impl fmt::Display for Phase {
             Phase::Surveying { waiting_for } => write!(
                 f,
                 "waiting for {} before it rejoins; start what is down, on an empty data directory if its disk \
-                 is lost",
+                 is lost, and upgrade what runs an older release",
                 name(waiting_for)
             ),
             Phase::Copying { from } => write!(f, "catching up from coordinator {from}"),

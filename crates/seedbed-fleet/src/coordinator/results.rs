@@ -100,6 +100,9 @@ fn record_and_confirm(
                 match next {
                     Next::Retire => desk.dispatcher.retire(job, now),
                     Next::Requeue => desk.dispatcher.requeue(job),
+                    Next::AuditAgain(author) => {
+                        desk.dispatcher.audit_again(worker.origin.worker, job, author, now)
+                    }
                     Next::Summon(witness, dispute) => desk.dispatcher.summon(job, witness, dispute, now),
                 }
             }
@@ -174,6 +177,8 @@ fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, open: &OpenSweep) -> bo
 enum Next {
     Retire,
     Requeue,
+    /// Away from this author.
+    AuditAgain(Origin),
     Summon(Origin, Option<Box<Dispute>>),
 }
 
@@ -262,8 +267,7 @@ impl Recorder<'_> {
         let author = Origin::named(&first.worker);
         if author.shares_machine_with(self.worker.origin) {
             // The run moved after its audit had begun.
-            self.term.at_desk(|desk, _| desk.dispatcher.audit(sweep, run, author));
-            return Next::Requeue;
+            return Next::AuditAgain(author);
         }
         self.conclude(self.save_audit(Finding::Match).await)
     }

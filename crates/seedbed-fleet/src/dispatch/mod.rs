@@ -157,7 +157,7 @@ impl Dispatcher {
     }
 
     /// A worker has finished an audit that began before its run had a verdict. The job waits for
-    /// [`requeue`](Self::requeue), [`summon`](Self::summon) or [`retire`](Self::retire).
+    /// [`audit_again`](Self::audit_again), [`summon`](Self::summon) or [`retire`](Self::retire).
     pub fn finished_early(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         self.release(worker, job, now);
         self.holders.entry(worker).and_modify(Holder::note_finished);
@@ -220,6 +220,14 @@ impl Dispatcher {
     /// Asks for a run to be repeated, away from the `author` of its verdict.
     pub fn audit(&mut self, sweep: SweepId, run: u64, author: Origin) {
         self.backlogs.entry(sweep).and_modify(|backlog| backlog.audit(run, author));
+    }
+
+    /// Asks for an ordinary audit in place of a worker's early one, which turned out to be on the `author`'s machine.
+    pub fn audit_again(&mut self, worker: WorkerKey, job: Job, author: Origin, now: Instant) {
+        // While it held its result, the worker ignored any new lease on the job.
+        self.cancel(worker, job, now);
+        self.audit(job.sweep, job.run, author);
+        self.requeue(job);
     }
 
     /// Asks for the next step in a mismatch of a run, from the `witness` or else from whoever is most like

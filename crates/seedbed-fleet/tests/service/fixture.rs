@@ -153,7 +153,12 @@ impl Worker {
                 self.link.send(FromWorker::Join(Join { held, ..self.join.clone() }));
                 self.link.send(FromWorker::Reports(self.unconfirmed.values().cloned().collect()));
             }
-            LeaderEvent::Message(ToWorker::Leases(leases)) => self.leases.extend(leases),
+            LeaderEvent::Message(ToWorker::Leases(leases)) => {
+                // Like a real worker, it ignores a lease on a job whose result it still holds.
+                let is_done = |report: &Report| !matches!(report.result, JobResult::Unfinished { .. });
+                let is_new = |lease: &Lease| !self.unconfirmed.get(&lease.job).is_some_and(is_done);
+                self.leases.extend(leases.into_iter().filter(is_new))
+            }
             LeaderEvent::Message(ToWorker::Confirmed(jobs)) => {
                 self.unconfirmed.retain(|job, _| !jobs.contains(job))
             }
@@ -174,11 +179,15 @@ impl Worker {
         }
     }
 
-    /// Reports, and waits for the confirmation.
-    pub async fn report(&mut self, lease: &Lease, result: JobResult) {
+    pub fn send_report(&mut self, lease: &Lease, result: JobResult) {
         let report = Report { job: lease.job, result };
         self.unconfirmed.insert(lease.job, report.clone());
         self.link.send(FromWorker::Reports(vec![report]));
+    }
+
+    /// Reports, and waits until all its reports are confirmed.
+    pub async fn report(&mut self, lease: &Lease, result: JobResult) {
+        self.send_report(lease, result);
         while !self.unconfirmed.is_empty() {
             self.hear().await;
         }

@@ -223,6 +223,22 @@ fn an_early_audit_does_not_count_on_the_machine_that_gave_the_verdict() {
 }
 
 #[test]
+fn an_audit_is_repeated_though_it_was_leased_to_a_worker_that_still_held_its_early_result() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (_, [(author, _), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+        auditor.send_report(&audit, passed(&audit, "log"));
+        drop(author);
+        let run = auditor.lease().await;
+        // The alarm withdraws the early audit, so the verdict queues a new one before the two are compared.
+        auditor.raise_alarm(&run);
+        auditor.report(&run, passed(&run, "log")).await;
+
+        assert!(matches!(auditor.lease().await.audited, Some(Audited::Trace(_))));
+    });
+}
+
+#[test]
 fn an_early_audit_stops_when_its_run_fails_or_diverges() {
     story(async {
         let cluster = Cluster::start(1);

@@ -308,8 +308,9 @@ impl Model {
         else {
             return;
         };
-        if Origin::named(auditor).shares_machine_with(Origin::named(author)) {
-            self.dispatcher.requeue(audit);
+        let [auditor, author] = [auditor, author].map(|name| Origin::named(name));
+        if auditor.shares_machine_with(author) {
+            self.dispatcher.audit_again(auditor.worker, audit, author, self.now());
         } else {
             self.needed.remove(&audit);
             self.dispatcher.retire(audit, self.now());

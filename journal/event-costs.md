@@ -3,15 +3,16 @@
 `echo` has to move ten times as many datagrams a second as madsim. It moved seven times as many on an AMD EPYC with
 AVX-512 (family 26): 1.00 s against 7.1 s, or 200 ns for each datagram. The same code was a fifth of larkspur's `storm`.
 
-These are whole processes on one core, as medians of seven alternating rounds with their ranges, before the last 2% below.
-The machine was busy, which slows madsim more than `echo`. Scaling the idle 1.00 s by the same ratio gives about 0.64 s, or 11 times madsim's idle rate.
+These are whole processes on one core, run alternately, as medians with their ranges. The quiet machine is an AMD EPYC with
+AVX2 (family 25), where `echo` went from 7.3 to 12.4 times madsim's rate. The busy one is the first machine, before the
+last 2% below. Its load slows madsim more than `echo`, so its 15 times flatters us. Idle, it should give about 11.
 
-| Seconds | Before | After |
-| --- | --: | --: |
-| madsim | | 11.2 (9.6 to 13.1) |
-| `echo`, 500 nodes | 1.19 (1.05 to 1.31) | 0.75 (0.73 to 0.81) |
-| `echo`, 5,000 nodes | 2.06 (1.85 to 2.24) | 1.32 (1.12 to 1.48) |
-| `echo`, 50 nodes | 1.03 (0.92 to 1.10) | 0.78 (0.72 to 0.89) |
+| Seconds | Quiet, before | Quiet, after | Busy, before | Busy, after |
+| --- | --: | --: | --: | --: |
+| madsim | | 15.5 (14.6 to 18.6) | | 11.2 (9.6 to 13.1) |
+| `echo`, 500 nodes | 2.12 (1.80 to 2.29) | 1.25 (1.24 to 1.34) | 1.19 (1.05 to 1.31) | 0.75 (0.73 to 0.81) |
+| `echo`, 5,000 nodes | 2.77 (2.36 to 3.01) | 1.90 (1.82 to 2.05) | 2.06 (1.85 to 2.24) | 1.32 (1.12 to 1.48) |
+| `echo`, 50 nodes | 1.77 (1.64 to 2.07) | 1.44 (1.38 to 1.44) | 1.03 (0.92 to 1.10) | 0.78 (0.72 to 0.89) |
 
 Gains in the tables below come from builds that ran at once on one core of a busy machine, and compare processor
 times. They repeat within about 2%. Rows that name several changes were measured only together. No change altered a

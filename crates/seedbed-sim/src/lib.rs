@@ -11,6 +11,7 @@
 #![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 mod address;
+mod applied;
 mod condition;
 mod cuts;
 mod dice;

@@ -40,7 +40,7 @@ impl<L: Launch> Sim<L> {
             schedule: failed.then(|| Schedule {
                 latency: world.network.constant_latency,
                 absent: std::mem::take(&mut self.absent),
-                decisions: std::mem::take(&mut world.applied),
+                decisions: world.applied.take(),
             }),
             coverage,
             survey,

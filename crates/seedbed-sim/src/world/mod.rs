@@ -15,6 +15,7 @@ pub(crate) use lives::NodeState;
 pub(crate) use rules::{Rule, Treatment};
 pub(crate) use steps::{Origin, Prompts};
 
+use crate::applied::Applied;
 use crate::cuts::Cuts;
 use crate::dice::mix;
 use crate::fact::{Deed, Fact, NOBODY, TAGS};
@@ -27,7 +28,6 @@ use crate::queue::{Due, Queue, Task};
 use crate::strategy::{Move, Strategy};
 use crate::timers::Timers;
 use crate::{Host, address};
-use seedbed_format::schedule::Decision;
 use seedbed_format::{Conclusion, EventId, Excess, Failure, NodeId, VirtualTime};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -58,7 +58,7 @@ pub(crate) struct World {
     pub counts: [u64; TAGS],
     pub hash: LogHash,
     /// The decisions that have taken effect.
-    pub applied: Vec<Decision>,
+    pub applied: Applied,
     /// Those among them that were declared or replayed beyond the allowance.
     pub excesses: Vec<(EventId, Excess)>,
     /// Set once, by whatever ends the run early.
@@ -104,7 +104,7 @@ impl World {
             unseen: Cell::new(0),
             counts: [0; TAGS],
             hash: LogHash::new(),
-            applied: Vec::new(),
+            applied: Applied::default(),
             excesses: Vec::new(),
             conclusion: None,
             standing_in: false,

@@ -198,7 +198,7 @@ impl World {
         if let Decision::Datagram {
             fate: Fate::Arrive(Arrival::Behind { event, .. }) | Fate::Duplicate(Arrival::Behind { event, .. }),
             ..
-        } = &mut self.applied[held.decision]
+        } = self.applied.get_mut(held.decision)
         {
             *event = by;
         }

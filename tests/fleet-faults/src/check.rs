@@ -17,7 +17,7 @@ const DENIALS: [i32; 3] = [2, 4, 106];
 pub enum Kind {
     #[error("a run has no verdict at the end")]
     Dropped,
-    #[error("a sweep has audits pending at the end")]
+    #[error("a sweep has audits pending or abandoned at the end")]
     Unaudited,
     #[error("one read printed a run twice")]
     Doubled,
@@ -280,7 +280,7 @@ impl<'a> Checker<'a> {
                 self.report(Kind::Dropped, format!("{sweep} run {run}"));
             }
             let summary = last.get(sweep).and_then(|read| read.summary.as_ref());
-            if summary.is_some_and(|summary| summary.audits_pending > 0) {
+            if summary.is_some_and(|summary| summary.audits_pending + summary.audits_abandoned > 0) {
                 self.report(Kind::Unaudited, sweep.into());
             }
         }
@@ -306,7 +306,12 @@ fn exit_status(summary: &Summary) -> i32 {
         107
     } else if summary.totals.fail > 0 || (summary.pending == 0 && !summary.unmet.is_empty()) {
         100
-    } else if summary.totals.inconclusive + summary.pending + summary.audits_pending > 0 {
+    } else if summary.totals.inconclusive
+        + summary.pending
+        + summary.audits_pending
+        + summary.audits_abandoned
+        > 0
+    {
         106
     } else {
         0

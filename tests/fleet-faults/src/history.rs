@@ -117,6 +117,8 @@ pub struct Summary {
     pub totals: Totals,
     pub pending: u64,
     pub audits_pending: u64,
+    #[serde(default)]
+    pub audits_abandoned: u64,
     pub audit_mismatches: u64,
     pub unmet: Vec<serde_json::Value>,
 }

@@ -142,6 +142,13 @@ fn a_sweep_whose_audits_never_end_is_caught() {
 }
 
 #[test]
+fn an_abandoned_audit_is_caught_although_a_failure_decides_the_exit_status() {
+    let mut doctor = Doctor::new();
+    doctor.reads().next_back().unwrap().summary.as_mut().unwrap().audits_abandoned = 1;
+    doctor.is_caught_as(&[Kind::Unaudited]);
+}
+
+#[test]
 fn a_verdict_flipped_in_one_read_is_caught() {
     let mut doctor = Doctor::new();
     doctor.read_again(|verdicts| failure(verdicts).answer.outcome = Outcome::Pass);

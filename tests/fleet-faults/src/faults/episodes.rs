@@ -1,5 +1,5 @@
-//! The faults. Each episode begins with a whole cluster and spoils at most one disk, which is the limit that
-//! `docs/ledger.md` states. Where that page says that the cluster carries on, the episode waits to see it do so.
+//! The faults. Each episode begins with a whole cluster and spoils at most one disk, so a copy of every verdict
+//! remains. Where `docs/ledger.md` says that the cluster carries on, the episode waits to see it do so.
 //!
 //! Sleeps here are how long a fault lasts. They are never a wait for the cluster to do something.
 

@@ -46,6 +46,7 @@ pub trait Node: Sized + 'static {
     /// A datagram from this address will probably arrive within a few events, so the node may pass what it will
     /// read to [`prefetch`](crate::prefetch()). This is optional, and pays only with hundreds of large nodes.
     ///
-    /// It runs outside the node's turn, and not for every datagram, so it must change nothing and never panic.
+    /// It runs outside the node's turn, and not for every datagram, so it must never panic, and must change
+    /// nothing that the node's behaviour depends on.
     fn prefetch(&self, _from: SocketAddr, _stage: Stage) {}
 }

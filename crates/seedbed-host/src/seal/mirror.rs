@@ -1,4 +1,4 @@
-//! Noticing that memory has changed, by comparing it with a copy.
+//! Noticing that memory has changed, by comparing it with a copy, and exchanging the lines that have.
 //!
 //! This happens twice for each input of a private node, so it is done a cache line at a time with the
 //! processor's widest vectors, and reads as little as it can besides the lines themselves.
@@ -11,18 +11,20 @@ const WORD: usize = size_of::<u64>();
 const LINE: usize = size_of::<Words>();
 const WORDS: usize = 8;
 
-#[derive(Clone, Copy, PartialEq)]
+/// The contents of a cache line.
+#[derive(Clone, Copy, Default, PartialEq)]
 #[repr(align(64))]
-struct Words([u64; WORDS]);
+pub(super) struct Words([u64; WORDS]);
 
 const ZEROS: Words = Words([0; WORDS]);
 const ONES: Words = Words([u64::MAX; WORDS]);
 
+/// A cache line, and its first contents.
 #[derive(Clone, Copy)]
-struct Line {
+pub(super) struct Line {
     live: *mut Words,
     copy: Words,
-    /// All ones for each word that is still watched.
+    /// All ones for each word that is watched. The others belong to someone else.
     watched: Words,
 }
 
@@ -33,7 +35,7 @@ pub(super) struct Mirror {
     /// Other lines that are watched whole, and their copies.
     whole: (Vec<*mut Words>, Vec<Words>),
     partial: Vec<Line>,
-    differs: Comparison,
+    routines: Routines,
 }
 
 impl Mirror {
@@ -43,8 +45,8 @@ impl Mirror {
     /// The cache lines that they touch must stay mapped, and no other thread may write to them.
     pub(super) unsafe fn of(ranges: &[Range<usize>]) -> Self {
         // Detection writes to a static, so it comes before the copy.
-        let differs = comparisons().next().expect("every x86-64 processor has SSE2");
-        let mut mirror = Self { differs, ..Self::empty() };
+        let routines = routines().next().expect("every x86-64 processor has SSE2");
+        let mut mirror = Self { routines, ..Self::empty() };
         let mut starts: Vec<_> =
             ranges.iter().flat_map(|range| (range.start / LINE * LINE..range.end).step_by(LINE)).collect();
         starts.sort_unstable();
@@ -62,7 +64,7 @@ impl Mirror {
     /// Watches nothing.
     pub(super) const fn empty() -> Self {
         let whole = (Vec::new(), Vec::new());
-        Self { blank: Vec::new(), whole, partial: Vec::new(), differs: differs_sse2 }
+        Self { blank: Vec::new(), whole, partial: Vec::new(), routines: SSE2 }
     }
 
     fn watch(&mut self, line: Line) {
@@ -78,52 +80,79 @@ impl Mirror {
     #[inline]
     pub(super) fn differs(&self) -> bool {
         // SAFETY: `of` chose a function that this processor can run.
-        unsafe { (self.differs)(self) }
+        unsafe { (self.routines.differs)(self) }
     }
 
-    /// Stops watching each word that has changed, and shows it to `changed` with its first value.
-    pub(super) fn release_changed(&mut self, mut changed: impl FnMut(*mut u64, u64)) {
+    /// Saves each of `lines` into `save`, and gives its watched words their values in `load`, or their first
+    /// values if `load` is too short.
+    ///
+    /// # Safety
+    /// The lines must come from [`release_changed`](Self::release_changed), and nothing may rely on their
+    /// watched words staying as they are. The other words are rewritten unchanged, within one opaque call.
+    #[inline]
+    pub(super) unsafe fn exchange(&self, lines: &[Line], save: &mut [Words], load: &[Words]) {
+        // SAFETY: the caller's promise, and `of` chose a function that this processor can run.
+        unsafe { (self.routines.exchange)(lines, save, load) }
+    }
+
+    /// Stops watching each line in which a watched word has changed, and adds it to `changed`.
+    pub(super) fn release_changed(&mut self, changed: &mut Vec<Line>) {
         let blank = mem::take(&mut self.blank).into_iter().map(|live| (live, ZEROS));
         let (lives, copies) = mem::take(&mut self.whole);
         let whole = blank.chain(lives.into_iter().zip(copies));
         let lines = whole.map(|(live, copy)| Line { live, copy, watched: ONES });
-        for mut line in lines.chain(mem::take(&mut self.partial)) {
+        for line in lines.chain(mem::take(&mut self.partial)) {
             // SAFETY: the promise made to `of`.
             let now = unsafe { *line.live };
-            for index in 0..WORDS {
-                if (now.0[index] ^ line.copy.0[index]) & line.watched.0[index] != 0 {
-                    line.watched.0[index] = 0;
-                    changed(line.live.cast::<u64>().wrapping_add(index), line.copy.0[index]);
-                }
+            if (0..WORDS).any(|index| (now.0[index] ^ line.copy.0[index]) & line.watched.0[index] != 0) {
+                changed.push(line);
+            } else {
+                self.watch(line);
             }
-            self.watch(line);
         }
     }
 }
 
-type Comparison = unsafe fn(&Mirror) -> bool;
-
-/// The forms of [`Mirror::differs`] that this processor can run, fastest first.
-fn comparisons() -> impl Iterator<Item = Comparison> {
-    let all: [(bool, Comparison); _] = [
-        (is_x86_feature_detected!("avx512f"), differs_avx512),
-        (is_x86_feature_detected!("avx2"), differs_avx2),
-        (true, differs_sse2),
-    ];
-    all.into_iter().filter_map(|(is_supported, comparison)| is_supported.then_some(comparison))
+/// The methods of [`Mirror`] that have a form for each width of vector.
+#[derive(Clone, Copy)]
+struct Routines {
+    differs: unsafe fn(&Mirror) -> bool,
+    exchange: unsafe fn(&[Line], &mut [Words], &[Words]),
 }
 
-/// Defines [`Mirror::differs`] for one width of vector. Left to choose, the compiler gathers words across lines.
-macro_rules! differs {
-    ($name:ident, $feature:literal, $vector:ty, $and:ident, $or:ident, $xor:ident) => {
+/// The forms that this processor can run, fastest first.
+fn routines() -> impl Iterator<Item = Routines> {
+    let all = [
+        (is_x86_feature_detected!("avx512f"), AVX512),
+        (is_x86_feature_detected!("avx2"), AVX2),
+        (true, SSE2),
+    ];
+    all.into_iter().filter_map(|(is_supported, routines)| is_supported.then_some(routines))
+}
+
+/// Defines [`Routines`] for one width of vector. Left to choose, the compiler gathers words across lines.
+macro_rules! routines {
+    ($feature:literal, $vector:ty, $and:ident, $or:ident, $xor:ident) => {{
+        type Vectors = [$vector; LINE / size_of::<$vector>()];
+
+        #[inline(always)]
+        fn vectors(words: Words) -> Vectors {
+            // SAFETY: any bits are valid vectors.
+            unsafe { mem::transmute(words) }
+        }
+
+        #[inline(always)]
+        fn words(vectors: Vectors) -> Words {
+            // SAFETY: any bits are valid words.
+            unsafe { mem::transmute(vectors) }
+        }
+
         #[target_feature(enable = $feature)]
-        fn $name(mirror: &Mirror) -> bool {
-            type Vectors = [$vector; LINE / size_of::<$vector>()];
-            // SAFETY: a line is as large and as aligned as its vectors, and see the promise made to `of`.
-            let read = |line: *const Words| unsafe { *line.cast::<Vectors>() };
-            let mut changes = read(&ZEROS);
+        fn differs(mirror: &Mirror) -> bool {
+            let mut changes = vectors(ZEROS);
             let mut compare = |live: *mut Words, copy: &Words, watched: &Words| {
-                let (live, copy, watched) = (read(live), read(copy), read(watched));
+                // SAFETY: the promise made to `of`.
+                let (live, copy, watched) = (vectors(unsafe { *live }), vectors(*copy), vectors(*watched));
                 for index in 0..changes.len() {
                     changes[index] =
                         $or(changes[index], $and($xor(live[index], copy[index]), watched[index]));
@@ -138,23 +167,39 @@ macro_rules! differs {
             for line in &mirror.partial {
                 compare(line.live, &line.copy, &line.watched);
             }
-            // SAFETY: any bits are valid words.
-            let changes = unsafe { mem::transmute::<Vectors, Words>(changes) };
-            changes.0.into_iter().fold(0, |all, word| all | word) != 0
+            words(changes).0.into_iter().fold(0, |all, word| all | word) != 0
         }
-    };
+
+        #[target_feature(enable = $feature)]
+        #[inline(never)]
+        unsafe fn exchange(lines: &[Line], save: &mut [Words], load: &[Words]) {
+            for (place, (line, saved)) in lines.iter().zip(save).enumerate() {
+                let (new, watched) = (vectors(*load.get(place).unwrap_or(&line.copy)), vectors(line.watched));
+                // SAFETY: the promise made to `of`.
+                let mut live = vectors(unsafe { *line.live });
+                *saved = words(live);
+                for index in 0..live.len() {
+                    live[index] = $xor(live[index], $and($xor(live[index], new[index]), watched[index]));
+                }
+                // SAFETY: the promise made to `Mirror::exchange`.
+                unsafe { *line.live = words(live) };
+            }
+        }
+
+        Routines { differs, exchange }
+    }};
 }
 
-differs!(differs_sse2, "sse2", __m128i, _mm_and_si128, _mm_or_si128, _mm_xor_si128);
-differs!(differs_avx2, "avx2", __m256i, _mm256_and_si256, _mm256_or_si256, _mm256_xor_si256);
-differs!(differs_avx512, "avx512f", __m512i, _mm512_and_si512, _mm512_or_si512, _mm512_xor_si512);
+const SSE2: Routines = routines!("sse2", __m128i, _mm_and_si128, _mm_or_si128, _mm_xor_si128);
+const AVX2: Routines = routines!("avx2", __m256i, _mm256_and_si256, _mm256_or_si256, _mm256_xor_si256);
+const AVX512: Routines = routines!("avx512f", __m512i, _mm512_and_si512, _mm512_or_si512, _mm512_xor_si512);
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_change_is_noticed_once_and_only_in_a_watched_word() {
+    fn only_watched_words_are_noticed_and_exchanged() {
         const LINES: usize = 12;
         for seed in 0..200 {
             let mut dice = seedbed_sim::Dice::new(seed, "mirror");
@@ -166,25 +211,42 @@ mod tests {
             ends.sort_unstable();
             let ranges: Vec<_> =
                 ends.chunks(2).map(|ends| ends[0]..ends[1]).filter(|r| !r.is_empty()).collect();
-            let mut watched: Vec<_> =
-                ranges.iter().cloned().flatten().map(|byte| byte / WORD * WORD).collect();
+            let watched: Vec<_> = ranges.iter().cloned().flatten().map(|byte| byte / WORD * WORD).collect();
             // SAFETY: the memory outlives the mirror.
             let mut mirror = unsafe { Mirror::of(&ranges) };
+            let mut released: Vec<Line> = Vec::new();
             for _ in 0..50 {
                 let index = below(LINES * WORDS);
                 let word = start.wrapping_add(index);
                 // SAFETY: the word is in the memory.
                 unsafe { *word ^= 1 << below(64) };
-                let is_watched = watched.contains(&word.addr());
-                watched.retain(|&other| other != word.addr());
-                for differs in comparisons() {
+                let line = word.addr() / LINE * LINE;
+                let is_released = |released: &[Line]| released.iter().any(|each| each.live.addr() == line);
+                let is_news = watched.contains(&word.addr()) && !is_released(&released);
+                for routines in routines() {
                     // SAFETY: the processor supports it.
-                    assert_eq!(unsafe { differs(&mirror) }, is_watched, "seed {seed}");
+                    assert_eq!(unsafe { (routines.differs)(&mirror) }, is_news, "seed {seed}");
                 }
-                let mut released = Vec::new();
-                mirror.release_changed(|word, value| released.push((word, value)));
-                let expected = is_watched.then_some((word, first[index / WORDS].0[index % WORDS]));
-                assert_eq!(released, expected.as_slice(), "seed {seed}");
+                let count = released.len();
+                mirror.release_changed(&mut released);
+                assert_eq!(released.len(), count + usize::from(is_news), "seed {seed}");
+                assert!(!is_news || is_released(&released), "seed {seed}");
+            }
+            // SAFETY: this is the memory.
+            let read = || unsafe { *start.cast::<[[u64; WORDS]; LINES]>() }.concat();
+            let changed = read();
+            let mut pristine = changed.clone();
+            for index in watched.iter().map(|word| (word - start.addr()) / WORD) {
+                pristine[index] = first[index / WORDS].0[index % WORDS];
+            }
+            for routines in routines() {
+                let [mut one, mut other] = [0; 2].map(|_| vec![ZEROS; released.len()]);
+                // SAFETY: the processor supports it, and the lines are the mirror's.
+                unsafe { (routines.exchange)(&released, &mut one, &[]) };
+                assert_eq!(read(), pristine, "seed {seed}");
+                // SAFETY: as above.
+                unsafe { (routines.exchange)(&released, &mut other, &one) };
+                assert_eq!(read(), changed, "seed {seed}");
             }
         }
     }

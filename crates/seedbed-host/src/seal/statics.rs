@@ -1,10 +1,10 @@
 //! A private copy of the executable's statics and thread-locals for each node that wants one.
 //!
 //! Code finds its statics at fixed addresses, so switching owners means swapping contents. Few
-//! words ever change, so an [`Image`] holds only the *tracked* words: those that anyone has changed
+//! cache lines ever change, so an [`Image`] holds only the *tracked* lines: those that anyone has changed
 //! since the attempt began. Each switch compares the rest with a mirror to find new ones.
 //!
-//! Invariants: between switches, the live words belong to exactly one image; an untracked word has
+//! Invariants: between switches, the live words belong to exactly one image; an untracked line has
 //! its pristine value in every image; and while a node's image is live, the caller holds no
 //! reference into a static or thread-local that it got while another was.
 
@@ -13,12 +13,12 @@ use std::ops::Range;
 
 use super::executable::Executable;
 use super::heap::Heap;
-use super::mirror::Mirror;
+use super::mirror::{Line, Mirror, Words};
 use super::state::{self, seal_state};
 
-/// One owner's values of the tracked words. Words tracked since it was saved are pristine.
+/// One owner's values of the tracked lines. Lines tracked since it was saved are pristine.
 #[derive(Default)]
-pub(super) struct Image(Vec<u64>);
+pub(super) struct Image(Vec<Words>);
 
 impl Image {
     /// Starts bringing it into the cache.
@@ -30,8 +30,7 @@ impl Image {
 
 struct Statics {
     untracked: Mirror,
-    tracked: Vec<*mut u64>,
-    pristine: Vec<u64>,
+    tracked: Vec<Line>,
     simulator: Image,
     node_is_live: bool,
 }
@@ -40,7 +39,6 @@ seal_state! {
     static STATICS: RefCell<Statics> = RefCell::new(Statics {
         untracked: Mirror::empty(),
         tracked: Vec::new(),
-        pristine: Vec::new(),
         simulator: Image(Vec::new()),
         node_is_live: false,
     });
@@ -99,28 +97,16 @@ impl Statics {
         if save.0.len() < self.tracked.len() || self.untracked.differs() {
             Heap::SIMULATOR.during(|| self.track_changes(save));
         }
-        let known = load.0.len();
-        exchange(&self.tracked[..known], &mut save.0[..known], &load.0);
-        exchange(&self.tracked[known..], &mut save.0[known..], &self.pristine[known..]);
+        // SAFETY: the lines are the mirror's, and see the module's invariants.
+        unsafe { self.untracked.exchange(&self.tracked, &mut save.0, &load.0) };
     }
 
-    /// Starts tracking each word that has changed, and makes room for all tracked words in `save`.
+    /// Starts tracking each line that has changed, and makes room for all tracked lines in `save`.
     #[cold]
     fn track_changes(&mut self, save: &mut Image) {
         if self.untracked.differs() {
-            self.untracked.release_changed(|word, pristine| {
-                self.tracked.push(word);
-                self.pristine.push(pristine);
-            });
+            self.untracked.release_changed(&mut self.tracked);
         }
-        save.0.resize(self.tracked.len(), 0);
-    }
-}
-
-#[inline]
-fn exchange(words: &[*mut u64], save: &mut [u64], load: &[u64]) {
-    for ((word, saved), value) in words.iter().zip(save).zip(load) {
-        // SAFETY: the word is a static or a thread-local, and see the module's invariants.
-        *saved = unsafe { word.replace(*value) };
+        save.0.resize(self.tracked.len(), Words::default());
     }
 }

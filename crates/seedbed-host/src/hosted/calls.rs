@@ -46,6 +46,7 @@ unsafe fn answer(number: Sysno, arguments: &[usize; 6]) -> Answer {
 pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     use Sysno::*;
     let machine = Machine::current();
+    footprint::visit();
     let [a, b, c, d, e, f] = *arguments;
     let create = |target| Ok(machine.descriptors.borrow_mut().open(target));
     // SAFETY: the caller's promise.
@@ -90,6 +91,7 @@ fn poll_edges(machine: &Machine, events: &mut [libc::epoll_event], timeout: c_in
         return count;
     }
     machine.wait(timeout.try_into().ok().map(Duration::from_millis));
+    footprint::visit();
     machine.descriptors.borrow_mut().take_edges(events)
 }
 
@@ -191,7 +193,6 @@ unsafe fn receive(
     from: usize,
     from_length: *mut socklen_t,
 ) -> Answer {
-    footprint::observe();
     let mut table = machine.descriptors.borrow_mut();
     let socket = table.socket(number)?;
     let Some((sender, payload)) = socket.peek() else {

@@ -22,10 +22,15 @@ const FIRST_SAMPLE: u64 = 1000;
 const PATIENCE: u8 = 48;
 /// More would push the running node's lines out of the first-level cache.
 const HOT_MAX: usize = 160;
+/// How many lines are asked for together.
+const BATCH: usize = 16;
 
 seal_state! {
     static WAKES: Cell<u64> = Cell::new(0);
     static NEXT_SAMPLE: Cell<u64> = Cell::new(FIRST_SAMPLE);
+    /// The nursery of the node that wakes next, and how many batches of it have been asked for.
+    static EXPECTED: Cell<usize> = Cell::new(0);
+    static FETCHED: Cell<usize> = Cell::new(0);
     static FOOTPRINT: RefCell<Footprint> = RefCell::new(Footprint { credit: Vec::new(), hot: Vec::new() });
     /// The nursery being sampled, and its contents before the wake.
     static SAMPLE: RefCell<Option<(*const Nursery, Vec<[u8; LINE]>)>> = RefCell::new(None);
@@ -34,17 +39,29 @@ seal_state! {
 struct Footprint {
     /// For each line, the samples that it may still miss.
     credit: Vec<u8>,
-    /// The offsets of the lines to prefetch.
-    hot: Vec<u16>,
+    /// The offsets of the lines to prefetch. The last batch is filled up with zeros.
+    hot: Vec<[u16; BATCH]>,
 }
 
-/// Starts bringing into the cache what a wake of this node will probably need.
+/// Names the node that wakes next. What it will probably need is fetched during the wake before its own.
 #[inline]
-pub(super) fn prefetch(memory: &PrivateMemory) {
-    for &offset in &FOOTPRINT.borrow().hot {
+pub(super) fn expect(memory: &PrivateMemory) {
+    EXPECTED.set(memory.nursery());
+    FETCHED.set(0);
+}
+
+/// Asks for a few more of the expected node's lines, if any are left. Asking for all at once would stall the
+/// processor until most had come, whereas a few arrive while the running node works.
+#[inline]
+fn fetch_some() -> bool {
+    let (footprint, nursery) = (FOOTPRINT.borrow(), EXPECTED.get());
+    let Some(batch) = footprint.hot.get(FETCHED.get()) else { return false };
+    FETCHED.set(FETCHED.get() + 1);
+    for &offset in batch {
         // SAFETY: every x86-64 processor has this instruction, and it reads nothing.
-        unsafe { _mm_prefetch::<_MM_HINT_T0>((memory.nursery() + usize::from(offset)) as _) };
+        unsafe { _mm_prefetch::<_MM_HINT_T0>((nursery + usize::from(offset)) as _) };
     }
+    true
 }
 
 /// Runs `wake` in `memory`, and now and then learns from it.
@@ -54,15 +71,24 @@ pub(super) fn study(memory: &mut PrivateMemory, wake: impl FnOnce(&mut PrivateMe
     if is_sampled {
         begin_sample(memory.nursery() as _);
     }
+    fetch_some();
     wake(memory);
+    while fetch_some() {}
     if is_sampled {
         end_sample();
     }
 }
 
-/// Looks in on a task, for the locks and flags that will be as they were once the wake is over.
+/// Called at several points of each wake. A sample then sees the locks and flags that will be as they were once
+/// the wake is over.
 #[inline]
-pub(super) fn observe() {
+pub(super) fn visit() {
+    fetch_some();
+    observe();
+}
+
+#[inline]
+fn observe() {
     if let Some((nursery, before)) = &*SAMPLE.borrow() {
         // SAFETY: nurseries are mapped for good.
         FOOTPRINT.borrow_mut().note(before, unsafe { &**nursery });
@@ -104,8 +130,12 @@ impl Footprint {
     fn choose(&mut self) {
         let mut lines: Vec<_> = (0..self.credit.len()).filter(|&line| self.credit[line] > 0).collect();
         lines.sort_by_key(|&line| Reverse(self.credit[line]));
-        self.hot = lines.into_iter().take(HOT_MAX).map(|line| (line * LINE) as u16).collect();
-        self.hot.sort_unstable();
+        lines.truncate(HOT_MAX);
+        lines.sort_unstable();
+        self.hot = vec![[0; BATCH]; lines.len().div_ceil(BATCH)];
+        for (offset, line) in self.hot.as_flattened_mut().iter_mut().zip(lines) {
+            *offset = (line * LINE) as u16;
+        }
     }
 }
 
@@ -122,7 +152,7 @@ mod tests {
             footprint.age();
             footprint.note(&before, &now);
             footprint.choose();
-            footprint.hot.clone()
+            footprint.hot.concat().into_iter().filter(|&offset| offset != 0).collect::<Vec<_>>()
         };
         assert_eq!(sample(&[70, NURSERY - 1]), [64, (NURSERY - LINE) as u16]);
         assert!((1..PATIENCE).all(|_| sample(&[70]).len() == 2));

@@ -17,7 +17,7 @@ use seedbed_sim::{Input, Port};
 use tokio::sync::Notify;
 
 use super::descriptors::Descriptors;
-use super::{Classifier, calls};
+use super::{Classifier, calls, footprint};
 use crate::seal::fault::refuse;
 use crate::seal::stack::Resumption;
 use crate::seal::system::DESCRIPTORS;
@@ -100,6 +100,7 @@ impl Machine {
                     self.news.notify_waiters();
                 }
             }
+            footprint::visit();
             // SAFETY: between inputs, the runtime is suspended in `wait`.
             unsafe { self.simulator.switch_to(&self.runtime) };
             self.descriptors.borrow_mut().keep_unread();

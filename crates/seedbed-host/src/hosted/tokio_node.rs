@@ -147,7 +147,7 @@ impl Process for TokioProcess {
                 life.memory.prefetch();
                 life.frames.prefetch();
             }
-            Stage::Third => footprint::prefetch(&life.memory),
+            Stage::Third => footprint::expect(&life.memory),
         }
     }
 }

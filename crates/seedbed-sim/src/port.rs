@@ -84,6 +84,9 @@ impl Outbox {
     }
 }
 
+/// See [`Sim::prefetch_for_events`](crate::Sim::prefetch_for_events).
+pub(crate) type Prefetcher = Box<dyn Fn(&[u8])>;
+
 /// The [`Driver`](seedbed_node::Driver) that a [`Process`](crate::Process) gets for one input.
 pub struct Port<'a> {
     pub(crate) node: NodeId,
@@ -100,6 +103,7 @@ pub struct Port<'a> {
     pub(crate) timers: &'a mut Timers,
     pub(crate) disk: &'a crate::disk::Disk,
     pub(crate) memo: &'a Memo,
+    pub(crate) prefetchers: &'a [Prefetcher],
 }
 
 impl Port<'_> {
@@ -124,10 +128,17 @@ impl Port<'_> {
         let stored = if buffer.capacity() == 0 {
             Some(self.outbox.store(payload))
         } else {
+            buffer.reserve_exact(payload.len());
             buffer.extend_from_slice(payload);
             None
         };
         self.outbox.outputs.push(Output::Send(slot, stored));
+    }
+
+    #[inline]
+    fn emit_stored(&mut self, event: Span) {
+        self.prefetchers.iter().for_each(|prefetch| prefetch(self.outbox.get(event)));
+        self.outbox.outputs.push(Output::Emit(event));
     }
 }
 
@@ -196,12 +207,12 @@ impl Disk for Port<'_> {
 impl Observer for Port<'_> {
     fn emit(&mut self, event: &[u8]) {
         let event = self.outbox.store(event);
-        self.outbox.outputs.push(Output::Emit(event));
+        self.emit_stored(event);
     }
 
     fn emit_with(&mut self, _: &mut Vec<u8>, encode: &dyn Fn(&mut Vec<u8>)) {
         let event = self.outbox.store_with(encode);
-        self.outbox.outputs.push(Output::Emit(event));
+        self.emit_stored(event);
     }
 
     fn publish(&mut self, name: &str, value: &[u8]) {

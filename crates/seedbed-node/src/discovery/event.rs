@@ -138,3 +138,25 @@ pub enum Event {
         found: RecordTags,
     },
 }
+
+impl Event {
+    /// The key of an [`Encrypted`](Self::Encrypted) event, read from its encoding without decoding the rest.
+    #[inline]
+    pub fn encrypting_key(encoded: &[u8]) -> Option<Digest> {
+        const VARIANT: u8 = 6;
+        encoded.strip_prefix(&[VARIANT])?.first_chunk().copied().map(Digest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_encryption_has_a_key_in_its_encoding() {
+        let key_of = |event| Event::encrypting_key(&postcard::to_stdvec(&event).unwrap());
+        let key = Digest::of(b"key");
+        assert_eq!(key_of(Event::Encrypted { key, nonce: [1; 12], tag: [2; 4] }), Some(key));
+        assert_eq!(key_of(Event::Stored { peer: PeerTag([6; 6]), seq: 6, content: key }), None);
+    }
+}

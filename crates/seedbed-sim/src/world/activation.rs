@@ -101,6 +101,7 @@ impl World {
             timers: &mut self.timers,
             disk: &state.disk,
             memo: &self.memo,
+            prefetchers: &self.prefetchers,
         };
         let activation =
             Activation { node, boot: state.boots, now: self.now, entropy: mix(!state.boot_id.0, id.0) };

@@ -23,7 +23,7 @@ use crate::faults::{Allowance, Faults, Links};
 use crate::flights::{Flight, Flights};
 use crate::log_hash::{LogHash, fold};
 use crate::memo::Memo;
-use crate::port::{Outbox, Span};
+use crate::port::{Outbox, Prefetcher, Span};
 use crate::queue::{Due, Queue, Task};
 use crate::strategy::{Move, Strategy};
 use crate::timers::Timers;
@@ -52,6 +52,7 @@ pub(crate) struct World {
     pub rules: Vec<Rule>,
     pub memo: Memo,
     pub outbox: Outbox,
+    pub prefetchers: Vec<Prefetcher>,
     pub facts: Vec<Fact>,
     /// While a new monitor catches up, how many of the facts it has still to be shown. Otherwise 0.
     pub unseen: Cell<usize>,
@@ -100,6 +101,7 @@ impl World {
             rules: Vec::new(),
             memo: Memo::default(),
             outbox: Outbox::new(),
+            prefetchers: Vec::new(),
             facts: Vec::new(),
             unseen: Cell::new(0),
             counts: [0; TAGS],

@@ -4,6 +4,7 @@
 //! `HashMap` waits twice, for its control bytes and then for the entry. This table probes the entries themselves.
 
 use seedbed_node::discovery::Digest;
+use seedbed_node::prefetch;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -44,6 +45,12 @@ impl Keys {
         (slot.number, Some(std::mem::replace(&mut slot.nonce, nonce)))
     }
 
+    /// Fetches the key's first two places.
+    #[inline]
+    pub fn prefetch(&self, key: Digest) {
+        self.slots[self.home(key)..].first_chunk::<2>().into_iter().for_each(prefetch);
+    }
+
     /// The keys, by number.
     pub fn in_order(&self) -> impl Iterator<Item = Digest> {
         let mut used: Vec<_> = self.slots.iter().filter(|slot| !slot.is_vacant()).collect();
@@ -66,13 +73,19 @@ impl Keys {
         number
     }
 
-    /// The slot that holds `key`, or would.
+    /// Where the search for `key` begins.
     #[inline]
-    fn slot(&mut self, key: Digest) -> &mut Slot {
+    fn home(&self, key: Digest) -> usize {
         // A node may make its digests itself, so they need not look random. Taking the high bits keeps the slots in
         // order as the table grows.
         let hash = key.bits().wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let mut place = (hash >> (64 - self.slots.len().ilog2())) as usize;
+        (hash >> (64 - self.slots.len().ilog2())) as usize
+    }
+
+    /// The slot that holds `key`, or would.
+    #[inline]
+    fn slot(&mut self, key: Digest) -> &mut Slot {
+        let mut place = self.home(key);
         while self.slots[place].key != key && !self.slots[place].is_vacant() {
             place = (place + 1) & (self.slots.len() - 1);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use seedbed_node::{VirtualTime, secs};
 
 use crate::known::Known;
-use crate::session::Peer;
+use crate::session::{Peer, address_bits};
 use crate::wire::packet::ChallengeData;
 use crate::{Defect, Defects};
 
@@ -24,9 +24,16 @@ pub struct Challenge {
     pub known: Option<Known>,
 }
 
+/// A challenge, and copies of what spares most searches a look at it.
+struct Listed {
+    address_bits: u64,
+    issued_at: VirtualTime,
+    challenge: Box<Challenge>,
+}
+
 pub struct Challenges {
     /// Oldest first.
-    queue: VecDeque<Challenge>,
+    queue: VecDeque<Listed>,
     defects: Defects,
 }
 
@@ -37,9 +44,9 @@ impl Challenges {
 
     /// The unexpired challenge to `peer`.
     pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&Challenge> {
-        let expired = self.queue.partition_point(|challenge| now - challenge.issued_at > CHALLENGE_LIFETIME);
+        let expired = self.queue.partition_point(|listed| now - listed.issued_at > CHALLENGE_LIFETIME);
         self.queue.drain(..expired);
-        self.queue.iter().find(|challenge| challenge.peer == *peer)
+        Some(&self.queue[self.position(peer)?].challenge)
     }
 
     /// Whether another challenge can be issued. Refusing a new one never spoils an answer on its way.
@@ -54,17 +61,23 @@ impl Challenges {
             self.queue.retain(|other| other.issued_at != challenge.issued_at);
         }
         if self.defects.has(Defect::ChallengeKeyedById) {
-            self.queue.retain(|other| other.peer.id != challenge.peer.id);
+            self.queue.retain(|other| other.challenge.peer.id != challenge.peer.id);
         }
-        self.queue.push_back(challenge);
+        let (address_bits, issued_at) = (address_bits(challenge.peer.addr), challenge.issued_at);
+        self.queue.push_back(Listed { address_bits, issued_at, challenge: challenge.into() });
     }
 
     /// Withdraws the challenge to `peer`.
     pub fn remove(&mut self, peer: &Peer) {
-        let Some(position) = self.queue.iter().position(|challenge| challenge.peer == *peer) else { return };
+        let Some(position) = self.position(peer) else { return };
         match self.defects.has(Defect::ChallengeOrderLost) {
             true => self.queue.swap_remove_back(position),
             false => self.queue.remove(position),
         };
+    }
+
+    fn position(&self, peer: &Peer) -> Option<usize> {
+        let bits = address_bits(peer.addr);
+        self.queue.iter().position(|listed| listed.address_bits == bits && listed.challenge.peer == *peer)
     }
 }

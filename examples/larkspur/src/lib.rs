@@ -20,6 +20,7 @@ mod outgoing;
 mod own_record;
 mod parts;
 mod report;
+mod scratch;
 mod session;
 mod sessions;
 mod shared;

@@ -62,6 +62,9 @@ fn signature(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
 
 /// Whether the holder of `key` signed `digest`.
 pub fn verify(cx: &mut Context, key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
+    if let Some(verdict) = cx.recall(SIGNATURE, &[key, digest, signature]) {
+        return verdict == [true.into()];
+    }
     let known = cx.recall(SECRET_KEY, &[key]);
     let exposed = || known.and_then(|secret| exposed::verify(secret, digest, signature));
     let compute = || [exposed().unwrap_or_else(|| curve::signer(key, digest, signature).is_some()).into()];

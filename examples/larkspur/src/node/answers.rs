@@ -1,7 +1,8 @@
 //! Answering peers' requests. Every copy of a request is answered, at the address that it came from.
 
 use arrayvec::ArrayVec;
-use seedbed_node::discovery::{Digest, Event, RecordTags};
+use seedbed_node::Label;
+use seedbed_node::discovery::{Digest, Event, RecordTags, kind};
 
 use super::{Context, Larkspur};
 use crate::bucket::Bucket;
@@ -10,7 +11,7 @@ use crate::known::Known;
 use crate::outgoing::Writer;
 use crate::parts::ANSWER_RECORDS_MAX;
 use crate::session::{Peer, Session};
-use crate::wire::message::{Body, Distances, Message, PART_RECORD_BYTES_MAX, Records};
+use crate::wire::message::{Body, Distances, Message, encode_nodes};
 use crate::wire::packet::Auth;
 use crate::{Defect, outgoing, parts};
 
@@ -62,14 +63,11 @@ impl Larkspur {
             records[..parts.iter().map(|part| part.len()).sum()].iter().map(|record| record.tag()).collect(),
         );
         let mut writer = Writer::new(&peer.id, keys);
-        let mut bytes = Vec::with_capacity(PART_RECORD_BYTES_MAX);
         for (number, part) in (1..).zip(&parts) {
-            bytes.clear();
-            part.iter().for_each(|record| bytes.extend_from_slice(&record.bytes));
-            let body = Body::Nodes { total: total as u64, records: Records(&bytes) };
-            let label = outgoing::label(&body).part(number, parts.len() as u8);
-            let datagram = writer.seal(cx, Auth::Message { source: self.id }, &Message { request_id, body });
-            cx.send(peer.addr, datagram, label);
+            let datagram = writer.seal_with(cx, Auth::Message { source: self.id }, |out| {
+                encode_nodes(out, request_id, total as u64, part.iter().map(|record| &record.bytes[..]));
+            });
+            cx.send(peer.addr, datagram, Label::new(kind::Nodes).part(number, parts.len() as u8));
         }
     }
 

@@ -14,8 +14,9 @@ use crate::cipher::{self, Nonce};
 use crate::curve;
 use crate::known::{self, Known};
 use crate::outgoing::Writer;
+use crate::scratch::{Purpose, Scratch};
 use crate::session::{Keys, Peer, Role};
-use crate::wire::packet::{Auth, ChallengeData, Handshake, Header, Packet};
+use crate::wire::packet::{Auth, Handshake, Header, Packet};
 use crate::{Defect, outgoing, shared};
 
 /// Bounds the work that a peer can cause with challenges to one request.
@@ -32,7 +33,7 @@ pub struct Answered {
 struct Accepted {
     keys: Keys,
     record: Known,
-    message: Vec<u8>,
+    message: Scratch,
 }
 
 impl Larkspur {
@@ -53,9 +54,9 @@ impl Larkspur {
         let known = self.table.get(&peer.id).cloned();
         let [iv, id_nonce] = self.challenge_randomness(cx, &peer);
         let auth = Auth::Challenge { id_nonce, known_seq: known.as_ref().map_or(0, |record| record.seq) };
-        let mut header = Vec::with_capacity(size_of::<ChallengeData>());
+        let mut header = Scratch::take(Purpose::Datagram);
         Header { iv, nonce, auth }.write(&mut header);
-        let data = header.try_into().expect("a challenge has a fixed length");
+        let data = header[..].try_into().expect("a challenge has a fixed length");
         outgoing::send_challenge(cx, &peer, data);
         self.challenges.insert(Challenge { peer, issued_at: cx.now(), id_nonce, data, known });
     }
@@ -110,9 +111,11 @@ impl Larkspur {
         let own = self.record.get();
         let record = if known_seq < own.seq { &own.bytes[..] } else { &[] };
         let auth = Auth::Handshake(Handshake { source: self.id, signature, ephemeral, record });
+        let mut scratch = Scratch::take(Purpose::Distances);
         let handshake =
-            Writer::new(&peer.id, &mut keys).seal(cx, auth, &request.message(&mut Vec::new())).to_vec();
+            Writer::new(&peer.id, &mut keys).seal(cx, auth, &request.message(&mut scratch)).to_vec();
         cx.send(from, &handshake, label);
+        request.answered.reserve_exact(1);
         request.answered.push(Answered { challenge: data.to_vec(), handshake, keys: keys.clone() });
 
         let carried = request.id;
@@ -178,7 +181,7 @@ impl Larkspur {
         let shared = shared::agree(cx, &self.key, handshake.ephemeral)?;
         let keys =
             Keys::new(Role::Recipient, cipher::derive_keys(&shared, data, &peer.id, &self.id), id_nonce);
-        let mut message = Vec::new();
+        let mut message = Scratch::take(Purpose::Message);
         packet.open(&keys.read, &mut message).then_some(Accepted { keys, record, message })
     }
 }

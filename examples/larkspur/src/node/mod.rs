@@ -26,18 +26,16 @@ use crate::id::Id;
 use crate::lookup::{LOOKUP_SIZE, Lookup};
 use crate::own_record::OwnRecord;
 use crate::parts::Part;
+use crate::scratch::{Purpose, Scratch};
 use crate::session::Peer;
 use crate::sessions::Sessions;
 use crate::table::Table;
 use crate::wire::message::{Body, Message};
-use crate::wire::packet::{Auth, DATAGRAM_MAX, Packet};
+use crate::wire::packet::{Auth, Packet};
 use crate::wire::record::Record;
 use crate::{Config, Defects, known, shared};
 
 pub type Context<'a> = seedbed_node::Context<'a, Event>;
-
-/// Room for any header but a handshake's.
-const HEADER_USUAL: usize = 72;
 
 /// A discv5 5.1 node.
 // What few datagrams need is boxed, so that the rest is quick to fetch.
@@ -98,7 +96,7 @@ impl Node for Larkspur {
         if !self.record.is_published() {
             return;
         }
-        let mut header = Vec::with_capacity(HEADER_USUAL);
+        let mut header = Scratch::take(Purpose::Header);
         let Ok(packet) = Packet::unmask(datagram, &self.masking, &mut header) else { return };
         match packet.header.auth {
             Auth::Message { source } if !self.is_banned(&source, cx.now()) => {
@@ -187,7 +185,7 @@ impl Larkspur {
     }
 
     fn on_packet(&mut self, cx: &mut Context, peer: Peer, packet: &Packet) {
-        let mut message = Vec::with_capacity(DATAGRAM_MAX);
+        let mut message = Scratch::take(Purpose::Message);
         match self.sessions.get(&peer, cx.now()).and_then(|session| session.open(packet, &mut message)) {
             Some(key) => self.on_message(cx, peer, &message, key, packet.header.nonce),
             None => self.challenge(cx, peer, packet.header.nonce),

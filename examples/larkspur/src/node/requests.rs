@@ -14,7 +14,8 @@ use super::{Context, Larkspur};
 use crate::cipher::Nonce;
 use crate::known::Known;
 use crate::outgoing::Writer;
-use crate::parts::{Assembly, Part};
+use crate::parts::{ANSWER_RECORDS_MAX, Assembly, Part};
+use crate::scratch::{Purpose, Scratch};
 use crate::session::Peer;
 use crate::wire::message::{Body, Distances, Message};
 use crate::wire::packet::Auth;
@@ -177,12 +178,12 @@ impl Larkspur {
         // The peer can read us but we cannot read it: only a new handshake ends that.
         let start_over = session.out_of_step && request.attempt > 1;
         let nonce = if let Some(keys) = session.current.as_mut().filter(|_| !start_over) {
-            let mut scratch = Vec::new();
+            let mut scratch = Scratch::take(Purpose::Distances);
             let message = request.message(&mut scratch);
             let mut writer = Writer::new(&peer.id, keys);
             let datagram = writer.seal(cx, Auth::Message { source: self.id }, &message);
             cx.send(peer.addr, datagram, outgoing::label(&message.body).request(id.0));
-            keys.nonce
+            writer.last_nonce()
         } else if self.defects.has(Defect::ParallelOpeners) {
             self.requests
                 .iter_mut()
@@ -311,9 +312,13 @@ impl Larkspur {
     }
 
     /// The records of a reply that were asked for. Sending others earns a ban.
-    fn valid_records<'a>(&mut self, cx: &mut Context, request: &'a Request) -> Vec<&'a Known> {
-        let Query::FindNodes(asked) = &request.query else { return Vec::new() };
-        let mut records = Vec::with_capacity(16);
+    fn valid_records<'a>(
+        &mut self,
+        cx: &mut Context,
+        request: &'a Request,
+    ) -> SmallVec<[&'a Known; ANSWER_RECORDS_MAX]> {
+        let Query::FindNodes(asked) = &request.query else { return SmallVec::new() };
+        let mut records = SmallVec::new();
         let mut is_honest = true;
         for record in request.parts.records() {
             let distance = request.peer.id.log_distance(&record.id);

@@ -1,10 +1,11 @@
 //! The six messages that travel encrypted inside packets. Topic messages are not supported.
 
+use std::iter::once;
 use std::net::{IpAddr, SocketAddr};
 
 use alloy_rlp::Encodable;
 
-use super::rlp::{Items, write_list};
+use super::rlp::{Items, write_list, write_nested, write_number};
 use super::{Malformed, packet, require};
 
 /// The most bytes of records that fit in one NODES message, after its type, id, total and list headers.
@@ -66,7 +67,7 @@ impl<'a> Distances<'a> {
     /// Encodes `distances` into `scratch`.
     pub fn encode(distances: &[u16], scratch: &'a mut Vec<u8>) -> Self {
         scratch.clear();
-        distances.iter().for_each(|distance| distance.encode(scratch));
+        distances.iter().for_each(|&distance| write_number(scratch, distance.into()));
         Distances(scratch)
     }
 
@@ -118,10 +119,25 @@ impl<'a> Message<'a> {
         match &self.body {
             Body::Ping { seq } => write(1, &[id, seq]),
             Body::Pong { seq, observed } => write(2, &[id, seq, &observed.ip(), &observed.port()]),
-            Body::FindNode(distances) => write(3, &[id, &Items(distances.0)]),
-            Body::Nodes { total, records } => write(4, &[id, total, &Items(records.0)]),
+            Body::FindNode(distances) => {
+                out.push(3);
+                write_nested(out, id, None, once(distances.0));
+            }
+            Body::Nodes { total, records } => encode_nodes(out, id, *total, once(records.0)),
             Body::TalkRequest { protocol, request } => write(5, &[id, protocol, request]),
             Body::TalkResponse(response) => write(6, &[id, response]),
         }
     }
+}
+
+/// Appends a NODES message, taking each of its records from where it lies.
+#[inline]
+pub(crate) fn encode_nodes<'a>(
+    out: &mut Vec<u8>,
+    request_id: &[u8],
+    total: u64,
+    records: impl Iterator<Item = &'a [u8]> + Clone,
+) {
+    out.push(4);
+    write_nested(out, request_id, Some(total), records);
 }

@@ -70,7 +70,7 @@ pub struct Handshake<'a> {
 
 impl Header<'_> {
     /// Replaces the contents of `out` with this header, unmasked.
-    #[inline]
+    #[inline(always)]
     pub fn write(&self, out: &mut Vec<u8>) {
         match &self.auth {
             Auth::Message { source } => self.write_fields(out, 0, &[&source.0]),
@@ -99,8 +99,19 @@ impl Header<'_> {
 
 /// Appends `message`, encrypted, to the unmasked header in `packet`.
 pub fn seal(packet: &mut Vec<u8>, cipher: &Cipher, nonce: &Nonce, message: &Message) {
+    seal_with(packet, cipher, nonce, |out| message.encode(out));
+}
+
+/// [`seal`], for the message that `encode` appends.
+#[inline]
+pub(crate) fn seal_with(
+    packet: &mut Vec<u8>,
+    cipher: &Cipher,
+    nonce: &Nonce,
+    encode: impl FnOnce(&mut Vec<u8>),
+) {
     let header_len = packet.len();
-    message.encode(packet);
+    encode(packet);
     let (header, body) = packet.split_at_mut(header_len);
     let tag = cipher.seal(nonce, header, body);
     packet.extend_from_slice(&tag);

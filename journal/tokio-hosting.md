@@ -24,7 +24,7 @@ takes the node's memory, which is why only bytes may cross the boundary, the con
 Code finds statics at fixed addresses, so they must be copied in and out. The prototype copied all 8 KB at each switch, which halved
 its echo rate. With k256's 31 KB table of curve points the rate fell from 459,000 datagrams a second to 100,000.
 
-Few words ever change. We keep a list of those that have, swap only them, and compare the rest with a mirror to notice new ones. The
+Few words ever change. We keep a list of those that have (now of their cache lines: see the last section), swap only them, and compare the rest with a mirror to notice new ones. The
 comparison reads the same memory for every node, so it stays in the cache.
 
 That does not help with the table, which every node really writes once. We looked for a general rule and found none that is safe.
@@ -124,3 +124,41 @@ out, but the code under test would then not be the code that ships. Suspending a
 altogether, but we cannot know there whether another task is ready.
 
 It matters less than the target suggests. Real discv5 nodes spend most of their time in cryptography, and 500 of them gained 3%.
+
+## Speed: a margin
+
+On an idle machine the second design took 3.42 s and madsim 6.81 s: 1.99 times, just short. In a profile, prefetching the footprint
+took 7%, and comparing and swapping statics 10%.
+
+**Prefetching in batches.** Over a hundred prefetches in a row stall until most have arrived. The next node's lines are now asked for sixteen
+at a time, at each of the running node's socket and poller calls. That alone gained only 1 to 2%. Samples now look in at the same points, which finds
+flags that are set and cleared before `recvfrom`, and gained about as much again.
+
+**Whole lines of statics.** A line with one changed word was compared under a mask, and then swapped word by word. Now it is swapped whole and
+never compared. A node's image is larger, but the two steps fell from 9% of the profile to 6%. With SSE2 alone it is no slower than before.
+
+These are processor seconds for 1.5 million datagrams at 500 nodes, with fat LTO, in alternating runs on a shared AMD EPYC virtual machine.
+The two designs that were replaced are patches in [`experiments/tokio-switching`](../experiments/tokio-switching).
+
+| Variant | Median (range) of 8 to 12 runs |
+| --- | --- |
+| Before | 1.08 (1.03 to 1.13) |
+| **Both changes** | 1.00 (0.95 to 1.05) |
+| Batches of 24 | 1.03 (0.99 to 1.05) |
+| Batches of 12, also at each reading of the clock | 1.01 (0.98 to 1.06) |
+| Into the second-level cache only | 1.00 (0.95 to 1.07) |
+| Lines forgotten after 16 samples, not 48 | 1.00 (0.96 to 1.02) |
+| Nurseries of 56 KiB | 1.01 (0.96 to 1.06) |
+| Frames and statics prefetched one event later | 1.00 (0.97 to 1.03) |
+| Frames prefetched in the batches too | 0.98 (0.95 to 1.08) |
+| The upper half of the frames saved only if it changed | 1.00 (0.98 to 1.04) |
+| A path of its own for IPv4 in `sendto` | 1.00 (0.97 to 1.08) |
+
+None of the other rows is clear of the noise, so none was kept. We expected more from the frames, since 12 of their 23 lines did not
+change in any wake that we sampled. The two changes took 0.94 of the time at 20 nodes, and 0.86 at 5,000.
+
+In five alternating runs of the full storm, madsim took 6.70 s (6.65 to 7.59), the second design 3.58 s (3.41 to 3.72) and this one 3.36 s
+(3.20 to 3.42). Run by run, that is 1.99 to 2.22 times madsim's rate, with a median of 2.08. The log hashes did not change.
+
+The simulator's first returns after each switch still take about 3%, probably because they are mispredicted. We found no way to
+avoid them without running the simulator's loop inside `epoll_wait`.

@@ -14,7 +14,6 @@ const PERIOD_SHIFT: u32 = 27;
 pub(super) struct Later {
     /// By the time at which they are sifted.
     waiting: FxHashMap<VirtualTime, Vec<Due>>,
-    spare: Vec<Vec<Due>>,
     len: usize,
 }
 
@@ -40,18 +39,17 @@ impl World {
     fn waiting_until(&mut self, time: VirtualTime) -> &mut Vec<Due> {
         self.later.waiting.entry(time).or_insert_with(|| {
             self.queue.push(Due { time, id: self.root, task: Task::Sift });
-            self.later.spare.pop().unwrap_or_default()
+            Vec::new()
         })
     }
 
     pub(super) fn sift(&mut self, time: VirtualTime) {
-        let mut entries = self.later.waiting.remove(&time).expect("a period is sifted once");
+        let entries = self.later.waiting.remove(&time).expect("a period is sifted once");
         self.later.len -= entries.len();
-        for due in entries.drain(..) {
+        for due in entries {
             if !matches!(due.task, Task::Timer(slot) if self.timers.due(due, slot).is_none()) {
                 self.queue.push(due);
             }
         }
-        self.later.spare.push(entries);
     }
 }

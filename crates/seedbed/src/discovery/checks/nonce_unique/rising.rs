@@ -7,8 +7,8 @@ use super::Use;
 use super::keys::Keys;
 use seedbed_node::discovery::Digest;
 
-/// The length of a [`List`]'s pieces.
-const PIECE: usize = 1 << 14;
+/// The length of a [`List`]'s pieces. It leaves room for the heap's header, which would otherwise cost a quarter more.
+const PIECE: usize = (1 << 14) - 2;
 
 /// A list kept in pieces, since growing it whole would copy it, and need twice its memory for a moment.
 #[derive(Default)]

@@ -3,20 +3,61 @@
 //! It is no `HashMap` because a map cannot say where an entry lies without waiting for memory, and is half empty.
 
 use std::hash::BuildHasher;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, SocketAddrV4, SocketAddrV6};
 
 use foldhash::fast::RandomState;
 use seedbed_node::{VirtualTime, prefetch};
 
+use crate::id::Id;
 use crate::session::{Peer, Session, address_bits};
 
 /// Beyond this many sessions, the one that has been idle longest is forgotten.
 const SESSIONS_MAX: usize = 4096;
+/// Up to this many, the list grows fourfold. Nodes outgrow a size together, so nobody takes over the blocks they leave.
+const QUICK_GROWTH_MAX: usize = 512;
 
+/// Exactly two cache lines.
+#[repr(align(64))]
 struct Entry {
-    peer: Peer,
+    id: Id,
+    addr: Address,
     session: Session,
     used_at: VirtualTime,
+}
+
+const _: () = assert!(size_of::<Entry>() == 128);
+
+/// A [`SocketAddr`] in half the room.
+enum Address {
+    V4(SocketAddrV4),
+    V6(Box<SocketAddrV6>),
+}
+
+impl Entry {
+    fn new(peer: Peer, now: VirtualTime) -> Self {
+        let addr = match peer.addr {
+            SocketAddr::V4(addr) => Address::V4(addr),
+            SocketAddr::V6(addr) => Address::V6(addr.into()),
+        };
+        Entry { id: peer.id, addr, session: Session::default(), used_at: now }
+    }
+
+    #[inline]
+    fn addr(&self) -> SocketAddr {
+        match &self.addr {
+            Address::V4(addr) => SocketAddr::V4(*addr),
+            Address::V6(addr) => SocketAddr::V6(**addr),
+        }
+    }
+
+    #[inline]
+    fn is_with(&self, peer: &Peer) -> bool {
+        match (&self.addr, &peer.addr) {
+            (Address::V4(ours), SocketAddr::V4(theirs)) => ours == theirs && self.id == peer.id,
+            (Address::V6(ours), SocketAddr::V6(theirs)) => **ours == *theirs && self.id == peer.id,
+            _ => false,
+        }
+    }
 }
 
 /// The hash of an entry's address, and its position in the list.
@@ -65,7 +106,7 @@ impl Sessions {
     }
 
     fn position(&self, peer: &Peer) -> Option<usize> {
-        self.candidates(peer.addr).find(|&position| self.entries[position].peer == *peer)
+        self.candidates(peer.addr).find(|&position| self.entries[position].is_with(peer))
     }
 
     /// The positions of the entries whose addresses hash as `addr` does.
@@ -86,38 +127,44 @@ impl Sessions {
 
     fn begin(&mut self, peer: Peer, now: VirtualTime) -> usize {
         if self.entries.len() == SESSIONS_MAX {
-            let idlest =
-                (0..SESSIONS_MAX).min_by_key(|&at| (self.entries[at].used_at, &self.entries[at].peer));
+            let rank = |entry: &Entry| (entry.used_at, entry.id, entry.addr());
+            let idlest = (0..SESSIONS_MAX).min_by_key(|&at| rank(&self.entries[at]));
             self.entries.swap_remove(idlest.expect("the list is full"));
-            self.reindex(self.slots.len());
+            self.slots.fill(EMPTY);
+            (0..self.entries.len()).for_each(|position| self.index(self.entries[position].addr(), position));
         } else if 2 * self.entries.len() == self.slots.len() {
-            self.reindex(2 * self.slots.len());
+            let larger = vec![EMPTY; 2 * self.slots.len()];
+            let slots = std::mem::replace(&mut self.slots, larger);
+            slots.into_iter().filter(|&slot| slot != EMPTY).for_each(|slot| self.place(slot));
         }
-        self.entries.push(Entry { peer, session: Session::default(), used_at: now });
-        self.index(self.entries.len() - 1);
+        if self.entries.len() == self.entries.capacity() && self.entries.len() < QUICK_GROWTH_MAX {
+            self.entries.reserve_exact((3 * self.entries.len()).max(8));
+        }
+        self.entries.push(Entry::new(peer, now));
+        self.index(peer.addr, self.entries.len() - 1);
         self.entries.len() - 1
     }
 
-    fn reindex(&mut self, slots: usize) {
-        self.slots = vec![EMPTY; slots];
-        (0..self.entries.len()).for_each(|position| self.index(position));
+    fn index(&mut self, addr: SocketAddr, position: usize) {
+        self.place(Slot(self.hash(addr), position as u16));
     }
 
-    fn index(&mut self, position: usize) {
-        let hash = self.hash(self.entries[position].peer.addr);
-        let index = self.probe(hash).find(|&index| self.slots[index] == EMPTY).expect("half are empty");
-        self.slots[index] = Slot(hash, position as u16);
+    fn place(&mut self, slot: Slot) {
+        let index = self.probe(slot.0).find(|&index| self.slots[index] == EMPTY).expect("half are empty");
+        self.slots[index] = slot;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::{IpAddr, Ipv6Addr};
+
     use super::*;
-    use crate::id::Id;
 
     /// Four peers share each address.
     fn peer(number: u32) -> Peer {
-        Peer { id: Id([number as u8; 32]), addr: ([127, 0, 0, 1], (number / 4) as u16).into() }
+        let ip: IpAddr = if number % 8 < 4 { [127, 0, 0, 1].into() } else { Ipv6Addr::LOCALHOST.into() };
+        Peer { id: Id([number as u8; 32]), addr: (ip, (number / 8) as u16).into() }
     }
 
     #[test]

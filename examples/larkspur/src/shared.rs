@@ -5,6 +5,7 @@
 
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
+use crate::cipher::{self, Key};
 use crate::curve::{self, KeyPair, PublicKey, Signature};
 use crate::exposed;
 use crate::id::Id;
@@ -15,8 +16,7 @@ use crate::wire::record::Record;
 const RECORD: &str = "enr";
 const KEY_PAIR: &str = "secp256k1 key pair";
 const SECRET_KEY: &str = "secp256k1 secret";
-const SIGNATURE: &str = "secp256k1 verify";
-const AGREEMENT: &str = "secp256k1 ecdh";
+const HANDSHAKE: &str = "discv5 handshake";
 
 /// No compressed point starts with 0.
 const NO_POINT: PublicKey = [0; 33];
@@ -48,44 +48,78 @@ pub fn sign_record(cx: &mut Context, key: &KeyPair, seq: u64, payload: &[u8]) ->
     Ok(record)
 }
 
-/// Signs `digest` with the node key, and spares everyone checking that.
-pub fn sign(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
-    let signature = signature(cx, key, digest);
-    cx.supply(SIGNATURE, &[&key.public(), digest, &signature], &[true.into()]);
-    signature
-}
-
 fn signature(cx: &mut Context, key: &KeyPair, digest: &[u8; 32]) -> Signature {
     let known = cx.recall(SECRET_KEY, &[&key.public()]);
     known.and_then(|secret| exposed::sign(secret, digest)).unwrap_or_else(|| key.sign(digest))
 }
 
-/// Whether the holder of `key` signed `digest`.
-pub fn verify(cx: &mut Context, key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> bool {
-    if let Some(verdict) = cx.recall(SIGNATURE, &[key, digest, signature]) {
-        return verdict == [true.into()];
+/// Both ends of a handshake, and the challenge that it answers.
+pub struct Exchange<'a> {
+    pub initiator: (&'a Id, &'a PublicKey),
+    pub recipient: (&'a Id, &'a PublicKey),
+    pub challenge: &'a [u8],
+}
+
+impl Exchange<'_> {
+    /// Answers the challenge: the public half of an ephemeral `secret`, the signature, and the session's keys.
+    /// It spares the recipient its half of the work.
+    pub fn initiate(
+        &self,
+        cx: &mut Context,
+        ours: &KeyPair,
+        secret: [u8; 32],
+    ) -> Option<(PublicKey, Signature, [Key; 2])> {
+        let known = cx.recall(SECRET_KEY, &[self.recipient.1]);
+        let [ephemeral, point] =
+            known.and_then(|known| exposed::key_and_agreement(secret, known)).or_else(|| {
+                let ephemeral = KeyPair::new(secret);
+                Some([ephemeral.public(), ephemeral.agree(self.recipient.1)?])
+            })?;
+        let (signature, keys) = (signature(cx, ours, &self.proof(&ephemeral)), self.keys(&point));
+        cx.supply(HANDSHAKE, &self.inputs(&ephemeral, &signature), &pack_verdict(Some(keys)));
+        Some((ephemeral, signature, keys))
     }
-    let known = cx.recall(SECRET_KEY, &[key]);
-    let exposed = || known.and_then(|secret| exposed::verify(secret, digest, signature));
-    let compute = || [exposed().unwrap_or_else(|| curve::signer(key, digest, signature).is_some()).into()];
-    cx.shared(SIGNATURE, &[key, digest, signature], compute) == [true.into()]
+
+    /// The session's keys, if the initiator made `signature` and `ephemeral` is on the curve.
+    pub fn accept(
+        &self,
+        cx: &mut Context,
+        ours: &KeyPair,
+        ephemeral: &PublicKey,
+        signature: &Signature,
+    ) -> Option<[Key; 2]> {
+        let inputs = self.inputs(ephemeral, signature);
+        let [is_valid, keys @ ..] = cx.recall(HANDSHAKE, &inputs).unwrap_or_else(|| {
+            let (key, proof) = (self.initiator.1, self.proof(ephemeral));
+            let known = cx.recall(SECRET_KEY, &[key]);
+            cx.shared(HANDSHAKE, &inputs, || {
+                let exposed = known.and_then(|secret| exposed::verify(secret, &proof, signature));
+                let is_signed = exposed.unwrap_or_else(|| curve::signer(key, &proof, signature).is_some());
+                pack_verdict(is_signed.then(|| Some(self.keys(&ours.agree(ephemeral)?))).flatten())
+            })
+        });
+        (is_valid != 0).then(|| bytemuck::cast(keys))
+    }
+
+    fn proof(&self, ephemeral: &PublicKey) -> [u8; 32] {
+        curve::identity_proof(self.challenge, ephemeral, self.recipient.0)
+    }
+
+    fn keys(&self, point: &PublicKey) -> [Key; 2] {
+        cipher::derive_keys(point, self.challenge, self.initiator.0, self.recipient.0)
+    }
+
+    fn inputs<'a>(&'a self, ephemeral: &'a PublicKey, signature: &'a Signature) -> [&'a [u8]; 7] {
+        let Exchange { initiator, recipient, challenge } = self;
+        [&initiator.0.0, initiator.1, &recipient.0.0, recipient.1, challenge, ephemeral, signature]
+    }
 }
 
-/// The public half of an ephemeral `secret`, and the point that it shares with the holder of `theirs`.
-pub fn initiate(cx: &mut Context, secret: [u8; 32], theirs: &PublicKey) -> Option<[PublicKey; 2]> {
-    let known = cx.recall(SECRET_KEY, &[theirs]);
-    let [ours, point] = known.and_then(|known| exposed::key_and_agreement(secret, known)).or_else(|| {
-        let ours = KeyPair::new(secret);
-        Some([ours.public(), ours.agree(theirs)?])
-    })?;
-    Some([ours, cx.shared_symmetric(AGREEMENT, [&ours, theirs], || point)])
-}
-
-/// The point shared with the holder of `theirs`, unless that is not on the curve.
-pub fn agree(cx: &mut Context, ours: &KeyPair, theirs: &PublicKey) -> Option<PublicKey> {
-    let compute = || ours.agree(theirs).unwrap_or(NO_POINT);
-    let point = cx.shared_symmetric(AGREEMENT, [&ours.public(), theirs], compute);
-    (point != NO_POINT).then_some(point)
+/// Whether a handshake is valid, then its keys.
+fn pack_verdict(keys: Option<[Key; 2]>) -> [u8; 1 + 32] {
+    let mut packed = [keys.is_some().into(); _];
+    packed[1..].copy_from_slice(keys.unwrap_or_default().as_flattened());
+    packed
 }
 
 /// A record's key, id, sequence number, IP version (or 0), IP address and port. All zeros for an invalid one.

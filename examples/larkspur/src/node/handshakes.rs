@@ -10,14 +10,14 @@ use sha2::{Digest, Sha256};
 
 use super::{Context, Larkspur};
 use crate::challenge::Challenge;
-use crate::cipher::{self, Nonce};
-use crate::curve;
+use crate::cipher::Nonce;
 use crate::known::{self, Known};
 use crate::outgoing::Writer;
 use crate::scratch::{Purpose, Scratch};
 use crate::session::{Keys, Peer, Role};
+use crate::shared::Exchange;
 use crate::wire::packet::{Auth, Handshake, Header, Packet};
-use crate::{Defect, outgoing, shared};
+use crate::{Defect, outgoing};
 
 /// Bounds the work that a peer can cause with challenges to one request.
 const CHALLENGES_ANSWERED_MAX: usize = 4;
@@ -81,7 +81,8 @@ impl Larkspur {
         known_seq: u64,
     ) {
         let nonce = &packet.header.nonce;
-        let drawn = self.requests.iter().position(|request| request.drew(from, nonce));
+        let drawn =
+            self.requests.near(from).find(|(_, request)| request.drew(from, nonce)).map(|(index, _)| index);
         let forgets = self.defects.has(Defect::ParallelOpeners);
         let heir = || self.requests.iter_mut().position(|request| !forgets && request.takes_on(from, nonce));
         let Some(index) = drawn.or_else(heir) else { return };
@@ -104,11 +105,14 @@ impl Larkspur {
         }
 
         let secret = cx.random();
-        let Some([ephemeral, shared]) = &shared::initiate(cx, secret, &request.record.key) else { return };
-        let mut keys =
-            Keys::new(Role::Initiator, cipher::derive_keys(shared, data, &self.id, &peer.id), id_nonce);
-        let signature = &shared::sign(cx, &self.key, &curve::identity_proof(data, ephemeral, &peer.id));
         let own = self.record.get();
+        let exchange = Exchange {
+            initiator: (&self.id, &own.key),
+            recipient: (&peer.id, &request.record.key),
+            challenge: data,
+        };
+        let Some((ephemeral, signature, keys)) = &exchange.initiate(cx, &self.key, secret) else { return };
+        let mut keys = Keys::new(Role::Initiator, *keys, id_nonce);
         let record = if known_seq < own.seq { &own.bytes[..] } else { &[] };
         let auth = Auth::Handshake(Handshake { source: self.id, signature, ephemeral, record });
         let mut scratch = Scratch::take(Purpose::Distances);
@@ -174,13 +178,13 @@ impl Larkspur {
             [] => known.clone()?,
             attached => known::verify(cx, attached).filter(|record| record.id == peer.id)?,
         };
-        let proof = curve::identity_proof(data, handshake.ephemeral, &self.id);
-        if !shared::verify(cx, &record.key, &proof, handshake.signature) {
-            return None;
-        }
-        let shared = shared::agree(cx, &self.key, handshake.ephemeral)?;
-        let keys =
-            Keys::new(Role::Recipient, cipher::derive_keys(&shared, data, &peer.id, &self.id), id_nonce);
+        let exchange = Exchange {
+            initiator: (&peer.id, &record.key),
+            recipient: (&self.id, &self.record.get().key),
+            challenge: data,
+        };
+        let keys = exchange.accept(cx, &self.key, handshake.ephemeral, handshake.signature)?;
+        let keys = Keys::new(Role::Recipient, keys, id_nonce);
         let mut message = Scratch::take(Purpose::Message);
         packet.open(&keys.read, &mut message).then_some(Accepted { keys, record, message })
     }

@@ -163,7 +163,8 @@ impl Larkspur {
 
     /// Sends each of the requests to `peer` that `chosen` picks.
     pub(super) fn transmit_each(&mut self, cx: &mut Context, peer: Peer, chosen: impl Fn(&Request) -> bool) {
-        for index in 0..self.requests.len() {
+        let near: SmallVec<[usize; 4]> = self.requests.near(peer.addr).map(|(index, _)| index).collect();
+        for index in near {
             if self.requests[index].peer == peer && chosen(&self.requests[index]) {
                 self.transmit(cx, index);
             }

@@ -49,7 +49,11 @@ as before, so a streak is a key's number and a length. Other nonces are listed w
 from 12, and the list is read back only if some nonce fails to rise.
 
 What remains is one miss for each streak, 2.2 million of them, to learn the key's last nonce. It cannot wait, since it
-can fail. It cannot be fetched ahead either, since the event is the first to name the key.
+can fail. We thought that it could not be fetched ahead either, since the event is the first to name the key. But the check runs
+only after the node returns, and by then the node has sealed its other parts and the log has hashed them. So the simulator now
+shows the kit each event's bytes as it is emitted, and the kit fetches the key's slot. In the profile the check went from
+430 ms to 130, of which the fetching is 80. The whole `storm` gained less, about 170 ms or 2%. That build also grew payload
+buffers only as far as needed.
 
 - **A filter small enough to stay in the cache**, of one byte for each key, lets the exact table be updated later. It
   cost 490 to 600 ms against 510 to 570 without. We had guessed that 1 MiB would live in the third-level cache, but

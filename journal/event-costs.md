@@ -64,7 +64,27 @@ the wrong loop. Summing one entry's count at a time took the sort from 7% of the
 
 `network` at 50 nodes gained 3% from the first two rows, and nothing from the fourth. At 500 nodes the fourth gave under 1%.
 
+## Memory in `storm`
+
+The kernel took 0.5 to 0.8 s to provide 338 MiB. Sampling every page fault with its stack showed who asked.
+
+| Change | MiB | Time |
+| --- | --: | --- |
+| The heap divides a free block of 8 KiB or more before it takes fresh memory | 338 to 308 | From 1.7% more to 2.5% less. No difference once the next row was in. Kept for its 30 MiB |
+| A sifted period's list is freed, and the pieces of `nonce-unique` fit their blocks | 308 to 250 | No difference. Taken |
+| In place of fitting those pieces, classes with room for a power of two and its header | 248 | No difference. Not taken |
+| Dividing only blocks of 64 KiB, with those classes | 266 | No difference. Not taken |
+| Giving back only blocks of 32 MiB, not 4 | 2 less | 0.4% less. Not taken |
+| `malloc` fetches the next free block | | 0.7% more. Not taken |
+| Generations of 1 MiB in the memo, and no third stage of `Node::prefetch` | 20 less | No difference. Not taken |
+
+Sifted lists used to be kept as spares for new periods. But a declared workload makes every period at the start, so no spare
+was ever taken, and each period kept the room for all of its timeouts until the end.
+
 ## Wrong guesses
+
+**That time would follow memory.** Using 60 MiB less saved 0.1 s in the kernel, and the nodes' own code lost as much. We did not
+find out why.
 
 **That hashing was bound by its vectors.** It was 18% of `echo`, and vectors of twice the width saved 4%. A hash of 1,100 bytes
 is one chain of dependent steps, and its ending takes as long as its loop.

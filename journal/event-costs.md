@@ -67,10 +67,11 @@ the wrong loop. Summing one entry's count at a time took the sort from 7% of the
 ## Memory in `storm`
 
 The kernel took 0.5 to 0.8 s to provide 338 MiB. Sampling every page fault with its stack showed who asked.
+The later rows were measured with the first in place. Without it, the storm ends at about 280 MiB.
 
 | Change | MiB | Time |
 | --- | --: | --- |
-| The heap divides a free block of 8 KiB or more before it takes fresh memory | 338 to 308 | From 1.7% more to 2.5% less. No difference once the next row was in. Kept for its 30 MiB |
+| The heap divides a free block of 8 KiB or more before it takes fresh memory | 338 to 308 | From 1.7% more to 2.5% less. No difference once the next row was in. `echo_tokio` was 0.1 to 2% slower. Not taken |
 | A sifted period's list is freed, and the pieces of `nonce-unique` fit their blocks | 308 to 250 | No difference. Taken |
 | In place of fitting those pieces, classes with room for a power of two and its header | 248 | No difference. Not taken |
 | Dividing only blocks of 64 KiB, with those classes | 266 | No difference. Not taken |

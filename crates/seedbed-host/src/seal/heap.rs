@@ -27,9 +27,6 @@ const LARGE: usize = 4 << 20;
 /// the busy ones then lie on few pages, and in a virtual machine each further page is a slow walk of two page tables.
 const SLABS_FROM: usize = 1 << 20;
 const SLAB: usize = 32 << 10;
-/// From then on too, a free block of this size may be cut up. Most are left by lists that doubled and would never be
-/// used again, and the kernel is slow to provide fresh pages.
-const DIVISIBLE: usize = 8 << 10;
 
 seal_state! {
     static CURRENT: Cell<Option<Heap>> = Cell::new(None);
@@ -118,7 +115,7 @@ impl Heap {
         let books = unsafe { self.0.as_mut() };
         match books.free.get(class) {
             None => stop::out_of_memory(),
-            Some(0) => self.replenish(class),
+            Some(0) => (self.replenish(class), true),
             Some(&block) => {
                 // SAFETY: a free block starts with the address of the next.
                 books.free[class] = unsafe { *(block as *const usize) };
@@ -130,54 +127,21 @@ impl Heap {
         }
     }
 
-    /// [`allocate`](Self::allocate) for a class that has no free block.
+    /// An untouched block, for a class that has no free one.
     #[cold]
-    fn replenish(self, class: usize) -> (*mut u8, bool) {
-        let size = size_of_class(class);
-        if self.charged() >= SLABS_FROM {
-            if let Some(room) = self.reclaim(DIVISIBLE.max(2 * size)) {
-                return (self.divide(room, class), false);
-            }
-            for _ in 1..SLAB / size {
-                self.place(self.carve(size), class).free();
-            }
+    fn replenish(self, class: usize) -> *mut u8 {
+        let spares = if self.charged() < SLABS_FROM { 0 } else { SLAB / size_of_class(class) };
+        for _ in 1..spares {
+            Block { heap: self, class, start: self.carve(class).addr(), capacity: 0 }.free();
         }
-        (self.place(self.carve(size), class).start as _, true)
+        self.carve(class)
     }
 
-    /// Takes the smallest free block that spans `size` bytes and still has its pages. The range includes its header.
-    fn reclaim(mut self, size: usize) -> Option<Range<usize>> {
+    fn carve(mut self, class: usize) -> *mut u8 {
+        let header = self.start() | class << ADDRESS_BITS;
         // SAFETY: see the module's invariants.
         let books = unsafe { self.0.as_mut() };
-        let class = (class_of(size - HEADER)..class_of(LARGE - HEADER)).find(|&it| books.free[it] != 0)?;
-        let start = self.allocate(size_of_class(class) - HEADER).0.addr() - HEADER;
-        Some(start..start + size_of_class(class))
-    }
-
-    /// Makes up to a slab of `room` into blocks of `class`, and the rest into the largest that fit. Frees all but the first.
-    fn divide(self, room: Range<usize>, class: usize) -> *mut u8 {
         let size = size_of_class(class);
-        let mut next = room.start + size;
-        while next < room.end {
-            let in_slab = next + size <= room.end.min(room.start + SLAB);
-            let piece = if in_slab { class } else { class_of(room.end - next) - 1 };
-            self.place(next, piece).free();
-            next += size_of_class(piece);
-        }
-        self.place(room.start, class).start as _
-    }
-
-    /// Makes a block whose header is at `address`, where this heap must have unused room for it.
-    fn place(self, address: usize, class: usize) -> Block {
-        // SAFETY: both sources of room, `carve` and `reclaim`, give memory of this heap that no block uses.
-        unsafe { *(address as *mut usize) = self.start() | class << ADDRESS_BITS };
-        Block { heap: self, class, start: address + HEADER, capacity: size_of_class(class) - HEADER }
-    }
-
-    /// The address of `size` untouched bytes.
-    fn carve(mut self, size: usize) -> usize {
-        // SAFETY: see the module's invariants.
-        let books = unsafe { self.0.as_mut() };
         if size > books.unused.len() {
             books.unused = mem::take(&mut books.reserve);
         }
@@ -187,7 +151,9 @@ impl Heap {
         let start = books.unused.start;
         books.unused.start += size;
         books.charged += charge(size);
-        start
+        // SAFETY: `start` is unused memory of this heap.
+        unsafe { *(start as *mut usize) = header };
+        (start + HEADER) as _
     }
 
     /// A block of at least `size` bytes at a multiple of `alignment`, which is a power of two.
@@ -303,37 +269,6 @@ mod tests {
             assert!(class < CLASSES && size_of_class(class).is_multiple_of(ALIGNMENT));
             assert!(size_of_class(class) >= size + HEADER, "{size} overflows its class");
             assert!(class == 0 || size_of_class(class - 1) < size + HEADER, "{size} fits a smaller class");
-        }
-    }
-
-    #[test]
-    fn a_free_block_is_divided_without_gap_or_overlap_before_fresh_memory_is_used() {
-        let mut memory = vec![0_usize; 32 << 20];
-        let Range { start, end } = memory.as_mut_ptr_range();
-        // SAFETY: the memory is zero, and outlives the heap.
-        let heap = unsafe { Heap::create(start.expose_provenance()..end.addr(), 0..0) };
-        heap.allocate(SLABS_FROM);
-        for (class, spare) in (0..60).flat_map(|class| (class.max(43) + 4..68).map(move |it| (class, it))) {
-            let old = heap.place(heap.carve(size_of_class(spare)), spare);
-            let (mut next, charged) = (old.start, heap.charged());
-            let end = next + size_of_class(spare);
-            old.free();
-            assert_eq!(heap.allocate(size_of_class(class) - HEADER), (next as _, false));
-            let mut blocks = vec![(next, class)];
-            for class in 0..spare {
-                // SAFETY: see the module's invariants.
-                while unsafe { heap.0.as_ref() }.free[class] != 0 {
-                    blocks.push((heap.allocate(size_of_class(class) - HEADER).0.addr(), class));
-                }
-            }
-            blocks.sort_unstable();
-            for (start, class) in blocks {
-                // SAFETY: a header precedes each block.
-                let header = unsafe { *((start - HEADER) as *const usize) };
-                assert_eq!((start, header), (next, heap.start() | class << ADDRESS_BITS));
-                next += size_of_class(class);
-            }
-            assert_eq!((next, heap.charged()), (end, charged));
         }
     }
 }

@@ -11,8 +11,7 @@ use std::ops::{Deref, Range};
 pub(crate) struct Solo<T>(pub(crate) T);
 
 // SAFETY: these variables are written only in a fork server and its attempts, where a single
-// thread runs. An ordinary test process merely reads their initial values, but for the one test of
-// the heap, which alone uses its allowance.
+// thread runs. An ordinary test process merely reads their initial values.
 unsafe impl<T> Sync for Solo<T> {}
 
 impl<T> Deref for Solo<T> {

@@ -94,8 +94,11 @@ impl Lookup {
     /// The distances to ask `peer` for: the target's, then its neighbours.
     pub fn distances(&self, peer: &Id) -> Vec<u16> {
         let exact = peer.log_distance(&self.target).max(1);
-        let around = [0, 1, -1, 2, -2].into_iter().filter_map(|step| exact.checked_add_signed(step));
-        around.filter(|distance| (1..=256).contains(distance)).take(3).collect()
+        match exact {
+            1 => vec![1, 2, 3],
+            256 => vec![256, 255, 254],
+            _ => vec![exact, exact + 1, exact - 1],
+        }
     }
 
     /// Notes how the request to the address in `asked` ended.

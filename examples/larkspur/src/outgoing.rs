@@ -21,7 +21,7 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn new(to: &Id, keys: &'a mut Keys) -> Self {
         let datagram = Scratch::take(Purpose::Datagram);
         Writer { cipher: Cipher::new(&keys.write), masking: Masking::new(to), keys, datagram }

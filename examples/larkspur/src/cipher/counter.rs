@@ -10,6 +10,9 @@ use super::rounds::Rounds;
 
 type Block = [u8; 16];
 
+/// What is masked of a header within a session.
+const USUAL_LEN: usize = 55;
+
 /// A key, ready for use.
 pub enum Counter {
     /// For the processor's AES instructions. The library uses them too, but its keys are four times the size.
@@ -43,7 +46,12 @@ fn expand(proof: X64CryptoToken, key: &Key) -> Counter {
 
 #[arcane]
 fn directly(_proof: X64CryptoToken, rounds: &Rounds, iv: &Block, bytes: &mut [u8]) {
-    apply(iv, bytes, |block| cast(rounds.encrypt_one(cast(block))));
+    let encrypt = |block| cast(rounds.encrypt_one(cast(block)));
+    // With a known length the blocks are encrypted side by side, and the ragged end takes no loop.
+    match <&mut [u8; USUAL_LEN]>::try_from(&mut *bytes) {
+        Ok(usual) => apply(iv, usual, encrypt),
+        Err(_) => apply(iv, bytes, encrypt),
+    }
 }
 
 fn by_library(key: &Key, iv: &Block, bytes: &mut [u8]) {

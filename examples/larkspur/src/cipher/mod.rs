@@ -56,7 +56,7 @@ enum Expanded {
 
 impl Cipher {
     /// Expands `key`.
-    #[inline]
+    #[inline(always)]
     pub fn new(key: &Key) -> Self {
         match X64V4xToken::summon() {
             Some(proof) => Cipher(Expanded::Wide(wide::Gcm::new(proof, key))),

@@ -142,19 +142,15 @@ impl<'a> Packet<'a> {
         scratch: &'a mut Vec<u8>,
     ) -> Result<Self, Malformed> {
         require((DATAGRAM_MIN..=DATAGRAM_MAX).contains(&datagram.len()), "a datagram of illegal length")?;
-        let mut unmask = |len: usize| {
-            scratch.clear();
-            scratch.extend_from_slice(&datagram[..len.min(datagram.len())]);
-            let (iv, header) = scratch.split_first_chunk_mut().expect("the length was checked");
-            masking.apply(iv, header);
-            FIXED_LEN + authdata_len(scratch)
-        };
         // The header's length is itself masked. Guessing the commonest one saves a second pass.
         let guess = FIXED_LEN + size_of::<Id>();
-        let header_len = unmask(guess);
+        let header_len = match datagram.get(..guess) {
+            Some(start) => unmask_start(start, masking, scratch),
+            None => unmask_start(datagram, masking, scratch),
+        };
         require(header_len <= datagram.len(), "a header longer than its datagram")?;
         if header_len > guess {
-            unmask(header_len);
+            unmask_start(&datagram[..header_len], masking, scratch);
         }
         let (header_bytes, ciphertext) = (&scratch[..header_len], &datagram[header_len..]);
         let header = read_header(header_bytes)?;
@@ -171,6 +167,16 @@ impl<'a> Packet<'a> {
         message.extend_from_slice(body);
         cipher::open(key, &self.header.nonce, self.header_bytes, message, tag)
     }
+}
+
+/// Unmasks the start of a datagram into `scratch`, and returns the length of its header. Inlined, for a copy of known length.
+#[inline(always)]
+fn unmask_start(start: &[u8], masking: &Masking, scratch: &mut Vec<u8>) -> usize {
+    scratch.clear();
+    scratch.extend_from_slice(start);
+    let (iv, header) = scratch.split_first_chunk_mut().expect("the length was checked");
+    masking.apply(iv, header);
+    FIXED_LEN + authdata_len(scratch)
 }
 
 fn authdata_len(unmasked: &[u8]) -> usize {

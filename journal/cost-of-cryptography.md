@@ -75,7 +75,7 @@ the next, and the formulas cannot add a point to itself. They run from 2 to 257.
 | --- | --- |
 | Keeping the vector multiplication out of line, for less code | No difference |
 | Signed 11-bit windows | Not built. They would save 30 of the 162 multiplications, about 0.05 s, for a table three times the size |
-| Supplying derived keys through the memo | Not built. It would save nine SHA-256 blocks for each handshake, about 0.05 s before the memo's own cost |
+| Supplying derived keys through the memo | Put off, since it saves only nine SHA-256 blocks for each handshake. It [paid later](shared-records.md), as one entry that replaced two |
 
 **The storm was the wrong thing to profile for the nightly suite.** In `network`, a fifth of the time was still
 libsecp256k1's, and half of that was checking handshake signatures that the memo had never seen, such as answers to a stale

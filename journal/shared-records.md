@@ -37,6 +37,23 @@ node's heap differs with sharing on and off, which the memo alone never causes. 
 
 The last three are in `experiments/memory-waits`. Rows do not chain, because other work landed between them.
 
+## The last twentieth
+
+These were measured the same way, on two cores at once, while the machine's load varied twofold. Together the four that were taken went
+from 18.5 s to 17.6 s and from 17.7 s to 16.9 s, and from 249 MiB to 215 MiB.
+
+| Change | Before | After | |
+| --- | --: | --: | --- |
+| Borrow buffers from the thread; write an answer's records straight into the datagram; search challenges by a summary | 9.15 | 8.92 | Taken |
+| A session in two cache lines; its list grows fourfold; the index is rebuilt from its own hashes | 9.28, 9.35 | 9.19, 9.22 | Taken; 14 MiB less |
+| One entry in the memo for a handshake, holding its derived keys, in place of a signature and an agreement | 14.6, 13.4 | 14.4, 13.2 | Taken; 20 MiB less |
+| Unmask the usual header at a known length; a lookup's distances without an iterator | 15.6, 17.1 | 15.5, 17.0 | Taken |
+| The smaller session, compared by rebuilding its address, and with the old rebuilding of the index | 9.73, 9.36 | 9.88, 9.56 | Slower than the large one |
+| Skip the table for a relayed record that is no newer than its oldest entry | | | It hardly ever applied: numbers start from the clock, so each node's differs |
+| Check a bucket for a relayed record without branching, and count a lookup's closer candidates without searching | 8.58, 9.03 | 8.84, 9.31 | The bucket's time only moved to its caller |
+| Fetch the next session's slot only once the lookup has chosen it | 10.4, 10.6 | 10.4, 10.6 | No gain |
+| Test a record's distance against those asked for without branching | | | No change in the profile |
+
 ## Wrong guesses
 
 - **That the node's prefetching worked.** It fetched a lookup when a reply lacked one part. But links keep order, so most last parts
@@ -51,4 +68,4 @@ The last three are in `experiments/memory-waits`. Rows do not chain, because oth
 
 The profile is flat: no function has 5%. Real cryptography is about a quarter. About a tenth is four cold pages for each request, which
 no order of fetching has hidden: the session at either end, and each direction's key in `nonce-unique`. The kernel's first touch of
-340 MiB is 5%.
+each page is 5%.

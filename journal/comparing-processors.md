@@ -73,6 +73,12 @@ that half was checked only by these runs.
 
 **`sched_getcpu` gave the real core.** glibc answers it from memory, so no trap saw it. It now gives 0.
 
+## All 40,000
+
+On 194 one-core machines, every run gave the same outcome, log hash and checksum natively, on `Haswell` and on `qemu64`. 2,719 were
+failures, so their shrunk schedules agreed too. Shards took from 8 to over 15 minutes, and the four slowest `qemu64` ones were run again on one
+larger machine. We waited for the slowest machine while the rest stood idle; smaller shards from a queue would have been quicker.
+
 ## What we left
 
 `cpuid`, `getauxval` and `sysconf`'s cache sizes still tell the truth. Hiding `cpuid` would put every build on its slowest paths, and

@@ -66,6 +66,6 @@ from 18.5 s to 17.6 s and from 17.7 s to 16.9 s, and from 249 MiB to 215 MiB.
 
 ## What is left
 
-The profile is flat: no function has 5%. Real cryptography is about a quarter. About a tenth is four cold pages for each request, which
-no order of fetching has hidden: the session at either end, and each direction's key in `nonce-unique`. The kernel's first touch of
-each page is 5%.
+The profile is flat: no function has 5%. Real cryptography is about a quarter. Each request still waits for a cold page at either end,
+for its session. We had thought `nonce-unique`'s two misses as hopeless, until [a fetch at the moment of emitting](cost-of-checks.md) hid
+most of them behind the sealing. So a prefetch does pay, where arithmetic follows it. The kernel's first touch of each page is 5%.

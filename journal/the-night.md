@@ -38,3 +38,10 @@ and `replay --adapt` on the stored artifact confirmed each fix. It also refuted 
 
 **The storms set the floor.** A tenth of the night takes 37 s on 894 workers and the whole night 64 s on 994, because the slowest storm
 takes 35 s on a busy host. More machines would gain little; a faster storm would.
+
+## With faster runs
+
+A tenth of the night then took 2,400 core-seconds in place of 6,000, and its longest storm 11 s. On 194 workers that was 14.9 s, of
+which 0.3 s came after the last verdict, now that long runs are audited as they go. We expect the whole night to take about half a
+minute on 994 workers, but could not get 1,000 machines again, or 500, so that is an estimate. We had spent the 200-machine rehearsal on
+a tenth and kept the whole night for the large fleet. Running it there too would have cost two minutes.

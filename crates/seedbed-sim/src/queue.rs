@@ -42,7 +42,7 @@ pub(crate) enum Task {
     Heal,
     /// The strategy asked to be called.
     Wake,
-    /// The step with this index. Last, so that a stand-in follows the event whose id it shares.
+    /// The step with this number. Last, so that a stand-in follows the event whose id it shares.
     Step(u32),
 }
 
@@ -55,11 +55,14 @@ pub(crate) struct Queue {
     others: BinaryHeap<Reverse<Due>>,
     /// Entries for the later buckets. Filing many at once lets the waits for their buckets' memory overlap.
     unfiled: Vec<Due>,
-    /// The later buckets, in a ring, and a bit for each that holds anything.
-    buckets: Vec<Vec<Due>>,
+    /// The later buckets, in a ring, and a bit for each that holds anything. Each names its list. A list for every
+    /// bucket would take longer to set up than a small run takes.
+    buckets: Vec<u16>,
     occupied: [u64; WORDS],
-    /// Emptied buckets' memory. The latest is the likeliest to be in the cache.
-    spare: Vec<Vec<Due>>,
+    /// The first is always empty, and is that of every empty bucket.
+    lists: Vec<Vec<Due>>,
+    /// Emptied lists. The latest is the likeliest to be in the cache.
+    spare: Vec<u16>,
     len: usize,
 }
 
@@ -71,8 +74,9 @@ impl Default for Queue {
             sorted,
             others,
             unfiled,
-            buckets: vec![Vec::new(); BUCKETS],
+            buckets: vec![0; BUCKETS],
             occupied: [0; WORDS],
+            lists: vec![Vec::new()],
             spare,
             len: 0,
         }
@@ -101,9 +105,12 @@ impl Queue {
             let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
             if *word & bit == 0 {
                 *word |= bit;
-                self.buckets[bucket] = self.spare.pop().unwrap_or_default();
+                self.buckets[bucket] = self.spare.pop().unwrap_or_else(|| {
+                    self.lists.push(Vec::new());
+                    self.lists.len() as u16 - 1
+                });
             }
-            self.buckets[bucket].push(due);
+            self.lists[usize::from(self.buckets[bucket])].push(due);
         }
     }
 
@@ -133,7 +140,7 @@ impl Queue {
         self.file();
         if self.sorted.is_empty() {
             self.reach_next_bucket(limit);
-        } else if !self.buckets[(self.reached + 1) as usize % BUCKETS].is_empty() {
+        } else if self.buckets[(self.reached + 1) as usize % BUCKETS] != 0 {
             self.unpack(self.reached + 1);
         }
     }
@@ -157,11 +164,13 @@ impl Queue {
         let bucket = number as usize % BUCKETS;
         self.reached = number;
         self.occupied[bucket / 64] &= !(1 << (bucket % 64));
-        let mut entries = std::mem::take(&mut self.buckets[bucket]);
-        sort(&mut entries);
+        let list = std::mem::take(&mut self.buckets[bucket]);
+        let entries = &mut self.lists[usize::from(list)];
+        sort(entries);
         entries.append(&mut self.sorted);
-        self.spare.push(std::mem::replace(&mut self.sorted, entries));
-        prefetch(self.buckets[(bucket + 1) % BUCKETS].as_slice());
+        std::mem::swap(entries, &mut self.sorted);
+        self.spare.push(list);
+        prefetch(self.lists[usize::from(self.buckets[(bucket + 1) % BUCKETS])].as_slice());
     }
 }
 
@@ -207,6 +216,17 @@ mod tests {
             sort(&mut entries);
             assert_eq!(entries, expected);
         }
+    }
+
+    #[test]
+    fn has_no_more_lists_than_buckets_were_in_use_at_once() {
+        let mut queue = Queue::default();
+        for bucket in 1..3 * BUCKETS as u64 {
+            let due = Due { time: VirtualTime(bucket << BUCKET_SHIFT), id: EventId(0), task: Task::Wake };
+            queue.push(due);
+            assert_eq!(queue.pop_before(VirtualTime::NEVER), Some(due));
+        }
+        assert_eq!(queue.lists.len(), 1 + 1);
     }
 
     #[test]

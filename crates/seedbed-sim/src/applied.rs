@@ -1,70 +1,121 @@
-//! The decisions that a run has applied, which only a failure reads.
+//! The decisions that a run has applied, which only a failure or a survey reads.
 //!
-//! There can be millions. They are kept in pieces, since a list that doubles needs three times its memory for a moment.
+//! There can be millions, so they are kept encoded, in a quarter of the room. The bytes are kept in pieces, since a
+//! list that doubles needs three times its memory for a moment.
 
-use seedbed_format::schedule::Decision;
+use seedbed_format::EventId;
+use seedbed_format::schedule::{Arrival, Decision, Fate};
+use serde::{Deserialize, Serialize};
 
-/// Large enough for a piece's memory to be given back when it is freed.
-const PIECE: usize = 1 << 16;
+/// Large enough for a piece's memory to be given back when it is freed. It leaves room for the heap's header.
+const PIECE: usize = (4 << 20) - 16;
+/// A piece with less room than this is full. A larger note merely makes its piece grow.
+const ROOM: usize = 16 << 10;
+
+#[derive(Serialize, Deserialize)]
+enum Note {
+    Applied(Decision),
+    Released { decision: usize, by: EventId },
+}
 
 #[derive(Default)]
 pub(crate) struct Applied {
-    full: Vec<Vec<Decision>>,
-    last: Vec<Decision>,
+    full: Vec<Vec<u8>>,
+    last: Vec<u8>,
+    len: usize,
 }
 
 impl Applied {
     pub fn len(&self) -> usize {
-        self.full.len() * PIECE + self.last.len()
+        self.len
     }
 
-    #[inline]
     pub fn push(&mut self, decision: Decision) {
-        if self.last.len() == PIECE {
+        self.note(&Note::Applied(decision));
+        self.len += 1;
+    }
+
+    /// Names the event that released the datagram which the decision with this index held.
+    pub fn release(&mut self, decision: usize, by: EventId) {
+        self.note(&Note::Released { decision, by });
+    }
+
+    fn note(&mut self, note: &Note) {
+        if self.last.len() > PIECE - ROOM {
             self.full.push(std::mem::replace(&mut self.last, Vec::with_capacity(PIECE)));
         }
-        self.last.push(decision);
+        postcard::to_io(note, &mut self.last).expect("a decision encodes");
     }
 
-    pub fn get_mut(&mut self, index: usize) -> &mut Decision {
-        &mut self.full.get_mut(index / PIECE).unwrap_or(&mut self.last)[index % PIECE]
+    pub fn into_list(self) -> Vec<Decision> {
+        let mut list = Vec::with_capacity(self.len);
+        for piece in self.full.into_iter().chain([self.last]) {
+            let mut unread = piece.as_slice();
+            while !unread.is_empty() {
+                let note;
+                (note, unread) = postcard::take_from_bytes(unread).expect("a piece holds whole notes");
+                match note {
+                    Note::Applied(decision) => list.push(decision),
+                    Note::Released { decision, by } => *releaser(&mut list[decision]) = Some(by),
+                }
+            }
+        }
+        list
     }
+}
 
-    pub fn iter(&self) -> impl Iterator<Item = &Decision> {
-        self.full.iter().flatten().chain(&self.last)
-    }
-
-    pub fn take(&mut self) -> Vec<Decision> {
-        let mut all = Vec::with_capacity(self.len());
-        all.extend(self.full.drain(..).flatten().chain(self.last.drain(..)));
-        all
+fn releaser(decision: &mut Decision) -> &mut Option<EventId> {
+    match decision {
+        Decision::Datagram {
+            fate: Fate::Arrive(Arrival::Behind { event, .. }) | Fate::Duplicate(Arrival::Behind { event, .. }),
+            ..
+        } => event,
+        _ => unreachable!("only a held datagram is released"),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use seedbed_format::schedule::Fate;
-    use seedbed_format::{EventId, NodeId};
+    use crate::Dice;
+    use seedbed_format::schedule::{Action, Prompt, Step, Trigger};
+    use seedbed_format::{NodeId, VirtualTime};
+    use seedbed_node::secs;
 
-    fn drop_of(id: usize) -> Decision {
-        Decision::Datagram { id: EventId(id as u64), from: NodeId(0), to: NodeId(1), fate: Fate::Drop }
+    fn hold(dice: &mut Dice) -> Decision {
+        let arrival = Arrival::Behind { event: None, limit: secs(2) };
+        let fate = if dice.chance(1, 2) { Fate::Arrive(arrival) } else { Fate::Duplicate(arrival) };
+        Decision::Datagram { id: EventId(dice.bits()), from: NodeId(400), to: NodeId(499), fate }
+    }
+
+    fn prompt(bytes: usize) -> Decision {
+        let action = Action::Prompt(Prompt { node: NodeId(0), peer: None, request: vec![7; bytes] });
+        Decision::Step(Step { id: EventId(1), when: Trigger::At(VirtualTime::ZERO), action })
     }
 
     #[test]
-    fn acts_like_one_list_on_both_sides_of_a_piece() {
-        for count in [0, 1, PIECE, PIECE + 1, 2 * PIECE, 2 * PIECE + 7] {
-            let (mut applied, mut list) = (Applied::default(), Vec::from_iter((0..count).map(drop_of)));
-            list.iter().for_each(|decision| applied.push(decision.clone()));
-            for index in [0, PIECE - 1, PIECE, 2 * PIECE - 1, 2 * PIECE].into_iter().filter(|&it| it < count)
-            {
-                (*applied.get_mut(index), list[index]) = (drop_of(!index), drop_of(!index));
+    fn acts_like_one_list_across_pieces() {
+        for count in [0, 1, 300_000] {
+            let (mut dice, mut applied, mut list) = (Dice::new(1, "applied"), Applied::default(), Vec::new());
+            for index in 0..count {
+                list.push(if index % 1000 == 999 { prompt(2 * ROOM) } else { hold(&mut dice) });
+                applied.push(list[index].clone());
+                let (earlier, by) = (dice.below(index as u64 + 1) as usize, EventId(dice.bits()));
+                if let held @ Decision::Datagram { .. } = &mut list[earlier] {
+                    *releaser(held) = Some(by);
+                    applied.release(earlier, by);
+                }
             }
-            assert_eq!(applied.len(), count);
-            assert!(applied.iter().eq(&list));
-            assert!(applied.full.iter().chain([&applied.last]).all(|piece| piece.capacity() <= PIECE));
-            assert!(applied.take() == list);
-            assert_eq!(applied.len(), 0);
+            assert_eq!((applied.len(), applied.full.len() > 1), (count, count > 1));
+            assert!(applied.into_list() == list);
         }
+    }
+
+    #[test]
+    fn a_million_holds_take_a_quarter_of_the_room_of_a_list() {
+        let (mut dice, mut applied) = (Dice::new(1, "applied"), Applied::default());
+        (0..1_000_000).for_each(|_| applied.push(hold(&mut dice)));
+        let bytes: usize = applied.full.iter().chain([&applied.last]).map(Vec::capacity).sum();
+        assert!(bytes < applied.len() * size_of::<Decision>() / 4, "{bytes}");
     }
 }

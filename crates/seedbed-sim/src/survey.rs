@@ -1,6 +1,5 @@
 //! Describes the conversation among a few nodes, for the shrinker.
 
-use crate::applied::Applied;
 use crate::dice::{Branch, follow};
 use crate::fact::{Deed, Fact, NOBODY};
 use crate::flights::Flight;
@@ -105,7 +104,7 @@ impl Surveyor {
         Some(decision)
     }
 
-    pub fn finish(mut self, applied: &Applied) -> Survey {
+    pub fn finish(mut self, applied: &[Decision]) -> Survey {
         let mut latest = VirtualTime::ZERO;
         self.survey.timed = applied.iter().filter_map(|decision| self.timed(decision, &mut latest)).collect();
         // A request that was prompted needs nothing to stand in for it.

@@ -24,7 +24,10 @@ impl<L: Launch> Sim<L> {
         let participants = participants.collect();
         let world = &mut self.world;
         let (log_hash, checkpoints) = world.hash.finish();
-        let survey = self.surveyor.take().map(|surveyor| surveyor.finish(&world.applied));
+        let applied = std::mem::take(&mut world.applied);
+        let count = applied.len();
+        let decisions = if failed || self.surveyor.is_some() { applied.into_list() } else { Vec::new() };
+        let survey = self.surveyor.take().map(|surveyor| surveyor.finish(&decisions));
         Ending {
             conclusion,
             log_hash,
@@ -34,13 +37,13 @@ impl<L: Launch> Sim<L> {
             time: world.now,
             nodes: world.nodes.iter().filter(|node| node.boots > 0).count() as u32,
             participants,
-            unmatched: self.recorded.map_or(0, |recorded| {
-                (recorded.saturating_sub(world.applied.len()) + world.network.unmet_holds) as u32
-            }),
+            unmatched: self
+                .recorded
+                .map_or(0, |recorded| (recorded.saturating_sub(count) + world.network.unmet_holds) as u32),
             schedule: failed.then(|| Schedule {
                 latency: world.network.constant_latency,
                 absent: std::mem::take(&mut self.absent),
-                decisions: world.applied.take(),
+                decisions,
             }),
             coverage,
             survey,

@@ -14,7 +14,8 @@ impl Recorded {
         let mut fates = FxHashMap::<_, Vec<_>>::default();
         for decision in &schedule.decisions {
             if let Decision::Datagram { id, fate, .. } = decision {
-                fates.entry(*id).or_default().push(*fate);
+                // Nearly all have one fate, and a long run has millions. A first push would make room for four.
+                fates.entry(*id).or_insert_with(|| Vec::with_capacity(1)).push(*fate);
             }
         }
         Self(fates)

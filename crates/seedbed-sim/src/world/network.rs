@@ -195,12 +195,8 @@ impl World {
     pub(super) fn release_held(&mut self, id: EventId, by: Option<EventId>) {
         let Some(held) = self.network.held.remove(&id) else { return };
         self.network.unmet_holds -= usize::from(held.awaits && by.is_some());
-        if let Decision::Datagram {
-            fate: Fate::Arrive(Arrival::Behind { event, .. }) | Fate::Duplicate(Arrival::Behind { event, .. }),
-            ..
-        } = self.applied.get_mut(held.decision)
-        {
-            *event = by;
+        if let Some(by) = by {
+            self.applied.release(held.decision, by);
         }
         self.land_at(self.now + TICK, held.slot);
     }

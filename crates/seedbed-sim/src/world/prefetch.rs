@@ -30,7 +30,6 @@ impl World {
         match task(first) {
             Some(Task::Arrive(slot)) => prefetch(&self.flights[slot]),
             Some(Task::Timer(slot)) => prefetch(self.timers.slot(slot)),
-            Some(Task::Step(index)) => self.steps.prefetch(index),
             _ => {}
         }
         let node = |ahead| match task(ahead)? {

@@ -32,31 +32,27 @@ pub(crate) enum Origin {
 pub(super) struct Steps {
     /// Steps that come before everything in the queue.
     pub urgent: VecDeque<u32>,
-    waiting: Vec<Option<(Step, Origin)>>,
+    /// By number. Numbers are never reused, because they order the steps that share a time and an id.
+    waiting: FxHashMap<u32, Box<(Step, Origin)>>,
+    added: u32,
     by_event: FxHashMap<EventId, Vec<u32>>,
-}
-
-impl Steps {
-    #[inline]
-    pub fn prefetch(&self, index: u32) {
-        seedbed_node::prefetch(&self.waiting[index as usize]);
-    }
 }
 
 impl World {
     pub fn add_step(&mut self, mut step: Step, origin: Origin) {
-        let index = self.steps.waiting.len() as u32;
+        let number = self.steps.added;
+        self.steps.added = number.checked_add(1).expect("a run has room for 2^32 steps");
         match step.when {
             Trigger::At(time) => {
                 // A replay queues the step from the start, so it must not fall among events already handled.
                 let time = time.max(VirtualTime(self.now.0 + 1));
                 step.when = Trigger::At(time);
-                self.schedule(time, step.id, Task::Step(index));
+                self.schedule(time, step.id, Task::Step(number));
             }
-            Trigger::InPlaceOf { event, at } => self.schedule(at, event, Task::Step(index)),
-            Trigger::After { event, .. } => self.steps.by_event.entry(event).or_default().push(index),
+            Trigger::InPlaceOf { event, at } => self.schedule(at, event, Task::Step(number)),
+            Trigger::After { event, .. } => self.steps.by_event.entry(event).or_default().push(number),
         }
-        self.steps.waiting.push(Some((step, origin)));
+        self.steps.waiting.insert(number, Box::new((step, origin)));
     }
 
     /// Lets the strategy and the waiting decisions react to an event that a node has handled.
@@ -74,12 +70,12 @@ impl World {
     }
 
     fn start_followers(&mut self, event: EventId) {
-        for index in self.steps.by_event.remove(&event).unwrap_or_default() {
-            match self.steps.waiting[index as usize] {
-                Some((Step { id, when: Trigger::After { delay, .. }, .. }, _)) if !delay.is_zero() => {
-                    self.schedule(self.now + delay, id, Task::Step(index));
+        for number in self.steps.by_event.remove(&event).unwrap_or_default() {
+            match self.steps.waiting[&number].0 {
+                Step { id, when: Trigger::After { delay, .. }, .. } if !delay.is_zero() => {
+                    self.schedule(self.now + delay, id, Task::Step(number));
                 }
-                _ => self.steps.urgent.push_back(index),
+                _ => self.steps.urgent.push_back(number),
             }
         }
     }
@@ -115,8 +111,8 @@ impl World {
     }
 
     /// Carries out a step and records it, unless it would do nothing.
-    pub(super) fn take_step(&mut self, index: u32, prompts: &dyn Prompts) {
-        let (mut step, origin) = self.steps.waiting[index as usize].take().expect("a step is taken once");
+    pub(super) fn take_step(&mut self, number: u32, prompts: &dyn Prompts) {
+        let (mut step, origin) = *self.steps.waiting.remove(&number).expect("a step is taken once");
         if origin != Origin::Declared && !self.allowance.admit(&mut step.action) {
             return;
         }
@@ -162,5 +158,49 @@ impl World {
         }
         self.excesses.extend(self.allowance.excess(&step.action).map(|excess| (id, excess)));
         self.applied.push(Decision::Step(step));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Faults, Unsealed, strategy};
+    use seedbed_format::{Choices, Run};
+    use seedbed_node::millis;
+
+    struct Silent;
+
+    impl Prompts for Silent {
+        fn invent(&self, _: &World, _: &Prompt, _: u64) -> Option<Vec<u8>> {
+            None
+        }
+        fn command(&self, _: &World, _: &Prompt) -> Option<Vec<u8>> {
+            None
+        }
+        fn happened(&self, _: EventId, _: Option<NodeId>) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn taken_steps_leave_no_room_behind_and_tied_ones_keep_their_order() {
+        let (parameters, strategy) = Default::default();
+        let run = Run { scenario: String::new(), parameters, strategy, seed: 1 };
+        let strategy = strategy::of(&run, &Choices::Strategy);
+        let mut world = World::new(EventId(0), Faults::empty(), strategy, Box::new(Unsealed(drop)));
+        let mut added = Vec::new();
+        for round in 1..1000 {
+            let at = VirtualTime::ZERO + millis(round);
+            for node in (0..3).map(NodeId) {
+                let action =
+                    Action::Partition { from: vec![node], to: vec![], one_way: false, duration: millis(0) };
+                let step = Step { id: EventId(1), when: Trigger::At(at), action };
+                added.push(Decision::Step(step.clone()));
+                world.add_step(step, Origin::Declared);
+            }
+            while world.step(at + millis(1), &Silent) {}
+        }
+        assert!(world.steps.waiting.capacity() < 100);
+        assert_eq!(world.applied.into_list(), added);
     }
 }

@@ -18,6 +18,7 @@ use crate::{Dice, Faults};
 use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
 use seedbed_node::millis;
+use std::collections::VecDeque;
 use std::time::Duration;
 use temper::Temper;
 use tricks::{Scene, Tricks};
@@ -33,7 +34,7 @@ struct Bout {
 
 #[derive(Clone, Copy, Default)]
 struct Player {
-    /// Its latest bout, which may be over.
+    /// The number of its latest bout, which may be over.
     bout: Option<usize>,
     free_at: VirtualTime,
     last_peer: Option<NodeId>,
@@ -42,7 +43,10 @@ struct Player {
 pub(super) struct Guided {
     dice: Dice,
     holds: Holds,
-    bouts: Vec<Bout>,
+    /// From the oldest that may still be going on.
+    bouts: VecDeque<Bout>,
+    /// The number of the first of them.
+    first_bout: usize,
     players: Vec<Player>,
     /// The kinds of packet seen so far.
     kinds: Vec<Kind>,
@@ -58,11 +62,16 @@ fn can_prompt(world: &World) -> bool {
 
 impl Guided {
     pub fn new(dice: Dice) -> Self {
-        Self { dice, holds: Holds::default(), bouts: Vec::new(), players: Vec::new(), kinds: Vec::new() }
+        let (holds, bouts, players, kinds) = Default::default();
+        Self { dice, holds, bouts, first_bout: 0, players, kinds }
     }
 
+    /// The place of the bout that the node is in.
     fn bout_of(&self, node: NodeId, now: VirtualTime) -> Option<usize> {
-        self.players[node.index()].bout.filter(|&bout| now < self.bouts[bout].end)
+        self.players[node.index()]
+            .bout?
+            .checked_sub(self.first_bout)
+            .filter(|&bout| now < self.bouts[bout].end)
     }
 
     fn tricks<'a>(&'a mut self, bout: usize, world: &'a World, moves: &'a mut Vec<Move>) -> Tricks<'a> {
@@ -88,12 +97,15 @@ impl Guided {
         } else {
             Duration::ZERO
         };
+        while self.bouts.pop_front_if(|oldest| oldest.end <= world.now).is_some() {
+            self.first_bout += 1;
+        }
         let (bout, end) = (self.bouts.len(), world.now + temper.length);
         for node in &cast {
             let player = &mut self.players[node.index()];
-            (player.bout, player.free_at) = (Some(bout), end + rest);
+            (player.bout, player.free_at) = (Some(self.first_bout + bout), end + rest);
         }
-        self.bouts.push(Bout { cast, temper, end });
+        self.bouts.push_back(Bout { cast, temper, end });
         if can_prompt(world) {
             self.tricks(bout, world, moves).open();
         }

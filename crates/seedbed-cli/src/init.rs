@@ -14,7 +14,7 @@ use anyhow::Context;
 use seedbed_format::write_whole;
 use seedbed_report::say;
 use seedbed_runner::Package;
-use toml_edit::{DocumentMut, InlineTable, Table};
+use toml_edit::{DocumentMut, InlineTable, Table, Value};
 
 use crate::exit::BadInput;
 
@@ -106,31 +106,58 @@ fn link_without_pie(package: &Package) -> anyhow::Result<()> {
     create(package, "build.rs", include_str!("../templates/build.rs"))
 }
 
-fn optimise_tests(manifest: &Path) -> anyhow::Result<()> {
+fn optimise_tests(path: &Path) -> anyhow::Result<()> {
     let edit = || {
-        if let Some(text) = with_optimised_tests(&fs::read_to_string(manifest)?)? {
-            fs::write(manifest, text)?;
-            say("Set `opt-level = 1` in [profile.test], which keeps debug assertions and speeds runs up");
+        let mut manifest: DocumentMut = fs::read_to_string(path)?.parse()?;
+        let changes = set_test_profile(&mut manifest);
+        if !changes.is_empty() {
+            fs::write(path, manifest.to_string())?;
         }
+        changes.into_iter().for_each(say);
         anyhow::Ok(())
     };
-    edit().with_context(|| format!("cannot set a test profile in {}", manifest.display()))
+    edit().with_context(|| format!("cannot set a test profile in {}", path.display()))
 }
 
-/// The manifest with the cheapest level at which simulations are fast, or `None` if it chooses a level itself.
-/// Optimising only dependencies would miss the node, and the simulator's generic code.
-fn with_optimised_tests(manifest: &str) -> anyhow::Result<Option<String>> {
-    let mut manifest: DocumentMut = manifest.parse()?;
-    let level = |profile: &str| manifest.get("profile")?.get(profile)?.get("opt-level");
-    if level("dev").or(level("test")).is_some() {
-        return Ok(None);
+/// Makes the settings that the manifest does not choose itself, and describes them.
+fn set_test_profile(manifest: &mut DocumentMut) -> Vec<&'static str> {
+    let mut changes = Vec::new();
+    // The cheapest level at which simulations are fast. Optimising only dependencies would miss the node, and the
+    // simulator's generic code.
+    if !chooses(manifest, &["opt-level"]) {
+        set(manifest, &["profile", "test"], "opt-level", 1);
+        changes
+            .push("Set `opt-level = 1` in [profile.test], which keeps debug assertions and speeds runs up");
     }
-    let mut implicit = Table::new();
-    implicit.set_implicit(true);
-    let profiles = manifest["profile"].or_insert(implicit.into());
-    let empty = if profiles.is_table() { toml_edit::table() } else { InlineTable::new().into() };
-    profiles["test"].or_insert(empty)["opt-level"] = toml_edit::value(1);
-    Ok(Some(manifest.to_string()))
+    // Half of a rebuild is linking, and most of what is linked describes the dependencies' variables.
+    if !chooses(manifest, &["debug"]) && !chooses(manifest, &["package", "*", "debug"]) {
+        set(manifest, &["profile", "test", "package", "*"], "debug", "line-tables-only");
+        changes
+            .push("Set `debug = \"line-tables-only\"` for dependencies in tests, which speeds rebuilds up");
+    }
+    changes
+}
+
+/// Whether the test profile has this setting, or inherits it.
+fn chooses(manifest: &DocumentMut, setting: &[&str]) -> bool {
+    ["dev", "test"].into_iter().any(|profile| {
+        ["profile", profile]
+            .iter()
+            .chain(setting)
+            .try_fold(manifest.as_item(), |item, key| item.get(key))
+            .is_some()
+    })
+}
+
+/// Adds the tables that are missing, each in the style of its parent.
+fn set(manifest: &mut DocumentMut, tables: &[&str], key: &str, value: impl Into<Value>) {
+    let table = tables.iter().fold(manifest.as_item_mut(), |parent, name| {
+        let mut implicit = Table::new();
+        implicit.set_implicit(true);
+        let empty = if parent.is_table() { implicit.into() } else { InlineTable::new().into() };
+        parent[name].or_insert(empty)
+    });
+    table[key] = toml_edit::value(value);
 }
 
 fn add_dependency(package: &Package, arguments: &[OsString]) -> anyhow::Result<()> {
@@ -208,12 +235,23 @@ fn installation_record() -> Option<String> {
 }
 
 #[test]
-fn tests_are_optimised_unless_the_manifest_chooses_a_level() {
-    let after = |manifest| with_optimised_tests(manifest).unwrap();
-    assert_eq!(after("[package] # mine\n").unwrap(), "[package] # mine\n\n[profile.test]\nopt-level = 1\n");
-    assert_eq!(after("[profile.test]\ndebug = 0\n").unwrap(), "[profile.test]\ndebug = 0\nopt-level = 1\n");
-    assert!(after("profile = { dev = { debug = 0 } }").unwrap().contains("test = { opt-level = 1 }"));
-    assert_eq!(after("[profile.dev]\nopt-level = 3\n"), None);
+fn the_test_profile_gets_what_the_manifest_does_not_choose() {
+    let after = |manifest: &str| {
+        let mut manifest = manifest.parse().unwrap();
+        set_test_profile(&mut manifest);
+        manifest.to_string()
+    };
+    let (level, lines) = (
+        "\n[profile.test]\nopt-level = 1\n",
+        "\n[profile.test.package.\"*\"]\ndebug = \"line-tables-only\"\n",
+    );
+    assert_eq!(after("[package] # mine\n"), format!("[package] # mine\n{level}{lines}"));
+    assert_eq!(after("[profile.test]\ndebug = 0\n"), "[profile.test]\ndebug = 0\nopt-level = 1\n");
+    assert!(after("profile = { dev = { debug = 0 } }").contains("test = { opt-level = 1 }"));
+    assert!(after("profile = {}").contains(r#"package = { "*" = { debug = "line-tables-only" } }"#));
+    assert_eq!(after("[profile.dev]\nopt-level = 3\n"), format!("[profile.dev]\nopt-level = 3\n{lines}"));
+    let chosen = "[profile.dev]\nopt-level = 0\npackage.\"*\".debug = true\n";
+    assert_eq!(after(chosen), chosen);
 }
 
 #[test]

@@ -62,6 +62,11 @@ against a bound of 28.2 s; storm and audit in turn would take about 40 s.
 Letting whichever copy ends first be the verdict looked simpler. But the other copy then changes jobs under the dispatcher, and an
 audit that passes could close a run whose own attempt is about to fail.
 
+**An early result parks its audit.** A worker ignores a lease on a job whose result it holds, but the leader counted that slot as
+busy. Cancelling the lease once the two results were compared was not enough. After a reconnection, or beside a slow second copy, the
+audit was leased again before there was a verdict. If the run's worker was then lost, the run waited for the last slot and the slot
+for the run. The model missed it because its workers obeyed every lease and never reconnected. Now nobody holds an audit whose result waits.
+
 ## What the model caught
 
 - A lease remembered the estimate from when it was granted. In a first wave that is "unknown", so a stalled machine

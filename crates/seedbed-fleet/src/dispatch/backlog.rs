@@ -5,7 +5,7 @@
 //! longest first.
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -63,9 +63,12 @@ pub struct Backlog {
     unsorted_from: usize,
     /// The next to hand out is last.
     queues: Vec<Queue>,
-    /// May name jobs that have since been leased or settled.
+    /// May name jobs that have since been leased, parked or settled.
     urgent: VecDeque<Job>,
     progress: HashMap<Job, Progress>,
+    /// Early audits whose results wait for a verdict. Nobody holds a lease on these: a worker ignores one on a job
+    /// whose result it has, so its slot would seem busy, and the run itself may need that slot.
+    pub(super) parked: HashSet<Job>,
     /// The share of the fleet that its leases take up; see [`super::holder::Held::weight`].
     pub(super) weight: Duration,
     /// When it was opened, until it has had a lease or way has been made for it.
@@ -92,6 +95,7 @@ impl Backlog {
             queues: Vec::new(),
             urgent: VecDeque::new(),
             progress: HashMap::new(),
+            parked: HashSet::new(),
             weight: Duration::ZERO,
             waiting_since: None,
         };
@@ -198,7 +202,8 @@ impl Backlog {
         let mut index = 0;
         while index < self.urgent.len().min(URGENT_LOOKAHEAD) {
             let job = self.urgent[index];
-            match self.progress.get(&job).filter(|progress| progress.holders.is_empty()) {
+            let is_wanted = |progress: &&Progress| progress.holders.is_empty() && !self.parked.contains(&job);
+            match self.progress.get(&job).filter(is_wanted) {
                 Some(progress) if suits(progress) => return self.urgent.remove(index),
                 Some(_) => index += 1,
                 None => drop(self.urgent.remove(index)),

@@ -156,11 +156,16 @@ impl Dispatcher {
         }
     }
 
-    /// A worker has finished an audit that began before its run had a verdict. The job waits for
+    /// A worker has finished an audit that began before its run had a verdict. Other copies stop, and the job waits for
     /// [`audit_again`](Self::audit_again), [`summon`](Self::summon) or [`retire`](Self::retire).
     pub fn finished_early(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         self.release(worker, job, now);
         self.holders.entry(worker).and_modify(Holder::note_finished);
+        let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
+        backlog.parked.insert(job);
+        for other in backlog.progress(job).map_or(Vec::new(), |progress| progress.holders.clone()) {
+            self.cancel(other, job, now);
+        }
     }
 
     /// A worker has seen a job fail or diverge, and is still gathering the evidence.
@@ -173,7 +178,7 @@ impl Dispatcher {
             progress.alarmed.push(worker);
             if !job.audit {
                 // An early audit would shrink the failure too. One that waits for the verdict only repeats it.
-                self.retire(Job { audit: true, ..job }, now);
+                self.settle(Job { audit: true, ..job }, now);
             }
         }
     }
@@ -214,6 +219,7 @@ impl Dispatcher {
 
     /// Stops trying a job, and cancels any lease on it.
     pub fn retire(&mut self, job: Job, now: Instant) {
+        self.unpark(job);
         self.settle(job, now);
     }
 
@@ -224,7 +230,8 @@ impl Dispatcher {
 
     /// Asks for an ordinary audit in place of a worker's early one, which turned out to be on the `author`'s machine.
     pub fn audit_again(&mut self, worker: WorkerKey, job: Job, author: Origin, now: Instant) {
-        // While it held its result, the worker ignored any new lease on the job.
+        self.unpark(job);
+        // If another's early result was compared first, this worker may have ignored a new lease on the job.
         self.cancel(worker, job, now);
         self.audit(job.sweep, job.run, author);
         self.requeue(job);
@@ -233,7 +240,7 @@ impl Dispatcher {
     /// Asks for the next step in a mismatch of a run, from the `witness` or else from whoever is most like
     /// it. Without a `dispute` to go on from, that step is an audit.
     pub fn summon(&mut self, job: Job, witness: Origin, dispute: Option<Box<Dispute>>, now: Instant) {
-        self.settle(job, now);
+        self.retire(job, now);
         let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.begin(job)) else {
             return;
         };
@@ -376,9 +383,13 @@ impl Dispatcher {
         progress
     }
 
-    /// Records that a worker holds a job, if the job is needed.
+    fn unpark(&mut self, job: Job) {
+        self.backlogs.entry(job.sweep).and_modify(|backlog| _ = backlog.parked.remove(&job));
+    }
+
+    /// Records that a worker holds a job, if the job is needed and not parked.
     fn hold(&mut self, worker: WorkerKey, job: Job, now: Instant) -> Option<Cost> {
-        let backlog = self.backlogs.get_mut(&job.sweep)?;
+        let backlog = self.backlogs.get_mut(&job.sweep).filter(|backlog| !backlog.parked.contains(&job))?;
         let Progress { class, holders, .. } = backlog.touch(job)?;
         let held = Held { job, class: *class, cost: self.costs.estimate(*class), since: now };
         if !holders.contains(&worker) {

@@ -223,7 +223,7 @@ fn an_early_audit_does_not_count_on_the_machine_that_gave_the_verdict() {
 }
 
 #[test]
-fn an_audit_is_repeated_though_it_was_leased_to_a_worker_that_still_held_its_early_result() {
+fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_verdict() {
     story(async {
         let cluster = Cluster::start(1);
         let (_, [(author, _), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;

@@ -9,6 +9,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use seedbed_format::Plan;
 
+use super::{Origin, WorkerKey};
+use crate::ledger::SweepId;
 use crate::protocol::work::Job;
 use model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
 
@@ -253,6 +255,62 @@ fn a_lone_worker_audits_its_own_runs() {
     assert_eq!(fleet.starts.len(), 20);
 }
 
+/// A fleet whose one run is under way at a very slow worker, and that worker.
+fn slow_audited_storm() -> (Model, SweepId, WorkerKey) {
+    let mut fleet = Model::with_workers(0);
+    fleet.is_audited = |_| true;
+    let author = fleet.add("author", Kind { slowness: 100.0, ..PLAIN });
+    let sweep = fleet.submit(plan(&series("storm", 1)));
+    fleet.run_for(secs(0.5));
+    (fleet, sweep, author)
+}
+
+#[test]
+fn the_last_worker_finishes_a_sweep_though_it_reconnected_during_its_early_audit() {
+    let (mut fleet, sweep, author) = slow_audited_storm();
+    let auditor = fleet.add("auditor", PLAIN);
+    fleet.run_for(secs(5.0));
+    fleet.reconnect(auditor);
+    fleet.run_for(secs(30.0));
+    fleet.lose(author);
+
+    assert!(fleet.finish(sweep) < secs(50.0));
+}
+
+#[test]
+fn an_early_result_stops_the_other_copies_of_its_audit() {
+    let (mut fleet, sweep, author) = slow_audited_storm();
+    fleet.run_for(secs(5.0));
+    let slow = [0; 2].map(|_| fleet.add("slow", Kind { slowness: 100.0, ..PLAIN }));
+    fleet.run_for(secs(20.0));
+    fleet.add("auditor", PLAIN);
+    fleet.run_for(secs(30.0));
+    assert_eq!(fleet.dispatcher.load(fleet.now()).slots_busy, 2, "only the run's two copies go on");
+    slow.into_iter().chain([author]).for_each(|worker| fleet.lose(worker));
+
+    assert!(fleet.finish(sweep) < secs(50.0));
+}
+
+#[test]
+fn an_audit_is_leased_anew_after_each_of_two_early_results_from_the_authors_machine() {
+    let (mut fleet, sweep, author) = slow_audited_storm();
+    let [one, other] = [0; 2].map(|_| fleet.add("auditor", PLAIN));
+    let (run, audit) = (Job { sweep, run: 0, audit: false }, Job { sweep, run: 0, audit: true });
+    let (now, moved_to) = (fleet.now(), Origin::named("auditor/0"));
+    fleet.dispatcher.audit(sweep, 0, moved_to);
+    for worker in [one, other] {
+        fleet.dispatcher.finished_early(worker, audit, now);
+    }
+    fleet.dispatcher.finished(author, run, None, now);
+    fleet.lose(author);
+
+    for worker in [one, other] {
+        fleet.dispatcher.audit_again(worker, audit, moved_to, now);
+        fleet.dispatcher.top_up(other, now);
+        assert_eq!(fleet.dispatcher.take_orders()[&other].lease.len(), 1);
+    }
+}
+
 #[test]
 fn closing_a_sweep_frees_its_slots_at_once() {
     let mut fleet = Model::with_workers(3);
@@ -270,7 +328,7 @@ proptest! {
 
     #[test]
     fn every_job_gets_its_result_whatever_comes_and_goes(
-        steps in prop::collection::vec((0..6u8, any::<prop::sample::Index>(), 0..3000u64), 0..30),
+        steps in prop::collection::vec((0..7u8, any::<prop::sample::Index>(), 0..3000u64), 0..30),
         audit_all: bool,
     ) {
         let mut fleet = Model::with_workers(2);
@@ -284,6 +342,7 @@ proptest! {
                 2 => drop(fleet.add(machine, Kind { broken: true, ..PLAIN })),
                 3 if !workers.is_empty() => fleet.lose(*pick.get(&workers)),
                 4 => fleet.fail_over(),
+                5 if !workers.is_empty() => fleet.reconnect(*pick.get(&workers)),
                 _ => sweeps.push(fleet.submit(plan(&[series("storm", 1), series("tiny", 30)].concat()))),
             }
             fleet.run_for(Duration::from_millis(pause_ms));

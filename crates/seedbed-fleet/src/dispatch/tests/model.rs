@@ -144,6 +144,23 @@ impl Model {
         self.dispatcher.leave(worker, self.now());
     }
 
+    /// Ends a worker's session, and has it join again with what it holds.
+    pub fn reconnect(&mut self, key: WorkerKey) {
+        self.events
+            .retain(|Reverse((_, _, event))| !matches!(event, Event::Order { worker, .. } if *worker == key));
+        let (worker, now) = (&self.workers[&key], self.now());
+        let is_its = |job: &Job| self.holds_early_result(key, *job);
+        let results: Vec<Job> = self.early.keys().copied().filter(is_its).collect();
+        let held = results.iter().chain(worker.running.keys()).chain(&worker.queued).copied().collect();
+        self.dispatcher.leave(key, now);
+        self.dispatcher.join(&Join { held, ..worker.join.clone() }, now);
+        results.into_iter().for_each(|job| self.dispatcher.finished_early(key, job, now));
+    }
+
+    fn holds_early_result(&self, key: WorkerKey, job: Job) -> bool {
+        matches!(self.early.get(&job), Some(Some(auditor)) if Origin::named(auditor).worker == key)
+    }
+
     pub fn submit(&mut self, plan: Plan) -> SweepId {
         let sweep = SweepId(self.plans.len() as u64);
         self.needed.extend((0..plan.len()).map(|run| Job { sweep, run, audit: false }));
@@ -171,12 +188,12 @@ impl Model {
     /// Replaces the dispatcher with one that knows only what is pending and what workers hold.
     pub fn fail_over(&mut self) {
         self.dispatcher = Dispatcher::default();
-        self.events.retain(|Reverse((_, _, event))| !matches!(event, Event::Order { .. }));
-        self.plans.clone().into_keys().for_each(|sweep| self.open(sweep));
-        for worker in self.workers.values() {
-            let held = worker.running.keys().chain(&worker.queued).copied().collect();
-            self.dispatcher.join(&Join { held, ..worker.join.clone() }, self.epoch + self.time);
+        // Only its worker and the old leader had an early result.
+        for auditor in self.early.values_mut() {
+            auditor.take_if(|name| !self.workers.contains_key(&Origin::named(name).worker));
         }
+        self.plans.clone().into_keys().for_each(|sweep| self.open(sweep));
+        self.workers().into_iter().for_each(|worker| self.reconnect(worker));
         self.dispatcher.hold_until(self.now() + secs(0.5));
     }
 
@@ -227,7 +244,7 @@ impl Model {
         for (worker, order) in self.dispatcher.take_orders() {
             for &(job, _) in order.lease.iter().filter(|(job, _)| job.audit) {
                 if self.needed.contains(&Job { audit: false, ..job }) {
-                    self.early.insert(job, None);
+                    self.early.entry(job).or_default();
                 }
             }
             self.lease_messages += usize::from(!order.lease.is_empty());
@@ -240,7 +257,7 @@ impl Model {
         let Some(mut worker) = self.workers.remove(&key) else { return };
         worker.running.retain(|job, _| !cancel.contains(job));
         worker.queued.retain(|job| !cancel.contains(job));
-        worker.queued.extend(lease);
+        worker.queued.extend(lease.iter().filter(|&&job| !self.holds_early_result(key, job)));
         while worker.running.len() < worker.kind.slots as usize
             && let Some(job) = worker.queued.pop_front()
         {

@@ -50,7 +50,7 @@ figure is from two builds sharing one core.
 
 In the lookup storm `malloc` and `free` take 3%, nearly all of it the first touch of a block. Prefetching the next free block gained
 nothing (9.87 s and 9.88 s). Clearing fresh pages takes 5%. About a quarter of the heaps is blocks that growing tables have left behind,
-so splitting those for smaller classes could save about 1%, and was not built.
+but splitting those for smaller classes [made no difference](event-costs.md) once tables left fewer.
 
 ## Refusing without unwinding
 

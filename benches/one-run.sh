@@ -28,5 +28,6 @@ for _ in $(seq "${1:-3}"); do
     measure 'echo, 5,000 nodes' "$seedbed" run echo --build "$canaries" --seed 1 --set nodes=5000
     measure echo_tokio "$seedbed" run echo_tokio --build "$canaries" --seed 1
     measure 'network, 4 seeds' "$seedbed" run network --build "$larkspur" --seeds 0..4 --jobs 1
+    measure 'network, 500 nodes' "$seedbed" run network --build "$larkspur" --seed 1 --set nodes=500
     measure storm "$seedbed" run storm --build "$larkspur" --seed 1
 done

@@ -151,3 +151,83 @@ fn unpack<'a>(packed: &Packed, bytes: &'a [u8]) -> Option<Record<&'a [u8]>> {
     };
     Some(Record { id: Id(id), seq: u64::from_le_bytes(seq), addr, key, bytes })
 }
+
+#[cfg(test)]
+mod tests {
+    use seedbed::{Faults, Scenario, Strategy, Unsealed, execute};
+    use seedbed_format::{Attempt, Choices, Conclusion, Run};
+    use seedbed_node::Node;
+
+    use super::*;
+
+    /// A node that plays both ends of a handshake. What it supplies reaches the memo once its handler returns.
+    struct BothEnds;
+
+    impl Node for BothEnds {
+        type Config = ();
+        type Command = bool;
+        type Event = seedbed_node::discovery::Event;
+
+        fn boot((): &(), _: &mut Context) -> Self {
+            Self
+        }
+
+        fn on_command(&mut self, cx: &mut Context, accepts: bool) {
+            let [ada, bob, cy] = [1, 2, 3].map(|byte| node_key(cx, [byte; 32]));
+            let [(ada_id, ada_key), (bob_id, bob_key), (cy_id, cy_key)] =
+                [&ada, &bob, &cy].map(|key| (key.id(), key.public()));
+            let true_one = Exchange {
+                initiator: (&ada_id, &ada_key),
+                recipient: (&bob_id, &bob_key),
+                challenge: b"who?",
+            };
+            let (ephemeral, signature, keys) = true_one.initiate(cx, &ada, [4; 32]).unwrap();
+            if !accepts {
+                return;
+            }
+            assert!(cx.recall::<33>(HANDSHAKE, &true_one.inputs(&ephemeral, &signature)).is_some());
+            assert_eq!(true_one.accept(cx, &bob, &ephemeral, &signature), Some(keys));
+
+            let mut forged = signature;
+            forged[40] ^= 1;
+            let cases = [
+                (Exchange { initiator: (&cy_id, &ada_key), ..true_one }, &bob, ephemeral, signature),
+                (Exchange { initiator: (&ada_id, &cy_key), ..true_one }, &bob, ephemeral, signature),
+                (Exchange { recipient: (&cy_id, &bob_key), ..true_one }, &bob, ephemeral, signature),
+                (Exchange { recipient: (&bob_id, &cy_key), ..true_one }, &cy, ephemeral, signature),
+                (Exchange { challenge: b"who!", ..true_one }, &bob, ephemeral, signature),
+                (Exchange { ..true_one }, &bob, cy_key, signature),
+                (Exchange { ..true_one }, &bob, ephemeral, forged),
+            ];
+            for (number, (exchange, ours, ephemeral, signature)) in cases.into_iter().enumerate() {
+                let real = curve::signer(exchange.initiator.1, &exchange.proof(&ephemeral), &signature)
+                    .map(|_| exchange.keys(&ours.agree(&ephemeral).unwrap()));
+                assert_ne!(real, Some(keys), "input {number}");
+                assert_eq!(exchange.accept(cx, ours, &ephemeral, &signature), real, "input {number}");
+            }
+        }
+
+        fn on_datagram(&mut self, _: &mut Context, _: SocketAddr, _: &[u8]) {}
+    }
+
+    #[test]
+    fn a_handshake_with_any_input_changed_meets_the_real_check() {
+        let scenario = Scenario {
+            name: "both-ends",
+            parameters: Vec::new,
+            faults: Faults::empty(),
+            body: |stage| {
+                stage.play::<BothEnds>(|sim| {
+                    let node = sim.start("both", ());
+                    sim.command(node, false);
+                    sim.command(node, true);
+                    sim.run_for(seedbed::secs(1))
+                })
+            },
+        };
+        let run =
+            Run { scenario: scenario.name.into(), parameters: [].into(), strategy: Strategy::Plain, seed: 0 };
+        let ending = execute(&scenario, &Attempt::new(run, Choices::Strategy), Box::new(Unsealed(|_| {})));
+        assert_eq!(ending.conclusion, Conclusion::Passed);
+    }
+}

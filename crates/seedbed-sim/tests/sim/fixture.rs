@@ -25,6 +25,8 @@ pub enum Command {
     Spin,
     /// Publishes each of these as `alarm` at once.
     Show(Vec<bool>),
+    /// Reports the shared sum of two numbers, and whether it had to add them itself.
+    Add([u8; 2]),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +36,7 @@ pub enum Event {
     Got(u8),
     TimedOut,
     Synced,
+    Added { sum: u8, computed: bool },
 }
 
 const TIMEOUT: u64 = u64::MAX;
@@ -102,6 +105,14 @@ impl Node for Puppet {
                 if sync {
                     cx.sync(0);
                 }
+            }
+            Command::Add([one, other]) => {
+                let mut computed = false;
+                let [sum] = cx.shared_symmetric("sum", [&[one], &[other]], || {
+                    computed = true;
+                    [one + other]
+                });
+                cx.emit(&Event::Added { sum, computed });
             }
             Command::Panic => panic!("as told"),
             Command::Spin => _ = cx.set_timer(Duration::ZERO, SPIN),

@@ -4,6 +4,7 @@ mod fixture;
 mod gates;
 mod lives;
 mod replay;
+mod sharing;
 mod sketches;
 mod values;
 mod waits;

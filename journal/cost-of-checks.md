@@ -89,7 +89,4 @@ Crashed lives were about three times as large before nodes shared their records,
 six minutes the list of decisions doubled again, needed 1,344 MiB while it was copied, and ended the run.
 
 The decisions are now kept in pieces of 65,536, and joined only for a failure. Seeds 0 and 1 then passed six minutes at
-1,460 and 1,476 MiB. At eight minutes one peaked at 1,934 MiB and the other did not finish.
-
-The table of steps still never reuses a slot. A step's index breaks ties in the queue between stand-ins for one event, so
-reusing slots could reorder them and change a log hash.
+1,460 and 1,476 MiB. At eight minutes one peaked at 1,934 MiB and the other did not finish. [Later changes](long-runs.md) took that to fifteen minutes.

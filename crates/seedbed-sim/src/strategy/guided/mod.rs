@@ -183,3 +183,27 @@ impl Strategy for Guided {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Unsealed;
+
+    #[test]
+    fn a_bout_is_forgotten_once_it_is_over_and_no_sooner() {
+        let guided = || Guided::new(Dice::new(1, "bouts"));
+        let mut world = World::new(EventId(0), Faults::all(), Box::new(guided()), Box::new(Unsealed(drop)));
+        let (mut guided, mut ends) = (guided(), Vec::new());
+        guided.players.resize(1000, Player::default());
+        for node in (0..1000).map(NodeId) {
+            world.set_time(world.now + millis(200));
+            let bout = guided.start_bout(vec![node], &world, &mut Vec::new());
+            ends.push((node, guided.bouts[bout].end));
+            for &(node, end) in &ends {
+                let cast = guided.bout_of(node, world.now).map(|bout| guided.bouts[bout].cast.clone());
+                assert_eq!(cast, (world.now < end).then(|| vec![node]));
+            }
+        }
+        assert!(guided.bouts.len() < 100);
+    }
+}

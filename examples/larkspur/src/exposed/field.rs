@@ -1,6 +1,7 @@
 //! Arithmetic modulo secp256k1's prime, in variable time. Four full limbs need half the multiplications of the
 //! libraries' five partial ones.
 
+use std::arch::x86_64::{_addcarry_u64, _subborrow_u64};
 use std::ops::{Mul, Sub};
 
 use ruint::aliases::U256;
@@ -16,13 +17,13 @@ impl Field {
     /// The sum, which must be below 2²⁵⁶.
     #[inline]
     pub fn plus(self, term: u64) -> Field {
-        Field(add(self.0, term.into()).0)
+        Field(add(self.0, [term, 0, 0, 0]).0)
     }
 
     /// The remainder, big-endian.
     pub fn to_bytes(self) -> [u8; 32] {
-        let (less_prime, was_over) = add(self.0, EXCESS.into());
-        let limbs = if was_over { less_prime } else { self.0 };
+        let (less_prime, carry) = add(self.0, [EXCESS, 0, 0, 0]);
+        let limbs = if carry == 1 { less_prime } else { self.0 };
         [3, 2, 1, 0].map(|limb| limbs[limb].to_be_bytes()).as_flattened().as_chunks().0[0]
     }
 
@@ -37,22 +38,20 @@ impl Mul for Field {
 
     #[inline(always)]
     fn mul(self, other: Field) -> Field {
-        let mut wide = [0; 8];
-        for (row, one) in self.0.into_iter().enumerate() {
-            let mut carry = 0;
-            for (column, other) in other.0.into_iter().enumerate() {
-                (wide[row + column], carry) = one.carrying_mul_add(other, wide[row + column], carry);
-            }
-            wide[row + 4] = carry;
+        // Whole rows are added, so that each carry stays in the processor's flag.
+        let (mut low, mut high) = ([0; 4], [0; 4]);
+        for (place, factor) in other.0.into_iter().enumerate() {
+            let (row, top) = scale(self.0, factor);
+            let (sum, carry) = if place == 0 { (row, 0) } else { add(high, row) };
+            (low[place], high) = (sum[0], [sum[1], sum[2], sum[3], add_carry(top, carry)]);
         }
         // Each 2²⁵⁶ is worth the excess.
-        let (mut low, mut carry) = ([0; 4], 0);
-        for limb in 0..4 {
-            (low[limb], carry) = wide[limb + 4].carrying_mul_add(EXCESS, wide[limb], carry);
-        }
-        match add(low, u128::from(carry) * u128::from(EXCESS)) {
-            (sum, false) => Field(sum),
-            (sum, true) => {
+        let (row, top) = scale(high, EXCESS);
+        let (sum, carry) = add(low, row);
+        let (low, high) = add_carry(top, carry).carrying_mul(EXCESS, 0);
+        match add(sum, [low, high, 0, 0]) {
+            (sum, 0) => Field(sum),
+            (sum, _) => {
                 std::hint::cold_path();
                 Field(sum).plus(EXCESS)
             }
@@ -68,8 +67,8 @@ impl Sub for Field {
     fn sub(self, other: Field) -> Field {
         let (difference, borrowed) = subtract(self.0, other.0);
         match subtract(difference, [EXCESS * u64::from(borrowed), 0, 0, 0]) {
-            (difference, false) => Field(difference),
-            (difference, true) => {
+            (difference, 0) => Field(difference),
+            (difference, _) => {
                 std::hint::cold_path();
                 Field(subtract(difference, [EXCESS, 0, 0, 0]).0)
             }
@@ -77,20 +76,35 @@ impl Sub for Field {
     }
 }
 
+/// The product's four lower limbs, and its fifth.
 #[inline(always)]
-fn add(mut limbs: [u64; 4], term: u128) -> ([u64; 4], bool) {
-    let mut carry = false;
-    for (limb, term) in limbs.iter_mut().zip([term as u64, (term >> 64) as u64, 0, 0]) {
-        (*limb, carry) = limb.carrying_add(term, carry);
+fn scale(limbs: [u64; 4], factor: u64) -> ([u64; 4], u64) {
+    let [a, b, c, d] = limbs.map(|limb| limb.carrying_mul(factor, 0));
+    let ([second, third, fourth, top], _) = add([b.0, c.0, d.0, 0], [a.1, b.1, c.1, d.1]);
+    ([a.0, second, third, fourth], top)
+}
+
+/// The sum and its carry. The intrinsic compiles to fewer instructions than `carrying_add`.
+#[inline(always)]
+fn add(mut limbs: [u64; 4], other: [u64; 4]) -> ([u64; 4], u8) {
+    let mut carry = 0;
+    for (limb, other) in limbs.iter_mut().zip(other) {
+        carry = _addcarry_u64(carry, *limb, other, limb);
     }
     (limbs, carry)
 }
 
 #[inline(always)]
-fn subtract(mut limbs: [u64; 4], other: [u64; 4]) -> ([u64; 4], bool) {
-    let mut borrow = false;
+fn add_carry(mut limb: u64, carry: u8) -> u64 {
+    _addcarry_u64(carry, limb, 0, &mut limb);
+    limb
+}
+
+#[inline(always)]
+fn subtract(mut limbs: [u64; 4], other: [u64; 4]) -> ([u64; 4], u8) {
+    let mut borrow = 0;
     for (limb, other) in limbs.iter_mut().zip(other) {
-        (*limb, borrow) = limb.borrowing_sub(other, borrow);
+        borrow = _subborrow_u64(borrow, *limb, other, limb);
     }
     (limbs, borrow)
 }

@@ -23,8 +23,9 @@ pub struct Lanes(X64V4xToken, Limbs);
 impl Lanes {
     /// The first and the second of each pair of numbers, which have four full limbs.
     #[arcane(nested)]
-    pub fn pair(proof: X64V4xToken, pairs: [&[[u64; 4]; 2]; 8]) -> [Lanes; 2] {
-        let word = |half: usize, word: usize| -> __m512i { cast(pairs.map(|pair| pair[half][word])) };
+    pub fn pair(proof: X64V4xToken, pairs: &[[[u64; 4]; 2]; 8]) -> [Lanes; 2] {
+        let word =
+            |half: usize, word: usize| -> __m512i { cast(pairs.each_ref().map(|pair| pair[half][word])) };
         let half = |half: usize| {
             let (a, b, c, d) = (word(half, 0), word(half, 1), word(half, 2), word(half, 3));
             Lanes(
@@ -168,7 +169,7 @@ mod tests {
         let pairs: Vec<_> =
             extremes().flat_map(|one| extremes().map(move |other| [one.0, other.0])).collect();
         for pairs in pairs.array_windows::<8>() {
-            let together = results(Lanes::pair(proof, pairs.each_ref()));
+            let together = results(Lanes::pair(proof, pairs));
             for (lane, pair) in pairs.iter().enumerate() {
                 let alone = results(pair.map(Field)).map(Field::to_bytes);
                 assert_eq!(together.map(|lanes| lanes.get(lane).to_bytes()), alone);

@@ -18,6 +18,8 @@ use sha2::Sha256;
 use self::multiples::generator_times;
 use crate::curve::{PublicKey, Signature};
 
+const ORDER: U256 = U256::from_limbs(Secp256k1::ORDER.as_ref().to_words());
+
 /// The public half of `secret`, and the point that it shares with `their_secret`. `None` unless both are scalars.
 ///
 /// The shared point is the generator times the product of the two, so it too comes from the table.
@@ -59,8 +61,11 @@ fn r_of(nonce: Scalar) -> Option<Scalar> {
 }
 
 fn invert(scalar: Scalar) -> Option<Scalar> {
-    let order = U256::from_limbs(Secp256k1::ORDER.to_words());
-    Some(reduce(U256::from_be_bytes::<32>(scalar.to_bytes().into()).inv_mod(order)?.to_be_bytes()))
+    Some(reduce(number(scalar).inv_mod(ORDER)?.to_be_bytes()))
+}
+
+fn number(scalar: Scalar) -> U256 {
+    U256::from_be_bytes::<32>(scalar.to_bytes().into())
 }
 
 fn reduce(bytes: [u8; 32]) -> Scalar {
@@ -78,7 +83,7 @@ mod tests {
     use proptest::prelude::*;
     use proptest::test_runner::RngSeed;
 
-    /// Many of the bytes pick the first or last entry of their row of the table.
+    /// Runs of zeros and of ones pick the first or last entry of a row of the table.
     fn bytes() -> impl Strategy<Value = [u8; 32]> {
         prop::array::uniform32(prop_oneof![any::<u8>(), Just(0), Just(1), Just(2), Just(255)])
     }

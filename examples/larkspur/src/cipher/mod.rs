@@ -1,17 +1,18 @@
 //! The symmetric cryptography of discv5: header masking, message encryption and key derivation.
 //!
 //! Nearly every datagram is under another key than the last, and a library spends most of its time on what does not
-//! depend on the length. So where the processor has the instructions, this module uses them itself. Either way takes
-//! constant time, and neither allocates.
+//! depend on the length. So where the processor has the instructions, this module uses them itself. Every way takes
+//! constant time, and none allocates.
 
+mod blockwise;
 mod counter;
 mod general;
-mod ghash;
+mod narrow;
 mod part;
 mod rounds;
 mod wide;
 
-use archmage::{SimdToken, X64V4xToken};
+use archmage::{SimdToken, X64V3CryptoToken, X64V4xToken};
 use hkdf::Hkdf;
 use sha2::Sha256;
 
@@ -48,9 +49,10 @@ impl Masking {
 /// Seals messages with AES-GCM under one key.
 pub struct Cipher(Expanded);
 
-#[expect(clippy::large_enum_variant, reason = "a box would make the heap depend on the processor")]
+/// Nothing is boxed, since the heap would then depend on the processor.
 enum Expanded {
     Wide(wide::Gcm),
+    Narrow(narrow::Gcm),
     General(general::Gcm),
 }
 
@@ -58,9 +60,12 @@ impl Cipher {
     /// Expands `key`.
     #[inline(always)]
     pub fn new(key: &Key) -> Self {
-        match X64V4xToken::summon() {
-            Some(proof) => Cipher(Expanded::Wide(wide::Gcm::new(proof, key))),
-            None => Cipher(Expanded::General(general::Gcm::new(key))),
+        if let Some(proof) = X64V4xToken::summon() {
+            Cipher(Expanded::Wide(wide::Gcm::new(proof, key)))
+        } else if let Some(proof) = X64V3CryptoToken::summon() {
+            Cipher(Expanded::Narrow(narrow::Gcm::new(proof, key)))
+        } else {
+            Cipher(Expanded::General(general::Gcm::new(key)))
         }
     }
 
@@ -69,6 +74,7 @@ impl Cipher {
     pub fn seal(&self, nonce: &Nonce, associated: &[u8], message: &mut [u8]) -> Tag {
         match &self.0 {
             Expanded::Wide(gcm) => gcm.seal(nonce, associated, message),
+            Expanded::Narrow(gcm) => gcm.seal(nonce, associated, message),
             Expanded::General(gcm) => gcm.seal(nonce, associated, message),
         }
     }
@@ -78,9 +84,12 @@ impl Cipher {
 #[inline]
 #[must_use]
 pub fn open(key: &Key, nonce: &Nonce, associated: &[u8], message: &mut [u8], tag: &Tag) -> bool {
-    match X64V4xToken::summon() {
-        Some(proof) => wide::open(proof, key, nonce, associated, message, tag),
-        None => general::open(key, nonce, associated, message, tag),
+    if let Some(proof) = X64V4xToken::summon() {
+        wide::open(proof, key, nonce, associated, message, tag)
+    } else if let Some(proof) = X64V3CryptoToken::summon() {
+        narrow::open(proof, key, nonce, associated, message, tag)
+    } else {
+        general::open(key, nonce, associated, message, tag)
     }
 }
 
@@ -94,4 +103,50 @@ pub fn derive_keys(shared: &PublicKey, challenge_data: &[u8], initiator: &Id, re
         )
         .expect("32 bytes is within the output limit of HKDF");
     keys
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wide_vectors_seal_and_open_every_length_as_ring_does() {
+        let Some(proof) = X64V4xToken::summon() else { return eprintln!("NOT CHECKED: no AVX-512") };
+        compare_with_ring(
+            |key, nonce, associated, message| wide::Gcm::new(proof, key).seal(nonce, associated, message),
+            |key, nonce, associated, message, tag| wide::open(proof, key, nonce, associated, message, tag),
+        );
+    }
+
+    #[test]
+    fn narrow_vectors_seal_and_open_every_length_as_ring_does() {
+        let Some(proof) = X64V3CryptoToken::summon() else { return eprintln!("NOT CHECKED: no VAES") };
+        compare_with_ring(
+            |key, nonce, associated, message| narrow::Gcm::new(proof, key).seal(nonce, associated, message),
+            |key, nonce, associated, message, tag| narrow::open(proof, key, nonce, associated, message, tag),
+        );
+    }
+
+    fn compare_with_ring(
+        seal: impl Fn(&Key, &Nonce, &[u8], &mut [u8]) -> Tag,
+        open: impl Fn(&Key, &Nonce, &[u8], &mut [u8], &Tag) -> bool,
+    ) {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut random = |len| std::iter::repeat_with(|| random.u8(..)).take(len).collect::<Vec<_>>();
+        let short = (0..=130).flat_map(|associated| (0..=130).map(move |len| (associated, len)));
+        // The longest take the counter past one byte.
+        for (associated, len) in short.chain((0..1300).chain(4050..4150).map(|len| (len % 480, len))) {
+            let (key, nonce) = (random(16).try_into().unwrap(), random(12).try_into().unwrap());
+            let (associated, plain) = (random(associated), random(len));
+            let (mut ours, mut theirs) = (plain.clone(), plain.clone());
+
+            let tag = general::Gcm::new(&key).seal(&nonce, &associated, &mut theirs);
+            assert_eq!((seal(&key, &nonce, &associated, &mut ours), &ours), (tag, &theirs));
+            assert!(open(&key, &nonce, &associated, &mut ours, &tag));
+            assert_eq!(ours, plain);
+            assert!(general::open(&key, &nonce, &associated, &mut theirs.clone(), &tag));
+            let wrong = (u128::from_le_bytes(tag) ^ 1 << (len % 128)).to_le_bytes();
+            assert!(!open(&key, &nonce, &associated, &mut theirs, &wrong));
+        }
+    }
 }

@@ -8,7 +8,7 @@ use bytemuck::cast;
 use super::Key;
 
 /// The round keys.
-pub struct Rounds([__m128i; 11]);
+pub struct Rounds(pub [__m128i; 11]);
 
 impl Rounds {
     #[rite(x64_crypto)]
@@ -34,15 +34,5 @@ impl Rounds {
             block = _mm_aesenc_si128(block, *key);
         }
         _mm_aesenclast_si128(block, *last)
-    }
-
-    #[rite(v4x)]
-    pub fn encrypt_four(&self, blocks: __m512i) -> __m512i {
-        let [first, middle @ .., last] = &self.0;
-        let mut blocks = _mm512_xor_si512(blocks, _mm512_broadcast_i32x4(*first));
-        for key in middle {
-            blocks = _mm512_aesenc_epi128(blocks, _mm512_broadcast_i32x4(*key));
-        }
-        _mm512_aesenclast_epi128(blocks, _mm512_broadcast_i32x4(*last))
     }
 }

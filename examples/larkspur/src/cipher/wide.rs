@@ -1,55 +1,20 @@
-//! AES-GCM (NIST SP 800-38D) in AVX-512, 64 bytes at a time, with little to set up for a key.
-//!
-//! Nothing branches on a key or a message, or looks anything up by one.
+//! AES-GCM in 512-bit vectors. Their masks let a ragged end take the same step as a whole vector.
 
-use std::arch::x86_64::*;
+use std::arch::x86_64::{
+    __m512i as Vector, _mm512_aesenc_epi128 as aes_round, _mm512_aesenclast_epi128 as aes_last_round,
+    _mm512_broadcast_i32x4 as broadcast, _mm512_clmulepi64_epi128 as clmul,
+    _mm512_shuffle_epi8 as shuffle_bytes, _mm512_shuffle_epi32 as shuffle_words, _mm512_xor_si512 as xor, *,
+};
 
 use archmage::{X64V4xToken, arcane, rite};
 use bytemuck::cast;
 
-use super::ghash::{Ghash, Powers};
+use super::blockwise::{POLYNOMIAL, blockwise};
 use super::rounds::Rounds;
 use super::{Key, Nonce, Tag, part};
 
-/// AES-GCM under one key.
-pub struct Gcm {
-    proof: X64V4xToken,
-    rounds: Rounds,
-    powers: Powers,
-}
+blockwise!(X64V4xToken, v4x);
 
-impl Gcm {
-    #[arcane(nested)]
-    pub fn new(proof: X64V4xToken, key: &Key) -> Gcm {
-        let rounds = Rounds::new(key);
-        let powers = Powers::new(rounds.encrypt_four(_mm512_setzero_si512()));
-        Gcm { proof, rounds, powers }
-    }
-
-    #[inline]
-    pub fn seal(&self, nonce: &Nonce, associated: &[u8], message: &mut [u8]) -> Tag {
-        seal(self.proof, self, nonce, associated, message)
-    }
-}
-
-#[arcane]
-fn seal(_proof: X64V4xToken, gcm: &Gcm, nonce: &Nonce, associated: &[u8], message: &mut [u8]) -> Tag {
-    cast(crypt::<true>(gcm, nonce, associated, message))
-}
-
-#[arcane]
-pub fn open(
-    proof: X64V4xToken,
-    key: &Key,
-    nonce: &Nonce,
-    associated: &[u8],
-    message: &mut [u8],
-    tag: &Tag,
-) -> bool {
-    _mm_cmpneq_epi8_mask(crypt::<false>(&Gcm::new(proof, key), nonce, associated, message), cast(*tag)) == 0
-}
-
-/// Encrypts or decrypts `message`, and returns the tag of its encrypted form.
 #[rite(v4x)]
 fn crypt<const SEALS: bool>(
     Gcm { rounds, powers, .. }: &Gcm,
@@ -57,20 +22,20 @@ fn crypt<const SEALS: bool>(
     associated: &[u8],
     message: &mut [u8],
 ) -> __m128i {
-    let nonce = big_endian(_mm512_broadcast_i32x4(_mm512_castsi512_si128(part::load(nonce))));
-    let tag_mask = rounds.encrypt_four(big_endian(_mm512_add_epi32(nonce, cast([1_u128; 4]))));
+    let nonce = reverse(broadcast(_mm512_castsi512_si128(load(nonce))));
+    let tag_mask = encrypt(rounds, reverse(_mm512_add_epi32(nonce, cast([1_u128; 4]))));
     let mut hash = Ghash::new(powers);
     let (whole, rest) = associated.as_chunks::<64>();
     for chunk in whole {
         hash.absorb(cast(*chunk), 64);
     }
     if !rest.is_empty() {
-        hash.absorb(part::load(rest), rest.len());
+        hash.absorb(load(rest), rest.len());
     }
     let lengths = [associated.len(), message.len()].map(|len| (8 * len).to_be_bytes());
     let mut counters = _mm512_add_epi32(nonce, cast([2_u128, 3, 4, 5]));
-    let mut crypt = |input: __m512i, len: usize| {
-        let output = _mm512_xor_si512(input, rounds.encrypt_four(big_endian(counters)));
+    let mut crypt = |input: Vector, len: usize| {
+        let output = xor(input, encrypt(rounds, reverse(counters)));
         counters = _mm512_add_epi32(counters, cast([4_u128; 4]));
         hash.absorb(if SEALS { output } else { input }, len);
         output
@@ -80,44 +45,101 @@ fn crypt<const SEALS: bool>(
         *chunk = cast(crypt(cast(*chunk), 64));
     }
     if !rest.is_empty() {
-        part::store(rest, crypt(part::load(rest), rest.len()));
+        store(rest, crypt(load(rest), rest.len()));
     }
     hash.absorb(_mm512_zextsi128_si512(cast(lengths)), 16);
     _mm_xor_si128(hash.finish(), _mm512_castsi512_si128(tag_mask))
 }
 
-/// Reverses the bytes of each quarter.
-#[rite(v4x)]
-fn big_endian(numbers: __m512i) -> __m512i {
-    _mm512_shuffle_epi8(numbers, cast([0x0001_0203_0405_0607_0809_0a0b_0c0d_0e0f_u128; 4]))
+/// The hash's key, and its square, cube and fourth power.
+struct Powers(Factor);
+
+impl Powers {
+    /// Each quarter of `keys` is the key.
+    #[rite(v4x)]
+    fn new(keys: Vector) -> Self {
+        // POLYVAL's key is GHASH's times x.
+        let halves = |low: u64, high: u64| cast([[low, high]; 4]);
+        let (first_half, second_half) = (0x0001_0203_0405_0607, 0x0809_0a0b_0c0d_0e0f);
+        let key = shuffle_bytes(keys, halves(second_half, first_half));
+        let high = shuffle_bytes(keys, halves(first_half, first_half));
+        let carries = shuffle_bytes(keys, halves(u64::MAX, second_half));
+        let overflow = _mm512_and_si512(_mm512_srai_epi64::<63>(high), cast([POLYNOMIAL; 4]));
+        let first = xor(_mm512_shldi_epi64::<1>(key, carries), overflow);
+        let square = Factor::new(first).times(first);
+        let lower = _mm512_mask_blend_epi64(0b1100_1100, first, square);
+        Powers(Factor::new(_mm512_mask_blend_epi64(0b1111_0000, lower, Factor::new(square).times(lower))))
+    }
 }
 
-#[cfg(test)]
-mod tests {
-    use archmage::SimdToken;
+/// A hash under way. Its value is the sum of each quarter of `sums` times that quarter of `powers`.
+struct Ghash {
+    powers: Factor,
+    /// Nothing at first, so that the first blocks wait for no multiplication.
+    sums: Option<Vector>,
+}
 
-    use super::super::general;
-    use super::*;
+impl Ghash {
+    #[inline]
+    fn new(powers: &Powers) -> Self {
+        Ghash { powers: powers.0, sums: None }
+    }
 
-    #[test]
-    fn every_length_is_sealed_and_opened_as_ring_does() {
-        let Some(wide) = X64V4xToken::summon() else { return eprintln!("NOT CHECKED: no AVX-512") };
-        let mut random = fastrand::Rng::with_seed(1);
-        let mut random = |len| std::iter::repeat_with(|| random.u8(..)).take(len).collect::<Vec<_>>();
-        let short = (0..=130).flat_map(|associated| (0..=130).map(move |len| (associated, len)));
-        // The longest take the counter past one byte.
-        for (associated, len) in short.chain((0..1300).chain(4050..4150).map(|len| (len % 480, len))) {
-            let (key, nonce) = (random(16).try_into().unwrap(), random(12).try_into().unwrap());
-            let (associated, plain) = (random(associated), random(len));
-            let (mut ours, mut theirs) = (plain.clone(), plain.clone());
+    /// Hashes the first `len` of `bytes`, from 1 to 64, padded with zeros to whole blocks.
+    #[rite(v4x)]
+    fn absorb(&mut self, bytes: Vector, len: usize) {
+        let blocks = len.div_ceil(16);
+        // Reversing them all also puts the last block in the quarter of the lowest power.
+        let sources = _mm512_sub_epi8(_mm512_set1_epi8(16 * blocks as i8 - 1), places());
+        let present = _mm512_cmplt_epu8_mask(sources, _mm512_set1_epi8(len as i8));
+        let reversed = _mm512_maskz_permutexvar_epi8(present, sources, bytes);
+        self.sums = Some(match self.sums {
+            Some(sums) => xor(self.powers.quarter(blocks - 1).times(sums), reversed),
+            None => reversed,
+        });
+    }
 
-            let tag = general::Gcm::new(&key).seal(&nonce, &associated, &mut theirs);
-            assert_eq!((Gcm::new(wide, &key).seal(&nonce, &associated, &mut ours), &ours), (tag, &theirs));
-            assert!(open(wide, &key, &nonce, &associated, &mut ours, &tag));
-            assert_eq!(ours, plain);
-            assert!(general::open(&key, &nonce, &associated, &mut theirs.clone(), &tag));
-            let wrong = (u128::from_le_bytes(tag) ^ 1 << (len % 128)).to_le_bytes();
-            assert!(!open(wide, &key, &nonce, &associated, &mut theirs, &wrong));
+    #[rite(v4x)]
+    fn finish(self) -> __m128i {
+        let [low, high]: [__m256i; 2] = cast(self.powers.times(self.sums.unwrap_or(_mm512_setzero_si512())));
+        let [low, high]: [__m128i; 2] = cast(_mm256_xor_si256(low, high));
+        _mm_shuffle_epi8(
+            _mm_xor_si128(low, high),
+            _mm_set_epi64x(0x0001_0203_0405_0607, 0x0809_0a0b_0c0d_0e0f),
+        )
+    }
+}
+
+impl Factor {
+    /// One of the four, in every quarter.
+    #[rite(v4x)]
+    fn quarter(self, index: usize) -> Self {
+        let halves = _mm512_add_epi64(_mm512_set1_epi64(2 * index as i64), _mm512_set4_epi64(1, 0, 1, 0));
+        Factor {
+            value: _mm512_permutexvar_epi64(halves, self.value),
+            folded: _mm512_permutexvar_epi64(halves, self.folded),
         }
     }
+}
+
+/// `bytes`, then zeros.
+#[rite(v4x)]
+fn load(bytes: &[u8]) -> Vector {
+    part::load::<64, _>(bytes, |[first, last], start| {
+        _mm512_mask_expand_epi8(cast(first), u64::MAX << start, cast(last))
+    })
+}
+
+/// Fills `bytes` from the start of `vector`.
+#[rite(v4x)]
+fn store(bytes: &mut [u8], vector: Vector) {
+    part::store::<64>(bytes, |start| {
+        [cast(vector), cast(_mm512_maskz_compress_epi8(u64::MAX << start, vector))]
+    });
+}
+
+/// Each byte holds its own index.
+#[rite(v4x)]
+fn places() -> Vector {
+    cast(std::array::from_fn::<u8, 64, _>(|place| place as u8))
 }

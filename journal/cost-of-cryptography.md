@@ -3,8 +3,9 @@
 After the work in [reference-node-speed.md](reference-node-speed.md), cryptography was still over a quarter of a `storm`.
 It had to stay real, bit for bit the same on the wire, and constant-time on real UDP. No change here altered a log hash.
 
-All figures are from one busy AMD EPYC machine with AVX-512. Builds that are compared ran at once on one core, which
-slows them all alike. `experiments/crypto-costs` has the commands and the options that lost.
+Figures are from one busy AMD EPYC machine with AVX-512, unless marked as family 25.
+Builds that are compared ran at once on one core, which slows them all alike. `experiments/crypto-costs` has the commands
+and the options that lost.
 
 | Seconds in one profiled `storm` | Before | After |
 | --- | --: | --: |
@@ -37,8 +38,8 @@ one short message with its set-up.
 The expectation was that a library with a newer vector back end would win. But 24 times the bytes cost `ring` only a sixth
 more: its time goes on tables and on a separate call for each ragged end. `aws-lc-rs` would have saved a fifth, for a
 large C build. The node's own needs four powers of the hash key, and takes a ragged end in the same step as a whole
-vector. Writing a cipher is a risk, so `ring` stays as the path for other processors and as the oracle of a test that
-covers every length of datagram.
+vector. Writing a cipher is a risk, so `ring` stays as the path for processors without vector AES, and as the oracle
+of a test that covers every length of datagram.
 
 | Also tried | Result |
 | --- | --- |
@@ -63,26 +64,54 @@ This part applies only where the run's memo holds the secret keys.
 took 1.02. `ruint`'s general Lehmer algorithm takes 0.65 µs. One inversion cannot serve all three points, because the
 signature's nonce depends on the finished ephemeral key.
 
-**Sums in eight lanes.** A multiple of the generator is a sum of 32 entries of a table. Handshakes cannot be batched, since
+**Sums in eight lanes.** A multiple of the generator is a sum of entries of a table, 32 at first. Handshakes cannot be batched, since
 each draws its secret when it happens, so the lanes share one sum: each adds up a run of the terms, and then neighbours
-are added. The ephemeral key and the shared point take four lanes each, and the signature takes eight. That is 162
+are added. The ephemeral key and the shared point take four lanes each, and the signature takes eight. That was 162
 multiplications of vectors in place of 930 of numbers, with the same formulas for both. No library was found that does this.
 
 Lanes cannot skip a zero digit, so the digits had to be shifted. From 1 to 256 would not do: 256 in one place equals 1 in
-the next, and the formulas cannot add a point to itself. They run from 2 to 257.
+the next, and the formulas cannot add a point to itself. They ran from 2 to 257, until [odd digits](#without-avx-512) replaced them.
 
 | Also tried | Result |
 | --- | --- |
 | Keeping the vector multiplication out of line, for less code | No difference |
-| Signed 11-bit windows | Not built. They would save 30 of the 162 multiplications, about 0.05 s, for a table three times the size |
+| Signed 11-bit windows | Put off, since they save only 30 of the 162 multiplications, for a table three times the size. They paid later, without lanes |
 | Supplying derived keys through the memo | Put off, since it saves only nine SHA-256 blocks for each handshake. It [paid later](shared-records.md), as one entry that replaced two |
 
 **The storm was the wrong thing to profile for the nightly suite.** In `network`, a fifth of the time was still
 libsecp256k1's, and half of that was checking handshake signatures that the memo had never seen, such as answers to a stale
 challenge. With the signer's secret, the check is one multiple of the generator. Sixteen runs went from 5.18 s to 4.68 s.
 
+## Without AVX-512
+
+We had left those processors alone, to avoid a third path. Then a family 25 machine (AVX2, with vector AES at 256 bits) took
+16.4 s for a storm against madsim's 14.6 s. With the AVX-512 paths switched off, `ring` was 18% of a storm and the sums 10%.
+
+| Processor seconds of `storm`, on each of three cores | With AVX-512 | With it switched off |
+| --- | --: | --: |
+| Before | 12.44, 12.67, 12.29 | 15.76, 15.94, 15.55 |
+| One AES-GCM, in 256 bits, and the new sums | 12.82, 13.07, 12.65 | |
+| **Both widths, and the new sums** (chosen) | 12.51, 12.74, 12.33 | 13.11, 13.41, 12.97 |
+
+**We expected 256 bits to replace 512.** A short message seemed to be all set-up, which is no wider than a block. But it cost 3 to 5%
+of a storm in every trial, and that is most of the margin over madsim. So both stay. What treats each block alike is written once, as
+a macro. The walk over a message is not shared, because masks let the wide one take a ragged end in one step.
+
+**The sums got fewer terms.** Odd 11-bit digits with signs are never zero, so they suit lanes too. There are 24 in place of 32, and the
+table grows from 0.5 MiB to 1.5 MiB, which every build carries and which does not compress. With the changes to the field below, the sums
+went from 9.7% of the old storm to 7.3% of the new, or about 1.4 s to 0.85 s. In lanes the gain is 0.07 s, which a whole storm does not
+show. The first version negated an even scalar modulo the order, which made 0 into 1. The test of a check that reaches infinity caught it.
+
+| Also tried | Result |
+| --- | --- |
+| A product that adds whole rows, with the carry intrinsics | Taken: 12% off the sums. On family 25 it was within the noise |
+| Compiling the sums a second time, with `mulx` | Taken, as one small function. We expected a fifth, and it has 28% fewer instructions. It gains 0 to 7% of the sums here, and gained 2%, 14% and 19% in three timings on family 25 |
+| Aligning the stack, since the 256-bit loop reloads round keys from it | 1% slower |
+| A field in four AVX2 lanes | Not built. It needs 100 multiplications of 26 bits for four products, and would be a third field |
+| Affine sums that share an inversion | Not built. On paper the first level saves 96 multiplications, and its inversion costs about 65 |
+
 ## What is left
 
-Without AVX-512, sealing and the sums cost what they did. A 256-bit version of each would be a third path to keep.
+Processors without vector AES, such as Skylake and Zen 2, still use `ring`. Three inversions for each handshake are 3% of a storm.
 
 Signing records and deriving the node key at each boot took another 7% of `network`, and [now use the memo](shared-records.md).

@@ -93,6 +93,10 @@ We had left those processors alone, to avoid a third path. Then a family 25 mach
 | One AES-GCM, in 256 bits, and the new sums | 12.82, 13.07, 12.65 | |
 | **Both widths, and the new sums** (chosen) | 12.51, 12.74, 12.33 | 13.11, 13.41, 12.97 |
 
+On family 25, five alternating whole runs went from 17.9 s (17.1 to 18.7) to 15.5 s (14.2 to 16.0), with other commits' savings of memory
+included. madsim took 16.6 s (14.4 to 21.0) over all ten. The storm was the faster in one pair of five before, and in all five after, though
+once by only 0.2 s. That machine drifts by more than the margin.
+
 **We expected 256 bits to replace 512.** A short message seemed to be all set-up, which is no wider than a block. But it cost 3 to 5%
 of a storm in every trial, and that is most of the margin over madsim. So both stay. What treats each block alike is written once, as
 a macro. The walk over a message is not shared, because masks let the wide one take a ragged end in one step.

@@ -42,6 +42,13 @@ takes 35 s on a busy host. More machines would gain little; a faster storm would
 ## With faster runs
 
 A tenth of the night then took 2,400 core-seconds in place of 6,000, and its longest storm 11 s. On 194 workers that was 14.9 s, of
-which 0.3 s came after the last verdict, now that long runs are audited as they go. We expect the whole night to take about half a
-minute on 994 workers, but could not get 1,000 machines again, or 500, so that is an estimate. We had spent the 200-machine rehearsal on
-a tenth and kept the whole night for the large fleet. Running it there too would have cost two minutes.
+which 0.3 s came after the last verdict, now that long runs are audited as they go. We guessed half a minute for the whole night on
+994 workers. It took 23.5 s, of which 21.7 s is work ÷ cores. So the storms no longer set the floor, and more machines would help again.
+
+**The million reruns found what the night could not.** At 12,000 verdicts and as many audits a second, the leader was replaced five
+times with no fault injected. Every verdict and audit came out right, so only the coordinators' logs showed it. [ledger.md](ledger.md) goes on from there.
+
+**We lost a figure by not fetching it.** The night with losses printed its time and digest into a file on the client, and we gave the
+machines back without copying that file. Its summary had been read: 40,000 passes, and the same 8,277,016,366 datagrams as the clean
+night. The time in the docs is that of the next night, under the history checker with the same losses, and the digests were compared on
+a smaller fleet. Fetch every machine's output before anything else.

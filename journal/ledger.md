@@ -63,6 +63,49 @@ A thousand rounds then passed (`a_thousand_damaged_files`).
 - **A lone coordinator deposed itself** after two idle seconds, since "a quorum answered lately" was fed by heartbeats that it had
   nobody to send to. Every test had been too quick to notice.
 
+## Elections that nobody caused
+
+On 1,000 machines, a million audited runs at about 12,000 verdicts a second finished correctly, but the leader was deposed five
+times in 45 s, and the logs did not say why. We guessed at the disk. **The cause on those machines is not proven**: we could
+not have them again, and 990 worker processes on 8 or 90 machines never deposed a leader, at 15,000 to 18,000 audited runs a second.
+
+So coordinators now time their log's writes, their own threads and their quorum (`stalls.rs`), and we squeezed five of them, with four
+cores each, in one way at a time. These are virtual machines whose traffic passes through tunnels. One trial of 25 to 45 s each:
+
+| Squeeze | The leader's slowest write | Longest wait for a quorum | Elections |
+| --- | --- | --- | --- |
+| None | Under 80 ms | Under 240 ms | 0 |
+| Three cores taken by other work | 126 ms | 245 ms | 0 |
+| Disks at 100 MiB/s | 250 ms | 366 ms | 0 |
+| Links at 200 Mbit/s | Under 80 ms | 617 ms | 0 |
+| Links at 120 Mbit/s | Under 80 ms | 2.4 s | 17, and the sweep stood still |
+
+Only a full link did it. As in the original logs, a deposed leader often followed its successor within 50 ms, so it was not stuck.
+Another wrong guess: reading audits' traces grows the leader to 530 threads and 2 GiB, but that delayed no heartbeat, and with eight
+such threads a squeezed leader saved a third fewer verdicts, in one trial on another machine.
+
+**Our own setting made a hiccup fatal.** With openraft's `quorum_loss_probe_interval`, a leader that no majority has answered for
+600 ms sends nothing for 1.8 s, to free a minority that still hears it. But then no answer can come either, although the followers
+would have waited 0.9 to 1.2 s. `raft/reach.rs` instead silences only the calls to that minority, and one late reply ends it.
+
+| Elections | Before | After |
+| --- | --- | --- |
+| Ten pauses of an idle leader, of 450, 600, 750 and 1,100 ms | 0, 10, 10, 10 | 0, 0, 0, 10 |
+| 120 Mbit/s, runs of 1 ms, 23 s a trial | 5, 5 | 0, 0 |
+| The same, with leases cut to 120 ms of work, to be as few as with longer runs | 1, 0, 0 | 0, 0, 0 |
+| That at 60 Mbit/s | 11 | 7 |
+
+Fewer elections did not raise the rate, which the link still bounds. The last row is not fixed:
+neither version got anywhere. Probably each election makes every worker send its unconfirmed results at
+once, which fills the next leader's link. That needs the workers to be paced. Messages and batches of 256 KiB, rather than
+2 MiB and 1 MiB, cut the longest wait from 921 to 332 ms in the third row, but gave 3 elections in the second and 8 in the last,
+so we left them.
+
+**Checking that a hung disk still deposes its leader showed that it did not always.** With the leader's file system frozen under load, it
+still led 3.5 s later in 1 of 8 tries before this change, and 3 of 8 after. Only a stuck append stops heartbeats, and if every write in
+flight was already waiting to be applied, there was none. A leader whose applying is stuck now proposes empty writes.
+In 24 tries it was then replaced after 0.86 to 1.21 s.
+
 ## Speed
 
 `cargo bench -p seedbed-fleet --bench ledger` runs real coordinators against stand-in workers.

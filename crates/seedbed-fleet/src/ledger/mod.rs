@@ -12,6 +12,7 @@
 //! | `raft` | openraft's storage and network |
 //! | `peers`, `serve`, `snapshot` | Calls between coordinators |
 //! | `replica`, `upkeep` | Starting, recovering from disk failures, purging and tidying |
+//! | `stalls` | Warnings about a slow disk, processor or quorum |
 //! | `handle` | [`Ledger`], through which all of it is used |
 
 mod command;
@@ -24,6 +25,7 @@ mod rejoin;
 mod replica;
 mod serve;
 mod snapshot;
+mod stalls;
 mod status;
 mod store;
 #[cfg(test)]

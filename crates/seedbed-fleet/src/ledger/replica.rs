@@ -18,6 +18,7 @@ use super::machine::rows::StoreError;
 use super::peers::Peers;
 use super::raft::{self, Patience, Raft};
 use super::rejoin::{Survey, rejoin};
+use super::stalls::{self, QuorumWatch};
 use super::store::{self, FORMAT, Identity, Store};
 use super::{Leadership, LedgerConfig, Phase, Position, Stopped, WRITE_BYTES_MAX, upkeep};
 use crate::wire::Endpoint;
@@ -178,6 +179,8 @@ impl Replica {
             error = upkeep::compact_state(&life.store) => error,
             never = upkeep::purge_log(&life.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::tidy(self, life) => match never {},
+            never = upkeep::probe_disk(life, raft) => match never {},
+            never = stalls::watch_processor() => match never {},
         }
     }
 
@@ -196,16 +199,18 @@ impl Replica {
 
     /// Keeps the phase, and whether to campaign, up to date until Raft fails.
     async fn follow_phase(&self, raft: &Raft, patience: &Patience) -> StoreError {
-        let metrics = raft.metrics();
+        let (metrics, mut quorum) = (raft.metrics(), QuorumWatch::default());
         loop {
             let phase = {
                 let metrics = metrics.borrow_watched();
                 if let Err(fatal) = &metrics.running_state {
                     return StoreError::Failed(fatal.to_string());
                 }
+                let silence = metrics.last_quorum_acked.map(|at| at.elapsed());
                 // A lone coordinator is its own quorum, and has nobody to send heartbeats to.
-                let has_quorum = self.is_alone()
-                    || metrics.last_quorum_acked.is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
+                let has_quorum =
+                    self.is_alone() || silence.is_some_and(|silence| silence < QUORUM_SILENCE_MAX);
+                quorum.note(silence.filter(|_| !self.is_alone()));
                 match (metrics.state, metrics.current_leader) {
                     (ServerState::Leader, _) if has_quorum => Phase::Leading { term: metrics.current_term },
                     (ServerState::Follower, Some(leader)) if leader != self.config.id => {

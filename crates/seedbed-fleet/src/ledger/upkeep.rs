@@ -1,4 +1,5 @@
-//! The chores of a running coordinator: purging its log, compacting its state, and, as leader, tidying the ledger.
+//! The chores of a running coordinator: purging its log, compacting its state, and, as leader, tidying the ledger
+//! and probing its disk.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -8,7 +9,8 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::raft::Raft;
+use super::machine::rows::encode;
+use super::raft::{Proposal, Raft};
 use super::replica::{Life, Replica};
 use super::store::Store;
 use super::{Applied, Command, StoreError, handle};
@@ -20,6 +22,7 @@ const COPY_GRACE: Duration = Duration::from_secs(3);
 const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
 const COMPACT_BYTES_MIN: u64 = 1 << 20;
 const TIDY_INTERVAL: Duration = Duration::from_secs(60);
+const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
@@ -71,6 +74,25 @@ pub async fn tidy(replica: &Replica, life: &Life) -> Infallible {
             && answers == [Ok(Applied::New)]
         {
             replica.untidy.notify_one();
+        }
+    }
+}
+
+/// While applying is stuck, proposes empty writes. Only a stuck append stops a leader's heartbeats, and if its disk
+/// hangs when every writer is waiting for an answer, nobody else would make one.
+pub async fn probe_disk(life: &Life, raft: &Raft) -> Infallible {
+    let mut before = None;
+    loop {
+        sleep(PROBE_INTERVAL).await;
+        let behind_at = {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            (metrics.last_applied < metrics.local_committed).then_some(metrics.last_applied)
+        };
+        if std::mem::replace(&mut before, behind_at) == behind_at && behind_at.is_some() {
+            let nothing = Proposal { tenure: life.tenure, commands: encode(&Vec::<Command>::new()) };
+            // A follower refuses it, and a leader's answer may never come.
+            let _ = timeout(PROBE_INTERVAL, raft.client_write(nothing)).await;
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod network;
 mod patience;
+mod reach;
 mod storage;
 
 use std::collections::BTreeSet;
@@ -93,8 +94,8 @@ pub async fn start(
         election_timeout_min: ELECTION_MS_MIN,
         election_timeout_max: ELECTION_MS_MAX,
         enable_pre_vote: Some(true),
-        // A leader that can send but not hear falls silent, so that the others can elect.
-        quorum_loss_probe_interval: Some(3 * ELECTION_MS_MAX),
+        // See `reach`.
+        quorum_loss_probe_interval: None,
         enable_leader_restore: Some(false),
         // Safe only behind the rejoin gate.
         allow_log_reversion: Some(true),
@@ -106,7 +107,8 @@ pub async fn start(
         ..Config::default()
     };
     let config = Arc::new(config.validate().expect("the constants above are consistent"));
-    let network = network::Network { peers: peers.clone(), store: store.clone() };
+    let reach = Arc::new(reach::Reach::new(peers.ids().count() + 1));
+    let network = network::Network { peers: peers.clone(), store: store.clone(), reach };
     let storage = storage::Storage { store: store.clone(), patience: patience.clone() };
     let raft = Raft::new(id, config, network, storage.clone(), storage).await;
     raft.map_err(|error| StoreError::Failed(error.to_string()))

@@ -8,6 +8,7 @@ use openraft::raft::{AppendError, AppendResult, ConflictHint, SnapshotResponse};
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
+use super::reach::Reach;
 use super::{AppendRequest, Types, Vote, VoteRequest, VoteResponse};
 use crate::ledger::peers::{PeerError, Peers, Reply, Request};
 use crate::ledger::snapshot::{self, Snapshot};
@@ -18,6 +19,7 @@ use crate::wire::CoordinatorId;
 pub struct Network {
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
+    pub reach: Arc<Reach>,
 }
 
 /// The network, aimed at one peer.
@@ -64,14 +66,20 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendRequest,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.network.peers.call(self.to, Request::Append(request)).await? {
-            Reply::Appended(last) => Ok(Ok(last)),
-            Reply::Conflict { at, hint } => {
-                Ok(Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) }))
-            }
-            Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
-            _ => Err(PeerError::Unexpected.into()),
+        let Network { peers, reach, .. } = &self.network;
+        if !reach.begin_call(self.to) {
+            return Err(Unreachable::from_string("no majority answers this leader").into());
         }
+        let appended = match peers.call(self.to, Request::Append(request)).await? {
+            Reply::Appended(last) => Ok(last),
+            Reply::Conflict { at, hint } => {
+                Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
+            }
+            Reply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            _ => return Err(PeerError::Unexpected.into()),
+        };
+        reach.note_reply(self.to);
+        Ok(appended)
     }
 
     async fn pre_vote(

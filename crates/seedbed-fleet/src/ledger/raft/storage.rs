@@ -16,6 +16,7 @@ use super::{
 };
 use crate::ledger::machine::rows::StoreError;
 use crate::ledger::snapshot::Snapshot;
+use crate::ledger::stalls::watch_disk;
 use crate::ledger::store::Store;
 
 /// Entries are applied together up to about this size. More would only delay the first one's answer.
@@ -77,28 +78,30 @@ impl RaftLogStorage<Types> for Storage {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let vote = *vote;
-        self.patience.while_voting(self.run(move |store| store.log.save_vote(vote))).await
+        let save = self.run(move |store| store.log.save_vote(vote));
+        self.patience.while_voting(watch_disk("syncing a vote", save)).await
     }
 
     /// Waits for the sync, though openraft would let it return sooner: entries become readable when this
-    /// returns. A leader whose disk hangs thereby also stops its heartbeats, and is replaced.
+    /// returns. A leader whose disk hangs thereby also stops its heartbeats, and is replaced: see
+    /// `upkeep::probe_disk`.
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
         I: IntoIterator<Item = Entry> + Send,
         I::IntoIter: Send,
     {
         let entries: Vec<_> = entries.into_iter().collect();
-        self.run(move |store| store.log.append(&entries)).await?;
+        watch_disk("syncing new entries", self.run(move |store| store.log.append(&entries))).await?;
         flushed.io_completed(Ok(()));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        self.run(move |store| store.log.truncate_after(last)).await
+        watch_disk("truncating the log", self.run(move |store| store.log.truncate_after(last))).await
     }
 
     async fn purge(&mut self, through: LogId) -> io::Result<()> {
-        self.run(move |store| store.log.purge(through)).await
+        watch_disk("purging the log", self.run(move |store| store.log.purge(through))).await
     }
 }
 

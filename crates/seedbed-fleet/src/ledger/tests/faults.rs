@@ -41,6 +41,35 @@ async fn a_leader_that_is_cut_off_confirms_nothing_and_shows_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_reaches_only_a_minority_frees_it_to_vote() {
+    let cluster = Cluster::new(5).await;
+    let old = cluster.leader().await.status().id;
+    let [needed, stopped, third, fourth] = [0, 1, 2, 3].map(|step| (old + step) % 5 + 1);
+    cluster.stop(stopped).await;
+
+    cluster.cut_links(&[(old, third), (old, fourth)]);
+
+    cluster.until(third, |phase| *phase != Phase::Following { leader: old }).await;
+    cluster.save(0..10).await;
+    cluster.assert_saved(needed, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_that_cannot_apply_keeps_writing_to_its_log() {
+    let cluster = Cluster::new(3).await;
+    let [leader, follower, _] = cluster.roles().await.map(|id| cluster.ledger(id));
+    let (changes, mut copied) = (leader.changes(), follower.changes());
+
+    // Applying ends by announcing its change, which waits for this borrow as it would for a hung disk.
+    let stuck_at = changes.borrow();
+    tokio::spawn(async move { leader.write(vec![pass(0)]).await });
+    soon("more writes", copied.wait_for(|at| at.index > stuck_at.index + 8)).await.unwrap();
+
+    drop(stuck_at);
+    cluster.assert_saved(follower.status().id, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn five_coordinators_outlive_two() {
     let cluster = Cluster::new(5).await;
     for round in 0..2 {

@@ -1,0 +1,84 @@
+//! A leader that reaches only a minority lets go of it.
+//!
+//! A follower that hears a leader votes for nobody else, and the others may need its vote. So while no majority
+//! answers, the leader sends nothing to those who do. It keeps calling the rest, and one reply ends the silence.
+//!
+//! openraft's `quorum_loss_probe_interval` has the same purpose, but silences every call. After one slow sync or
+//! round trip no reply can then come, and a leader whose followers were still waiting for it is replaced.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::ELECTION_MS_MAX;
+use crate::wire::CoordinatorId;
+
+/// As long as a follower's lease.
+const ANSWER_LIMIT: Duration = Duration::from_millis(ELECTION_MS_MAX);
+
+pub struct Reach {
+    coordinators: usize,
+    /// When each peer was first called after its last reply.
+    awaited_since: Mutex<BTreeMap<CoordinatorId, Instant>>,
+}
+
+impl Reach {
+    pub fn new(coordinators: usize) -> Reach {
+        Reach { coordinators, awaited_since: Mutex::default() }
+    }
+
+    /// Whether `peer` may be sent entries or a heartbeat now. If so, its reply is awaited.
+    pub fn begin_call(&self, peer: CoordinatorId) -> bool {
+        let mut awaited_since = self.awaited_since.lock().unwrap();
+        let overdue = awaited_since.values().filter(|since| since.elapsed() >= ANSWER_LIMIT).count();
+        let has_majority = self.coordinators - overdue > self.coordinators / 2;
+        if has_majority {
+            awaited_since.entry(peer).or_insert_with(Instant::now);
+        }
+        awaited_since.contains_key(&peer)
+    }
+
+    pub fn note_reply(&self, peer: CoordinatorId) {
+        self.awaited_since.lock().unwrap().remove(&peer);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::{ANSWER_LIMIT, Reach};
+
+    /// Coordinator 1 of five calls every peer, and hears only from `answering` for a long while.
+    async fn after_a_round(answering: &[u64]) -> Reach {
+        let reach = Reach::new(5);
+        assert!((2..=5).all(|peer| reach.begin_call(peer)));
+        answering.iter().for_each(|&peer| reach.note_reply(peer));
+        advance(2 * ANSWER_LIMIT).await;
+        reach
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_stalled_calls_everyone_again() {
+        let reach = after_a_round(&[2, 3, 4, 5]).await;
+        assert!((2..=5).all(|peer| reach.begin_call(peer)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_minority_changes_nothing() {
+        let reach = after_a_round(&[2, 3]).await;
+        assert!((2..=5).all(|peer| reach.begin_call(peer)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_minority_is_let_go_until_a_late_reply_makes_it_a_majority() {
+        let reach = after_a_round(&[2]).await;
+        assert_eq!([2, 3, 4, 5].map(|peer| reach.begin_call(peer)), [false, true, true, true]);
+
+        reach.note_reply(4);
+
+        assert!((2..=5).all(|peer| reach.begin_call(peer)));
+    }
+}

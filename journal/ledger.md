@@ -106,6 +106,12 @@ still led 3.5 s later in 1 of 8 tries before this change, and 3 of 8 after. Only
 flight was already waiting to be applied, there was none. A leader whose applying is stuck now proposes empty writes.
 In 24 tries it was then replaced after 0.86 to 1.21 s.
 
+**"Following" did not mean level.** In a recording on 30 machines, two coordinators that had copied a 1 GB ledger under load then applied
+nothing for 38 s and 25 s, up to 7,000 entries behind, while their status said that they followed. One's disk grew as if by a second
+snapshot, although the leader's log covered the gap. We have not found the cause. It costs only time, but an operator who trusts the status
+moves on to the next disk, and that stalled the sweep for 19 s. `cluster status` now says when a follower is over 100 entries behind. In
+that recording's 6,040 samples of followers, the median lag was 0, nine in ten were within 7, and 5% were over 100.
+
 ## Speed
 
 `cargo bench -p seedbed-fleet --bench ledger` runs real coordinators against stand-in workers.

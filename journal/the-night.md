@@ -51,4 +51,4 @@ times with no fault injected. Every verdict and audit came out right, so only th
 **We lost a figure by not fetching it.** The night with losses printed its time and digest into a file on the client, and we gave the
 machines back without copying that file. Its summary had been read: 40,000 passes, and the same 8,277,016,366 datagrams as the clean
 night. The time in the docs is that of the next night, under the history checker with the same losses, and the digests were compared on
-a smaller fleet. Fetch every machine's output before anything else.
+194 workers, where both nights matched the clean one on 994. Fetch every machine's output before anything else.

@@ -10,6 +10,9 @@ use seedbed_report::{json, say, shell_word};
 
 use super::ClusterArg;
 
+/// In log entries. Under load a follower is always a little behind, and the answers are not of one instant.
+const USUAL_LAG: u64 = 100;
+
 const INIT_EXAMPLES: &str = "\
 Examples:
   seedbed cluster init cluster
@@ -72,15 +75,16 @@ fn init(directory: PathBuf, coordinators: &[String]) -> anyhow::Result<ExitCode>
 impl StatusArgs {
     async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let endpoint = ClientConfig::load(&self.cluster.cluster)?;
-        let mut led = false;
-        for (id, status) in seedbed_fleet::client::status(&endpoint).await {
+        let statuses = seedbed_fleet::client::status(&endpoint).await;
+        let answers = statuses.iter().filter_map(|(_, status)| status.as_ref().ok());
+        let saved = answers.filter(|status| status.load.is_some()).map(|status| status.ledger.applied).max();
+        for (id, status) in statuses {
             let address = endpoint.address_of(id).unwrap_or_default();
             let leading = status.as_ref().is_ok_and(|status| status.load.is_some());
-            led |= leading;
             let mut line = serde_json::json!({ "type": "coordinator", "id": id, "address": address, "leading": leading });
             match status {
                 Ok(status) => {
-                    say(&format!("{address}: {}", describe(&status)));
+                    say(&format!("{address}: {}", describe(&status, saved)));
                     line["rejoined"] = status.ledger.phase.has_rejoined().into();
                     line["ledger"] = serde_json::to_value(status.ledger)?;
                     line["load"] = serde_json::to_value(status.load)?;
@@ -94,15 +98,36 @@ impl StatusArgs {
                 json::print(&line)?;
             }
         }
-        ensure!(led, "no coordinator leads, so nothing can be saved or read");
+        ensure!(saved.is_some(), "no coordinator leads, so nothing can be saved or read");
         Ok(ExitCode::SUCCESS)
     }
 }
 
-fn describe(CoordinatorStatus { ledger, load }: &CoordinatorStatus) -> String {
+/// `saved` is how many entries the leader has applied, if there is one.
+fn describe(CoordinatorStatus { ledger, load }: &CoordinatorStatus, saved: Option<u64>) -> String {
+    let behind = saved.unwrap_or_default().saturating_sub(ledger.applied);
+    if ledger.phase.has_rejoined() && behind > USUAL_LAG {
+        return format!("coordinator {}: catching up, {behind} log entries behind the leader", ledger.id);
+    }
     let Some(load) = load else { return ledger.to_string() };
     format!(
         "{ledger}\n  {} workers ({} benched), {} of {} slots busy, {} sweeps open with {} runs and audits to go",
         load.workers, load.workers_benched, load.slots_busy, load.slots, load.sweeps, load.jobs
     )
+}
+
+#[test]
+fn a_follower_that_lags_is_shown_as_catching_up() {
+    use seedbed_fleet::ledger::{Phase, Status};
+
+    let phase = Phase::Following { leader: 3 };
+    let ledger = Status { id: 2, phase, term: 1, applied: 1000, purged: 0, disk_bytes: 0 };
+    let follower = CoordinatorStatus { ledger, load: None };
+    for saved in [None, Some(990), Some(1000 + USUAL_LAG)] {
+        assert_eq!(describe(&follower, saved), "coordinator 2: following coordinator 3");
+    }
+    assert_eq!(
+        describe(&follower, Some(8000)),
+        "coordinator 2: catching up, 7000 log entries behind the leader"
+    );
 }

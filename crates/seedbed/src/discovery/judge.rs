@@ -7,7 +7,7 @@ use super::races::Races;
 use super::world::World;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, Event};
+use seedbed_node::discovery::Event;
 
 /// The stock checks of one run. It knows nothing of the simulator, so tests can tell it any story.
 pub(super) struct Judge {
@@ -60,12 +60,6 @@ impl Judge {
             }
             _ => {}
         }
-    }
-
-    /// Fetches what checking an encryption with `key` will read.
-    #[inline]
-    pub fn prefetch_key(&self, key: Digest) {
-        self.checks.prefetch_key(key);
     }
 
     /// The latest deadline of a duty that a run should not end without seeing done.

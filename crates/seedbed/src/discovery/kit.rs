@@ -87,12 +87,6 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         let shared = Rc::new(RefCell::new(state));
         sim.monitor(Observer::new(Rc::clone(&shared)));
         sim.prompter(Prompts(Rc::clone(&shared)));
-        let state = Rc::clone(&shared);
-        sim.prefetch_for_events(move |encoded| {
-            if let Some(key) = Event::encrypting_key(encoded) {
-                state.try_borrow().iter().for_each(|state| state.judge.prefetch_key(key));
-            }
-        });
         Kit { sim, shared, tickets: 0, strangers: 0 }
     }
 

@@ -19,7 +19,6 @@ use super::findings::Findings;
 use super::observation::{Ending, Observation};
 use super::world::World;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::Digest;
 use std::fmt;
 use std::str::FromStr;
 
@@ -93,13 +92,6 @@ checks! {
     "datagram-fits" => datagram_fits::DatagramFits,
     /// In the calm tail, a lookup returns the closest live nodes among those that its replies named.
     "lookup-finds-closest" => lookup_finds_closest::LookupFindsClosest,
-}
-
-impl Checks {
-    #[inline]
-    pub fn prefetch_key(&self, key: Digest) {
-        self.nonce_unique.prefetch(key);
-    }
 }
 
 /// The simulator's own checks, which may be named in a list and cannot be switched off.

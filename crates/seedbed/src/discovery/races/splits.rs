@@ -6,7 +6,7 @@
 use crate::discovery::observation::Datagram;
 use crate::discovery::world::{PerNode, World};
 use seedbed_format::NodeId;
-use seedbed_node::{VirtualTime, prefetch_start};
+use seedbed_node::VirtualTime;
 
 const BATCH: usize = 128;
 
@@ -79,9 +79,6 @@ impl Splits {
     }
 
     fn catch_up(&mut self, world: &World) {
-        for part in &self.unread {
-            prefetch_start(self.incoming.get_mut(part.to).as_slice(), 1);
-        }
         for Part { from, to, request, part, parts, arrived, sent_at } in self.unread.drain(..) {
             let incoming = self.incoming.get_mut(to);
             let same_reply = |split: &Split| (split.from, split.request) == (from, request);

@@ -5,8 +5,8 @@
 
 use super::{Answer, Member, World};
 use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, PeerTag, RecordTags};
-use seedbed_node::{VirtualTime, prefetch};
 
 const BATCH: usize = 8;
 
@@ -30,7 +30,6 @@ impl World {
         if self.unfiled.len() == BATCH {
             self.file_answers();
         }
-        prefetch(&self[asker].requests);
         self.unfiled.push(Unfiled { asker, responder, wire_id, asked_at, answer });
     }
 
@@ -45,10 +44,6 @@ impl World {
 
     fn file_answers(&mut self) {
         let mut batch = std::mem::take(&mut self.unfiled);
-        batch
-            .iter()
-            .filter_map(|each| self[each.asker].requests.likely_to(each.responder))
-            .for_each(prefetch);
         for Unfiled { asker, responder, wire_id, asked_at, answer } in batch.drain(..) {
             let mut asked = self[asker].requests.to(responder);
             if let Some(request) =

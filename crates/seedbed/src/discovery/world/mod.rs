@@ -19,8 +19,8 @@ use links::Links;
 use member::Entry;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RequestId, kind};
-use seedbed_node::{VirtualTime, prefetch};
 use sends::Sends;
 use smallvec::SmallVec;
 use std::ops::{Index, IndexMut};
@@ -207,26 +207,6 @@ impl World {
         }
         if label.kind == kind::Handshake {
             self.challenges.receive(to, Digest::of(payload));
-        }
-        if matches!(label.part, 1 | 2) {
-            self.prefetch_for_end(from, to, label.part);
-        }
-    }
-
-    /// Fetches what the end of a request will read, while the parts of its reply arrive. That is a chain of loads, and
-    /// the first two parts each ask for one link.
-    fn prefetch_for_end(&mut self, peer: NodeId, asker: NodeId, part: u8) {
-        let member = &self[asker];
-        let Some(request) = self[peer].tag().and_then(|peer| member.requests.likely_to(peer)) else { return };
-        if part == 1 {
-            prefetch(request);
-            prefetch(&self[peer].addr);
-            prefetch(member.lookups.as_slice());
-        } else if let Some(answer) = request.answers.first() {
-            prefetch(answer.records.as_bytes());
-            if let Some(place) = member.lookup_behind(request) {
-                self[asker].lookups[place].prefetch_room();
-            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! Open requests and lookups, with the evidence on which their ends are judged.
 
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, RecordTags, Reply, RequestId};
-use seedbed_node::{VirtualTime, prefetch_start};
 use smallvec::SmallVec;
 use std::net::SocketAddr;
 
@@ -61,11 +61,6 @@ impl Requests {
         let likely = self.0.iter_mut().filter(move |listed| listed.peer == peer.bits() as u32);
         likely.map(|listed| &mut *listed.request).filter(move |request| request.peer == peer)
     }
-
-    /// The oldest request that is likely to be to `peer`, without reading it.
-    pub(super) fn likely_to(&self, peer: PeerTag) -> Option<&Request> {
-        self.0.iter().find(|listed| listed.peer == peer.bits() as u32).map(|listed| &*listed.request)
-    }
 }
 
 /// All the parts that a peer sent for one copy of a request.
@@ -105,11 +100,6 @@ impl Lookup {
     ) -> Self {
         let named = Vec::with_capacity(if calm { NAMED_USUAL } else { 0 });
         Lookup { id, target, started, due, calm, named, unanswered: Vec::new() }
-    }
-
-    /// Fetches the memory that the next reply's peers will be written to.
-    pub(super) fn prefetch_room(&mut self) {
-        prefetch_start(self.named.spare_capacity_mut(), REPLY_USUAL * size_of::<PeerTag>());
     }
 
     pub(super) fn hear(&mut self, peer: PeerTag, reply: &Reply) {

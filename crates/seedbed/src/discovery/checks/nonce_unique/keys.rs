@@ -4,7 +4,6 @@
 //! `HashMap` waits twice, for its control bytes and then for the entry. This table probes the entries themselves.
 
 use seedbed_node::discovery::Digest;
-use seedbed_node::prefetch;
 
 #[derive(Clone, Copy)]
 struct Slot {
@@ -43,12 +42,6 @@ impl Keys {
             return (self.add(key, nonce), None);
         }
         (slot.number, Some(std::mem::replace(&mut slot.nonce, nonce)))
-    }
-
-    /// Fetches the key's first two places.
-    #[inline]
-    pub fn prefetch(&self, key: Digest) {
-        self.slots[self.home(key)..].first_chunk::<2>().into_iter().for_each(prefetch);
     }
 
     /// The keys, by number.

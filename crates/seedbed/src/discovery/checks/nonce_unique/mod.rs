@@ -55,11 +55,6 @@ impl Rule for NonceUnique {
 }
 
 impl NonceUnique {
-    #[inline]
-    pub fn prefetch(&self, key: Digest) {
-        self.rising.prefetch(key);
-    }
-
     #[inline(never)]
     fn repeats_with_other_bytes(&mut self, used: Use) -> bool {
         if self.unordered.is_empty() {

@@ -62,11 +62,6 @@ fn number(nonce: [u8; 12]) -> u128 {
 }
 
 impl Rising {
-    #[inline]
-    pub fn prefetch(&self, key: Digest) {
-        self.keys.prefetch(key);
-    }
-
     /// Adds a use and returns true, unless its nonce does not rise. After that it is only fit to be read back.
     #[inline]
     pub fn add(&mut self, Use { key, nonce, tag }: Use) -> bool {

@@ -1,47 +1,17 @@
 //! Letting time pass, and showing each fact to everything that watches the run.
 
+use super::monitors::Monitors;
 use super::{Outcome, Sim};
 use crate::entries::Entries;
 use crate::fact::{Deed, Fact};
-use crate::monitor::Effect;
 use crate::process::{decode, with_decoded};
 use crate::prompter::Prompting;
 use crate::survey::Surveyor;
 use crate::world::World;
-use crate::{Happening, Launch, Monitor, Review, Seen, StandIn, View};
-use seedbed_format::{Conclusion, Coverage, VirtualTime};
+use crate::{Happening, Launch, Monitor, Seen, StandIn, View};
+use seedbed_format::{Conclusion, VirtualTime};
 use seedbed_node::Message;
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::time::Duration;
-
-pub(super) struct Monitors<E> {
-    /// In the order of their numbers.
-    active: Vec<(u32, Box<dyn Monitor<E>>)>,
-    added: u32,
-    /// Whether any of them needs sends and deliveries.
-    need_traffic: bool,
-    alarms: BinaryHeap<Reverse<(VirtualTime, u32, u64)>>,
-    effects: Vec<Effect>,
-    /// How many of the world's facts the monitors have seen.
-    dispatched: usize,
-    /// How many of them lie in the scenario's past. A new monitor is shown the rest, which is how
-    /// a wait sees the effects of the actions before it.
-    pub consumed: usize,
-}
-
-impl<E> Default for Monitors<E> {
-    fn default() -> Self {
-        let (active, alarms, effects) = Default::default();
-        Self { active, added: 0, need_traffic: false, alarms, effects, dispatched: 0, consumed: 0 }
-    }
-}
-
-impl<E: 'static> Monitors<E> {
-    pub fn report(&self, coverage: &mut Coverage) {
-        self.active.iter().for_each(|(_, monitor)| monitor.report(coverage));
-    }
-}
 
 #[inline]
 fn event_of<E: Message>(fact: &Fact, world: &World) -> Option<E> {
@@ -54,6 +24,7 @@ struct Audience<'a, L: Launch> {
     prompting: &'a mut Prompting<L>,
     entries: &'a mut Option<Entries>,
     surveyor: &'a mut Option<Surveyor>,
+    position: usize,
 }
 
 impl<L: Launch> Audience<'_, L> {
@@ -94,32 +65,22 @@ impl<L: Launch> Audience<'_, L> {
                 }
             }
         }
-        let Monitors { active, effects, dispatched, .. } = self.monitors;
-        let mut review = Review { view: View(world), effects, monitor: 0, position: *dispatched };
-        for (number, monitor) in active {
-            review.monitor = *number;
-            monitor.observe(&seen, &mut review);
-        }
+        self.monitors.show(&seen, View(world), self.position);
     }
 }
 
 impl<L: Launch> Sim<L> {
     /// Adds a monitor for the rest of the run. It first sees the events since time last passed.
-    pub fn monitor(&mut self, mut monitor: impl Monitor<L::Event>) {
-        let Monitors { active, added, need_traffic, effects, consumed, dispatched, .. } = &mut self.monitors;
-        *added += 1;
-        let mut review = Review { view: View(&self.world), effects, monitor: *added, position: *consumed };
-        self.world.unseen.set(*dispatched - *consumed);
-        monitor.start(&mut review);
-        for fact in &self.world.facts[*consumed..*dispatched] {
-            review.position += 1;
-            self.world.unseen.set(*dispatched - review.position);
+    pub fn monitor(&mut self, monitor: impl Monitor<L::Event>) {
+        let view = View(&self.world);
+        self.world.unseen.set(self.dispatched - self.consumed);
+        self.monitors.add(Box::new(monitor), view, self.consumed);
+        for (position, fact) in (self.consumed + 1..).zip(&self.world.facts[self.consumed..self.dispatched]) {
+            self.world.unseen.set(self.dispatched - position);
             if let Some(seen) = Seen::of(fact, event_of(fact, &self.world).as_ref(), &self.world) {
-                monitor.observe(&seen, &mut review);
+                self.monitors.catch_up(&seen, view, position);
             }
         }
-        *need_traffic |= monitor.needs_traffic();
-        active.push((*added, Box::new(monitor)));
         self.apply_effects();
         self.dispatch();
     }
@@ -155,12 +116,13 @@ impl<L: Launch> Sim<L> {
                 return Ok(());
             }
             self.world.clear_facts();
-            (self.monitors.dispatched, self.monitors.consumed) = (0, 0);
-            let alarm = self.monitors.alarms.peek().map_or(VirtualTime::NEVER, |alarm| alarm.0.0);
+            (self.dispatched, self.consumed) = (0, 0);
+            let alarm = self.monitors.next_alarm();
             if !self.world.step(alarm.min(stop), &self.prompting) {
                 self.world.set_time(alarm.min(stop));
                 if alarm <= stop && alarm != VirtualTime::NEVER {
-                    self.sound_alarm();
+                    self.monitors.sound_alarm(View(&self.world));
+                    self.apply_effects();
                 } else if stop == end {
                     return Ok(());
                 } else {
@@ -171,41 +133,31 @@ impl<L: Launch> Sim<L> {
         }
     }
 
-    fn sound_alarm(&mut self) {
-        let Monitors { active, alarms, effects, .. } = &mut self.monitors;
-        let Reverse((_, monitor, token)) = alarms.pop().expect("an alarm is due");
-        if let Ok(index) = active.binary_search_by_key(&monitor, |(number, _)| *number) {
-            active[index]
-                .1
-                .on_alarm(token, &mut Review { view: View(&self.world), effects, monitor, position: 0 });
-            self.apply_effects();
-        }
-    }
-
     /// Shows the new facts to the monitors, the prompter and whoever asked for the log.
     #[inline]
     pub(super) fn dispatch(&mut self) {
-        let watched = self.monitors.need_traffic
+        let watched = self.monitors.need_traffic()
             || self.entries.is_some()
             || self.surveyor.is_some()
             || self.prompting.prompter.is_some();
         let is_traffic = |fact: &Fact| matches!(fact.deed, Deed::Send(_) | Deed::Deliver(_));
-        if watched || !self.world.facts[self.monitors.dispatched..].iter().all(is_traffic) {
+        if watched || !self.world.facts[self.dispatched..].iter().all(is_traffic) {
             self.show_facts();
         } else {
-            self.monitors.dispatched = self.world.facts.len();
+            self.dispatched = self.world.facts.len();
         }
     }
 
     #[inline(never)] // So that `dispatch` stays small enough to inline.
     fn show_facts(&mut self) {
-        while let Some(fact) = self.world.facts.get(self.monitors.dispatched) {
-            self.monitors.dispatched += 1;
+        while let Some(fact) = self.world.facts.get(self.dispatched) {
+            self.dispatched += 1;
             let mut audience = Audience {
                 monitors: &mut self.monitors,
                 prompting: &mut self.prompting,
                 entries: &mut self.entries,
                 surveyor: &mut self.surveyor,
+                position: self.dispatched,
             };
             let world = &self.world;
             match fact.deed {
@@ -214,9 +166,7 @@ impl<L: Launch> Sim<L> {
                 }
                 _ => audience.show(fact, None, world),
             }
-            if !self.monitors.effects.is_empty() {
-                self.apply_effects();
-            }
+            self.apply_effects();
         }
         if let Some(entries) = &mut self.entries {
             entries.flush(&mut *self.world.host, false);
@@ -226,29 +176,13 @@ impl<L: Launch> Sim<L> {
     /// Gives the rest of the log to the host without running any more of the user's checks.
     pub(super) fn finish_log(&mut self) {
         let Some(entries) = &mut self.entries else { return };
-        for fact in &self.world.facts[self.monitors.dispatched..] {
+        for fact in &self.world.facts[self.dispatched..] {
             entries.push(fact, &format_args!("(not decoded)"), &self.world);
         }
         entries.flush(&mut *self.world.host, true);
     }
 
     fn apply_effects(&mut self) {
-        let Monitors { active, alarms, effects, need_traffic, .. } = &mut self.monitors;
-        for effect in effects.drain(..) {
-            match effect {
-                Effect::Alarm { monitor, time, token } => alarms.push(Reverse((time, monitor, token))),
-                Effect::Fail(failure) => self.world.fail(failure),
-                Effect::Log(name, deed) if self.world.conclusion.is_none() => {
-                    self.world.record_check(&name, deed)
-                }
-                Effect::Log(..) => {}
-                Effect::Retire(monitor) => {
-                    if let Ok(index) = active.binary_search_by_key(&monitor, |(number, _)| *number) {
-                        active.remove(index).1.report(&mut self.coverage);
-                        *need_traffic = active.iter().any(|(_, monitor)| monitor.needs_traffic());
-                    }
-                }
-            }
-        }
+        self.monitors.apply_effects(&mut self.world, &mut self.coverage);
     }
 }

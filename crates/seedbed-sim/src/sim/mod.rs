@@ -3,6 +3,7 @@
 mod dispatch;
 mod ending;
 mod gates;
+mod monitors;
 mod nodes;
 mod waits;
 mod windows;
@@ -47,7 +48,12 @@ pub struct Sim<L: Launch> {
     /// How many decisions the schedule holds, when one is being replayed.
     recorded: Option<usize>,
     give_up_at: VirtualTime,
-    monitors: dispatch::Monitors<L::Event>,
+    monitors: monitors::Monitors<L::Event>,
+    /// How many of the world's facts the monitors have seen.
+    dispatched: usize,
+    /// How many of them lie in the scenario's past. A new monitor is shown the rest, which is how
+    /// a wait sees the effects of the actions before it.
+    consumed: usize,
     prompting: Prompting<L>,
     entries: Option<Entries>,
     surveyor: Option<Surveyor>,
@@ -72,7 +78,9 @@ impl<L: Launch> Sim<L> {
             absent: Vec::new(),
             recorded: None,
             give_up_at: attempt.give_up_at,
-            monitors: dispatch::Monitors::default(),
+            monitors: monitors::Monitors::default(),
+            dispatched: 0,
+            consumed: 0,
             prompting: Prompting { prompter: None, natural: None },
             entries: attempt.log.clone().map(Entries::new),
             surveyor: attempt.survey.clone().map(Surveyor::new),

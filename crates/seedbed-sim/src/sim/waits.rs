@@ -138,7 +138,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
                 location,
             ));
         };
-        sim.monitors.consumed = position;
+        sim.consumed = position;
         sim.world.record_check(&name, Deed::CheckHeld);
         sim.dispatch();
         Ok(output)

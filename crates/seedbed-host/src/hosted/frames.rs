@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use crate::seal::Region;
-use crate::seal::heap::Heap;
+use crate::seal::outside::outside;
 use crate::seal::system::buffer;
 
 const STACK: Range<usize> = Region::RUNTIMES.stack();
@@ -32,7 +32,7 @@ impl Frames {
         // SAFETY: the caller's promise.
         let frames = unsafe { top((STACK_TOP - lowest).div_ceil(size_of::<Line>())) };
         self.0.clear();
-        Heap::SIMULATOR.during(|| self.0.extend_from_slice(frames));
+        outside(|| self.0.extend_from_slice(frames));
     }
 
     /// Puts the frames back where they were.

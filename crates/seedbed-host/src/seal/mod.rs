@@ -25,6 +25,7 @@ mod math;
 mod mirror;
 mod moment;
 mod output;
+pub(crate) mod outside;
 mod private;
 mod source;
 pub(crate) mod stack;

@@ -1,0 +1,17 @@
+//! Running the harness's own code during a node's turn without the node noticing.
+
+use super::heap::Heap;
+use super::map_keys;
+use super::moment::ENTROPY;
+
+/// Runs `code` on the simulator's heap, and then puts back the entropy and the map keys of whoever was
+/// running. They see the same addresses, random bytes and map orders whether or not it ran.
+///
+/// What `code` allocates outlives a crash. The caller's statics and thread-locals stay in place.
+pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
+    let (entropy, keys) = (ENTROPY.get(), map_keys::replace([0; 2]));
+    let result = Heap::SIMULATOR.during(code);
+    ENTROPY.set(entropy);
+    map_keys::replace(keys);
+    result
+}

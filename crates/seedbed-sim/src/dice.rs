@@ -31,6 +31,8 @@ pub(crate) const fn scale(bits: u64, bound: u64) -> u64 {
 }
 
 /// How one event follows from another. Each gives a separate family of ids.
+///
+/// Stored schedules depend on the numbers of these variants, so new ones go at the end.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Branch {
     Send,
@@ -45,10 +47,23 @@ pub(crate) enum Branch {
     Scripted,
 }
 
+/// A branch's number shares one word with `which` and has four bits there. Branches from this number on take
+/// a second step instead, so there is no limit to how many there can be.
+const SECOND_LEVEL: u64 = 15;
+
 /// The id of the event that follows from `cause` in this way; `which` tells siblings apart.
 #[inline]
 pub(crate) const fn follow(cause: EventId, branch: Branch, which: u64) -> EventId {
-    EventId(mix(cause.0, which << 4 | branch as u64))
+    follow_numbered(cause, branch as u64, which)
+}
+
+#[inline]
+const fn follow_numbered(cause: EventId, branch: u64, which: u64) -> EventId {
+    if branch < SECOND_LEVEL {
+        EventId(mix(cause.0, which << 4 | branch))
+    } else {
+        EventId(mix(mix(cause.0, branch << 4 | SECOND_LEVEL), which))
+    }
 }
 
 /// A stream of random choices that is the same on every machine and in every release.
@@ -129,6 +144,13 @@ mod tests {
         let expected = [6457827717110365317, 3203168211198807973, 9817491932198370423];
         assert_eq!([dice.bits(), dice.bits(), dice.bits()], expected);
         assert_eq!(mix(1_234_567, 2), expected[2]);
+    }
+
+    #[test]
+    fn a_hundred_branches_share_no_id() {
+        let siblings = |branch| (0..100).map(move |which| follow_numbered(EventId(7), branch, which));
+        let ids: std::collections::BTreeSet<_> = (0..100).flat_map(siblings).collect();
+        assert_eq!(ids.len(), 100 * 100);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 bitflags::bitflags! {
     /// The kinds of fault that a strategy may use.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-    pub struct Faults: u16 {
+    pub struct Faults: u64 {
         /// Lose datagrams, singly or in bursts.
         const DROP = 1;
         /// Deliver datagrams twice.
@@ -24,12 +24,19 @@ bitflags::bitflags! {
         const PARTITION = 1 << 5;
         /// Crash nodes and boot them again.
         const RESTART = 1 << 6;
-        /// Let a restart empty the disk.
+        /// Let a restart empty the disk. It brings `RESTART` with it.
         const WIPE = 1 << 7;
-        /// Let a restart change the address.
+        /// Let a restart change the address. It brings `RESTART` with it.
         const MOVE = 1 << 8;
         /// Ask nodes for extra requests, through the scenario's [`Prompter`](crate::Prompter).
         const PROMPT = 1 << 9;
+    }
+}
+
+impl Faults {
+    /// These faults, and those that they cannot happen without.
+    pub(crate) fn with_prerequisites(self) -> Self {
+        if self.intersects(Self::WIPE | Self::MOVE) { self | Self::RESTART } else { self }
     }
 }
 
@@ -59,7 +66,7 @@ pub(crate) struct Allowance {
 
 impl Allowance {
     pub fn new(faults: Faults) -> Self {
-        Self { faults, longest: secs(2) }
+        Self { faults: faults.with_prerequisites(), longest: secs(2) }
     }
 
     /// The longest that this fate may keep a datagram in flight, if it is allowed at all.

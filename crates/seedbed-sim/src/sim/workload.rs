@@ -23,8 +23,12 @@ impl<L: Launch> Sim<L> {
 
     /// Lets the strategy use exactly these faults from now on.
     pub fn allow(&mut self, faults: Faults) {
-        self.world.allowance.faults = faults;
-        self.world.strategy_is_active |= !faults.is_empty();
+        self.world.allowance.faults = faults.with_prerequisites();
+        if !faults.is_empty() {
+            self.world.strategy_is_active = true;
+            // The faults may be allowed for less time than the strategy would have slept.
+            self.world.wake_strategy_at(self.now());
+        }
     }
 
     /// Allows no new faults. Those under way end within the [longest fault](Self::set_longest_fault).

@@ -5,10 +5,12 @@
 
 mod guided;
 mod holds;
+mod outages;
 mod pct;
 mod random;
 mod recorded;
 mod sketched;
+mod ticks;
 
 use crate::Dice;
 use crate::flights::Flight;
@@ -45,7 +47,7 @@ pub(crate) trait Strategy {
     /// A node has handled an event, and its sends have been decided.
     fn after(&mut self, _world: &World, _handled: &Handled<'_>, _moves: &mut Vec<Move>) {}
 
-    /// The run has begun, or a `Move::Wake` is due.
+    /// The run has begun, the scenario has allowed faults, or a `Move::Wake` is due.
     fn on_wake(&mut self, _world: &World, _moves: &mut Vec<Move>) {}
 }
 

@@ -1,11 +1,13 @@
 //! `plain` and `dense`: independent faults at fixed rates, blind to what the nodes are doing.
 
+use super::outages::{Gaps, Outages};
+use super::ticks::Ticks;
 use super::{Move, Strategy};
 use crate::flights::Flight;
 use crate::world::World;
-use crate::{Dice, Faults, View};
-use seedbed_format::schedule::{Action, Arrival, Fate, Step, Trigger};
-use seedbed_format::{EventId, NodeId};
+use crate::{Dice, Faults};
+use seedbed_format::EventId;
+use seedbed_format::schedule::{Arrival, Fate};
 use seedbed_node::{millis, secs};
 use std::ops::Range;
 use std::time::Duration;
@@ -20,11 +22,7 @@ pub(super) struct Rates {
     pub delay: u64,
     /// The latency of a delayed datagram or a copy.
     pub lateness: Range<Duration>,
-    /// The mean time between one node's restarts, and likewise for pauses and partitions.
-    pub restart_gap: Duration,
-    pub pause_gap: Option<Duration>,
-    pub partition_gap: Option<Duration>,
-    pub outage: Range<Duration>,
+    pub gaps: Gaps,
 }
 
 pub(super) const PLAIN: Rates = Rates {
@@ -32,10 +30,7 @@ pub(super) const PLAIN: Rates = Rates {
     duplicate: 10,
     delay: 0,
     lateness: millis(10)..millis(60),
-    restart_gap: secs(30),
-    pause_gap: None,
-    partition_gap: None,
-    outage: millis(100)..secs(2),
+    gaps: Gaps { restart: secs(30), pause: None, partition: None, length: millis(100)..secs(2) },
 };
 
 /// Found by the same search as `guided`'s odds, on the same defects.
@@ -44,54 +39,28 @@ pub(super) const DENSE: Rates = Rates {
     duplicate: 640,
     delay: 950,
     lateness: millis(28)..secs(2),
-    restart_gap: millis(3600),
-    pause_gap: Some(secs(7)),
-    partition_gap: Some(secs(54)),
-    outage: millis(1)..millis(1200),
+    gaps: Gaps {
+        restart: millis(3600),
+        pause: Some(secs(7)),
+        partition: Some(secs(54)),
+        length: millis(1)..millis(1200),
+    },
 };
 
 pub(super) struct Random {
     rates: Rates,
     dice: Dice,
+    ticks: Ticks,
+    outages: Outages,
 }
 
 impl Random {
     pub fn new(rates: Rates, dice: Dice) -> Self {
-        Self { rates, dice }
+        Self { rates, ticks: Ticks::every(TICK), outages: Outages::new(dice.fork(0)), dice }
     }
 
     fn lateness(&mut self) -> Arrival {
         Arrival::After(self.dice.spread(self.rates.lateness.clone()))
-    }
-
-    fn is_due(&mut self, gap: Option<Duration>) -> bool {
-        gap.is_some_and(|gap| self.dice.chance(TICK.as_nanos() as u64, gap.as_nanos() as u64))
-    }
-
-    fn fault_for(&mut self, node: NodeId, nodes: &[NodeId]) -> Option<Action> {
-        let outage = self.rates.outage.clone();
-        if self.is_due(Some(self.rates.restart_gap)) {
-            let downtime = Some(self.dice.spread(outage));
-            Some(Action::Restart {
-                node,
-                downtime,
-                wiped: self.dice.chance(1, 8),
-                moved: self.dice.chance(1, 8),
-            })
-        } else if self.is_due(self.rates.pause_gap) {
-            Some(Action::Pause { node, duration: self.dice.spread(outage) })
-        } else if self.is_due(self.rates.partition_gap) {
-            let others = nodes.iter().copied().filter(|&other| other != node).collect();
-            let (from, to) = if self.dice.chance(1, 2) { (vec![node], others) } else { (others, vec![node]) };
-            Some(Action::Partition {
-                from,
-                to,
-                one_way: self.dice.chance(1, 2),
-                duration: self.dice.spread(outage),
-            })
-        } else {
-            None
-        }
     }
 }
 
@@ -110,16 +79,7 @@ impl Strategy for Random {
     }
 
     fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
-        moves.push(Move::Wake(world.now + TICK));
-        if !world.allowance.faults.intersects(Faults::RESTART | Faults::PAUSE | Faults::PARTITION) {
-            return;
-        }
-        let nodes: Vec<_> = View(world).nodes().collect();
-        for &node in &nodes {
-            if let Some(action) = self.fault_for(node, &nodes) {
-                let when = Trigger::At(world.now + self.dice.duration(Duration::ZERO..TICK));
-                moves.push(Move::Step(Step { id: EventId(self.dice.bits()), when, action }));
-            }
-        }
+        let until = self.ticks.next(world.now, moves);
+        self.outages.draw(world, until, |_| &self.rates.gaps, moves);
     }
 }

@@ -6,6 +6,7 @@ mod lives;
 mod replay;
 mod sharing;
 mod sketches;
+mod strategies;
 mod values;
 mod waits;
 mod windows;

@@ -5,19 +5,24 @@
 //! is an independent draw, so one run tries hundreds of mixes of faults and pays for joining the
 //! network once. Afterwards the cast rests and is then probed, which lets a liveness check see
 //! lasting damage long before the calm tail.
+//!
+//! A bout's faults follow its datagrams and writes. So that the moments between those are reached too, every
+//! node also has blind [`Outages`]: rarely while bouts are disturbing it, and often while none is.
 
 mod odds;
 mod temper;
 mod tricks;
 
 use super::holds::Holds;
+use super::outages::{Gaps, Outages};
+use super::ticks::Ticks;
 use super::{Move, Strategy};
 use crate::flights::Flight;
 use crate::world::{Cue, Handled, World};
 use crate::{Dice, Faults};
 use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
-use seedbed_node::millis;
+use seedbed_node::{millis, secs};
 use std::collections::VecDeque;
 use std::time::Duration;
 use temper::Temper;
@@ -25,6 +30,17 @@ use tricks::{Scene, Tricks};
 
 /// How often free nodes are dealt into bouts.
 const TICK: Duration = millis(50);
+
+/// A node is idle once no bout of its own has seen a datagram to or from it for this long.
+const IDLE_AFTER: Duration = secs(2);
+const IDLE_GAPS: Gaps =
+    Gaps { restart: secs(3), pause: Some(secs(6)), partition: Some(secs(12)), length: millis(1)..secs(2) };
+const BUSY_GAPS: Gaps = Gaps {
+    restart: secs(60),
+    pause: Some(secs(120)),
+    partition: Some(secs(240)),
+    length: millis(1)..secs(2),
+};
 
 struct Bout {
     cast: Vec<NodeId>,
@@ -38,10 +54,13 @@ struct Player {
     bout: Option<usize>,
     free_at: VirtualTime,
     last_peer: Option<NodeId>,
+    idle_at: VirtualTime,
 }
 
 pub(super) struct Guided {
     dice: Dice,
+    ticks: Ticks,
+    outages: Outages,
     holds: Holds,
     /// From the oldest that may still be going on.
     bouts: VecDeque<Bout>,
@@ -63,7 +82,8 @@ fn can_prompt(world: &World) -> bool {
 impl Guided {
     pub fn new(dice: Dice) -> Self {
         let (holds, bouts, players, kinds) = Default::default();
-        Self { dice, holds, bouts, first_bout: 0, players, kinds }
+        let (ticks, outages) = (Ticks::every(TICK), Outages::new(dice.fork(0)));
+        Self { dice, ticks, outages, holds, bouts, first_bout: 0, players, kinds }
     }
 
     /// The place of the bout that the node is in.
@@ -119,7 +139,11 @@ impl Guided {
             .filter(|&node| self.players[node.index()].free_at <= world.now && world.is_running(node))
             .collect();
         self.dice.shuffle(&mut free);
-        while let (Some(lead), false) = (free.pop(), free.is_empty()) {
+        // The last free node waits for company, unless there is none to be had.
+        let cast_min = if world.nodes.iter().filter(|node| node.up).count() == 1 { 1 } else { 2 };
+        while free.len() >= cast_min
+            && let Some(lead) = free.pop()
+        {
             let acquaintance =
                 self.players[lead.index()].last_peer.filter(|_| self.dice.chance(odds::ACQUAINTED, 1000));
             if let Some(place) = free.iter().position(|&node| Some(node) == acquaintance) {
@@ -160,6 +184,9 @@ impl Strategy for Guided {
             bouts => bouts.into_iter().flatten().find(|&bout| self.bouts[bout].temper.wide),
         };
         if let Some(bout) = bout {
+            for node in [from, to].into_iter().filter(|node| self.bouts[bout].cast.contains(node)) {
+                self.players[node.index()].idle_at = world.now + IDLE_AFTER;
+            }
             self.tricks(bout, world, moves).on_send(Scene { id: flight.id, cause, from, to }, kind);
         }
     }
@@ -167,18 +194,30 @@ impl Strategy for Guided {
     fn after(&mut self, world: &World, handled: &Handled<'_>, moves: &mut Vec<Move>) {
         self.holds.after(world, handled, moves);
         let unsynced = world.nodes[handled.node.index()].disk.has_unsynced();
-        if (unsynced || !matches!(handled.cue, Cue::Datagram(_)))
-            && handled.node.index() < self.players.len()
-            && let Some(bout) = self.bout_of(handled.node, world.now)
+        if !unsynced && matches!(handled.cue, Cue::Datagram(_)) {
+            return;
+        }
+        self.players.resize(world.nodes.len(), Player::default());
+        let mut bout = self.bout_of(handled.node, world.now);
+        // A node that writes is worth restarting, even if it has nobody to talk to.
+        if bout.is_none()
+            && unsynced
+            && !can_prompt(world)
+            && world.allowance.faults.contains(Faults::RESTART)
         {
+            bout = Some(self.start_bout(vec![handled.node], world, moves));
+        }
+        if let Some(bout) = bout {
             self.tricks(bout, world, moves).after(handled, unsynced);
         }
     }
 
     fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
-        moves.push(Move::Wake(world.now + TICK));
+        let until = self.ticks.next(world.now, moves);
+        self.players.resize(world.nodes.len(), Player::default());
+        let is_idle = |node: NodeId| self.players[node.index()].idle_at <= world.now;
+        self.outages.draw(world, until, |node| if is_idle(node) { &IDLE_GAPS } else { &BUSY_GAPS }, moves);
         if can_prompt(world) {
-            self.players.resize(world.nodes.len(), Player::default());
             self.deal(world, moves);
         }
     }

@@ -203,7 +203,9 @@ impl Tricks<'_> {
     }
 
     fn prompt(&mut self, when: Trigger, node: NodeId, peer: Option<NodeId>) {
-        if self.temper.prompts > 0 && peer != Some(node) {
+        if self.temper.prompts > 0 {
+            // A node that is alone in its cast can only be asked to do something of its own.
+            let peer = peer.filter(|&peer| peer != node);
             self.temper.prompts -= 1;
             let (id, draw) = (EventId(self.dice.bits()), self.dice.bits());
             self.moves.push(Move::Prompt { id, when, node, peer, draw });

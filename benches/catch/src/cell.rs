@@ -116,7 +116,7 @@ impl Cell {
         let ending = runner.attempt(&Attempt::new(run, Choices::Strategy), drop);
         let seconds = (runner.cpu() - before).as_secs_f64();
         let failure = match ending.map(|ending| ending.conclusion) {
-            Ok(Conclusion::Failed(failure)) => failure,
+            Ok(Conclusion::Failed(failures)) => failures.first().clone(),
             Ok(_) | Err(Error::Unfinished(_)) => return Ok(Trial { seconds, catch: None }),
             Err(error) => return Err(error.into()),
         };
@@ -126,7 +126,7 @@ impl Cell {
 
     fn shrink(&self, runner: &mut Runner, run: &Run) -> Result<Shrinking> {
         let judged = runner.try_run(run)?;
-        let Some(failure) = judged.verdict.failure else {
+        let Some(failure) = judged.verdict.failure().cloned() else {
             bail!("seed {} failed once and then ended as {}", run.seed, judged.verdict.outcome)
         };
         let (shrunk, _) = runner.recorded(&judged.trace, Which::Shrunk)?;

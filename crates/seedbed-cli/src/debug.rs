@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use seedbed_format::log::Filter;
-use seedbed_format::protocol::{self, Hello};
+use seedbed_format::protocol::{self};
 use seedbed_format::{Conclusion, Digest, Ending, Trace};
 use seedbed_report::say;
 use tokio::signal::unix::{SignalKind, signal};
@@ -48,6 +48,7 @@ impl Args {
         let mut runner = limits.start(&build)?;
         let filter = self.selection.filter(&mut runner, &trace, which)?;
         let (attempt, log) = runner.recorded(&trace, which)?;
+        let version = runner.version();
         drop(runner);
 
         let mut terms = limits.options().terms;
@@ -55,7 +56,7 @@ impl Args {
         terms.log_filter.get_or_insert_with(|| "off".into());
         // gdb inherits the nameless file and one end of the pipe.
         let (mut request, (replies, reply_end)) = (tempfile::tempfile()?, io::pipe()?);
-        protocol::send_attempt(&mut request, &terms, &attempt)?;
+        protocol::send_attempt(&mut request, version, &terms, &attempt)?;
         for inherited in [request.as_fd(), reply_end.as_fd()] {
             rustix::io::fcntl_setfd(inherited, rustix::io::FdFlags::empty())?;
         }
@@ -88,12 +89,12 @@ impl Args {
 
 /// Says how each replay that reaches its end compares with the trace. gdb's `run` starts another.
 fn tell_endings(mut replies: PipeReader, expected: Digest) {
-    while protocol::receive::<Hello>(&mut replies).is_ok()
+    while protocol::receive_hello(&mut replies).is_ok()
         && let Ok(result) = protocol::receive_result(&mut replies, drop)
     {
         let Ok(Ending { conclusion, log_hash, .. }) = result.ending else { continue };
         let what = match conclusion {
-            Conclusion::Failed(failure) => format!("fails {:?}", failure.check),
+            Conclusion::Failed(failures) => format!("fails {:?}", failures.first().check),
             Conclusion::Passed => "passes".into(),
             Conclusion::Unfinished(_) | Conclusion::Rejected(_) => "stops early".into(),
         };

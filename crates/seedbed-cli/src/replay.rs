@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use seedbed_format::{Conclusion, End, Ending, Outcome, Trace};
+use seedbed_format::{End, Ending, Outcome, Trace};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
 use seedbed_runner::{Adapted, Build, Package, Runner, Target};
@@ -91,7 +91,7 @@ impl Args {
         let outcome =
             if matches!(trace.end, End::Diverged(_)) { Outcome::Diverged } else { again.verdict.outcome };
         if json {
-            let check = again.verdict.failure.as_ref().map(|failure| failure.check.as_str());
+            let check = again.verdict.failure().map(|failure| failure.check.as_str());
             let log_hash = again.verdict.log_hash;
             json::print(&ReplayLine { outcome: &outcome.to_string(), check, log_hash, reproduced })?;
         }
@@ -178,10 +178,7 @@ impl Args {
 }
 
 fn failed_check(ending: &Ending) -> Option<&str> {
-    match &ending.conclusion {
-        Conclusion::Failed(failure) => Some(&failure.check),
-        _ => None,
-    }
+    ending.conclusion.failure().map(|failure| failure.check.as_str())
 }
 
 fn print_line(outcome: &str, ending: &Ending, reproduced: bool) -> std::io::Result<()> {

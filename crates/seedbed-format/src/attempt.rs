@@ -1,15 +1,17 @@
 //! What a build is asked to execute, and what it answers.
 
+use crate::encoding::compact;
 use crate::log::Filter;
 use crate::schedule::{Decision, Step};
-use crate::{Digest, EventId, Label, NodeId, Run, Schedule, VirtualTime};
-use serde::{Deserialize, Deserializer, Serialize};
+use crate::{Digest, EventId, Label, NodeId, Run, Schedule, Vec1, VirtualTime};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
 /// One execution of a run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Attempt {
     /// The run.
     pub run: Run,
@@ -32,14 +34,16 @@ impl Attempt {
 
 /// The source of an attempt's decisions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub enum Choices {
     /// The run's strategy and the scenario's declared workload.
     Strategy,
     /// A schedule, and nothing else.
-    Recorded(Schedule),
+    Recorded(#[serde(with = "compact")] Schedule),
     /// The shrinker's search for the same failure among fewer nodes.
     Search {
         /// The nodes left out and the base latency. Its decisions are ignored.
+        #[serde(with = "compact")]
         network: Schedule,
         /// Varies the strategy's choices while the nodes stay the same.
         salt: u64,
@@ -64,8 +68,10 @@ impl Choices {
 /// part and was sent nearest in time. The attempt reports the decisions under their new ids, as an
 /// ordinary schedule.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Sketch {
     /// The decisions.
+    #[serde(with = "compact")]
     pub schedule: Schedule,
     /// The datagrams that are expected, whether or not there are decisions about them.
     pub sends: Vec<Sending>,
@@ -112,6 +118,7 @@ pub struct Ending {
     /// The nodes that were not left out. Empty unless the attempt failed or was asked for its log.
     pub participants: Vec<Participant>,
     /// The decisions that took effect. Present when the attempt failed.
+    #[serde(with = "compact")]
     pub schedule: Option<Schedule>,
     /// How many recorded decisions found no event.
     pub unmatched: u32,
@@ -120,14 +127,7 @@ pub struct Ending {
     /// Present when the attempt asked for it.
     pub survey: Option<Survey>,
     /// The steps of `schedule` that were faults which no strategy could have caused at that moment, by id.
-    /// A build of the first release does not say.
-    #[serde(deserialize_with = "or_default")]
     pub excesses: BTreeMap<EventId, Excess>,
-}
-
-/// Reads a last field that older builds do not send.
-fn or_default<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(from: D) -> Result<T, D::Error> {
-    Ok(T::deserialize(from).unwrap_or_default())
 }
 
 /// How a restart, pause or partition goes beyond what the scenario allows.
@@ -144,12 +144,27 @@ pub enum Excess {
 pub enum Conclusion {
     /// The scenario returned and every window closed.
     Passed,
-    /// A check failed.
-    Failed(Failure),
+    /// These checks failed, in this order.
+    Failed(Vec1<Failure>),
     /// The simulator stopped early, for this reason. Never a pass.
     Unfinished(String),
     /// A parameter is unknown or has a bad value, as this explains. The user's input is at fault.
     Rejected(String),
+}
+
+impl Conclusion {
+    /// The conclusion of an attempt that had one failure.
+    pub fn failed(failure: Failure) -> Self {
+        Self::Failed(Vec1::new(failure))
+    }
+
+    /// The first failure, if there was any.
+    pub fn failure(&self) -> Option<&Failure> {
+        match self {
+            Self::Failed(failures) => Some(failures.first()),
+            _ => None,
+        }
+    }
 }
 
 /// A failed check.
@@ -226,13 +241,16 @@ pub struct Coverage {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     /// Prompts that would cause what these nodes were led to do.
+    #[serde(with = "compact")]
     pub stand_ins: Vec<Step>,
     /// The datagrams between them, in order.
     pub sends: Vec<Sending>,
     /// For each datagram between them that kept its base latency, that latency as a decision.
+    #[serde(with = "compact")]
     pub latencies: Vec<Decision>,
     /// The decisions that concern them, with plain times and latencies in place of the events that
     /// they waited for.
+    #[serde(with = "compact")]
     pub timed: Vec<Decision>,
     /// The other nodes that sent them datagrams, the most recent first.
     pub contacts: Vec<NodeId>,

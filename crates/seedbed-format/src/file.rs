@@ -5,7 +5,7 @@
 //! | 8 | `seedbed` and a zero byte |
 //! | 4 | The format's version, little-endian |
 //! | 4 | The body's length, little-endian |
-//! | length | The [`Trace`], in postcard |
+//! | length | The [`Trace`], in the [`tagged`] encoding (in version 1, postcard) |
 //! | 32 | The BLAKE3 of all the bytes before |
 //!
 //! Later versions keep this frame, so a file from a newer seedbed is told apart from a damaged one.
@@ -15,10 +15,11 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
-use crate::{Digest, Trace};
+use crate::encoding::{Malformed, tagged};
+use crate::{Digest, Trace, v1};
 
 const MAGIC: &[u8; 8] = b"seedbed\0";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const HEADER_LEN: usize = 16;
 const CHECKSUM_LEN: usize = 32;
 const GET_ANOTHER: &str = "fetch or copy it again, or rerun its seed";
@@ -45,14 +46,14 @@ pub enum DecodeError {
     Oversized,
     /// Another version of seedbed wrote them.
     #[error(
-        "it has format version {0}, and this seedbed reads version {VERSION}; use the seedbed that wrote it"
+        "it has format version {0}, and this seedbed reads versions 1 to {VERSION}; use the seedbed that wrote it"
     )]
     Version(u32),
     /// They are intact, but the body is not a trace.
     #[error(
-        "its checksum matches but its body is malformed; use the seedbed that wrote it, or rerun its seed"
+        "its checksum matches but its body is malformed ({0}); use the seedbed that wrote it, or rerun its seed"
     )]
-    Malformed,
+    Malformed(#[from] Malformed),
 }
 
 /// Why a file could not be read as a trace.
@@ -74,14 +75,14 @@ impl Trace {
 
     /// The file's bytes. Equal traces give equal bytes.
     pub fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_stdvec(self).expect("a trace has no field that postcard cannot encode");
+        let body = tagged::encode(self);
         let length = u32::try_from(body.len()).expect("a schedule of 4 GiB exceeds every limit on a run");
         let mut file = [MAGIC, &VERSION.to_le_bytes()[..], &length.to_le_bytes(), &body].concat();
         file.extend(Digest::of(&file).0);
         file
     }
 
-    /// Checks and decodes a file's bytes.
+    /// Checks and decodes the bytes of a file of any version.
     pub fn decode(file: &[u8]) -> Result<Self, DecodeError> {
         if !file.starts_with(MAGIC) && !MAGIC.starts_with(file) {
             return Err(DecodeError::NotATrace);
@@ -100,12 +101,11 @@ impl Trace {
         if Digest::of(framed).0 != *checksum {
             return Err(if body.len() < length { truncated } else { DecodeError::Damaged });
         }
-        if version != VERSION {
-            return Err(DecodeError::Version(version));
-        }
-        match postcard::take_from_bytes(body) {
-            Ok((trace, [])) if body.len() == length => Ok(trace),
-            _ => Err(DecodeError::Malformed),
+        match version {
+            _ if body.len() != length => Err(DecodeError::Damaged),
+            1 => Ok(v1::trace(body)?),
+            VERSION => Ok(tagged::decode(body)?),
+            _ => Err(DecodeError::Version(version)),
         }
     }
 

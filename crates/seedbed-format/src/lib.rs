@@ -1,14 +1,15 @@
 //! The data that seedbed stores and exchanges.
 //!
 //! Data flows one way: a [`Run`] is tried in an [`Attempt`], which has an [`Ending`]; that becomes
-//! a trace and a [`Verdict`]. Every type here is encoded with postcard, so adding, removing or
-//! reordering a field or variant changes a stored format.
+//! a trace and a [`Verdict`]. Records are stored with the names of their fields and variants, so renaming one
+//! changes a stored format. [`encoding`] has the rules, and `docs/formats.md` says how to add to a record.
 
 #![forbid(unsafe_code)]
 
 mod artifact;
 mod attempt;
 mod digest;
+pub mod encoding;
 mod file;
 pub mod log;
 mod plan;
@@ -20,6 +21,7 @@ mod stored;
 mod suggest;
 mod suite;
 mod trace;
+mod v1;
 mod verdict;
 
 pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
@@ -39,4 +41,5 @@ pub use stored::StoredSchedule;
 pub use suggest::{suggest, suggest_scenario};
 pub use suite::{Suite, SuiteError};
 pub use trace::{End, LogSummary, Trace};
+pub use vec1::Vec1;
 pub use verdict::{FailureSummary, Outcome, Shrunk, Verdict};

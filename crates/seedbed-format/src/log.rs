@@ -155,6 +155,7 @@ impl What {
 
 /// Which entries to return. The hash always covers all of them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Filter {
     /// Entries at these nodes, datagrams from or to them, and entries of no node. Empty means all.
     pub nodes: Vec<NodeId>,

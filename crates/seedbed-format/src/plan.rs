@@ -130,6 +130,7 @@ impl From<Plan> for Vec<Series> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::encoding::compact;
 
     fn series(scenario: &str, seeds: &str) -> Series {
         Series::new(scenario, seeds.parse().unwrap())
@@ -148,16 +149,16 @@ mod tests {
         let mut million = series("network", "1_000_000");
         million.settings.insert("nodes".into(), "50..501".parse().unwrap());
         let plan = Plan::new(vec![million]).unwrap();
-        let bytes = postcard::to_stdvec(&plan).unwrap();
+        let bytes = compact::encode(&plan);
         assert!(bytes.len() < 40, "{} bytes", bytes.len());
-        assert_eq!(postcard::from_bytes::<Plan>(&bytes).unwrap().run(999_999), plan.run(999_999));
+        assert_eq!(compact::decode::<Plan>(&bytes).unwrap().run(999_999), plan.run(999_999));
     }
 
     #[test]
     fn an_oversized_plan_is_refused_even_from_the_network() {
         for seeds in ["6_000_000", "0..=18446744073709551615"] {
-            let bytes = postcard::to_stdvec(&vec![series("a", seeds), series("b", seeds)]).unwrap();
-            assert!(postcard::from_bytes::<Plan>(&bytes).is_err(), "{seeds}");
+            let bytes = compact::encode(&vec![series("a", seeds), series("b", seeds)]);
+            assert!(compact::decode::<Plan>(&bytes).is_err(), "{seeds}");
         }
     }
 }

@@ -9,8 +9,12 @@
 //! ```
 //!
 //! Each message is a frame: the bytes `seed`, [`VERSION`] and the body's length as little-endian
-//! `u32`s, and a postcard body. The fork server passes on the attempt and its process's whole frames
-//! undecoded, and adds the report. Node output never reaches the build's stdout.
+//! `u32`s, and a body in the [`tagged`] encoding. The fork server passes on the attempt and its process's whole
+//! frames undecoded, and adds the report. Node output never reaches the build's stdout.
+//!
+//! A build is often older or newer than its runner. The runner speaks the [`Version`] of the build's [`Hello`], and
+//! skips fields of an answer that it does not know. A build never ignores part of a request: it answers
+//! [`Reply::Refused`].
 
 use std::fmt;
 use std::io::{self, Read, Write};
@@ -19,14 +23,25 @@ use std::time::Duration;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{Malformed, tagged};
 use crate::log::Entry;
-use crate::{Attempt, Ending, Parameter};
+use crate::{Attempt, Ending, Parameter, v1};
 
 /// The environment variable that turns a build into a fork server. Its value is ignored.
 pub const SERVE: &str = "SEEDBED_SERVE";
 
-/// Changes whenever a message does, in a way that the other side could misread. Bytes after a message are ignored.
-pub const VERSION: u32 = 1;
+/// The version that this release's builds speak. Adding a field or a variant to a message does not change it.
+pub const VERSION: u32 = 2;
+
+/// A version of the protocol that a runner can speak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum Version {
+    /// Version 1, whose messages are in postcard.
+    First = 1,
+    /// [`VERSION`].
+    Current = VERSION,
+}
 
 /// The longest body that a frame may have.
 pub const MAX_BODY: usize = 1 << 31;
@@ -95,6 +110,7 @@ impl fmt::Display for Guard {
 
 /// The conditions under which one attempt executes. None of them can change its event log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Terms {
     /// When to give up.
     pub limits: Limits,
@@ -105,6 +121,7 @@ pub struct Terms {
 
 /// What an attempt may use before it is ended as unfinished.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Limits {
     /// Processor time. Time spent frozen, stopped or waiting for a core does not count.
     pub cpu: Duration,
@@ -129,6 +146,8 @@ pub enum Reply {
     Ending(Box<Ending>),
     /// The last message.
     Report(Report),
+    /// The build cannot read the request, for this reason, and has executed nothing.
+    Refused(String),
 }
 
 /// How an attempt's process ended.
@@ -196,7 +215,12 @@ pub enum ProtocolError {
     TooLong(usize),
     /// The body is not the expected message.
     #[error("malformed message: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(#[from] Malformed),
+    /// The request uses something that the build does not know.
+    #[error(
+        "it was made with an older seedbed, which cannot do what was asked ({0}); compile it with this release"
+    )]
+    Refused(String),
     /// The pipe failed.
     #[error(transparent)]
     Io(io::Error),
@@ -211,12 +235,34 @@ impl From<io::Error> for ProtocolError {
     }
 }
 
-/// Asks a build to execute `attempt`.
-pub fn send_attempt(to: &mut impl Write, terms: &Terms, attempt: &Attempt) -> Result<(), ProtocolError> {
+/// Waits for a build's first message, which also shows the version that it speaks.
+pub fn receive_hello(from: &mut impl Read) -> Result<(Hello, Version), ProtocolError> {
+    let (version, body) = receive_frame(from)?;
+    let hello = match version {
+        Version::First => v1::protocol::hello(&body)?,
+        Version::Current => tagged::decode(&body)?,
+    };
+    Ok((hello, version))
+}
+
+/// Asks a build that speaks `version` to execute `attempt`.
+pub fn send_attempt(
+    to: &mut impl Write,
+    version: Version,
+    terms: &Terms,
+    attempt: &Attempt,
+) -> Result<(), ProtocolError> {
+    let bodies = match version {
+        Version::First => {
+            v1::protocol::request(terms, attempt).map_err(|why| ProtocolError::Refused(why.to_string()))?
+        }
+        Version::Current => [tagged::encode(terms), tagged::encode(attempt)],
+    };
     // One write wakes the build once.
     let mut frames = Vec::new();
-    send(&mut frames, terms)?;
-    send(&mut frames, attempt)?;
+    for body in bodies {
+        send_frame(&mut frames, version, &body)?;
+    }
     to.write_all(&frames)?;
     Ok(to.flush()?)
 }
@@ -228,47 +274,63 @@ pub fn receive_result(
 ) -> Result<AttemptResult, ProtocolError> {
     let mut ending = Err(Unfinished::Died("its process exited without an ending".into()));
     loop {
-        match receive(from)? {
+        let reply = match receive_frame(from)? {
+            (Version::First, body) => v1::protocol::reply(&body)?,
+            (Version::Current, body) => tagged::decode(&body)?,
+        };
+        match reply {
             Reply::Entries(entries) => entries.into_iter().for_each(&mut on_entry),
             Reply::Ending(sent) => ending = Ok(*sent),
             Reply::Report(Report { usage, unfinished, output }) => {
                 return Ok(AttemptResult { ending: unfinished.map_or(ending, Err), usage, output });
             }
+            Reply::Refused(why) => return Err(ProtocolError::Refused(why)),
         }
     }
 }
 
-/// Writes `message` as one frame, without flushing.
+/// Writes one of a build's messages as a frame, without flushing.
 pub fn send(to: &mut impl Write, message: &impl Serialize) -> Result<(), ProtocolError> {
-    let body = postcard::to_stdvec(message)?;
-    if body.len() > MAX_BODY {
-        return Err(ProtocolError::TooLong(body.len()));
-    }
-    to.write_all([MAGIC, VERSION.to_le_bytes(), (body.len() as u32).to_le_bytes()].as_flattened())?;
-    Ok(to.write_all(&body)?)
+    send_frame(to, Version::Current, &tagged::encode(message))
 }
 
-/// Reads one frame and decodes it.
-pub fn receive<T: DeserializeOwned>(from: &mut impl Read) -> Result<T, ProtocolError> {
-    Ok(postcard::from_bytes(&receive_body(from)?)?)
-}
-
-/// Reads one frame and leaves its body encoded.
+/// Reads one frame that was sent to a build, and leaves its body for [`read_request`].
 pub fn receive_body(from: &mut impl Read) -> Result<Vec<u8>, ProtocolError> {
-    let mut body = vec![0; receive_header(from)?];
-    from.read_exact(&mut body)?;
-    Ok(body)
+    match receive_frame(from)? {
+        (Version::Current, body) => Ok(body),
+        (version, _) => Err(ProtocolError::Version(version as u32)),
+    }
+}
+
+/// Decodes a [`Terms`] or an [`Attempt`]. The error is the reply with which the build must refuse it.
+pub fn read_request<T: DeserializeOwned>(body: &[u8]) -> Result<T, Reply> {
+    tagged::decode(body).map_err(|why| Reply::Refused(why.to_string()))
 }
 
 /// The length of the frame at the start of `bytes`, if all of it is there.
 pub fn whole_frame(bytes: &[u8]) -> Option<usize> {
     let mut rest = bytes;
-    let body = receive_header(&mut rest).ok()?;
+    let (_, body) = receive_header(&mut rest).ok()?;
     (body <= rest.len()).then(|| bytes.len() - rest.len() + body)
 }
 
-/// Returns the length of the body that follows.
-fn receive_header(from: &mut impl Read) -> Result<usize, ProtocolError> {
+fn send_frame(to: &mut impl Write, version: Version, body: &[u8]) -> Result<(), ProtocolError> {
+    if body.len() > MAX_BODY {
+        return Err(ProtocolError::TooLong(body.len()));
+    }
+    to.write_all([MAGIC, (version as u32).to_le_bytes(), (body.len() as u32).to_le_bytes()].as_flattened())?;
+    Ok(to.write_all(body)?)
+}
+
+fn receive_frame(from: &mut impl Read) -> Result<(Version, Vec<u8>), ProtocolError> {
+    let (version, length) = receive_header(from)?;
+    let mut body = vec![0; length];
+    from.read_exact(&mut body)?;
+    Ok((version, body))
+}
+
+/// Returns the version and the length of the body that follows.
+fn receive_header(from: &mut impl Read) -> Result<(Version, usize), ProtocolError> {
     let mut word = || {
         let mut bytes = [0; 4];
         from.read_exact(&mut bytes).map(|()| bytes)
@@ -276,12 +338,13 @@ fn receive_header(from: &mut impl Read) -> Result<usize, ProtocolError> {
     if word()? != MAGIC {
         return Err(ProtocolError::NotABuild);
     }
-    let version = u32::from_le_bytes(word()?);
-    if version != VERSION {
-        return Err(ProtocolError::Version(version));
-    }
+    let version = match u32::from_le_bytes(word()?) {
+        1 => Version::First,
+        VERSION => Version::Current,
+        other => return Err(ProtocolError::Version(other)),
+    };
     match u32::from_le_bytes(word()?) as usize {
-        length @ ..=MAX_BODY => Ok(length),
+        length @ ..=MAX_BODY => Ok((version, length)),
         length => Err(ProtocolError::TooLong(length)),
     }
 }
@@ -307,12 +370,13 @@ mod tests {
     }
 
     #[test]
-    fn an_ending_of_the_first_release_is_read() {
-        // A pass, the hash, no checkpoints, 7 events, and zero or none of everything else.
-        let body = [&[0][..], &[9; 32], &[0, 7], &[0; 10]].concat();
-        let ending: Ending = postcard::from_bytes(&body).unwrap();
-        assert_eq!((ending.events, ending.excesses.len()), (7, 0));
-        assert_eq!(postcard::to_stdvec(&ending).unwrap(), [body, vec![0]].concat());
+    fn a_version_1_ending_may_lack_its_last_field_but_not_have_a_damaged_one() {
+        // An ending, a pass, the hash, no checkpoints, 7 events, and zero or none of everything else.
+        let body = [&[1, 0][..], &[9; 32], &[0, 7], &[0; 10]].concat();
+        let read = |last_field: &[u8]| v1::protocol::reply(&[&body, last_field].concat());
+        assert!(matches!(read(&[]), Ok(Reply::Ending(ending)) if ending.events == 7));
+        assert_eq!(read(&[0]), read(&[]));
+        assert!(read(&[1, 2, 3]).is_err());
     }
 
     #[test]
@@ -327,9 +391,9 @@ mod tests {
 
     #[test]
     fn other_programs_and_other_releases_are_named() {
-        assert!(matches!(receive::<Hello>(&mut &b"\nrunning 3 tests\n"[..]), Err(ProtocolError::NotABuild)));
+        assert!(matches!(receive_hello(&mut &b"\nrunning 3 tests\n"[..]), Err(ProtocolError::NotABuild)));
         let mut newer = frame(&0u8);
         newer[4..8].copy_from_slice(&99u32.to_le_bytes());
-        assert!(matches!(receive::<u8>(&mut newer.as_slice()), Err(ProtocolError::Version(99))));
+        assert!(matches!(receive_hello(&mut newer.as_slice()), Err(ProtocolError::Version(99))));
     }
 }

@@ -7,6 +7,7 @@ use std::str::FromStr;
 
 /// A scenario, its parameters, a strategy and a seed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Run {
     /// The scenario's name.
     pub scenario: String,
@@ -36,6 +37,7 @@ impl Parameter {
 
 /// What chooses faults.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Strategy {
     /// About 1% loss and duplication, and restarts at random times.
     Plain,

@@ -4,9 +4,9 @@
 //! do not compress. The build can make the same decisions again, so a long schedule is stored as a
 //! digest. The limits count bytes, and are the same everywhere, so one failure still has one file.
 
-use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{compact, tagged};
 use crate::log::Entry;
 use crate::{Digest, Schedule};
 
@@ -14,7 +14,7 @@ use crate::{Digest, Schedule};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StoredSchedule {
     /// The schedule itself.
-    Whole(Schedule),
+    Whole(#[serde(with = "compact")] Schedule),
     /// The schedule that the run's strategy records with the artifact's own build.
     Digested {
         /// The [digest](Schedule::digest) that checks it.
@@ -66,12 +66,12 @@ impl StoredSchedule {
 impl Schedule {
     /// Its size in a file.
     pub fn bytes(&self) -> usize {
-        encoded_size(self)
+        compact::size(self)
     }
 
     /// The BLAKE3 of its encoding.
     pub fn digest(&self) -> Digest {
-        Digest::of(&postcard::to_stdvec(self).expect("a schedule encodes"))
+        Digest::of(&compact::encode(self))
     }
 }
 
@@ -86,15 +86,11 @@ pub(crate) fn clipped(text: &str) -> String {
 
 /// The last of `entries`, as many as there is room for. Each may quote a node's event.
 pub(crate) fn last_that_fit(mut entries: Vec<Entry>) -> Vec<Entry> {
-    const BYTES_MAX: usize = 128 << 10;
+    const BYTES_MAX: usize = 320 << 10;
     let mut bytes = 0;
     let too_early = entries.iter().rposition(|entry| {
-        bytes += encoded_size(entry);
+        bytes += tagged::encode(entry).len();
         bytes > BYTES_MAX
     });
     entries.split_off(too_early.map_or(0, |position| position + 1))
-}
-
-fn encoded_size(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, Size::default()).expect("a stored type encodes")
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, FailureSummary, Outcome, Reproduction, Run,
-    Verdict, VirtualTime, Which,
+    Vec1, Verdict, VirtualTime, Which,
 };
 
 /// The file of one run. That of a failed or diverged run is its artifact.
@@ -30,12 +30,19 @@ pub struct Trace {
 pub enum End {
     /// Every check held.
     Passed(LogSummary),
-    /// A check failed.
-    Failed(Box<Artifact>),
+    /// Checks failed. There is an artifact for each distinct failure, in the order in which they happened.
+    Failed(Vec1<Artifact>),
     /// Two attempts that should have had one event log did not.
     Diverged(Box<Divergence>),
     /// No attempt finished, for these reasons.
     Inconclusive(Vec<String>),
+}
+
+impl End {
+    /// The end of a run that had one failure.
+    pub fn failed(artifact: Artifact) -> Self {
+        Self::Failed(Vec1::new(artifact))
+    }
 }
 
 /// What stands in for an event log.
@@ -77,18 +84,35 @@ impl Trace {
     pub fn log(&self) -> Option<&LogSummary> {
         match &self.end {
             End::Passed(log) => Some(log),
-            End::Failed(artifact) => Some(&artifact.original.log),
+            End::Failed(artifacts) => Some(&artifacts.first().original.log),
             End::Diverged(divergence) => Some(&divergence.first.log),
             End::Inconclusive(_) => None,
         }
     }
 
-    /// The schedules and last events, if the run failed.
-    pub fn artifact(&self) -> Option<&Artifact> {
+    /// The schedules and last events of each failure. There are none unless the run failed.
+    pub fn artifacts(&self) -> &[Artifact] {
         match &self.end {
-            End::Failed(artifact) => Some(artifact),
+            End::Failed(artifacts) => artifacts,
+            _ => &[],
+        }
+    }
+
+    /// The artifact of the first failure, if the run failed.
+    pub fn artifact(&self) -> Option<&Artifact> {
+        self.artifacts().first()
+    }
+
+    /// The same, to change it.
+    pub fn artifact_mut(&mut self) -> Option<&mut Artifact> {
+        match &mut self.end {
+            End::Failed(artifacts) => Some(artifacts.first_mut()),
             _ => None,
         }
+    }
+
+    fn failures(&self) -> Vec<FailureSummary> {
+        self.artifacts().iter().map(FailureSummary::from).collect()
     }
 
     /// One of a failure's reproductions, if only the digest of its schedule is stored.
@@ -106,7 +130,8 @@ impl Trace {
     }
 
     /// The verdict that this trace supports, and its file. What a trace leaves out (costs and
-    /// coverage) is zero, for the caller to fill in.
+    /// coverage) is zero, for the caller to fill in. The file is in today's format, so a trace that was read from
+    /// a file is identified by the bytes that were read, and not by these.
     pub fn verdict(&self) -> (Verdict, Vec<u8>) {
         let file = self.encode();
         let log = self.log();
@@ -123,7 +148,7 @@ impl Trace {
                 End::Inconclusive(reasons) => reasons.len() as u32,
                 _ => 1,
             },
-            failure: self.artifact().map(FailureSummary::from),
+            failures: self.failures(),
             coverage: Coverage::default(),
         };
         (verdict, file)
@@ -133,6 +158,6 @@ impl Trace {
     pub fn supports(&self, verdict: &Verdict) -> bool {
         verdict.outcome == self.outcome()
             && verdict.log_hash == self.log().map(|log| log.hash)
-            && verdict.failure == self.artifact().map(FailureSummary::from)
+            && verdict.failures == self.failures()
     }
 }

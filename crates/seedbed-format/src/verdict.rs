@@ -1,6 +1,7 @@
 //! The one result of a run.
 
-use crate::{Coverage, Digest};
+use crate::encoding::{Malformed, tagged};
+use crate::{Coverage, Digest, v1};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -51,10 +52,31 @@ pub struct Verdict {
     pub memory: u64,
     /// How many attempts it took, counting unfinished ones but not replays.
     pub attempts: u32,
-    /// Present when the outcome is `Fail`.
-    pub failure: Option<FailureSummary>,
+    /// The distinct failures, in the order in which they happened. There are none unless the outcome is `Fail`.
+    pub failures: Vec<FailureSummary>,
     /// What the run reached.
     pub coverage: Coverage,
+}
+
+impl Verdict {
+    /// The first failure, if the outcome is `Fail`.
+    pub fn failure(&self) -> Option<&FailureSummary> {
+        self.failures.first()
+    }
+
+    /// The bytes in which a verdict is stored.
+    pub fn encode(&self) -> Vec<u8> {
+        tagged::encode(self)
+    }
+
+    /// Reads a stored verdict of any version.
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        match bytes {
+            // Version 1 begins with the number of its outcome, and no MessagePack map begins with such a byte.
+            [0..=3, ..] => v1::verdict(bytes),
+            _ => tagged::decode(bytes),
+        }
+    }
 }
 
 /// Enough of a failure to group it and to choose its group's smallest example.

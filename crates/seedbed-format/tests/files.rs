@@ -8,6 +8,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 use proptest::test_runner::RngSeed;
+use seedbed_format::encoding::compact;
 use seedbed_format::log::What;
 use seedbed_format::schedule::{Decision, Fate};
 use seedbed_format::{DecodeError, Digest, End, NodeId, Outcome, Plan, Shrunk, Strategy, Suite, Trace};
@@ -18,6 +19,11 @@ const DIVERGED: &[u8] = include_bytes!("samples/diverged.seedbed");
 const INCONCLUSIVE: &[u8] = include_bytes!("samples/inconclusive.seedbed");
 const SAMPLES: [&[u8]; 4] = [PASS, FAIL, DIVERGED, INCONCLUSIVE];
 
+/// The samples, and the same traces in today's format.
+fn both_versions() -> Vec<Vec<u8>> {
+    SAMPLES.into_iter().flat_map(|file| [file.to_vec(), Trace::decode(file).unwrap().encode()]).collect()
+}
+
 /// `file` after `edit`, with its checksum made right again.
 fn resealed(file: &[u8], edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
     let mut file = file[..file.len() - 32].to_vec();
@@ -27,12 +33,13 @@ fn resealed(file: &[u8], edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 }
 
 #[test]
-fn each_sample_is_written_back_byte_for_byte_and_supports_only_its_own_verdict() {
+fn each_sample_is_written_without_loss_and_supports_only_its_own_verdict() {
     let traces = SAMPLES.map(|file| Trace::decode(file).unwrap());
     let outcomes = [Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive];
-    for ((trace, file), outcome) in traces.iter().zip(SAMPLES).zip(outcomes) {
+    for (trace, outcome) in traces.iter().zip(outcomes) {
         let (verdict, written) = trace.verdict();
-        assert_eq!((verdict.outcome, verdict.checksum, &*written), (outcome, Digest::of(file), file));
+        assert_eq!((verdict.outcome, verdict.checksum), (outcome, Digest::of(&written)));
+        assert_eq!(&Trace::decode(&written).unwrap(), trace);
         assert!(traces.iter().all(|other| other.supports(&verdict) == (other == trace)));
     }
 }
@@ -46,7 +53,7 @@ fn the_samples_still_mean_what_they_meant() {
     assert_eq!((log.nodes, log.time.elapsed()), (6, Duration::from_secs(5)));
     assert!((2..log.events).contains(&log.datagrams));
 
-    let summary = fail.verdict().0.failure.unwrap();
+    let summary = fail.verdict().0.failures[0].clone();
     assert_eq!((&*summary.check, summary.shrunk), ("answered-once", Shrunk { nodes: 2, decisions: 1 }));
     let artifact = fail.artifact().unwrap();
     let shrunk = artifact.shrunk.schedule.whole().unwrap();
@@ -64,7 +71,6 @@ fn the_samples_still_mean_what_they_meant() {
 fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
     let file = include_bytes!("samples/long.seedbed");
     let trace = Trace::decode(file).unwrap();
-    assert_eq!(trace.encode(), file);
     let artifact = trace.artifact().unwrap();
     assert_eq!((artifact.original.schedule.whole(), artifact.original.schedule.decisions()), (None, 20_000));
     assert!(artifact.shrunk.schedule.whole().is_some());
@@ -75,7 +81,7 @@ fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
 fn a_stored_plan_still_lists_the_same_runs() {
     let stored = b"\x01\x07network\x00\xcf\x0f\x02\x02\x08duration\x00\x0360s\x05nodes\x01\x32\x28\x00";
     let suite = r#"runs = [{ scenario = "network", seeds = 2000, strategy = "pct", set = { nodes = "50..91", duration = "60s" } }]"#;
-    assert_eq!(&postcard::from_bytes::<Plan>(stored).unwrap(), Suite::parse("sample", suite).unwrap().plan());
+    assert_eq!(&compact::decode::<Plan>(stored).unwrap(), Suite::parse("sample", suite).unwrap().plan());
 }
 
 #[test]
@@ -122,10 +128,10 @@ proptest! {
     /// Anyone can compute a checksum, so the decoder behind it must stand any body too.
     #[test]
     fn a_forged_body_is_refused_or_is_a_trace_like_any_other(
-        file in select(&SAMPLES[..]),
+        file in select(both_versions()),
         edits in prop::collection::vec((any::<Index>(), 0..4usize, prop::collection::vec(prop_oneof![Just(0xff), any::<u8>()], 0..10)), 1..4),
     ) {
-        let forged = resealed(file, |file| {
+        let forged = resealed(&file, |file| {
             for (at, removed, inserted) in edits {
                 let at = 16 + at.index(file.len() - 16);
                 file.splice(at..file.len().min(at + removed), inserted);
@@ -135,7 +141,7 @@ proptest! {
         });
         match Trace::decode(&forged) {
             Ok(trace) => prop_assert_eq!(Trace::decode(&trace.verdict().1), Ok(trace)),
-            Err(error) => prop_assert_eq!(error, DecodeError::Malformed),
+            Err(error) => prop_assert!(matches!(error, DecodeError::Malformed(_))),
         }
     }
 }

@@ -22,13 +22,13 @@ fn main() -> std::io::Result<()> {
         shrink_cpu: Duration::ZERO,
         memory: 0,
         attempts: 1,
-        failure: None,
+        failures: Vec::new(),
         coverage,
     };
     let shrunk = Shrunk { nodes: 2, decisions: 3 };
     let failure =
         FailureSummary { check: "check".into(), cause: "cause".into(), message: "message".into(), shrunk };
-    let fail = Verdict { outcome: Outcome::Fail, failure: Some(failure), ..pass.clone() };
+    let fail = Verdict { outcome: Outcome::Fail, failures: vec![failure], ..pass.clone() };
     let run = Run {
         scenario: "network".into(),
         parameters: Default::default(),

@@ -60,7 +60,7 @@ impl<'a> From<Saved<'a>> for VerdictLine<'a> {
             scenario: &run.scenario,
             seed: run.seed.to_string(),
             outcome: verdict.outcome,
-            failure: verdict.failure.as_ref().map(|failure| FailureFields {
+            failure: verdict.failure().map(|failure| FailureFields {
                 check: &failure.check,
                 cause: &failure.cause,
                 message: &failure.message,

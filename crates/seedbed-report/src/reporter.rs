@@ -65,7 +65,7 @@ impl Reporter {
         if news && self.announced < ANNOUNCED_MAX {
             self.announced += 1;
             let word = Status::from(saved.verdict.outcome).word();
-            let check = saved.verdict.failure.as_ref().map(|failure| format!("{} in ", failure.check));
+            let check = saved.verdict.failure().map(|failure| format!("{} in ", failure.check));
             let title = Example::from(saved).title();
             self.say(&printable(&format!("{word} {}{title}", check.unwrap_or_default())));
         }

@@ -12,6 +12,7 @@
 
 use std::ops::Range;
 
+use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Choices, Digest, Divergence, Run, Trace};
 use serde::{Deserialize, Serialize};
@@ -117,7 +118,7 @@ impl Runner {
         let (mut blocks, mut block, mut entries) = (Vec::new(), Vec::new(), 0u64);
         let ending = self.attempt(&Attempt { log, ..attempt.clone() }, |entry| {
             // Whether an entry came from the schedule is not part of the log's hash either.
-            postcard::to_io(&Entry { decided: false, ..entry }, &mut block).expect("an entry encodes");
+            block.extend(compact::encode(&Entry { decided: false, ..entry }));
             entries += 1;
             if entries.is_multiple_of(BLOCK_ENTRIES) {
                 blocks.push(Digest::of(&block));

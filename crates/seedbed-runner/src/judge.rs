@@ -96,9 +96,9 @@ impl Runner {
                 let divergence = self.compare(&seen, &Seen::new("its repeat", &attempt, &again))?;
                 divergence.map_or(End::Passed(seen.log), End::Diverged)
             }
-            (Conclusion::Failed(failure), Some(schedule)) => {
+            (Conclusion::Failed(failures), Some(schedule)) => {
                 alarm();
-                self.confirm(&seen, &ending, failure, schedule)?
+                self.confirm(&seen, &ending, failures.first(), schedule)?
             }
             _ => return Err(Error::Unfinished("the run failed without recording its schedule".into())),
         };
@@ -152,10 +152,10 @@ impl Runner {
             self.twice(run, if stalled { recorded.clone() } else { schedule }, "the shrunk schedule")?;
         let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
         match end {
-            End::Failed(artifact) if artifact.shrunk.failure.check == original.failure.check => {
-                let Artifact { shrunk, last_events, .. } = *artifact;
+            End::Failed(artifacts) if artifacts.first().shrunk.failure.check == original.failure.check => {
+                let (Artifact { shrunk, last_events, .. }, _) = artifacts.split_off_first();
                 let shrunk = if stalled { original.clone() } else { shrunk };
-                Ok(End::Failed(Box::new(Artifact { original, shrunk, last_events })))
+                Ok(End::failed(Artifact { original, shrunk, last_events }))
             }
             End::Diverged(_) => Ok(end),
             // A leak misled the shrinker. Another try of the run might pass, and hide both the leak
@@ -184,9 +184,9 @@ impl Runner {
         let end = match (self.compare(&seen, &Seen::new("its replay", &attempt, &again))?, &ending.conclusion)
         {
             (Some(divergence), _) => End::Diverged(divergence),
-            (None, Conclusion::Failed(failure)) => {
-                let shrunk = Reproduction::new(StoredSchedule::Whole(schedule), &ending, failure);
-                End::Failed(Box::new(Artifact::of_one(shrunk, last_events)))
+            (None, Conclusion::Failed(failures)) => {
+                let shrunk = Reproduction::new(StoredSchedule::Whole(schedule), &ending, failures.first());
+                End::failed(Artifact::of_one(shrunk, last_events))
             }
             (None, _) => End::Passed(seen.log),
         };
@@ -196,7 +196,7 @@ impl Runner {
 
 /// Which entries an artifact keeps of a failure's log.
 fn last_events_of(ending: &Ending) -> Option<Filter> {
-    let Conclusion::Failed(failure) = &ending.conclusion else { return None };
+    let failure = ending.conclusion.failure()?;
     let nodes = if ending.nodes > CROWD { failure.nodes.clone() } else { Vec::new() };
     Some(Filter { nodes, last: Some(LAST_EVENTS), ..Filter::default() })
 }

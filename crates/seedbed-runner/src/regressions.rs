@@ -32,7 +32,7 @@ impl Regressions {
     /// [restored](crate::Runner::restore), since the file will outlive its build.
     pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
-        let end = End::Failed(Box::new(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() }));
+        let end = End::failed(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() });
         let kept = Trace { build: trace.build, run: trace.run.clone(), end };
         if kept.digested(Which::Shrunk).is_some() || kept.encode().len() > Trace::BYTES_MAX {
             return Err(Error::Input(format!(

@@ -70,7 +70,7 @@ impl Runner {
     pub fn restore(&mut self, trace: &mut Trace, which: Which) -> Result<(), Error> {
         let Some(of) = trace.digested(which) else { return Ok(()) };
         let schedule = self.schedule(trace, of)?;
-        if let End::Failed(artifact) = &mut trace.end {
+        if let Some(artifact) = trace.artifact_mut() {
             artifact.get_mut(which).schedule = StoredSchedule::Whole(schedule);
         }
         Ok(())
@@ -182,8 +182,8 @@ impl Runner {
     ) -> Result<(Attempt, &'t LogSummary), Error> {
         self.check_build(trace)?;
         let (choices, log) = match (&trace.end, which) {
-            (End::Failed(artifact), _) => {
-                let reproduction = artifact.get(which);
+            (End::Failed(artifacts), _) => {
+                let reproduction = artifacts.first().get(which);
                 (Choices::Recorded(self.schedule(trace, reproduction)?), &reproduction.log)
             }
             (End::Passed(log), Which::Original) => (Choices::Strategy, log),

@@ -7,7 +7,7 @@
 use std::ffi::OsString;
 
 use seedbed_format::log::Entry;
-use seedbed_format::protocol::{Guard, Hello, ScenarioListing, Terms, Usage};
+use seedbed_format::protocol::{Guard, Hello, ProtocolError, ScenarioListing, Terms, Usage, Version};
 use seedbed_format::{Attempt, Conclusion, Ending, suggest};
 
 use crate::server::Server;
@@ -59,6 +59,7 @@ pub struct Runner {
     pub(crate) build: Build,
     pub(crate) options: Options,
     hello: Hello,
+    version: Version,
     servers: [Option<Server>; 2],
     /// What the attempts have used since this was last reset.
     pub(crate) usage: Usage,
@@ -70,11 +71,13 @@ impl Runner {
     /// Starts `build`, and learns its scenarios.
     pub fn start(build: &Build, options: Options) -> Result<Self, Error> {
         let (server, hello) = Server::start(build, &options)?;
+        let version = server.version();
         let servers = [Some(server), None];
         Ok(Self {
             build: build.clone(),
             options,
             hello,
+            version,
             servers,
             usage: Usage::default(),
             output: String::new(),
@@ -84,6 +87,11 @@ impl Runner {
     /// The build's scenarios, sorted by name.
     pub fn scenarios(&self) -> &[ScenarioListing] {
         &self.hello.scenarios
+    }
+
+    /// The version of the protocol that the build speaks.
+    pub fn version(&self) -> Version {
+        self.version
     }
 
     /// The build's scenario of this name.
@@ -161,8 +169,13 @@ impl Runner {
         };
         let result = server.execute(&self.options.terms, attempt, on_entry);
         self.options.cancel.check()?;
-        let result =
-            result.map_err(|error| Error::Unfinished(format!("lost the build's process: {error}")))?;
+        let result = result.map_err(|error| match error {
+            // Another try would meet the same misunderstanding.
+            ProtocolError::Refused(_) | ProtocolError::Malformed(_) => {
+                Error::Protocol(self.build.path().into(), error)
+            }
+            _ => Error::Unfinished(format!("lost the build's process: {error}")),
+        })?;
         self.servers[on as usize] = Some(server);
         self.usage.cpu += result.usage.cpu;
         self.usage.peak_memory = self.usage.peak_memory.max(result.usage.peak_memory);

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use seedbed_format::Attempt;
 use seedbed_format::log::Entry;
-use seedbed_format::protocol::{self, AttemptResult, Hello, ProtocolError, Terms};
+use seedbed_format::protocol::{self, AttemptResult, Hello, ProtocolError, Terms, Version};
 
 use crate::{Build, Error, Options};
 
@@ -47,6 +47,7 @@ pub(crate) struct Server {
     process: Arc<Mutex<Child>>,
     requests: ChildStdin,
     replies: BufReader<ChildStdout>,
+    version: Version,
 }
 
 impl Server {
@@ -65,17 +66,25 @@ impl Server {
             requests: process.stdin.take().expect("stdin is piped"),
             replies: BufReader::with_capacity(1 << 16, process.stdout.take().expect("stdout is piped")),
             process: Arc::new(Mutex::new(process)),
+            version: Version::Current,
         };
         options.cancel.watch(&server.process);
         options.cancel.check()?;
-        let hello = protocol::receive(&mut server.replies);
+        let hello = protocol::receive_hello(&mut server.replies);
         options.cancel.check()?;
         build.check_unchanged()?;
         match hello {
-            Ok(hello) => Ok((server, hello)),
+            Ok((hello, version)) => {
+                server.version = version;
+                Ok((server, hello))
+            }
             Err(ProtocolError::Closed) => Err(Error::Protocol(build.path().into(), ProtocolError::NotABuild)),
             Err(error) => Err(Error::Protocol(build.path().into(), error)),
         }
+    }
+
+    pub(crate) fn version(&self) -> Version {
+        self.version
     }
 
     /// After an error the server is in an unknown state, and must be dropped.
@@ -85,7 +94,7 @@ impl Server {
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
     ) -> Result<AttemptResult, ProtocolError> {
-        protocol::send_attempt(&mut self.requests, terms, attempt)?;
+        protocol::send_attempt(&mut self.requests, self.version, terms, attempt)?;
         protocol::receive_result(&mut self.replies, on_entry)
     }
 }

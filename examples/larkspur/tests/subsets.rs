@@ -4,7 +4,7 @@ use larkspur::{Config, Larkspur};
 use seedbed::discovery::{Network, NodeType};
 use seedbed::{Dice, Faults, NodeId, Scenario, Strategy, Unsealed, execute, millis, secs};
 use seedbed_format::schedule::Decision;
-use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run, Schedule};
+use seedbed_format::{Attempt, Choices, Ending, Run, Schedule};
 
 const NODES: u32 = 8;
 
@@ -27,7 +27,7 @@ const SCENARIO: Scenario = Scenario {
 /// Plays an attempt, in which every stock check must hold.
 fn play(attempt: &Attempt) -> Ending {
     let ending = execute(&SCENARIO, attempt, Box::new(Unsealed(|_| {})));
-    let finished = matches!(&ending.conclusion, Conclusion::Failed(failure) if failure.check == FINISHED);
+    let finished = ending.conclusion.failure().is_some_and(|failure| failure.check == FINISHED);
     assert!(finished, "{:?} ended as {:?}", attempt.run, ending.conclusion);
     ending
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seedbed_format::{Digest, End, Trace};
+use seedbed_format::{Digest, Trace};
 use serde_json::Value;
 
 use crate::fixture::Project;
@@ -97,7 +97,7 @@ fn a_capture_or_page_is_written_only_if_the_hash_is_right() {
     assert!(fs::read(project.path("right.pcapng")).unwrap().starts_with(b"\n\r\r\n"));
 
     let mut trace = Trace::read(&project.path(artifact)).unwrap();
-    let End::Failed(artifact) = &mut trace.end else { panic!("{trace:?}") };
+    let artifact = trace.artifact_mut().unwrap();
     artifact.original.log.hash = Digest::of(b"another log");
     fs::write(project.path("doctored"), trace.encode()).unwrap();
     project.sh("seedbed log doctored --build ./build --pcapng wrong").exits(107);

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use seedbed_format::{Digest, End, Trace};
+use seedbed_format::{Digest, Trace};
 
 use crate::fixture::Project;
 
@@ -27,7 +27,7 @@ fn the_original_schedule_replays_to_the_hash_of_the_verdict() {
 fn a_file_with_another_hash_is_never_reproduced() {
     let project = Project::new();
     let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
-    let End::Failed(artifact) = &mut trace.end else { panic!("{trace:?}") };
+    let artifact = trace.artifact_mut().unwrap();
     artifact.original.log.hash = Digest::of(b"another log");
     fs::write(project.path("doctored"), trace.encode()).unwrap();
 

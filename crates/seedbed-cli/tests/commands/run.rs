@@ -41,7 +41,7 @@ fn the_fixed_node_passes_and_its_trace_is_small() {
     let verdict = project.run("duplicate --seed 7 --set fixed=true --traces").exits(0).last("verdict");
     let file = fs::read(project.path(verdict["artifact"].as_str().unwrap())).unwrap();
     assert_eq!(verdict["checksum"], Digest::of(&file).to_string());
-    assert!(file.len() < 200, "{} bytes", file.len());
+    assert!(file.len() < 400, "{} bytes", file.len());
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::fs;
 
 use seedbed_format::log::Entry;
-use seedbed_format::{Artifact, Digest, End, StoredSchedule, Trace, Which};
+use seedbed_format::{Artifact, Digest, StoredSchedule, Trace, Which};
 use seedbed_runner::{Build, Options, Runner};
 
 use crate::fixture::Project;
@@ -72,7 +72,7 @@ fn a_shrink_that_stalls_still_gives_a_small_artifact() {
     let mut runner = Runner::start(&build, Options { shrink_budget: 0, ..Options::default() }).unwrap();
     let stalled = runner.run(&run).unwrap();
 
-    assert_eq!(stalled.verdict.failure.unwrap().shrunk.decisions, 20_000);
+    assert_eq!(stalled.verdict.failures[0].clone().shrunk.decisions, 20_000);
     assert!(stalled.file.len() < 128 << 10);
     fs::write(project.path("target/seedbed/stalled"), stalled.file).unwrap();
     every_command_works(&project, "target/seedbed/stalled", Which::Shrunk, 20_000);
@@ -94,7 +94,7 @@ fn a_regenerated_schedule_must_have_the_stored_digest_and_log() {
     let (_, trace) = failure_after(&project, 2000);
     let doctor = |edit: &dyn Fn(&mut Artifact)| {
         let mut trace = trace.clone();
-        let End::Failed(artifact) = &mut trace.end else { panic!("{trace:?}") };
+        let artifact = trace.artifact_mut().unwrap();
         edit(artifact);
         fs::write(project.path("doctored"), trace.encode()).unwrap();
         project.sh("seedbed log doctored --build ./build").exits(107);

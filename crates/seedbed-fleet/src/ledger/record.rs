@@ -9,7 +9,7 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Outcome, Verdict};
 use serde::{Deserialize, Serialize};
 
-use super::machine::rows::{StoreError, decode, encode};
+use super::machine::rows::StoreError;
 
 /// Names a sweep, as 16 hex digits. The client draws it, so that a retried submission is one sweep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -144,14 +144,16 @@ pub struct PackedVerdict {
 impl PackedVerdict {
     /// The whole verdict. This fails only if another version of seedbed packed it.
     pub fn unpack(&self) -> Result<Verdict, StoreError> {
-        decode(&self.encoded)
+        Verdict::decode(&self.encoded).map_err(|error| {
+            StoreError::Failed(format!("the verdict was written by another version of seedbed: {error}"))
+        })
     }
 }
 
 impl From<Verdict> for PackedVerdict {
     fn from(verdict: Verdict) -> PackedVerdict {
         let Verdict { outcome, log_hash, checksum, .. } = verdict;
-        PackedVerdict { outcome, log_hash, checksum, encoded: encode(&verdict) }
+        PackedVerdict { outcome, log_hash, checksum, encoded: verdict.encode().into() }
     }
 }
 

@@ -58,7 +58,14 @@ pub(super) fn spawn(terms: &Terms, attempt: &[u8], connections: [BorrowedFd<'_>;
 }
 
 fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
-    let attempt: Attempt = postcard::from_bytes(attempt)?;
+    let attempt: Attempt = match protocol::read_request(attempt) {
+        Ok(attempt) => attempt,
+        Err(refusal) => {
+            let mut replies = Replies { pipe, entries: Vec::new() };
+            replies.send(&refusal);
+            stop::exit(stop::FINISHED);
+        }
+    };
     let scenario = registry::find(&attempt.run.scenario)?;
     seal::begin(attempt.run.seed, terms);
     let replies = Rc::new(RefCell::new(Replies { pipe, entries: Vec::new() }));

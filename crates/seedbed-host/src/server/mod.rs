@@ -30,11 +30,15 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
 
     let mut reader = BufReader::new(&requests);
     loop {
-        let terms: Terms = match protocol::receive(&mut reader) {
+        let terms = match protocol::receive_body(&mut reader) {
             Err(ProtocolError::Closed) => return Ok(()),
             terms => terms?,
         };
         let attempt = protocol::receive_body(&mut reader)?;
+        let terms: Terms = match protocol::read_request(&terms) {
+            Ok(terms) => terms,
+            Err(refusal) => return Ok(protocol::send(&mut replies, &refusal)?),
+        };
         let child = child::spawn(&terms, &attempt, [requests.as_fd(), replies.as_fd()])?;
         let (mut frames, report) = watch::watch(child, &terms, &mut replies)?;
         protocol::send(&mut frames, &Reply::Report(report))?;

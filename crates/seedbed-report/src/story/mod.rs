@@ -21,7 +21,7 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
         End::Passed(log) => {
             text += &format!("{} in {} of virtual time.\n", counted(log.events, "event"), log.time)
         }
-        End::Failed(artifact) => text += &failure(artifact),
+        End::Failed(artifacts) => text.extend(artifacts.iter().map(failure)),
         End::Diverged(divergence) => text += &difference(divergence),
         End::Inconclusive(reasons) => {
             for (reason, attempt) in reasons.iter().zip(1..) {

@@ -32,7 +32,7 @@ impl From<Saved<'_>> for Example {
             number: saved.number,
             run: saved.run.clone(),
             outcome: saved.verdict.outcome,
-            failure: saved.verdict.failure.as_ref().map(clip),
+            failure: saved.verdict.failure().map(clip),
             artifact: saved.artifact.map(PathBuf::from),
         }
     }
@@ -94,7 +94,7 @@ pub(crate) struct Groups {
 
 impl Groups {
     pub fn add(&mut self, saved: Saved<'_>) {
-        let Some(failure) = &saved.verdict.failure else { return };
+        let Some(failure) = saved.verdict.failure() else { return };
         let key = (failure.check.clone(), failure.cause.clone());
         let full = self.by_cause.len() == GROUPS_MAX;
         match self.by_cause.get_mut(&key) {

@@ -151,7 +151,8 @@ impl Timeline {
     /// The timelines that need no build: a failure's last events, or both sides of a divergence.
     pub fn stored(trace: &Trace) -> Vec<Self> {
         let mut timelines = match &trace.end {
-            End::Failed(artifact) => {
+            End::Failed(artifacts) => {
+                let artifact = artifacts.first();
                 let excerpt = Excerpt::of(Some(&artifact.shrunk.failure.check), &artifact.last_events);
                 vec![Self::of_failure("shrunk", &artifact.shrunk, excerpt)]
             }

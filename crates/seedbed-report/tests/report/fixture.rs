@@ -174,7 +174,7 @@ pub fn trace(scenario: &str, seed: u64, end: End) -> Trace {
 /// The race, found among 500 nodes and shrunk to these many bystanders.
 pub fn failed(word: &str, bystanders: u32) -> End {
     let ((original, _), (shrunk, log)) = (race(498, word), race(bystanders, word));
-    End::Failed(Box::new(Artifact { original, shrunk, last_events: log.entries }))
+    End::failed(Artifact { original, shrunk, last_events: log.entries })
 }
 
 pub fn passed() -> End {

@@ -1,8 +1,8 @@
 //! Failures and divergences read as short stories.
 
 use crate::fixture::*;
+use seedbed_format::Location;
 use seedbed_format::log::What;
-use seedbed_format::{End, Location};
 use seedbed_report::{shell_word, story};
 use std::path::Path;
 use std::process::Command;
@@ -35,12 +35,12 @@ fn routine_events_give_way_to_rare_ones() {
 
 #[test]
 fn the_story_quotes_the_line_of_the_check() {
-    let mut end = failed("reply-whole", 0);
-    let End::Failed(artifact) = &mut end else { unreachable!() };
+    let mut trace = trace("replies", 1, failed("reply-whole", 0));
+    let artifact = trace.artifact_mut().unwrap();
     let here = std::panic::Location::caller();
     artifact.shrunk.failure.location = Some(Location::from(here));
 
-    let told = story(&trace("replies", 1, end), None);
+    let told = story(&trace, None);
     assert!(told.contains("   | let here = std::panic::Location::caller();\n   |            ^\n"), "{told}");
 }
 
@@ -61,9 +61,10 @@ fn a_shell_reads_a_quoted_word_back_unchanged() {
 
 /// The story of `log`, as a failure that names only Ada.
 fn story_of(log: Log) -> String {
-    let End::Failed(mut artifact) = failed("whole", 0) else { unreachable!() };
+    let mut trace = trace("replies", 0, failed("whole", 0));
+    let artifact = trace.artifact_mut().unwrap();
     (artifact.last_events, artifact.shrunk.failure.nodes) = (log.entries, vec![ADA]);
-    story(&trace("replies", 0, End::Failed(artifact)), None)
+    story(&trace, None)
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn verdict(outcome: Outcome) -> Verdict {
 fn failure(cause: &str, nodes: u32) -> Verdict {
     let shrunk = Shrunk { nodes, decisions: 1 };
     let failure = FailureSummary { check: "check".into(), cause: cause.into(), message: "so".into(), shrunk };
-    Verdict { failure: Some(failure), ..verdict(Outcome::Fail) }
+    Verdict { failures: vec![failure], ..verdict(Outcome::Fail) }
 }
 
 fn sometimes(held: bool) -> Verdict {
@@ -112,7 +112,7 @@ fn json_lines_keep_the_names_that_scripts_rely_on() {
     let line = |end| {
         let trace = trace("network", u64::MAX, end);
         let (verdict, file) = trace.verdict();
-        let artifact = verdict.failure.as_ref().map(|_| Path::new("out/a.seedbed"));
+        let artifact = verdict.failure().map(|_| Path::new("out/a.seedbed"));
         let line =
             to_value(VerdictLine::from(Saved { number: 17, run: &trace.run, verdict: &verdict, artifact }));
         assert_eq!(line.as_ref().unwrap()["checksum"], Digest::of(&file).to_string());

@@ -5,7 +5,7 @@ use super::extraction::extract;
 use super::search::Search;
 use super::trial::{Case, Trials};
 use seedbed_format::schedule::{Action, Decision};
-use seedbed_format::{Conclusion, Ending, NodeId, Schedule};
+use seedbed_format::{Ending, NodeId, Schedule};
 
 /// With this few removable nodes, deletion is as quick as anything.
 const FEW: usize = 4;
@@ -16,7 +16,7 @@ const FIRST_SEARCH_EVENTS: u64 = 100_000;
 
 /// The nodes whose conversation the shrinker's first attempt asks for, unless the network is small already.
 pub(crate) fn first_survey(failed: &Ending) -> Option<Vec<NodeId>> {
-    let Conclusion::Failed(failure) = &failed.conclusion else { return None };
+    let failure = failed.conclusion.failure()?;
     let fixed = Vec::from_iter(failed.participants.iter().filter(|node| !node.removable).map(|node| node.id));
     (failed.participants.len() - fixed.len() > FEW).then(|| [&fixed[..], &failure.nodes].concat())
 }

@@ -2,8 +2,8 @@
 
 use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Ending, EventId, Excess, Failure, NodeId, Run, Schedule, Sketch, Strategy,
-    Survey, VirtualTime,
+    Attempt, Choices, Ending, EventId, Excess, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey,
+    VirtualTime,
 };
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,7 +36,7 @@ pub(super) struct Case {
 
 impl Case {
     pub fn of(ending: Ending) -> Option<Self> {
-        let Conclusion::Failed(failure) = ending.conclusion else { return None };
+        let failure = ending.conclusion.failure()?.clone();
         let ids = |removable| {
             ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
         };
@@ -167,6 +167,11 @@ impl<'a, E> Trials<'a, E> {
         let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
         self.events = self.events.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / 4);
         let wanted = (&self.wanted.check, &self.wanted.cause, &self.wanted.location);
-        Ok(ending.filter(|ending| matches!(&ending.conclusion, Conclusion::Failed(failure) if (&failure.check, &failure.cause, &failure.location) == wanted)))
+        Ok(ending.filter(|ending| {
+            ending
+                .conclusion
+                .failure()
+                .is_some_and(|failure| (&failure.check, &failure.cause, &failure.location) == wanted)
+        }))
     }
 }

@@ -235,7 +235,7 @@ impl World {
             let name = self.outbox.store(failure.check.as_bytes());
             let cause = self.facts.last().map(|latest| latest.cause.unwrap_or(latest.id));
             self.record(self.root, cause, NOBODY, false, Deed::CheckFailed(name));
-            self.conclusion = Some(Conclusion::Failed(failure));
+            self.conclusion = Some(Conclusion::failed(failure));
         }
     }
 

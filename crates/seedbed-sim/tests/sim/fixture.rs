@@ -153,7 +153,7 @@ pub fn passes(script: Script) {
 #[track_caller]
 pub fn fails(script: Script) -> Failure {
     match play(script).conclusion {
-        Conclusion::Failed(failure) => failure,
+        Conclusion::Failed(failures) => failures.first().clone(),
         other => panic!("expected a failure, got {other:?}"),
     }
 }

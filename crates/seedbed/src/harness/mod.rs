@@ -160,7 +160,7 @@ impl Test {
 
     fn expect(self, check: &str, stopped_at: Option<Judged>) -> Result<(), Red> {
         let instead = match stopped_at {
-            Some(judged) if judged.verdict.failure.as_ref().is_some_and(|failure| failure.check == check) => {
+            Some(judged) if judged.verdict.failure().is_some_and(|failure| failure.check == check) => {
                 return Ok(());
             }
             Some(judged) => format!("this happened:\n\n{}", story(&judged.trace, None)),

@@ -184,7 +184,7 @@ fn each_escape_fails_at_its_line_and_replays() {
 #[test]
 fn a_panic_fails_the_run_even_in_a_task() {
     for hosting in HOSTINGS {
-        let failure = runner().run(&canary("panic", hosting)).unwrap().verdict.failure.unwrap();
+        let failure = runner().run(&canary("panic", hosting)).unwrap().verdict.failures[0].clone();
         assert_eq!((&*failure.check, &*failure.message), ("no-panic", "the canary panicked"));
     }
 }
@@ -209,7 +209,7 @@ fn a_node_that_never_finishes_is_no_pass_and_spoils_no_other_run() {
         spoil(&mut roomless, "flood", hosting, "32 MiB");
     }
     spoil(&mut runner(), "livelock", "native", "");
-    let failure = runner().run(&canary("livelock", "tokio")).unwrap().verdict.failure.unwrap();
+    let failure = runner().run(&canary("livelock", "tokio")).unwrap().verdict.failures[0].clone();
     assert_eq!(failure.cause, "a node kept its runtime busy without ever waiting");
 }
 

@@ -13,12 +13,12 @@ impl Bench {
     }
 
     /// The first run that catches the defect, and its artifact.
-    fn catch(&mut self, defect: &str, strategy: Strategy) -> (Run, Box<Artifact>) {
+    fn catch(&mut self, defect: &str, strategy: Strategy) -> (Run, Artifact) {
         let parameters = [("nodes".into(), "50".into()), ("defect".into(), defect.into())].into();
         let run = Run { scenario: "network".into(), parameters, strategy, seed: 0 };
         let mut runs = (0..50).map(|seed| Run { seed, ..run.clone() });
         let caught = runs.find_map(|run| match self.0.try_run(&run).unwrap().trace.end {
-            End::Failed(artifact) => Some((run, artifact)),
+            End::Failed(artifacts) => Some((run, artifacts.first().clone())),
             _ => None,
         });
         caught.expect("no seed caught the defect")
@@ -34,7 +34,7 @@ impl Bench {
 fn shrinks_to_a_few_lines(defect: &str, strategy: Strategy) {
     let mut bench = Bench::new(Options::default());
     let (mut run, artifact) = bench.catch(defect, strategy);
-    let Artifact { original, shrunk, .. } = *artifact;
+    let Artifact { original, shrunk, .. } = artifact;
     assert!(original.participants.len() == 50 && original.schedule.decisions() > 100);
 
     assert!(shrunk.participants.len() <= 5 && shrunk.schedule.decisions() <= 12, "{:?}", shrunk.schedule);
@@ -42,7 +42,7 @@ fn shrinks_to_a_few_lines(defect: &str, strategy: Strategy) {
         (&shrunk.failure.check, &shrunk.failure.cause),
         (&original.failure.check, &original.failure.cause)
     );
-    assert_eq!(bench.replay(&run, &shrunk.schedule), Conclusion::Failed(shrunk.failure));
+    assert_eq!(bench.replay(&run, &shrunk.schedule), Conclusion::failed(shrunk.failure));
 
     run.parameters.insert("defect".into(), "none".into());
     assert_eq!(bench.replay(&run, &shrunk.schedule), Conclusion::Passed);

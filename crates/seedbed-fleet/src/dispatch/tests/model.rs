@@ -302,7 +302,7 @@ impl Model {
                 shrink_cpu: Duration::ZERO,
                 memory: memory_of(&run),
                 attempts: 1,
-                failure: None,
+                failures: Vec::new(),
                 coverage: Coverage::default(),
             };
             self.dispatcher.finished(key, job, (!job.audit).then_some(&verdict), now);

@@ -47,7 +47,7 @@ pub fn verdict(outcome: Outcome, trace: &[u8]) -> PackedVerdict {
         shrink_cpu: Default::default(),
         memory: 0,
         attempts: 1,
-        failure: None,
+        failures: Vec::new(),
         coverage: Coverage::default(),
     })
 }

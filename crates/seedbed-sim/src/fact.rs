@@ -1,6 +1,6 @@
 //! The compact form of a log entry, which lives from its event until every monitor has seen it.
 
-use crate::port::Span;
+use crate::bytes::Span;
 use seedbed_format::log::Loss;
 use seedbed_format::{EventId, NodeId};
 use std::net::SocketAddr;

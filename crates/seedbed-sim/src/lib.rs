@@ -12,6 +12,7 @@
 
 mod address;
 mod applied;
+mod bytes;
 mod condition;
 mod cuts;
 mod dice;
@@ -22,6 +23,7 @@ mod faults;
 mod flights;
 mod group;
 mod host;
+mod local_nodes;
 mod log_hash;
 mod memo;
 mod monitor;
@@ -35,6 +37,7 @@ mod sim;
 mod strategy;
 mod survey;
 mod timers;
+mod turn;
 mod view;
 mod world;
 mod xxh3;

@@ -1,7 +1,7 @@
 //! Monitors see every event of a run, in order. Waits, windows and stock checks are all monitors.
 
+use crate::bytes::Span;
 use crate::fact::{Deed, Fact};
-use crate::port::Span;
 use crate::world::World;
 use crate::{Datagram, Loss, View};
 use seedbed_format::{Coverage, EventId, Failure, NodeId, VirtualTime};

@@ -1,10 +1,9 @@
 //! The last arrival on each link, so that links can keep order.
 //!
-//! This is a hash table with linear probing. Unlike a `HashMap`, it finds an entry with one load, whose address is
-//! known in advance. Only links with something in flight matter, and the rest are forgotten whenever it fills.
+//! This is a hash table with linear probing. Unlike a `HashMap`, it finds an entry with one load.
+//! Only links with something in flight matter, and the rest are forgotten whenever it fills.
 
 use seedbed_format::{NodeId, VirtualTime};
-use seedbed_node::prefetch;
 
 /// A sender and a receiver.
 pub(crate) type Link = (NodeId, NodeId);
@@ -36,11 +35,6 @@ impl Order {
         let last = self.entry(link);
         *last = wanted.max(VirtualTime(last.0.saturating_add(1)));
         *last
-    }
-
-    #[inline]
-    pub fn prefetch(&self, link: Link) {
-        prefetch(&self.entries[self.home(link)]);
     }
 
     #[inline]

@@ -3,11 +3,12 @@
 use crate::Port;
 use postcard::de_flavors::Slice;
 use seedbed_node::{Context, Message, Node, Stage, Transport};
+use serde::{Deserialize, Serialize};
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 
 /// One input for a process.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Input<'a> {
     /// Start, for the first time or after a crash.
     Boot,
@@ -36,12 +37,12 @@ pub trait Process {
     /// Forgets the present life without running any of its code. The next input is a boot.
     fn crash(&mut self);
 
-    /// Whether to call [`prefetch`](Self::prefetch).
+    /// Unused.
     fn prefetches(&self) -> bool {
         false
     }
 
-    /// See [`Node::prefetch`].
+    /// Unused.
     fn prefetch(&self, _from: SocketAddr, _stage: Stage) {}
 }
 
@@ -69,7 +70,6 @@ impl<N: Node> Launch for N {
 }
 
 /// A [`Node`] as a [`Process`].
-#[repr(C)] // The simulator fetches the start ahead, and only a boot reads the configuration.
 pub struct Hosted<N: Node> {
     /// Never dropped: a crash runs no `Drop` code, which could show through a static.
     life: Option<ManuallyDrop<N>>,
@@ -86,16 +86,14 @@ impl<N: Node> Hosted<N> {
 
 impl<N: Node> Process for Hosted<N> {
     fn handle(&mut self, input: Input<'_>, port: &mut Port<'_>) {
-        let listening = port.address().port();
+        if matches!(input, Input::Datagram { to, .. } if to.port() != port.address().port()) {
+            return port.refuse_datagram();
+        }
         let cx = &mut Context::new(port, &mut self.scratch);
         match (input, &mut self.life) {
             (Input::Boot, life) => *life = Some(ManuallyDrop::new(N::boot(&self.config, cx))),
             (_, None) => unreachable!("the simulator gives a node that is down nothing but a boot"),
-            (Input::Datagram { from, to, payload }, Some(node)) => {
-                if to.port() == listening {
-                    node.on_datagram(cx, from, payload);
-                }
-            }
+            (Input::Datagram { from, payload, .. }, Some(node)) => node.on_datagram(cx, from, payload),
             (Input::Timer(token), Some(node)) => node.on_timer(cx, token),
             (Input::Synced(token), Some(node)) => node.on_synced(cx, token),
             (Input::Command(bytes), Some(node)) => node.on_command(cx, decode(bytes)),
@@ -104,14 +102,6 @@ impl<N: Node> Process for Hosted<N> {
 
     fn crash(&mut self) {
         self.life = None;
-    }
-
-    fn prefetches(&self) -> bool {
-        N::PREFETCHES
-    }
-
-    fn prefetch(&self, from: SocketAddr, stage: Stage) {
-        self.life.iter().for_each(|node| node.prefetch(from, stage));
     }
 }
 

@@ -5,7 +5,6 @@
 //! Later ones wait in a heap, though the world keeps nearly all of those back until they fit.
 
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use seedbed_node::prefetch;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
@@ -13,8 +12,6 @@ use std::collections::BinaryHeap;
 const BUCKET_SHIFT: u32 = 18;
 const BUCKETS: usize = 4096;
 const WORDS: usize = BUCKETS / 64;
-/// How many entries [`Queue::upcoming`] shows when events are dense.
-pub(crate) const FORESIGHT: usize = 12;
 /// The most entries that are sorted by counting.
 const FEW: usize = 32;
 
@@ -32,8 +29,8 @@ pub(crate) enum Task {
     Arrive(u32),
     /// A held datagram has waited as long as it may.
     Unhold,
-    /// The timer in this slot expires.
-    Timer(u32),
+    /// The timer that the node gave this number expires.
+    Timer(NodeId, u64),
     /// A period's events, which have waited outside the queue, are about to fall due.
     Sift,
     Sync(NodeId),
@@ -53,8 +50,6 @@ pub(crate) struct Queue {
     sorted: Vec<Due>,
     /// Entries beyond the calendar, or pushed into a bucket that had been reached already.
     others: BinaryHeap<Reverse<Due>>,
-    /// Entries for the later buckets. Filing many at once lets the waits for their buckets' memory overlap.
-    unfiled: Vec<Due>,
     /// The later buckets, in a ring, and a bit for each that holds anything. Each names its list. A list for every
     /// bucket would take longer to set up than a small run takes.
     buckets: Vec<u16>,
@@ -68,12 +63,11 @@ pub(crate) struct Queue {
 
 impl Default for Queue {
     fn default() -> Self {
-        let (sorted, others, unfiled, spare) = Default::default();
+        let (sorted, others, spare) = Default::default();
         Self {
             reached: 0,
             sorted,
             others,
-            unfiled,
             buckets: vec![0; BUCKETS],
             occupied: [0; WORDS],
             lists: vec![Vec::new()],
@@ -88,37 +82,36 @@ impl Queue {
         self.len
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn push(&mut self, due: Due) {
         self.len += 1;
         let number = due.time.0 >> BUCKET_SHIFT;
         if number <= self.reached || number - self.reached >= BUCKETS as u64 {
             self.others.push(Reverse(due));
         } else {
-            self.unfiled.push(due);
+            self.file(due);
         }
     }
 
-    fn file(&mut self) {
-        for due in self.unfiled.drain(..) {
-            let bucket = (due.time.0 >> BUCKET_SHIFT) as usize % BUCKETS;
-            let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
-            if *word & bit == 0 {
-                *word |= bit;
-                self.buckets[bucket] = self.spare.pop().unwrap_or_else(|| {
-                    self.lists.push(Vec::new());
-                    self.lists.len() as u16 - 1
-                });
-            }
-            self.lists[usize::from(self.buckets[bucket])].push(due);
+    #[inline]
+    fn file(&mut self, due: Due) {
+        let bucket = (due.time.0 >> BUCKET_SHIFT) as usize % BUCKETS;
+        let (word, bit) = (&mut self.occupied[bucket / 64], 1 << (bucket % 64));
+        if *word & bit == 0 {
+            *word |= bit;
+            self.buckets[bucket] = self.spare.pop().unwrap_or_else(|| {
+                self.lists.push(Vec::new());
+                self.lists.len() as u16 - 1
+            });
         }
+        self.lists[usize::from(self.buckets[bucket])].push(due);
     }
 
     /// Takes the first entry, if it is due before `limit`.
     #[inline]
     pub fn pop_before(&mut self, limit: VirtualTime) -> Option<Due> {
-        if self.sorted.len() <= FORESIGHT {
-            self.refill(limit);
+        if self.sorted.is_empty() {
+            self.reach_next_bucket(limit);
         }
         let other = self.others.peek().map(|first| &first.0);
         let first = match self.sorted.last() {
@@ -128,21 +121,6 @@ impl Queue {
         };
         self.len -= usize::from(first.is_some());
         first
-    }
-
-    /// The entries that come next, the first one last. The caller may warm the cache for them.
-    #[inline]
-    pub fn upcoming(&self) -> &[Due] {
-        &self.sorted
-    }
-
-    fn refill(&mut self, limit: VirtualTime) {
-        self.file();
-        if self.sorted.is_empty() {
-            self.reach_next_bucket(limit);
-        } else if self.buckets[(self.reached + 1) as usize % BUCKETS] != 0 {
-            self.unpack(self.reached + 1);
-        }
     }
 
     /// Moves on to the first bucket that holds anything, but not past the heap's first entry or `limit`.
@@ -167,10 +145,8 @@ impl Queue {
         let list = std::mem::take(&mut self.buckets[bucket]);
         let entries = &mut self.lists[usize::from(list)];
         sort(entries);
-        entries.append(&mut self.sorted);
         std::mem::swap(entries, &mut self.sorted);
         self.spare.push(list);
-        prefetch(self.lists[usize::from(self.buckets[(bucket + 1) % BUCKETS])].as_slice());
     }
 }
 

@@ -37,7 +37,7 @@ impl<'a> View<'a> {
 
     /// Whether the node was declared and the schedule has not left it out.
     pub fn is_present(self, node: NodeId) -> bool {
-        self.0.nodes.get(node.index()).is_some_and(|node| node.process.is_some())
+        self.0.nodes.get(node.index()).is_some_and(|node| node.present)
     }
 
     /// The scenario's name for the node.

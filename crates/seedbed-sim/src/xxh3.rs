@@ -22,7 +22,7 @@ const START: [u64; 8] =
     [PRIME32[2], PRIME64[0], PRIME64[1], PRIME64[2], PRIME64[3], PRIME32[1], PRIME64[4], PRIME32[0]];
 const SECRET: [u8; 192] = xxhash_rust::const_xxh3::const_custom_default_secret(0);
 
-/// The choice of vectors. Making it reads a static, which must not happen among a node's private ones.
+/// The choice of vectors.
 #[derive(Clone, Copy)]
 pub(crate) struct Xxh3(Level);
 

@@ -85,12 +85,6 @@ impl<L: Launch> Sim<L> {
         self.dispatch();
     }
 
-    /// Shows `prefetch` each event's encoding as it is emitted, so that a monitor can ask for the memory that the
-    /// event will need. It runs inside the node, so it must not allocate, panic or change anything.
-    pub fn prefetch_for_events(&mut self, prefetch: impl Fn(&[u8]) + 'static) {
-        self.world.prefetchers.push(Box::new(prefetch));
-    }
-
     /// Lets virtual time pass. Monitors and windows keep checking.
     ///
     /// # Errors

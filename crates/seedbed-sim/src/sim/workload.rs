@@ -18,7 +18,7 @@ impl<L: Launch> Sim<L> {
 
     /// Whether nodes share the results of pure functions. They do by default; the log is the same either way.
     pub fn set_sharing(&mut self, sharing: bool) {
-        self.world.memo.disabled = !sharing;
+        self.world.processes.set_sharing(sharing);
     }
 
     /// Lets the strategy use exactly these faults from now on.

@@ -47,7 +47,8 @@ impl World {
         let entries = self.later.waiting.remove(&time).expect("a period is sifted once");
         self.later.len -= entries.len();
         for due in entries {
-            if !matches!(due.task, Task::Timer(slot) if self.timers.due(due, slot).is_none()) {
+            if !matches!(due.task, Task::Timer(node, number) if self.timers.due(due, node, number).is_none())
+            {
                 self.queue.push(due);
             }
         }

@@ -2,7 +2,7 @@
 
 use super::{Cue, World};
 use crate::dice::{Branch, follow};
-use crate::disk::Disk;
+use crate::disk::Syncs;
 use crate::fact::Deed;
 use crate::queue::{Due, Task};
 use crate::{Loss, Process, address};
@@ -10,18 +10,16 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
-/// The fields that a delivery reads come first, and fill [`NodeState::HOT_BYTES`].
-#[repr(C, align(64))]
 pub(crate) struct NodeState {
-    /// `None` for a node that the schedule leaves out.
-    pub process: Option<Box<dyn Process>>,
+    /// False for a node that the schedule leaves out.
+    pub present: bool,
     pub up: bool,
     pub boots: u32,
     pub boot_id: EventId,
     pub address: SocketAddr,
     /// The id of the resumption that will end its pause.
     pub pause: Option<EventId>,
-    pub disk: Disk,
+    pub disk: Syncs,
     pub name: String,
     pub removable: bool,
     pub published: BTreeMap<String, Vec<u8>>,
@@ -31,14 +29,10 @@ pub(crate) struct NodeState {
     backlog: Vec<Deferred>,
 }
 
-impl NodeState {
-    pub const HOT_BYTES: usize = 128;
-}
-
 /// An input that fell due during a pause.
 pub(crate) enum Deferred {
     Datagram(u32),
-    Timer(Due, u32),
+    Timer(Due, NodeId, u64),
     Synced { node: NodeId, boot: u32, id: EventId, token: u64 },
     Command { node: NodeId, id: EventId, bytes: Vec<u8> },
 }
@@ -48,15 +42,16 @@ impl World {
         assert!(self.nodes.len() < address::NODES_MAX, "a run has room for {} nodes", address::NODES_MAX);
         let node = NodeId(self.nodes.len() as u32);
         self.timers.add_node();
-        self.nodes_prefetch |= process.as_ref().is_some_and(|process| process.prefetches());
+        let present = process.is_some();
+        self.processes.add(process);
         self.nodes.push(NodeState {
-            process,
+            present,
             up: false,
             boots: 0,
             boot_id: follow(self.root, Branch::FirstBoot, node.0.into()),
             address: address::of(node, 0),
             pause: None,
-            disk: Disk::default(),
+            disk: Syncs::default(),
             name,
             removable,
             published: BTreeMap::new(),
@@ -107,8 +102,7 @@ impl World {
         if !std::mem::take(&mut state.up) {
             return;
         }
-        state.process.as_mut().expect("only a present node is up").crash();
-        state.disk.crash();
+        self.processes.crash(node, std::mem::take(&mut state.disk).durable_writes);
         state.published.clear();
         state.pause = None;
         let backlog = std::mem::take(&mut state.backlog);
@@ -122,7 +116,7 @@ impl World {
     }
 
     pub fn wipe(&mut self, node: NodeId, id: EventId, decided: bool) {
-        self.nodes[node.index()].disk = Disk::default();
+        self.processes.wipe(node);
         self.record(id, None, node, decided, Deed::Wipe);
     }
 
@@ -179,19 +173,19 @@ impl World {
     pub(super) fn handle_deferred(&mut self, deferred: Deferred) {
         match deferred {
             Deferred::Datagram(slot) => self.deliver(slot),
-            Deferred::Timer(due, slot) => self.fire_timer(due, slot),
+            Deferred::Timer(due, node, number) => self.fire_timer(due, node, number),
             Deferred::Synced { node, boot, id, token } => self.report_sync(node, boot, id, token),
             Deferred::Command { node, id, bytes } => self.offer_command(node, id, &bytes),
         }
     }
 
     #[inline]
-    pub(super) fn fire_timer(&mut self, due: Due, slot: u32) {
-        let Some(&timer) = self.timers.due(due, slot) else { return };
-        if !self.defer(timer.node, || Deferred::Timer(due, slot)) {
-            self.timers.remove(slot);
-            self.record(timer.id, Some(timer.cause), timer.node, false, Deed::Timer(timer.token, timer.peer));
-            self.activate(timer.node, timer.id, timer.id, Cue::Timer(timer.token, timer.peer));
+    pub(super) fn fire_timer(&mut self, due: Due, node: NodeId, number: u64) {
+        let Some(&timer) = self.timers.due(due, node, number) else { return };
+        if !self.defer(node, || Deferred::Timer(due, node, number)) {
+            self.timers.remove(node, number);
+            self.record(timer.id, Some(timer.cause), node, false, Deed::Timer(timer.token, timer.peer));
+            self.activate(node, timer.id, timer.id, Cue::Timer(timer.token, timer.peer));
         }
     }
 

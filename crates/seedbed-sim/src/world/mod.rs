@@ -2,31 +2,32 @@
 //!
 //! Each call of [`World::step`] handles one due event and leaves [`Fact`]s for the monitors.
 
-mod activation;
 mod later;
 mod lives;
 mod network;
-mod prefetch;
 mod rules;
 mod steps;
+mod turns;
 
-pub(crate) use activation::{Cue, Handled};
 pub(crate) use lives::NodeState;
 pub(crate) use rules::{Rule, Treatment};
 pub(crate) use steps::{Origin, Prompts};
+pub(crate) use turns::{Cue, Handled};
 
 use crate::applied::Applied;
+use crate::bytes::{Bytes, Span};
 use crate::cuts::Cuts;
 use crate::dice::mix;
 use crate::fact::{Deed, Fact, NOBODY, TAGS};
 use crate::faults::{Allowance, Faults, Links};
 use crate::flights::{Flight, Flights};
+use crate::local_nodes::LocalNodes;
 use crate::log_hash::{LogHash, fold};
-use crate::memo::Memo;
-use crate::port::{Outbox, Prefetcher, Span};
 use crate::queue::{Due, Queue, Task};
 use crate::strategy::{Move, Strategy};
 use crate::timers::Timers;
+use crate::turn::{Effects, Nodes};
+use crate::xxh3::Xxh3;
 use crate::{Host, address};
 use seedbed_format::{Conclusion, EventId, Excess, Failure, NodeId, VirtualTime};
 use std::cell::{Cell, RefCell};
@@ -50,9 +51,10 @@ pub(crate) struct World {
     pub flights: Flights,
     pub cuts: Cuts,
     pub rules: Vec<Rule>,
-    pub memo: Memo,
-    pub outbox: Outbox,
-    pub prefetchers: Vec<Prefetcher>,
+    /// The nodes' code and disks.
+    pub processes: Box<dyn Nodes>,
+    /// The names and messages that facts refer to.
+    pub outbox: Bytes,
     pub facts: Vec<Fact>,
     /// While a new monitor catches up, how many of the facts it has still to be shown. Otherwise 0.
     pub unseen: Cell<usize>,
@@ -69,14 +71,14 @@ pub(crate) struct World {
     pub has_prompter: bool,
     /// Whether the strategy hears of sends and inputs. It has nothing to say until a fault is first allowed, unless it replays.
     pub strategy_is_active: bool,
-    /// Whether any node wants to hear of its datagrams in advance.
-    nodes_prefetch: bool,
+    effects: Effects,
+    xxh3: Xxh3,
     queue: Queue,
     later: later::Later,
     /// Inputs of nodes that have just resumed, in the order in which they fell due.
     resumed: VecDeque<(NodeId, lives::Deferred)>,
     steps: steps::Steps,
-    siblings: activation::Siblings,
+    siblings: turns::Siblings,
     strategy: RefCell<Box<dyn Strategy>>,
     /// What the strategy has just proposed.
     moves: RefCell<Vec<Move>>,
@@ -92,16 +94,15 @@ impl World {
             root,
             host,
             nodes: Vec::new(),
-            timers: Timers::new(),
+            timers: Timers::default(),
             links: Links::default(),
             allowance: Allowance::new(faults),
             network: network::Network::default(),
             cuts: Cuts::default(),
             flights: Flights::default(),
             rules: Vec::new(),
-            memo: Memo::default(),
-            outbox: Outbox::new(),
-            prefetchers: Vec::new(),
+            processes: Box::new(LocalNodes::default()),
+            outbox: Bytes::default(),
             facts: Vec::new(),
             unseen: Cell::new(0),
             counts: [0; TAGS],
@@ -112,12 +113,13 @@ impl World {
             standing_in: false,
             has_prompter: false,
             strategy_is_active: strategy.replays() || !faults.is_empty(),
-            nodes_prefetch: false,
+            effects: Effects::default(),
+            xxh3: Xxh3::new(),
             queue: Queue::default(),
             later: later::Later::default(),
             resumed: VecDeque::new(),
             steps: steps::Steps::default(),
-            siblings: activation::Siblings::default(),
+            siblings: turns::Siblings::default(),
             strategy: RefCell::new(strategy),
             moves: RefCell::default(),
             instant_events: 0,
@@ -136,7 +138,6 @@ impl World {
         } else if let Some((_, deferred)) = self.resumed.pop_front() {
             self.handle_deferred(deferred);
         } else if let Some(due) = self.queue.pop_before(limit) {
-            self.prefetch_upcoming();
             self.set_time(due.time);
             self.handle(due, prompts);
         } else {
@@ -161,7 +162,7 @@ impl World {
         match due.task {
             Task::Arrive(slot) => self.arrive(slot),
             Task::Unhold => self.release_held(due.id, None),
-            Task::Timer(slot) => self.fire_timer(due, slot),
+            Task::Timer(node, number) => self.fire_timer(due, node, number),
             Task::Sift => self.sift(due.time),
             Task::Sync(node) => self.finish_sync(node, due.id),
             Task::Boot(node) => self.boot_if_awaited(node, due.id),
@@ -201,8 +202,11 @@ impl World {
         let of = |span: Span| self.outbox.get(span);
         let detail = match deed {
             Deed::Send(slot) => {
-                let Flight { datagram, digest, .. } = &self.flights[slot];
-                mix(*digest, address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48)
+                let Flight { datagram, payload, .. } = &self.flights[slot];
+                mix(
+                    self.xxh3.hash(payload),
+                    address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48,
+                )
             }
             Deed::Lose(_, loss) => loss as u64,
             Deed::Delay(_, latency) => latency.as_nanos() as u64,
@@ -243,7 +247,7 @@ impl World {
     #[inline]
     pub fn clear_facts(&mut self) {
         self.facts.clear();
-        self.outbox.bytes.clear();
+        self.outbox.clear();
         self.flights.recycle();
     }
 }

@@ -4,7 +4,6 @@ use super::lives::Deferred;
 use super::{Cue, World};
 use crate::dice::{Branch, follow, scale};
 use crate::fact::{Deed, NOBODY};
-use crate::flights::Flight;
 use crate::order::{Link, Order};
 use crate::queue::Task;
 use crate::strategy::Move;
@@ -159,12 +158,9 @@ impl World {
 
     /// Makes a copy that is not yet on its way, and returns its slot.
     pub(super) fn duplicate(&mut self, slot: u32, decided: bool) -> u32 {
-        let Flight { id, datagram, .. } = self.flights[slot];
-        let payload = std::mem::take(&mut self.flights[slot].payload);
-        let (copy, flight) = self.flights.reserve(datagram.length);
-        (flight.id, flight.datagram) = (Self::copy_id(id), datagram);
-        flight.payload.extend_from_slice(&payload);
-        self.flights[slot].payload = payload;
+        let original = &self.flights[slot];
+        let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
+        let copy = self.flights.add(Self::copy_id(id), datagram, &payload);
         self.record(Self::copy_id(id), Some(id), datagram.from, decided, Deed::Duplicate(copy));
         copy
     }

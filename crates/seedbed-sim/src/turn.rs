@@ -1,0 +1,215 @@
+//! The boundary between the world and the nodes.
+//!
+//! Only plain data crosses it. The world posts a [`Turn`] and collects its [`Effects`]. It never calls into a turn,
+//! and a turn never reads or changes the world. So the world can apply the effects one at a time, or drop those that a
+//! crash cuts off, and the nodes could run in another process.
+
+use crate::bytes::{Bytes, Span};
+use crate::{Host, Input, Process};
+use seedbed_format::{EventId, Failure, Label, NodeId, VirtualTime};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+/// One input for one node, with everything that the node may know while it handles it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Turn<'a> {
+    pub node: NodeId,
+    pub boot: Boot,
+    /// The input's id.
+    pub id: EventId,
+    pub now: VirtualTime,
+    /// How many of this boot's writes are durable.
+    pub durable_writes: usize,
+    #[serde(borrow)]
+    pub input: Input<'a>,
+}
+
+/// What stays the same from a node's boot until its crash.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Boot {
+    /// Counts from 1.
+    pub number: u32,
+    pub id: EventId,
+    pub address: SocketAddr,
+}
+
+/// Something that a node did. Its spans lie in [`Effects::bytes`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Effect {
+    Send {
+        source: SocketAddr,
+        destination: SocketAddr,
+        label: Label,
+        payload: Span,
+    },
+    /// Each boot numbers its own timers.
+    SetTimer {
+        number: u64,
+        deadline: VirtualTime,
+        token: u64,
+        peer: Option<NodeId>,
+    },
+    CancelTimer(u64),
+    Write {
+        name: Span,
+        value: Span,
+    },
+    Sync(u64),
+    Emit(Span),
+    Publish {
+        name: Span,
+        value: Span,
+    },
+}
+
+/// What came of a turn.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Effects {
+    /// In the order in which the node made them.
+    pub list: Vec<Effect>,
+    pub bytes: Bytes,
+    /// Whether the input was a datagram that nothing in the node receives.
+    pub refused: bool,
+    /// Why the node's code stopped after its last effect, if it did not return.
+    pub failure: Option<Box<Failure>>,
+}
+
+impl Default for Effects {
+    fn default() -> Self {
+        Self { list: Vec::with_capacity(64), bytes: Bytes::default(), refused: false, failure: None }
+    }
+}
+
+impl Effects {
+    #[inline]
+    pub fn clear(&mut self) {
+        self.list.clear();
+        self.bytes.clear();
+        (self.refused, self.failure) = (false, None);
+    }
+}
+
+/// The nodes of a run, with their disks and the results that they share.
+pub(crate) trait Nodes {
+    /// Adds the node with the next number. One that the schedule leaves out has no process.
+    fn add(&mut self, process: Option<Box<dyn Process>>);
+
+    /// Starts a turn.
+    fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host);
+
+    /// Replaces `out` with what came of the oldest turn that has not been collected.
+    fn collect(&mut self, out: &mut Effects);
+
+    /// Ends the node's boot. Its disk keeps the first `kept` writes of that boot.
+    fn crash(&mut self, node: NodeId, kept: usize);
+
+    /// Empties the disk of a node that is down.
+    fn wipe(&mut self, node: NodeId);
+
+    /// Says whether nodes share the results of pure functions.
+    fn set_sharing(&mut self, sharing: bool);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::local_nodes::LocalNodes;
+    use crate::{Faults, Outcome, Scenario, Sim, Stage, Unsealed, execute};
+    use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run, Strategy};
+    use seedbed_node::{Context, Node, TimerId, millis, secs};
+
+    /// Carries every turn and its effects as bytes, as nodes in another process would need.
+    #[derive(Default)]
+    struct Encoded(LocalNodes);
+
+    impl Nodes for Encoded {
+        fn add(&mut self, process: Option<Box<dyn Process>>) {
+            self.0.add(process);
+        }
+
+        fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
+            self.0.post(postcard::from_bytes(&postcard::to_stdvec(&turn).unwrap()).unwrap(), host);
+        }
+
+        fn collect(&mut self, out: &mut Effects) {
+            let mut effects = Effects::default();
+            self.0.collect(&mut effects);
+            *out = postcard::from_bytes(&postcard::to_stdvec(&effects).unwrap()).unwrap();
+        }
+
+        fn crash(&mut self, node: NodeId, kept: usize) {
+            self.0.crash(node, kept);
+        }
+
+        fn wipe(&mut self, node: NodeId) {
+            self.0.wipe(node);
+        }
+
+        fn set_sharing(&mut self, sharing: bool) {
+            self.0.set_sharing(sharing);
+        }
+    }
+
+    /// Has every kind of input and effect. Any command makes it panic.
+    struct Busy(TimerId);
+
+    impl Node for Busy {
+        type Config = ();
+        type Command = ();
+        type Event = Vec<u8>;
+
+        fn boot((): &(), cx: &mut Context<Vec<u8>>) -> Self {
+            let stored = cx.read("heard").unwrap_or_default().to_vec();
+            cx.emit(&stored);
+            Self(cx.set_timer(millis(30), 0))
+        }
+
+        fn on_timer(&mut self, cx: &mut Context<Vec<u8>>, _: u64) {
+            let noise @ [node, port] = cx.random();
+            let peer = ([127, 1, 0, node % 3], 9000 + u16::from(port < 20)).into();
+            cx.send(peer, &noise, Label::NONE.request(node.into()));
+            self.0 = cx.set_peer_timer(peer, millis(30), 0);
+        }
+
+        fn on_datagram(&mut self, cx: &mut Context<Vec<u8>>, _: SocketAddr, payload: &[u8]) {
+            cx.cancel_timer(self.0);
+            self.0 = cx.set_timer(millis(10), 0);
+            cx.write("heard", payload);
+            cx.sync(payload[0].into());
+        }
+
+        fn on_synced(&mut self, cx: &mut Context<Vec<u8>>, token: u64) {
+            cx.publish("synced", &token);
+        }
+
+        fn on_command(&mut self, _: &mut Context<Vec<u8>>, (): ()) {
+            panic!("as told");
+        }
+    }
+
+    fn script<N: Nodes + Default + 'static>(sim: &mut Sim<Busy>) -> Outcome {
+        sim.world.processes = Box::new(N::default());
+        let nodes = ["ada", "bob", "cy"].map(|name| sim.start(name, ()));
+        sim.run_for(secs(10))?;
+        sim.restart(nodes[0]);
+        sim.command(nodes[0], ());
+        Ok(())
+    }
+
+    fn play<N: Nodes + Default + 'static>(seed: u64) -> Ending {
+        let run =
+            Run { scenario: "test".into(), parameters: Default::default(), strategy: Strategy::Dense, seed };
+        let body = |stage: Stage<'_>| stage.play(script::<N>);
+        let scenario = Scenario { name: "test", parameters: Vec::new, faults: Faults::all(), body };
+        execute(&scenario, &Attempt::new(run, Choices::Strategy), Box::new(Unsealed(drop)))
+    }
+
+    #[test]
+    fn a_run_is_the_same_when_every_turn_travels_as_bytes() {
+        for seed in 0..10 {
+            let (direct, encoded) = (play::<LocalNodes>(seed), play::<Encoded>(seed));
+            assert!(direct.datagrams > 100 && matches!(direct.conclusion, Conclusion::Failed(_)));
+            assert_eq!((direct.log_hash, direct.conclusion), (encoded.log_hash, encoded.conclusion));
+        }
+    }
+}

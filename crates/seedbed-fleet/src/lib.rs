@@ -15,6 +15,7 @@ pub mod client;
 pub mod config;
 pub mod coordinator;
 pub mod dispatch;
+mod durable;
 pub mod ledger;
 pub mod local;
 pub mod protocol;

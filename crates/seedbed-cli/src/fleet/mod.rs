@@ -118,10 +118,12 @@ pub fn stop_signal() -> std::io::Result<impl Future<Output = ()>> {
 pub fn start_logging() {
     let filter = EnvFilter::try_from_env("SEEDBED_LOG").unwrap_or_else(|_| "seedbed_fleet=info".into());
     let colour = std::io::stderr().is_terminal();
-    tracing_subscriber::fmt()
+    let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(std::io::stderr)
         .with_ansi(colour)
         .with_target(false)
-        .init();
+        .finish();
+    // `init` would also set the `log` crate's logger, which the ledger needs for itself.
+    tracing::subscriber::set_global_default(subscriber).expect("logging is started once");
 }

@@ -8,12 +8,17 @@ use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, 
 use super::Credentials;
 use crate::wire::Role;
 
+/// The name in an authority's certificate, which ties a file's `cluster.id` to its keys.
+pub(crate) fn authority_name(cluster: &str) -> String {
+    format!("seedbed cluster {cluster}")
+}
+
 pub(super) struct Authority(CertifiedIssuer<'static, KeyPair>);
 
 impl Authority {
     pub(super) fn new(cluster: &str) -> Result<Authority, rcgen::Error> {
         let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, format!("seedbed cluster {cluster}"));
+        params.distinguished_name.push(DnType::CommonName, authority_name(cluster));
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         Ok(Authority(CertifiedIssuer::self_signed(params, KeyPair::generate()?)?))
     }

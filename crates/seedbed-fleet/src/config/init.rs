@@ -1,6 +1,6 @@
 //! Creating a cluster: its identity, certificates, configuration files and first data directories.
 
-use std::fs::{self, OpenOptions};
+use std::fs::OpenOptions;
 use std::io::Write;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::OpenOptionsExt;
@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 
 use super::certificates::Authority;
-use super::{ClientConfig, ConfigError, CoordinatorConfig, Membership, WorkerConfig};
+use super::{ClientConfig, ConfigError, CoordinatorConfig, Membership, SIZES, WorkerConfig};
+use crate::durable;
 use crate::ledger::{Ledger, LedgerSettings};
 use crate::wire::{CoordinatorId, Role};
 
@@ -46,7 +47,7 @@ impl ClusterFiles {
 pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigError> {
     let problem = |error: &dyn ToString| ConfigError::new(directory, error.to_string());
     let files = ClusterFiles(directory.to_owned());
-    if ![1, 3, 5].contains(&layout.coordinators.len()) {
+    if !SIZES.contains(&layout.coordinators.len()) {
         return Err(problem(&format!(
             "a cluster has 1, 3 or 5 coordinators, not {}",
             layout.coordinators.len()
@@ -57,7 +58,7 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
     }
     let listens = layout.coordinators.iter().map(|address| listen_address(address));
     let listens = listens.collect::<Result<Vec<_>, _>>().map_err(|error| problem(&error))?;
-    fs::create_dir_all(directory).map_err(|error| problem(&error))?;
+    durable::create_directory(directory).map_err(|error| problem(&error))?;
 
     let id = format!("{:032x}", fastrand::u128(..));
     let authority = Authority::new(&id).map_err(|error| problem(&error))?;
@@ -75,7 +76,7 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
             cluster: membership(Role::Coordinator(id))?,
         };
         let data = directory.join(&config.data);
-        Ledger::init(&data, &config.cluster.id).map_err(|error| ConfigError::new(&data, error))?;
+        Ledger::init(&data, &config.cluster.identity()).map_err(|error| ConfigError::new(&data, error))?;
         write(&files.coordinator(id), &config)?;
     }
     let widest = listens.iter().find(|listen| !listen.ip().is_loopback()).unwrap_or(&listens[0]);
@@ -88,6 +89,7 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
     };
     write(&files.worker(), &worker)?;
     write(&files.client(), &ClientConfig { cluster: membership(Role::Submitter)? })?;
+    durable::sync_directory(directory).map_err(|error| problem(&error))?;
     Ok(files)
 }
 

@@ -13,10 +13,14 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use certificates::authority_name;
 pub use init::{ClusterFiles, Layout, init};
 
 use crate::ledger::LedgerSettings;
-use crate::wire::{CoordinatorId, Endpoint, Role};
+use crate::wire::{ClusterIdentity, CoordinatorId, Endpoint, Role};
+
+/// How many coordinators a cluster can have.
+const SIZES: [usize; 3] = [1, 3, 5];
 
 /// How a process belongs to its cluster: the `[cluster]` table of every file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -28,6 +32,13 @@ pub struct Membership {
     pub coordinators: Vec<String>,
     /// This process's credentials.
     pub tls: Credentials,
+}
+
+impl Membership {
+    /// The cluster that this file describes.
+    pub fn identity(&self) -> ClusterIdentity {
+        ClusterIdentity { id: self.id.clone(), coordinators: self.coordinators.len() }
+    }
 }
 
 /// Certificates and a key, as PEM text.
@@ -137,8 +148,15 @@ fn read<T: DeserializeOwned>(path: &Path, usual_name: &str) -> Result<T, ConfigE
 }
 
 fn endpoint(path: &Path, cluster: &Membership, expected: Role) -> Result<Endpoint, ConfigError> {
-    if cluster.coordinators.is_empty() {
-        return Err(ConfigError::new(path, "`cluster.coordinators` lists no address"));
+    let listed = cluster.coordinators.len();
+    let omits_itself = matches!(expected, Role::Coordinator(id) if id > listed as u64);
+    if omits_itself || !SIZES.contains(&listed) {
+        let problem = format!(
+            "`cluster.coordinators` has a length of {listed}, which is wrong; it must list all that `seedbed \
+             cluster init` made, in order, even one that is down. To replace a coordinator, keep its line and \
+             start it on an empty data directory"
+        );
+        return Err(ConfigError::new(path, problem));
     }
     let endpoint = Endpoint::new(cluster).map_err(|error| ConfigError::new(path, error))?;
     match endpoint.role() {

@@ -19,7 +19,7 @@ use super::{
     Answer, Command, Leadership, Phase, Position, ReadError, Refusal, Status, Stopped, View, WRITE_BYTES_MAX,
     serve,
 };
-use crate::wire::{Connection, CoordinatorId, Endpoint};
+use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
 /// Sweeps are refused when less than this much of the disk, or a twentieth of a small one, is free, and files
 /// at a quarter of that. What is left lets running sweeps end, and deletions, which are writes too, be made.
@@ -86,7 +86,7 @@ pub struct Ledger(Arc<Replica>);
 impl Ledger {
     /// Prepares one coordinator's data directory for a new cluster. This is the only way to begin a history:
     /// a directory that is merely empty waits to copy one.
-    pub fn init(data: &Path, cluster: &str) -> io::Result<()> {
+    pub fn init(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
         store::found(data, cluster)
     }
 

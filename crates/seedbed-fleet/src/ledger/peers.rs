@@ -6,6 +6,9 @@
 //! so by then all have stopped trusting its predecessor, and if that was merely paused it can never vote or
 //! lead beside it. Asking the address, rather than believing the latest survey, keeps a delayed message from
 //! a dead process from fencing the live one.
+//!
+//! An old file can still hold a replaced process's address. So a coordinator does not rejoin while it trusts
+//! another boot than a peer does: the two processes could otherwise vote in two majorities.
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
@@ -26,6 +29,9 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// A copy's reply may carry entries, and an install's follows a sync of the whole state.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
 const IDLE_CONNECTIONS_MAX: usize = 8;
+
+/// The process that one coordinator trusts as each of its peers.
+pub type Boots = BTreeMap<CoordinatorId, u64>;
 
 /// A request or reply, with its sender's boot.
 #[derive(Serialize, Deserialize)]
@@ -55,7 +61,7 @@ pub enum Reply {
     Identified,
     /// `None` until the peer has itself surveyed everyone. A process that it replaced may be leading until then,
     /// with entries and acknowledgements that its own disk does not show.
-    Surveyed(Option<Survey>),
+    Surveyed(Option<(Survey, Boots)>),
     /// The next entries, read in one view with the report.
     Entries {
         source: Report,
@@ -128,6 +134,13 @@ impl Peers {
 
     pub fn have_all_been_surveyed(&self) -> bool {
         self.peers.values().all(|peer| peer.surveyed.load(Ordering::Relaxed))
+    }
+
+    pub fn trusted_boots(&self) -> Boots {
+        self.peers
+            .iter()
+            .filter_map(|(&id, peer)| Some((id, (*peer.trusted_boot.lock().unwrap())?)))
+            .collect()
     }
 
     /// Shared by `id`'s requests while they may change the disk. Its survey waits for them, since what a dead

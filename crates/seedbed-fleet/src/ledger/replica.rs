@@ -19,9 +19,9 @@ use super::peers::Peers;
 use super::raft::{self, Patience, Raft};
 use super::rejoin::{Survey, rejoin};
 use super::stalls::{self, QuorumWatch};
-use super::store::{self, FORMAT, Identity, Store};
+use super::store::{self, Store};
 use super::{Leadership, LedgerConfig, Phase, Position, Stopped, WRITE_BYTES_MAX, upkeep};
-use crate::wire::Endpoint;
+use crate::wire::{ClusterIdentity, Endpoint};
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
 /// A leader that no quorum has answered for this long stops claiming to lead. Safety does not depend on it.
@@ -123,27 +123,18 @@ impl Replica {
         self.peers.ids().next().is_none()
     }
 
-    fn identity(&self) -> Identity {
-        let coordinators = self.peers.ids().count() + 1;
-        Identity { format: FORMAT, cluster: self.config.cluster.clone(), coordinators }
+    fn cluster(&self) -> ClusterIdentity {
+        ClusterIdentity { id: self.config.cluster.clone(), coordinators: self.peers.ids().count() + 1 }
     }
 
     async fn open(&self, open: TaskTracker) -> Result<Arc<Store>, Ending> {
-        let (data, identity, changes) = (self.config.data.clone(), self.identity(), self.changes.clone());
-        let opened = tokio::task::spawn_blocking(move || {
-            let store = Store::open(&data, &identity, open, changes)?;
-            Ok((store.log.view()?.identity()?, store))
-        });
+        let (data, cluster, changes) = (self.config.data.clone(), self.cluster(), self.changes.clone());
+        let opened = tokio::task::spawn_blocking(move || Store::open(&data, &cluster, open, changes));
         // fjall meets some kinds of damage with a panic.
-        let opened = opened.await.unwrap_or_else(|panic| Err(StoreError::Damaged(panic.to_string())));
-        match opened.map_err(Ending::Store)? {
-            (Some(found), _) if found != self.identity() => {
-                let (data, expected) = (self.config.data.display(), self.identity());
-                Err(Ending::Stopped(Stopped::UnusableData(format!(
-                    "{data} belongs to {found}, not to {expected}"
-                ))))
-            }
-            (_, store) => Ok(Arc::new(store)),
+        match opened.await.unwrap_or_else(|panic| Err(StoreError::Damaged(panic.to_string()))) {
+            Ok(store) => Ok(Arc::new(store)),
+            Err(StoreError::Unusable(why)) => Err(Ending::Stopped(Stopped::UnusableData(why))),
+            Err(error) => Err(Ending::Store(error)),
         }
     }
 
@@ -185,8 +176,8 @@ impl Replica {
     }
 
     async fn start_raft<'a>(&self, life: &'a Life, patience: &Arc<Patience>) -> Result<&'a Raft, StoreError> {
-        let identity = self.identity();
-        let adopt = move |store: &Store| store.adopt(&identity).and_then(|()| store.log.view());
+        let cluster = self.cluster();
+        let adopt = move |store: &Store| store.adopt(cluster).and_then(|()| store.log.view());
         let never_voted = life.store.run(adopt).await?.head.vote.is_none();
         let _ = life.raft.set(raft::start(self.config.id, &life.store, &self.peers, patience).await?);
         let raft = life.raft.wait().await;
@@ -233,6 +224,8 @@ impl Replica {
             Phase::TooManyBlank { .. }
             | Phase::NoHistory
             | Phase::Forked { .. }
+            | Phase::Disagreeing { .. }
+            | Phase::TwoProcesses { .. }
             | Phase::DiskFailed { .. } => {
                 tracing::warn!("coordinator {}: {phase}", self.config.id);
             }

@@ -63,7 +63,11 @@ impl Caller<'_> {
             Request::Survey => {
                 drop(self.peers.serving(self.from)?.write().await);
                 let is_ready = self.peers.have_all_been_surveyed();
-                Reply::Surveyed(if is_ready { Some(life.survey().await?) } else { None })
+                Reply::Surveyed(if is_ready {
+                    Some((life.survey().await?, self.peers.trusted_boots()))
+                } else {
+                    None
+                })
             }
             Request::Copy { after } => return self.copy(&life.store, after).await,
             Request::Append(request) => {

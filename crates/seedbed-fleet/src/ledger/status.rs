@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::CoordinatorId;
+use crate::wire::{CoordinatorId, Disagreement};
 
 /// Whether this coordinator may answer clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -66,6 +66,20 @@ pub enum Phase {
         /// The one that is furthest ahead, and lacks that write.
         missing_from: CoordinatorId,
     },
+    /// It cannot rejoin, because a peer's file describes another cluster than its own does.
+    Disagreeing {
+        /// The peer.
+        peer: CoordinatorId,
+        /// What each file says.
+        disagreement: Disagreement,
+    },
+    /// It cannot rejoin, because it and a peer reach different processes as one coordinator.
+    TwoProcesses {
+        /// The coordinator that runs twice.
+        of: CoordinatorId,
+        /// The peer that reaches the other process.
+        peer: CoordinatorId,
+    },
 }
 
 impl Phase {
@@ -89,7 +103,7 @@ impl fmt::Display for Phase {
             Phase::Surveying { waiting_for } => write!(
                 f,
                 "waiting for {} before it rejoins; start what is down, on an empty data directory if its disk \
-                 is lost, and upgrade what runs an older release",
+                 is lost, check the addresses and their order in its file, and upgrade what runs an older release",
                 name(waiting_for)
             ),
             Phase::Copying { from } => write!(f, "catching up from coordinator {from}"),
@@ -101,14 +115,22 @@ impl fmt::Display for Phase {
             ),
             Phase::NoHistory => write!(
                 f,
-                "stalled: no coordinator has any data; restore a disk, or create a new cluster with `seedbed \
-                 cluster init`"
+                "stalled: no coordinator has any data, of those in its file; check that `cluster.coordinators` \
+                 lists them all, then restore a disk, or create a new cluster with `seedbed cluster init`"
             ),
             Phase::Forked { applied_by, missing_from } => write!(
                 f,
                 "stalled: coordinator {applied_by} has saved writes that are not in coordinator \
                  {missing_from}'s history, so one has a disk from before the cluster lost data; move aside the \
                  data that you do not want, and start its coordinator on an empty directory"
+            ),
+            Phase::Disagreeing { peer, disagreement } => {
+                write!(f, "stalled: it does not agree with coordinator {peer}: {disagreement}")
+            }
+            Phase::TwoProcesses { of, peer } => write!(
+                f,
+                "stalled: it and coordinator {peer} reach different processes as coordinator {of}; stop the one \
+                 that was replaced, and give coordinator {of}'s new address in every file"
             ),
             Phase::DiskFailed { reason } => {
                 write!(f, "its disk failed ({reason}); free some space or replace it; retrying")

@@ -14,8 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{Connection, CoordinatorId, Role, Service, WireError};
-use crate::config::Membership;
+use super::{ClusterIdentity, Connection, CoordinatorId, Role, Service, WireError};
+use crate::config::{Membership, authority_name};
 
 /// Long enough for a one-core coordinator that a thousand workers call at once.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -26,6 +26,7 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Clone)]
 pub struct Endpoint {
     role: Role,
+    identity: ClusterIdentity,
     coordinators: Arc<[String]>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
@@ -39,6 +40,10 @@ impl Endpoint {
         let authority =
             CertificateDer::from_pem_slice(tls.authority.as_bytes()).map_err(unusable("authority"))?;
         roots.add(authority).map_err(unusable("authority"))?;
+        if !roots.roots[0].subject.ends_with(authority_name(&membership.id).as_bytes()) {
+            let problem = "`cluster.id` is not the cluster that its certificates are for; restore the file";
+            return Err(WireError::Untrusted(problem.into()));
+        }
         let roots = Arc::new(roots);
         let certificate =
             CertificateDer::from_pem_slice(tls.certificate.as_bytes()).map_err(unusable("certificate"))?;
@@ -71,6 +76,7 @@ impl Endpoint {
 
         Ok(Endpoint {
             role,
+            identity: membership.identity(),
             coordinators: membership.coordinators.as_slice().into(),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
@@ -109,7 +115,7 @@ impl Endpoint {
             let socket = TcpStream::connect(address).await?;
             tune(&socket)?;
             let connector = self.connector.with_alpn(vec![service.protocol().to_vec()]);
-            Ok(Connection::new(connector.connect(name, socket).await?.into()))
+            self.identity.agree(Connection::new(connector.connect(name, socket).await?.into())).await
         })
         .await
     }
@@ -119,18 +125,14 @@ impl Endpoint {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Listener {
-            socket: socket.listen(BACKLOG)?,
-            acceptor: self.acceptor.clone(),
-            handshakes: JoinSet::new(),
-        })
+        Ok(Listener { socket: socket.listen(BACKLOG)?, endpoint: self.clone(), handshakes: JoinSet::new() })
     }
 }
 
 /// Yields the connections whose role may use the service that they asked for, and drops all others.
 pub struct Listener {
     socket: TcpListener,
-    acceptor: TlsAcceptor,
+    endpoint: Endpoint,
     handshakes: JoinSet<Option<Accepted>>,
 }
 
@@ -163,7 +165,7 @@ impl Listener {
                 }
                 incoming = self.socket.accept() => match incoming {
                     Ok((socket, address)) => {
-                        let handshake = within_handshake_limit(admit(self.acceptor.clone(), socket, address));
+                        let handshake = within_handshake_limit(admit(self.endpoint.clone(), socket, address));
                         self.handshakes.spawn(async move {
                             handshake.await.inspect_err(|error| tracing::info!("refused {address}: {error}")).ok()
                         });
@@ -179,16 +181,17 @@ impl Listener {
     }
 }
 
-async fn admit(acceptor: TlsAcceptor, socket: TcpStream, address: SocketAddr) -> Result<Accepted, WireError> {
+async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Result<Accepted, WireError> {
     tune(&socket)?;
-    let stream = acceptor.accept(socket).await?;
+    let stream = endpoint.acceptor.accept(socket).await?;
     let (_, session) = stream.get_ref();
     let certificates = session.peer_certificates().expect("the verifier demands a certificate");
     let role = role_of(&certificates[0])?;
     let asked = Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(service.protocol()));
     match asked {
         Some(service) if role.may_use(service) => {
-            Ok(Accepted { connection: Connection::new(stream.into()), role, service, address })
+            let connection = endpoint.identity.agree(Connection::new(stream.into())).await?;
+            Ok(Accepted { connection, role, service, address })
         }
         Some(service) => Err(WireError::Untrusted(format!("a {role} may not use the {service:?} service"))),
         None => Err(WireError::Untrusted("the caller named no service".into())),

@@ -2,17 +2,19 @@
 //!
 //! Every connection is TLS 1.3 with a certificate on both sides, signed by the cluster's own authority.
 //! A certificate names a [`Role`], the caller names a [`Service`], and a connection is handed to the
-//! caller's code only if that role may use that service. Messages are postcard values in frames of at most
-//! [`FRAME_BYTES_MAX`].
+//! caller's code only if that role may use that service, and both sides have one [`ClusterIdentity`]. Messages
+//! travel in frames of at most [`FRAME_BYTES_MAX`].
 
 mod endpoint;
 mod frame;
+mod identity;
 mod leader;
 mod role;
 
 pub use endpoint::{Accepted, Endpoint, Listener};
 pub(crate) use frame::encoded_size;
 pub use frame::{Connection, FRAME_BYTES_MAX, Receiver, Sender};
+pub use identity::{ClusterIdentity, Disagreement};
 pub use leader::{LeaderEvent, LeaderLink, SILENCE_MAX, Standing};
 pub use role::{CoordinatorId, Role, Service};
 
@@ -37,4 +39,7 @@ pub enum WireError {
     /// The certificates are unusable, or do not allow what was asked.
     #[error("{0}")]
     Untrusted(String),
+    /// The other side has another idea of the cluster.
+    #[error(transparent)]
+    Disagreement(#[from] Disagreement),
 }

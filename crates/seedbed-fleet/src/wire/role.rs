@@ -71,14 +71,14 @@ impl Service {
     pub(crate) const ALL: [Service; 5] =
         [Service::Peer, Service::Work, Service::Builds, Service::Sweeps, Service::Status];
 
-    /// The application protocol's name. Its number changes whenever the service's messages do.
+    /// The application protocol's name. Its number changes when an older process could not follow the messages.
     pub(crate) fn protocol(self) -> &'static [u8] {
         match self {
-            Service::Peer => b"seedbed-peer/2",
-            Service::Work => b"seedbed-work/1",
-            Service::Builds => b"seedbed-builds/1",
-            Service::Sweeps => b"seedbed-sweeps/1",
-            Service::Status => b"seedbed-status/1",
+            Service::Peer => b"seedbed-peer/3",
+            Service::Work => b"seedbed-work/2",
+            Service::Builds => b"seedbed-builds/2",
+            Service::Sweeps => b"seedbed-sweeps/2",
+            Service::Status => b"seedbed-status/2",
         }
     }
 }

@@ -116,3 +116,33 @@ fn a_file_reads_the_same_after_a_windows_editor_and_errors_never_quote_it() {
     let error = ClientConfig::load(&cluster.files.worker()).err().unwrap().to_string();
     assert!(error.contains("should be the client.toml"), "{error}");
 }
+
+#[test]
+fn a_worker_or_client_and_a_coordinator_that_count_differently_refuse_each_other() {
+    story(async {
+        let cluster = Cluster::start(3);
+        let mut short = worker_membership(&cluster);
+        short.coordinators.truncate(1);
+        cluster.client().sweeps().await.unwrap();
+        let refused =
+            Endpoint::new(&short).unwrap().connect(1, Service::Work).await.err().unwrap().to_string();
+        assert!(refused.contains("with 3 coordinators") && refused.contains("list every"), "{refused}");
+    });
+}
+
+#[test]
+fn a_file_with_a_line_removed_or_another_id_is_refused_at_once() {
+    let cluster = Cluster::configure(5);
+    let path = cluster.files.coordinator(4);
+    let (config, _) = CoordinatorConfig::load(&path).unwrap();
+    let refusal_after = |edit: &dyn Fn(&mut Membership)| {
+        let mut edited = config.clone();
+        edit(&mut edited.cluster);
+        std::fs::write(&path, toml::to_string(&edited).unwrap()).unwrap();
+        CoordinatorConfig::load(&path).err().unwrap().to_string()
+    };
+    for length in 0..5 {
+        assert!(refusal_after(&|cluster| cluster.coordinators.truncate(length)).contains("keep its line"));
+    }
+    assert!(refusal_after(&|cluster| cluster.id = "another".into()).contains("`cluster.id` is not"));
+}

@@ -21,6 +21,9 @@ pub enum StoreError {
     /// The operation failed, but what is on the disk may be sound.
     #[error("{0}")]
     Failed(String),
+    /// The data is not this coordinator's to use, and trying again will not help.
+    #[error("{0}")]
+    Unusable(String),
 }
 
 /// Keys and values, in key order.

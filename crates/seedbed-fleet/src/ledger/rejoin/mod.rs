@@ -5,6 +5,7 @@ mod lineage;
 #[cfg(test)]
 mod model;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,13 +16,13 @@ use self::gate::{Gate, Step};
 pub use self::gate::{Report, Survey};
 pub use self::lineage::Lineage;
 use super::machine::rows::StoreError;
-use super::peers::{PeerError, Peers, Reply, Request};
+use super::peers::{Boots, PeerError, Peers, Reply, Request};
 use super::raft::{Ballot, Entry, LogId, Vote, position_of};
 use super::replica::Life;
 use super::snapshot;
 use super::status::Phase;
 use super::store::Store;
-use crate::wire::CoordinatorId;
+use crate::wire::{CoordinatorId, WireError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
@@ -32,7 +33,7 @@ pub async fn rejoin(life: &Life, peers: &Peers, accept_loss: bool, show: &(dyn F
     loop {
         let attempt = async {
             let gate = Gate::new((peers.own_id, life.survey().await?), peers.ids(), accept_loss);
-            Attempt { gate, store: &life.store, peers, show }.run().await
+            Attempt { gate, trusted_by: BTreeMap::new(), store: &life.store, peers, show }.run().await
         };
         match attempt.await {
             Ok(true) => return,
@@ -47,6 +48,8 @@ pub async fn rejoin(life: &Life, peers: &Peers, accept_loss: bool, show: &(dyn F
 
 struct Attempt<'a> {
     gate: Gate,
+    /// Whom each peer trusted when it last answered.
+    trusted_by: BTreeMap<CoordinatorId, Boots>,
     store: &'a Arc<Store>,
     peers: &'a Peers,
     show: &'a (dyn Fn(Phase) + Sync),
@@ -59,7 +62,13 @@ impl Attempt<'_> {
         let mut agreed = self.store.run(Store::applied).await?;
         loop {
             let own = self.store.run(|store| Store::report(&store.log.view()?)).await?;
-            match self.gate.poll_step(own) {
+            let step = self.gate.poll_step(own);
+            if let (Step::RestoreVote(_) | Step::Copy(_) | Step::Open, Some(why)) =
+                (&step, self.two_processes())
+            {
+                return Ok(self.stall(why));
+            }
+            match step {
                 Step::Survey(peers) => self.survey(peers).await,
                 Step::Stall(blank) => return Ok(self.stall(Phase::TooManyBlank { blank })),
                 Step::NoHistory => return Ok(self.stall(Phase::NoHistory)),
@@ -76,6 +85,15 @@ impl Attempt<'_> {
         }
     }
 
+    /// Finds a coordinator for which a peer trusts another process than this one does.
+    fn two_processes(&self) -> Option<Phase> {
+        let ours = self.peers.trusted_boots();
+        self.trusted_by.iter().find_map(|(&peer, theirs)| {
+            let (&of, _) = theirs.iter().find(|&(id, boot)| ours.get(id).is_some_and(|ours| ours != boot))?;
+            Some(Phase::TwoProcesses { of, peer })
+        })
+    }
+
     fn stall(&self, why: Phase) -> bool {
         (self.show)(why);
         false
@@ -83,22 +101,31 @@ impl Attempt<'_> {
 
     async fn survey(&mut self, peers: Vec<CoordinatorId>) {
         let replies = join_all(peers.iter().map(|&peer| self.peers.call(peer, Request::Survey))).await;
-        let (mut silent, mut unready) = (Vec::new(), Vec::new());
+        let (mut silent, mut unready, mut disagreeing) = (Vec::new(), Vec::new(), None);
         for (peer, reply) in peers.into_iter().zip(replies) {
             match reply {
                 Ok(Reply::Surveyed(survey)) => {
                     self.peers.note_surveyed(peer);
                     match survey {
-                        Some(survey) => self.gate.handle_survey(peer, survey),
+                        Some((survey, boots)) => {
+                            self.gate.handle_survey(peer, survey);
+                            self.trusted_by.insert(peer, boots);
+                        }
                         None => unready.push(peer),
                     }
+                }
+                Err(PeerError::Wire(WireError::Disagreement(disagreement))) => {
+                    disagreeing = Some(Phase::Disagreeing { peer, disagreement });
                 }
                 _ => silent.push(peer),
             }
         }
         // Those that are not ready are most likely waiting for the silent ones too.
         let waiting_for = if silent.is_empty() { unready } else { silent };
-        if !waiting_for.is_empty() {
+        if let Some(why) = disagreeing {
+            (self.show)(why);
+            sleep(STALL_INTERVAL).await;
+        } else if !waiting_for.is_empty() {
             (self.show)(Phase::Surveying { waiting_for });
             sleep(RETRY_INTERVAL).await;
         }

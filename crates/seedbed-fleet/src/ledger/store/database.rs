@@ -16,8 +16,10 @@ use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOption
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::inspect::find_fatal_damage;
+use super::blob_sync;
+use super::inspect::{find_fatal_damage, list};
 use super::journal::cut_torn_write;
+use crate::durable::sync_directory;
 use crate::ledger::machine::rows::{Rows, Scan, StoreError, Writes};
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
@@ -81,6 +83,7 @@ pub struct DatabaseView {
 impl Database {
     /// Opens or creates the database in `directory`. It holds `open` until its files are closed.
     pub fn open(directory: &Path, trees: &[Tree], open: TaskTrackerToken) -> Result<Database, StoreError> {
+        blob_sync::enable_for(directory)?;
         if let Some(file) = find_fatal_damage(directory)? {
             return Err(StoreError::Damaged(format!("{} is missing or corrupt", file.display())));
         }
@@ -118,6 +121,9 @@ impl Database {
             Ok((tree.first_tag, database.keyspace(&tree.first_tag.to_string(), || options)?))
         });
         let trees = trees.collect::<Result<_, StoreError>>()?;
+        // fjall does not sync the name of a new tree, nor that of its `blobs/`.
+        let keyspaces = directory.join("keyspaces");
+        list(&keyspaces)?.iter().chain([&keyspaces]).try_for_each(|directory| sync_directory(directory))?;
         let shared = Arc::new(Shared { trees, database, _open: open });
         let latest = DatabaseView { snapshot: shared.database.snapshot(), shared: shared.clone() };
         Ok(Database { latest: Mutex::new(latest), writing: Mutex::new(()), shared })

@@ -1,7 +1,7 @@
 //! Finding, before fjall opens a database, the damage that it would not report as such.
 //!
 //! It sizes allocations by two counts that it has not yet checked, so one flipped bit there aborts the process
-//! at every start, and no repair ever begins. This reads the file formats of the pinned version of fjall.
+//! at every start, and no repair ever begins. This reads the file formats of the pinned versions of lsm-tree and sfa.
 
 use std::fs::{self, File};
 use std::io;

@@ -3,7 +3,6 @@
 //! Every change is one batch that is synced before anyone can read it, on leaders too. The rejoin rule's
 //! model assumes that: a survey must see every entry on which a leader may count an acknowledgement.
 
-use std::fmt;
 use std::ops::Range;
 use std::path::Path;
 
@@ -14,6 +13,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use super::database::{Database, DatabaseView, Durability, Tree, Values};
 use crate::ledger::machine::rows::{Changes, Key, Rows, StoreError, decode};
 use crate::ledger::raft::{Entry, LogId, Vote};
+use crate::wire::ClusterIdentity;
 
 const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];
 
@@ -27,22 +27,11 @@ pub struct LogHead {
     pub last: Option<LogId>,
 }
 
-/// Whose history a disk holds. A disk without one is *blank*: new, emptied, or still catching up from that.
+/// Written once a disk has a whole history. A disk without one is *blank*: new, emptied, or still catching up.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub format: u32,
-    pub cluster: String,
-    pub coordinators: usize,
-}
-
-impl fmt::Display for Identity {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "cluster {} ({} coordinators, data format {})",
-            self.cluster, self.coordinators, self.format
-        )
-    }
+    pub cluster: ClusterIdentity,
 }
 
 fn identity_key() -> Key<Identity> {
@@ -60,6 +49,11 @@ fn generation_key() -> Key<u64> {
 
 fn entry_key(index: u64) -> Key<Entry> {
     Key::new(3).at(index)
+}
+
+/// The id of the cluster from which a blank disk is copying.
+fn copying_key() -> Key<String> {
+    Key::new(4)
 }
 
 /// The open log. Only one task at a time may change its entries or its vote.
@@ -148,6 +142,10 @@ impl Log {
         self.change(|changes| changes.put(identity_key(), identity))
     }
 
+    pub fn save_copying_from(&self, cluster: &String) -> Result<(), StoreError> {
+        self.change(|changes| changes.put(copying_key(), cluster))
+    }
+
     pub fn save_generation(&self, generation: u64) -> Result<(), StoreError> {
         self.change(|changes| changes.put(generation_key(), &generation))
     }
@@ -175,6 +173,10 @@ fn remove(changes: &mut Changes, indexes: Range<u64>) {
 impl LogView {
     pub fn identity(&self) -> Result<Option<Identity>, StoreError> {
         self.view.rows().row(&identity_key())
+    }
+
+    pub fn copying_from(&self) -> Result<Option<String>, StoreError> {
+        self.view.rows().row(&copying_key())
     }
 
     pub fn generation(&self) -> Result<Option<u64>, StoreError> {

@@ -10,50 +10,50 @@
 //! Opening reads and checks everything. After any error, then or later, the store is closed and nothing more
 //! is acknowledged from it.
 
+mod blob_sync;
 mod database;
+mod founder;
 mod inspect;
 mod journal;
 mod log;
 mod state;
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
 
+use self::log::Identity;
 use self::log::Log;
-pub use self::log::{Identity, LogView};
+pub use self::log::LogView;
 pub use self::state::{State, StateView};
 use super::machine::View;
 use super::machine::rows::StoreError;
 use super::raft::{MESSAGE_BYTES, founding_entry, position_of};
 use super::rejoin::{Lineage, Report, Survey};
 use super::{Position, raft};
+use crate::durable::{create_directory, sync_directory, sync_tree};
+use crate::wire::ClusterIdentity;
 
 /// Changes whenever stored rows or commands change their meaning.
 pub const FORMAT: u32 = 1;
 
-const FOUNDER: &str = "founder";
 const LEDGER: &str = "ledger";
 const DAMAGED: &str = "damaged";
 const LOG: &str = "log";
 
 /// Marks `data` as a founding disk of `cluster`: the only kind that may start without a history.
-pub fn found(data: &Path, cluster: &str) -> io::Result<()> {
+pub fn found(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
     if data.join(LEDGER).exists() {
         return Err(io::Error::new(ErrorKind::AlreadyExists, format!("{} holds a ledger", data.display())));
     }
-    fs::create_dir_all(data)?;
-    let mut file = File::create(data.join(FOUNDER))?;
-    file.write_all(cluster.as_bytes())?;
-    file.sync_all()?;
-    sync_directory(data)
+    founder::write(data, cluster)
 }
 
 /// Moves a closed, damaged ledger out of the way, which leaves the disk blank.
@@ -83,16 +83,17 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens the store in `data`, as a blank one if there is none. `open` counts its open databases, and
-    /// `changes` is told of every change to its state.
+    /// Opens the store of `cluster` in `data`, as a blank one if there is none. `open` counts its open databases,
+    /// and `changes` is told of every change to its state.
     pub fn open(
         data: &Path,
-        identity: &Identity,
+        cluster: &ClusterIdentity,
         open: TaskTracker,
         changes: watch::Sender<Position>,
     ) -> Result<Store, StoreError> {
         let root = data.join(LEDGER);
-        fs::create_dir_all(&root)?;
+        create_directory(&root)?;
+        // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
         sync_tree(&root)?;
         let (log, log_bytes) = Log::open(&root.join(LOG), open.token())?;
         let state = open_state(data, &log, &open)?;
@@ -108,23 +109,57 @@ impl Store {
             open,
             changes,
         };
-        store.begin_history_if_founder(identity)?;
+        store.begin_history_if_founder(cluster.coordinators)?;
+        store.check_cluster(cluster)?;
         store.announce()?;
         Ok(store)
     }
 
-    fn begin_history_if_founder(&self, identity: &Identity) -> Result<(), StoreError> {
-        let founder = self.data.join(FOUNDER);
-        if !founder.exists() {
+    fn begin_history_if_founder(&self, listed: usize) -> Result<(), StoreError> {
+        if !founder::path(&self.data).exists() {
             return Ok(());
         }
-        if self.log.view()?.identity()?.is_none() {
-            let cluster = String::from_utf8_lossy(&fs::read(&founder)?).trim().to_owned();
-            self.log.append(&[founding_entry(identity.coordinators)])?;
-            self.log.save_identity(&Identity { cluster, ..*identity })?;
+        let log = self.log.view()?;
+        if log.identity()?.is_none() && log.head.last.next_index() <= 1 {
+            let cluster = founder::read(&self.data, listed)?;
+            self.log.append(&[founding_entry(cluster.coordinators)])?;
+            self.log.save_identity(&Identity { format: FORMAT, cluster })?;
         }
-        fs::remove_file(founder)?;
-        Ok(sync_directory(&self.data)?)
+        Ok(founder::remove(&self.data)?)
+    }
+
+    /// Fails unless whatever history this disk has, whole or partly copied, is that of the `expected` cluster.
+    fn check_cluster(&self, expected: &ClusterIdentity) -> Result<(), StoreError> {
+        let (log, data) = (self.log.view()?, self.data.display());
+        let id = match log.identity()? {
+            Some(Identity { format, .. }) if format > FORMAT => {
+                return Err(StoreError::Unusable(format!(
+                    "{data} has data format {format}, from a later release of seedbed; upgrade this coordinator"
+                )));
+            }
+            Some(identity) => identity.cluster.id,
+            None if log.head.last.is_none() => return self.log.save_copying_from(&expected.id),
+            None => log.copying_from()?.unwrap_or_else(|| expected.id.clone()),
+        };
+        let found = ClusterIdentity { id, coordinators: self.voters()? };
+        let remedy = if found.id != expected.id {
+            "use that cluster's file, or this cluster's data directory or an empty one"
+        } else if found != *expected {
+            "make `cluster.coordinators` list every coordinator, even one that is down, and no other"
+        } else {
+            return Ok(());
+        };
+        Err(StoreError::Unusable(format!(
+            "{data} belongs to {found}, but the configuration file describes {expected}; {remedy}"
+        )))
+    }
+
+    /// How many voters the history was founded with. Its first entry says so, and is in the state or the log.
+    fn voters(&self) -> Result<usize, StoreError> {
+        Ok(match self.log.view()?.entries(0..1, 0)?.first().map(|entry| &entry.payload) {
+            Some(EntryPayload::Membership(founders)) => founders.voter_ids().count(),
+            _ => self.state().view().meta()?.last_membership.voter_ids().count(),
+        })
     }
 
     /// Does blocking work off the async threads. An error or a panic is also recorded as the store's failure.
@@ -205,10 +240,8 @@ impl Store {
     }
 
     /// Records that this disk has caught up, and so is blank no more.
-    pub fn adopt(&self, identity: &Identity) -> Result<(), StoreError> {
-        if self.log.view()?.identity()?.is_none() {
-            self.log.save_identity(identity)?;
-        }
+    pub fn adopt(&self, cluster: ClusterIdentity) -> Result<(), StoreError> {
+        self.log.save_identity(&Identity { format: FORMAT, cluster })?;
         remove_if_present(&self.data.join(DAMAGED))
     }
 }
@@ -225,7 +258,7 @@ fn open_state(data: &Path, log: &Log, open: &TaskTracker) -> Result<State, Store
     let mut others = inspect::list(root)?;
     others.retain(|path| path.is_dir() && *path != directory && *path != root.join(LOG));
     // Only a first start that was cut short leaves a state that no log has named, and a founder's is empty.
-    if named.is_none() && !others.is_empty() && !data.join(FOUNDER).exists() {
+    if named.is_none() && !others.is_empty() && !founder::path(data).exists() {
         return Err(StoreError::Damaged("the log is missing".into()));
     }
     let state = State::open(root, generation, open.token())?;
@@ -248,14 +281,4 @@ fn remove_if_present(directory: &Path) -> Result<(), StoreError> {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
         _ => Ok(()),
     }
-}
-
-/// Makes every file under `root` durable. A restored backup may be only in the page cache, and the
-/// database never syncs the files that it does not write.
-fn sync_tree(root: &Path) -> io::Result<()> {
-    walkdir::WalkDir::new(root).into_iter().try_for_each(|entry| File::open(entry?.path())?.sync_all())
-}
-
-fn sync_directory(directory: &Path) -> io::Result<()> {
-    File::open(directory)?.sync_all()
 }

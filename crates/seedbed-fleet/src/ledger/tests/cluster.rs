@@ -13,9 +13,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::{SWEEP, begin, pass, trace_of};
-use crate::config::{self, CoordinatorConfig, Layout};
+use crate::config::{self, CoordinatorConfig, Layout, Membership};
 use crate::ledger::*;
-use crate::wire::{CoordinatorId, Endpoint, Listener, Role};
+use crate::wire::{ClusterIdentity, CoordinatorId, Endpoint, Listener, Role};
 
 pub const RUNS: u64 = 1_000_000;
 /// Turns a hang into a failure. No test is meant to come near it.
@@ -23,6 +23,10 @@ const HANG: Duration = Duration::from_secs(120);
 
 pub async fn soon<T>(what: &str, work: impl Future<Output = T>) -> T {
     tokio::time::timeout(HANG, work).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+}
+
+pub fn identity(id: &str, coordinators: u64) -> ClusterIdentity {
+    ClusterIdentity { id: id.into(), coordinators: coordinators as usize }
 }
 
 type Running = watch::Sender<BTreeMap<CoordinatorId, Ledger>>;
@@ -42,7 +46,7 @@ impl Cuts {
 
 pub struct Cluster {
     pub settings: LedgerSettings,
-    endpoints: Vec<Endpoint>,
+    memberships: Vec<Membership>,
     running: Running,
     cut_off: watch::Sender<Cuts>,
     _listeners: JoinSet<()>,
@@ -63,20 +67,20 @@ impl Cluster {
             (1..=coordinators).map(|id| CoordinatorConfig::load(&files.coordinator(id)).unwrap()).collect();
         let sockets: Vec<_> =
             configs.iter().map(|(config, endpoint)| endpoint.listen(config.listen).unwrap()).collect();
-        let endpoints = configs.into_iter().map(|(mut config, _)| {
+        let memberships = configs.into_iter().map(|(mut config, _)| {
             config.cluster.coordinators = sockets.iter().map(|socket| socket.address().to_string()).collect();
-            Endpoint::new(&config.cluster).unwrap()
+            config.cluster
         });
-        let endpoints = endpoints.collect();
+        let memberships = memberships.collect();
 
         let (running, cut_off) = (Running::default(), watch::Sender::default());
         let listeners =
             (1..).zip(sockets).map(|(id, socket)| accept(id, socket, running.clone(), cut_off.clone()));
         let _listeners = listeners.collect();
         let settings = LedgerSettings { log_kib, ..LedgerSettings::default() };
-        let cluster = Cluster { settings, endpoints, running, cut_off, _listeners, directory };
+        let cluster = Cluster { settings, memberships, running, cut_off, _listeners, directory };
         for id in cluster.ids() {
-            Ledger::init(&cluster.data(id), "test").unwrap();
+            Ledger::init(&cluster.data(id), &identity("test", coordinators)).unwrap();
             cluster.start(id);
         }
         cluster.write(begin(RUNS)).await;
@@ -87,7 +91,7 @@ impl Cluster {
     }
 
     pub fn ids(&self) -> Range<CoordinatorId> {
-        1..self.endpoints.len() as u64 + 1
+        1..self.memberships.len() as u64 + 1
     }
 
     /// The leader, then the other two of three.
@@ -110,8 +114,18 @@ impl Cluster {
 
     /// Starts a coordinator that takes over `id`'s address, whether or not another is running.
     pub fn start_on(&self, id: CoordinatorId, data: PathBuf) -> Ledger {
+        self.start_with(id, data, &self.membership(id))
+    }
+
+    /// The `[cluster]` table of `id`'s file.
+    pub fn membership(&self, id: CoordinatorId) -> Membership {
+        self.memberships[id as usize - 1].clone()
+    }
+
+    /// Starts a coordinator whose file has been edited to say `membership`.
+    pub fn start_with(&self, id: CoordinatorId, data: PathBuf, membership: &Membership) -> Ledger {
         let config = LedgerConfig { cluster: "test".into(), id, data, settings: self.settings.clone() };
-        let ledger = Ledger::start(config, self.endpoints[id as usize - 1].clone());
+        let ledger = Ledger::start(config, Endpoint::new(membership).unwrap());
         self.running.send_modify(|running| drop(running.insert(id, ledger.clone())));
         ledger
     }

@@ -8,7 +8,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use seedbed_format::Outcome;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::cluster::{Cluster, files_under, saved_runs, soon};
+use super::cluster::{Cluster, files_under, identity, saved_runs, soon};
 use super::{SWEEP, noise, pass, save};
 use crate::ledger::*;
 
@@ -209,7 +209,7 @@ async fn another_clusters_disk_is_refused() {
     let cluster = Cluster::new(3).await;
     cluster.stop(2).await;
     cluster.empty_disk(2);
-    Ledger::init(&cluster.data(2), "other").unwrap();
+    Ledger::init(&cluster.data(2), &identity("other", 3)).unwrap();
 
     let stopped = soon("the refusal", cluster.start(2).stopped()).await;
 

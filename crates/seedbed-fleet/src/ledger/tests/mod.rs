@@ -3,6 +3,7 @@
 mod cluster;
 mod disks;
 mod faults;
+mod files;
 mod races;
 mod samples;
 

@@ -15,12 +15,12 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio_util::task::TaskTracker;
 
-use super::cluster::Cluster;
+use super::cluster::{Cluster, identity};
 use super::submit;
 use crate::builds::Pack;
 use crate::ledger::machine::rows::encode;
 use crate::ledger::raft::{Ballot, Entry, LogId, Proposal, Vote, founding_entry};
-use crate::ledger::store::{FORMAT, Identity, Store};
+use crate::ledger::store::{FORMAT, Store};
 use crate::ledger::*;
 
 const IN_STATE: SweepId = SweepId(0x10);
@@ -70,8 +70,8 @@ async fn the_sample_of_every_format_opens_whole() {
 fn write_sample() {
     assert!(!sample(FORMAT).exists(), "format {FORMAT} has its sample, which is never replaced");
     let data = TempDir::new().unwrap();
-    let identity = Identity { format: FORMAT, cluster: "test".into(), coordinators: 1 };
-    Ledger::init(data.path(), &identity.cluster).unwrap();
+    let identity = identity("test", 1);
+    Ledger::init(data.path(), &identity).unwrap();
     let store = Store::open(data.path(), &identity, TaskTracker::new(), watch::Sender::default()).unwrap();
 
     let entries = [(1, IN_STATE), (LAST_WRITE.index, IN_LOG)].map(|(index, id)| Entry {

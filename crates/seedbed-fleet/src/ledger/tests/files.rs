@@ -1,0 +1,146 @@
+//! Configuration files that were edited, swapped or restored from an old copy.
+
+use std::fs;
+
+use super::cluster::{Cluster, identity, soon};
+use crate::config::Membership;
+use crate::ledger::peers::{Reply, Request, Stamped};
+use crate::ledger::rejoin::Survey;
+use crate::ledger::*;
+use crate::wire::{Connection, CoordinatorId, Endpoint, WireError};
+
+/// `id`'s file with its list cut or padded to `length`.
+fn listing(cluster: &Cluster, id: CoordinatorId, length: usize) -> Membership {
+    let mut membership = cluster.membership(id);
+    membership.coordinators.resize(length, "127.0.0.1:0".into());
+    membership
+}
+
+async fn refusal(ledger: Ledger) -> String {
+    soon("the refusal", ledger.stopped()).await.to_string()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_blank_disk_with_too_few_or_too_many_peers_waits_and_loses_nothing() {
+    for (size, listed) in [(5, 3), (3, 5)] {
+        let cluster = Cluster::new(size).await;
+        cluster.save(0..10).await;
+        cluster.stop(2).await;
+        cluster.empty_disk(2);
+
+        cluster.start_with(2, cluster.data(2), &listing(&cluster, 2, listed));
+
+        let settled = |phase: &Phase| phase.has_rejoined() || matches!(phase, Phase::Disagreeing { .. });
+        let phase = cluster.until(2, settled).await.to_string();
+        assert!(
+            phase.contains(&format!("with {size} coordinators")) && phase.contains("list every"),
+            "{phase}"
+        );
+        cluster.stop(2).await;
+        cluster.start(2);
+        cluster.assert_saved(2, 10).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_lists_one_coordinator_starts_no_history_on_any_disk() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    cluster.stop(1).await;
+    let (data, alone) = (cluster.data(1), listing(&cluster, 1, 1));
+    let start_alone = || cluster.start_with(1, data.clone(), &alone);
+
+    let sound = refusal(start_alone()).await;
+    assert!(sound.contains("with 3 coordinators") && sound.contains("list every coordinator"), "{sound}");
+
+    cluster.empty_disk(1);
+    Ledger::init(&data, &identity("test", 3)).unwrap();
+    let founding = refusal(start_alone()).await;
+    assert!(founding.contains("with 3 coordinators"), "{founding}");
+
+    cluster.empty_disk(1);
+    fs::create_dir(&data).unwrap();
+    fs::write(data.join("founder"), "test").unwrap();
+    let founding_in_format_1 = refusal(start_alone()).await;
+    assert!(founding_in_format_1.contains("add that number"), "{founding_in_format_1}");
+
+    cluster.empty_disk(1);
+    start_alone();
+    let blank = cluster.until(1, |phase| phase.has_rejoined() || *phase == Phase::NoHistory).await;
+    assert_eq!(blank, Phase::NoHistory);
+
+    cluster.stop(1).await;
+    cluster.start(1);
+    cluster.assert_saved(1, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_founding_disk_of_format_1_joins_its_peers() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    cluster.stop(3).await;
+    cluster.empty_disk(3);
+    fs::create_dir(cluster.data(3)).unwrap();
+    fs::write(cluster.data(3).join("founder"), "test").unwrap();
+    cluster.start(3);
+    cluster.assert_saved(3, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_coordinators_that_swap_disks_lose_nothing() {
+    let cluster = Cluster::new(3).await;
+    let [leader, lagging, other] = cluster.roles().await;
+    cluster.cut_off(&[lagging]);
+    cluster.save(0..10).await;
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+    }
+    cluster.cut_off(&[]);
+
+    cluster.start_on(leader, cluster.data(lagging));
+    cluster.start_on(lagging, cluster.data(leader));
+    cluster.start(other);
+
+    for id in cluster.ids() {
+        cluster.assert_saved(id, 10).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_address_does_not_bring_a_replaced_process_back_into_a_majority() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    let mut socket =
+        Endpoint::new(&cluster.membership(2)).unwrap().listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut old_file = cluster.membership(3);
+    old_file.coordinators[1] = socket.address().to_string();
+    let replaced = tokio::spawn(async move {
+        loop {
+            tokio::spawn(answer_as_a_replaced_process(socket.accept().await.connection));
+        }
+    });
+    cluster.stop(3).await;
+
+    cluster.start_with(3, cluster.data(3), &old_file);
+
+    let settled = |phase: &Phase| phase.has_rejoined() || matches!(phase, Phase::TwoProcesses { .. });
+    assert_eq!(cluster.until(3, settled).await, Phase::TwoProcesses { of: 2, peer: 1 });
+    replaced.abort();
+    cluster.stop(3).await;
+    cluster.start(3);
+    cluster.assert_saved(3, 10).await;
+}
+
+/// It had rejoined before it was paused and replaced, and nobody has told it so.
+async fn answer_as_a_replaced_process(mut connection: Connection) -> Result<(), WireError> {
+    loop {
+        let message = match connection.recv::<Stamped<Request>>().await?.message {
+            Request::Survey => {
+                let survey = Survey { life: 1, report: Default::default(), lineage: Default::default() };
+                Reply::Surveyed(Some((survey, Default::default())))
+            }
+            _ => Reply::Identified,
+        };
+        connection.send(&Stamped { boot: 1, message }).await?;
+    }
+}

@@ -14,6 +14,7 @@ pub struct Registered {
     pub scenario: fn() -> Scenario,
     pub package: Option<&'static str>,
     pub module: &'static str,
+    /// Whether plain `cargo test` compiled it. The runner's optimised builds have debug assertions too.
     pub debug: bool,
 }
 
@@ -37,7 +38,7 @@ macro_rules! register {
                 scenario: || $scenario,
                 package: ::core::option_env!("CARGO_PKG_NAME"),
                 module: ::core::module_path!(),
-                debug: ::core::cfg!(debug_assertions),
+                debug: ::core::cfg!(debug_assertions) && ::core::option_env!("SEEDBED_OPTIMISED").is_none(),
             };
         };
     };

@@ -1,0 +1,230 @@
+//! Asks cargo for the test target that holds a package's scenarios.
+
+mod profile;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output, Stdio};
+use std::{env, fs};
+
+use seedbed_format::protocol::{Origin, ProtocolError};
+use seedbed_format::suggest;
+use serde::Deserialize;
+
+use crate::{Build, Error, Options, Runner};
+
+/// A test target of this name is taken to hold the scenarios, which saves compiling the others.
+const USUAL_TARGET: &str = "scenarios";
+
+/// Which test target to compile. What is left out is worked out from the current directory.
+#[derive(Clone, Debug, Default)]
+pub struct Target {
+    /// The package.
+    pub package: Option<String>,
+    /// Its test target.
+    pub test: Option<String>,
+    /// Whether to compile as plain `cargo test` does, rather than optimised. Both have the same assertions.
+    pub debug: bool,
+}
+
+impl From<Origin> for Target {
+    fn from(Origin { package, target, debug }: Origin) -> Self {
+        Self { package, test: Some(target), debug }
+    }
+}
+
+/// Which of a package's features to compile, as cargo's flags of the same names say.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Features {
+    /// Each is a list separated by commas or spaces.
+    pub features: Vec<String>,
+    /// Whether to activate them all.
+    pub all_features: bool,
+    /// Whether to leave `default` out.
+    pub no_default_features: bool,
+}
+
+impl Features {
+    fn flags(&self) -> Vec<&str> {
+        let switches =
+            [(self.all_features, "--all-features"), (self.no_default_features, "--no-default-features")];
+        let switches = switches.into_iter().filter_map(|(is_on, flag)| is_on.then_some(flag));
+        self.features.iter().flat_map(|list| ["--features", list]).chain(switches).collect()
+    }
+}
+
+/// A member of the cargo workspace around the current directory.
+#[derive(Clone, Debug, Deserialize)]
+pub struct Package {
+    /// Its name.
+    pub name: String,
+    /// Its `Cargo.toml`.
+    pub manifest_path: PathBuf,
+    /// The directory of its workspace's manifest, which may be its own.
+    #[serde(skip)]
+    pub workspace_root: PathBuf,
+    /// Its features, and what each activates.
+    pub features: BTreeMap<String, Vec<String>>,
+    targets: Vec<CargoTarget>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+struct CargoTarget {
+    name: String,
+    kind: Vec<String>,
+    test: bool,
+}
+
+#[derive(Deserialize)]
+struct Metadata {
+    packages: Vec<Package>,
+    workspace_root: PathBuf,
+}
+
+/// The part of cargo's `compiler-artifact` message that announces an executable.
+#[derive(Deserialize)]
+struct Compiled {
+    target: CargoTarget,
+    profile: Profile,
+    executable: PathBuf,
+}
+
+#[derive(Deserialize)]
+struct Profile {
+    test: bool,
+}
+
+impl Package {
+    /// The package called `name`; without one, the only package, or else the one around the current directory.
+    pub fn find(name: Option<&str>) -> Result<Self, Error> {
+        let output = output(cargo().args(["metadata", "--no-deps", "--format-version=1"]))?;
+        let Ok(Metadata { packages, workspace_root }) = serde_json::from_slice(&output.stdout) else {
+            let why = String::from_utf8_lossy(&output.stderr);
+            return Err(Error::Input(format!(
+                "cargo cannot read a project here: {}",
+                why.trim().trim_start_matches("error: ")
+            )));
+        };
+        let names = || packages.iter().map(|package| package.name.as_str());
+        let found = match (name, &packages[..]) {
+            (Some(name), _) => packages
+                .iter()
+                .find(|package| package.name == name)
+                .ok_or_else(|| format!("the workspace has no package `{name}`; {}", suggest(name, names()))),
+            (None, [only]) => Ok(only),
+            (None, _) => {
+                let here = env::current_dir().unwrap_or_default();
+                let around = packages.iter().filter(|package| here.starts_with(package.directory()));
+                around.max_by_key(|package| package.directory()).ok_or_else(|| {
+                    format!("choose a package with --package: {}", Vec::from_iter(names()).join(", "))
+                })
+            }
+        };
+        found.map(|package| Self { workspace_root, ..package.clone() }).map_err(Error::Input)
+    }
+
+    /// The directory of its manifest.
+    pub fn directory(&self) -> &Path {
+        self.manifest_path.parent().expect("cargo gives a manifest's absolute path")
+    }
+
+    /// Whether one of its targets is a crate of this name.
+    pub fn has_crate(&self, name: &str) -> bool {
+        self.targets.iter().any(|target| target.name.replace('-', "_") == name)
+    }
+
+    /// The manifest of its workspace, which holds the profiles.
+    fn workspace_manifest(&self) -> Result<toml::Table, Error> {
+        let path = self.workspace_root.join("Cargo.toml");
+        let text = fs::read_to_string(&path).map_err(|error| Error::Io(path.clone(), error))?;
+        text.parse().map_err(|error| Error::Input(format!("cannot read {}: {error}", path.display())))
+    }
+
+    /// Cargo's flags for the test target called `name`, or whose crate is.
+    fn select(&self, name: &str) -> Result<Vec<&str>, Error> {
+        let tested = || self.targets.iter().filter(|target| target.test);
+        let named = tested().filter(|target| target.name == name || target.name.replace('-', "_") == name);
+        match named.min_by_key(|target| (target.kind != ["test"], target.kind == ["bin"])) {
+            Some(target) if target.kind == ["test"] => Ok(vec!["--test", &target.name]),
+            Some(target) if target.kind == ["bin"] => Ok(vec!["--bin", &target.name]),
+            Some(_) => Ok(vec!["--lib"]),
+            None => {
+                let hint = suggest(name, tested().map(|target| target.name.as_str()));
+                Err(Error::Input(format!("`{}` has no test target `{name}`; {hint}", self.name)))
+            }
+        }
+    }
+}
+
+impl Target {
+    /// The test target of `package` that holds its scenarios.
+    pub fn package(package: &str) -> Self {
+        Self { package: Some(package.into()), ..Self::default() }
+    }
+
+    /// Compiles it. Cargo's progress and diagnostics go to stderr.
+    pub fn compile(&self) -> Result<Build, Error> {
+        self.compile_with(&Features::default())
+    }
+
+    /// Compiles it with these features.
+    pub fn compile_with(&self, features: &Features) -> Result<Build, Error> {
+        let package = Package::find(self.package.as_deref())?;
+        let selection = match &self.test {
+            Some(test) => package.select(test)?,
+            None => package.select(USUAL_TARGET).unwrap_or_else(|_| vec!["--tests"]),
+        };
+        let mut command = cargo();
+        command
+            .args(["test", "--no-run", "--message-format=json-render-diagnostics"])
+            .stderr(Stdio::inherit());
+        command.args(["--package", &package.name]).args(selection).args(features.flags());
+        if !self.debug {
+            command.args(profile::flags(&package.workspace_manifest()?, |name| env::var(name).ok()));
+            // The build reads this as it is compiled, and reports it in `Origin::debug`.
+            command.env("SEEDBED_OPTIMISED", "1");
+        }
+        let output = output(&mut command)?;
+        if !output.status.success() {
+            return Err(Error::Compile(package.name));
+        }
+
+        let mut builds = Vec::new();
+        let messages = output.stdout.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
+        for compiled in messages.flatten().filter(|compiled| compiled.profile.test) {
+            let build = Build::open(&compiled.executable)?;
+            if holds_scenarios(&build)? {
+                builds.push((compiled.target.name, build));
+            }
+        }
+        builds.sort_by(|(one, _), (other, _)| one.cmp(other));
+        match &builds[..] {
+            [(_, build)] => Ok(build.clone()),
+            [] => Err(Error::Input(format!(
+                "found no `#[seedbed::test]` in `{}`; `seedbed init` adds one, and --test chooses a target",
+                package.name
+            ))),
+            several => Err(Error::Input(format!(
+                "several test targets of `{}` hold scenarios; choose one with --test: {}",
+                package.name,
+                Vec::from_iter(several.iter().map(|(name, _)| name.as_str())).join(", ")
+            ))),
+        }
+    }
+}
+
+fn holds_scenarios(build: &Build) -> Result<bool, Error> {
+    match Runner::start(build, Options::default()) {
+        Ok(runner) => Ok(!runner.scenarios().is_empty()),
+        Err(Error::Protocol(_, ProtocolError::NotABuild)) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+fn cargo() -> Command {
+    Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()))
+}
+
+fn output(command: &mut Command) -> Result<Output, Error> {
+    command.output().map_err(|error| Error::Io(command.get_program().into(), error))
+}

@@ -3,6 +3,8 @@
 //! All but [`Runner::adapt`] refuse any build but the trace's own. A schedule that is stored as its
 //! digest is first regenerated from the run's strategy, and then replayed like any other.
 
+mod printing;
+
 use std::collections::BTreeMap;
 
 use seedbed_format::log::{Entry, Filter};
@@ -43,19 +45,27 @@ impl Runner {
     pub fn replay(&mut self, trace: &Trace, which: Which) -> Result<Replay, Error> {
         let Some(of) = trace.digested(which) else {
             let (attempt, log) = self.recorded(trace, which)?;
-            return self.replay_attempt(&attempt, log);
+            return self.replay_and_print(&attempt, log);
         };
         self.check_build(trace)?;
         let attempt = |choices| Attempt::new(trace.run.clone(), choices);
-        let mut regenerated =
-            self.quietly(|runner| runner.replay_attempt(&attempt(Choices::Strategy), &of.log))?;
+        let mut regenerated = self.replay_attempt(&attempt(Choices::Strategy), &of.log)?;
         if regenerated.divergence.is_some() {
             return Ok(regenerated);
         }
-        self.replay_attempt(
+        self.replay_and_print(
             &attempt(Choices::Recorded(expect_schedule(of, &mut regenerated.ending)?)),
             &of.log,
         )
+    }
+
+    fn replay_and_print(&mut self, attempt: &Attempt, log: &LogSummary) -> Result<Replay, Error> {
+        let mut replay = self.replay_attempt(attempt, log)?;
+        if self.options.terms.log_filter.is_some() {
+            self.print_attempt(attempt, Some(replay.ending.log_hash))?;
+            replay.output = std::mem::take(&mut self.output);
+        }
+        Ok(replay)
     }
 
     fn replay_attempt(&mut self, attempt: &Attempt, log: &LogSummary) -> Result<Replay, Error> {
@@ -83,15 +93,7 @@ impl Runner {
         }
         self.check_build(trace)?;
         let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
-        expect_schedule(of, &mut self.quietly(|runner| runner.attempt(&attempt, drop))?)
-    }
-
-    /// Withholds the nodes' own logging during `work`, since the replay that follows will print it.
-    fn quietly<T>(&mut self, work: impl FnOnce(&mut Self) -> T) -> T {
-        let filter = self.options.terms.log_filter.take();
-        let result = work(self);
-        self.options.terms.log_filter = filter;
-        result
+        expect_schedule(of, &mut self.attempt(&attempt, drop)?)
     }
 
     /// Regenerates a trace's event log, and passes the entries that `filter` admits to `on_entry`.
@@ -132,7 +134,7 @@ impl Runner {
         }
         let log = Some(Filter { indices: 0..0, ..Filter::default() });
         let attempt = Attempt { log, give_up_at: until, ..self.recorded(trace, which)?.0 };
-        Ok(self.quietly(|runner| runner.execute(On::First, &attempt, &mut drop))?.participants)
+        Ok(self.execute(On::First, &attempt, &mut drop)?.participants)
     }
 
     /// Applies a failure's schedule to this build, whichever it is, with some parameters changed.
@@ -149,7 +151,8 @@ impl Runner {
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
         let schedule = self.schedule(trace, artifact.get(which))?;
-        let (ending, end) = self.twice(&run, schedule, "the adapted schedule")?;
+        let (ending, end) = self.twice(&run, schedule.clone(), "the adapted schedule")?;
+        self.print_attempt(&Attempt::new(run.clone(), Choices::Recorded(schedule)), Some(ending.log_hash))?;
         Ok(match end {
             End::Passed(_) if ending.unmatched == 0 => Adapted::Pass(ending),
             End::Passed(_) => Adapted::Stale(ending),

@@ -16,7 +16,7 @@ use crate::{Build, Cancel, Error};
 /// How a runner executes attempts.
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Limits on each attempt, and which of its `tracing` events to print.
+    /// Limits on each attempt, and which `tracing` events to print from a further replay of each run.
     pub terms: Terms,
     /// How many simulated events may be spent on shrinking one failure. It is counted in events, not
     /// seconds, so that every machine arrives at the same artifact.
@@ -163,11 +163,23 @@ impl Runner {
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
     ) -> Result<Ending, Error> {
+        let terms = Terms { log_filter: None, ..self.options.terms.clone() };
+        self.execute_under(&terms, on, attempt, on_entry)
+    }
+
+    /// Like [`execute`](Self::execute), under other terms than the options'.
+    pub(crate) fn execute_under(
+        &mut self,
+        terms: &Terms,
+        on: On,
+        attempt: &Attempt,
+        on_entry: &mut dyn FnMut(Entry),
+    ) -> Result<Ending, Error> {
         let mut server = match self.servers[on as usize].take() {
             Some(server) => server,
             None => Server::start(&self.build, &self.options)?.0,
         };
-        let result = server.execute(&self.options.terms, attempt, on_entry);
+        let result = server.execute(terms, attempt, on_entry);
         self.options.cancel.check()?;
         let result = result.map_err(|error| match error {
             // Another try would meet the same misunderstanding.

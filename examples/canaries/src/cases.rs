@@ -14,10 +14,12 @@ use std::time::{Duration, Instant, SystemTime};
 pub type Case = fn() -> String;
 
 /// The cases that read something which differs between executions, unless the seal neutralises it.
-pub const LEAKS: [(&str, Case); 10] = [
+pub const LEAKS: [(&str, Case); 12] = [
     ("map-order", map_order),
     ("wall-clock", wall_clock),
+    ("other-clocks", other_clocks),
     ("os-random", os_random),
+    ("other-random", other_random),
     ("process-global", process_global),
     ("heap-address", heap_address),
     ("float-math", float_math),
@@ -28,7 +30,7 @@ pub const LEAKS: [(&str, Case); 10] = [
 ];
 
 /// The cases that leave the simulation, or never return to it.
-const MISDEEDS: [(&str, Case); 19] = [
+const MISDEEDS: [(&str, Case); 20] = [
     ("thread", || show(std::thread::spawn(|| ()).join())),
     ("process", || show(std::process::Command::new("true").status())),
     ("real-socket", || show(std::net::UdpSocket::bind("127.0.0.1:0"))),
@@ -42,6 +44,7 @@ const MISDEEDS: [(&str, Case); 19] = [
     ("exit-zero", exit_zero),
     ("stack-overflow", || show(recurse(0))),
     ("bad-pointer", bad_pointer),
+    ("bad-call", bad_call),
     ("panic", || panic!("the canary panicked")),
     ("spin", spin),
     ("memory", memory),
@@ -77,6 +80,42 @@ fn map_order() -> String {
 
 fn wall_clock() -> String {
     show((Instant::now(), SystemTime::now()))
+}
+
+/// The seconds of three calendars that bypass `clock_gettime`, and then what else the clocks and counters show.
+fn other_clocks() -> String {
+    #[repr(C)]
+    #[derive(Debug, Default)]
+    struct Timeb(libc::time_t, [u16; 4]);
+    unsafe extern "C" {
+        fn timespec_get(time: &mut [i64; 2], base: i32) -> i32;
+        fn ftime(time: &mut Timeb) -> i32;
+        safe fn clock() -> libc::clock_t;
+    }
+    let (mut standard, mut old) = ([0; 2], Timeb::default());
+    let direct = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+    // SAFETY: each call only fills its argument, and zeros are valid for both structures.
+    let (usage, ticks) = unsafe {
+        let (mut usage, mut times) = std::mem::zeroed();
+        timespec_get(&mut standard, 1);
+        ftime(&mut old);
+        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
+        (usage, libc::times(&mut times))
+    };
+    show(([standard[0], old.0, direct.tv_sec], standard, old, direct, clock(), usage.ru_minflt, ticks))
+}
+
+/// Entropy that does not come from `getrandom`, including the bytes that the kernel gives each new process.
+fn other_random() -> String {
+    let mut bytes = [0u8; 8];
+    // SAFETY: the call fills the array, `AT_RANDOM` names 16 bytes, and the function has this signature.
+    unsafe {
+        libc::getentropy(bytes.as_mut_ptr().cast(), bytes.len());
+        // Only releases of glibc from 2.36 on have it.
+        let arc4random: Option<extern "C" fn() -> u32> =
+            std::mem::transmute(libc::dlsym(libc::RTLD_DEFAULT, c"arc4random".as_ptr()));
+        show((bytes, arc4random.map(|draw| draw()), *(libc::getauxval(libc::AT_RANDOM) as *const [u8; 16])))
+    }
 }
 
 fn os_random() -> String {
@@ -174,6 +213,12 @@ fn recurse(depth: u64) -> u64 {
 fn bad_pointer() -> String {
     // SAFETY: none. Nothing is mapped there, and the processor says so.
     show(unsafe { black_box(std::ptr::dangling::<u64>()).read_volatile() })
+}
+
+fn bad_call() -> String {
+    // SAFETY: none. Nothing is mapped there, and the processor says so.
+    let wild: fn() -> u8 = unsafe { std::mem::transmute(black_box(64usize)) };
+    show(wild())
 }
 
 fn spin() -> String {

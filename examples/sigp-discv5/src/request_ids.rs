@@ -9,7 +9,8 @@ use std::sync::{Arc, Mutex};
 
 use seedbed::discovery::{Digest, Query};
 use tracing::field::Field;
-use tracing::{Dispatch, Event, Subscriber};
+use tracing::subscriber::Interest;
+use tracing::{Dispatch, Event, Metadata, Subscriber};
 use tracing_subscriber::layer::{Context, Layer, SubscriberExt};
 
 struct Expected {
@@ -54,8 +55,7 @@ impl RequestIds {
 
     fn hear(&self, event: &Event<'_>) -> Option<()> {
         let mut expected = self.0.lock().expect("a panic ends the run");
-        let names = event.fields().map(|field| field.name());
-        if expected.is_empty() || !names.eq(["message", "request", "node"]) {
+        if expected.is_empty() || !announces_request(event.metadata()) {
             return None;
         }
         let mut texts = Vec::new();
@@ -69,14 +69,33 @@ impl RequestIds {
     }
 }
 
+/// Whether this may be the event that names a request's id. The crate's other log lines stay switched off.
+fn announces_request(metadata: &Metadata<'_>) -> bool {
+    metadata.fields().iter().map(|field| field.name()).eq(["message", "request", "node"])
+}
+
 struct Listener {
     ids: RequestIds,
     printer: Dispatch,
 }
 
 impl<S: Subscriber> Layer<S> for Listener {
+    fn register_callsite(&self, metadata: &'static Metadata<'static>) -> Interest {
+        if announces_request(metadata) {
+            Interest::always()
+        } else {
+            self.printer.register_callsite(metadata)
+        }
+    }
+
+    fn enabled(&self, metadata: &Metadata<'_>, _: Context<'_, S>) -> bool {
+        announces_request(metadata) || self.printer.enabled(metadata)
+    }
+
     fn on_event(&self, event: &Event<'_>, _: Context<'_, S>) {
-        self.printer.event(event);
+        if self.printer.enabled(event.metadata()) {
+            self.printer.event(event);
+        }
         self.ids.hear(event);
     }
 }

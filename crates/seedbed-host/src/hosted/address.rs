@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use libc::{sockaddr_in, sockaddr_in6, socklen_t};
 
-use crate::seal::system::buffer;
+use crate::seal::buffers::readable;
 
 /// The bits above an IPv4 address in its mapped IPv6 form.
 const MAPPED: u128 = 0xffff << 32;
@@ -43,7 +43,7 @@ impl Address {
     #[inline]
     pub(super) unsafe fn read(start: usize, length: socklen_t) -> Result<Self, c_int> {
         // SAFETY: the caller's promise.
-        let bytes: &[u8] = unsafe { buffer(start, length as usize) };
+        let bytes: &[u8] = unsafe { readable(start as _, length as usize) };
         let (&[family @ .., high, low], rest) = bytes.split_first_chunk::<4>().ok_or(libc::EINVAL)?;
         let port = u16::from_be_bytes([high, low]);
         let address = match c_int::from(u16::from_ne_bytes(family)) {

@@ -3,6 +3,7 @@
 //! Each unsafe function here requires that its arguments be valid for the call that it stands for.
 
 use std::ffi::c_int;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use libc::{EPOLLIN, socklen_t};
@@ -14,9 +15,10 @@ use super::descriptors::{Descriptors, FIRST, Target};
 use super::footprint;
 use super::machine::Machine;
 use super::socket::Socket;
+use crate::seal::buffers::{fill_padded, readable, writable};
 use crate::seal::fault::refuse;
 use crate::seal::hooks::system_calls;
-use crate::seal::system::{Answer, DESCRIPTORS, buffer, call_without_descriptors};
+use crate::seal::system::{Answer, DESCRIPTORS, call_without_descriptors};
 
 const PAYLOAD_MAX: usize = 65_507;
 const SOCKET_BUFFER: c_int = 212_992;
@@ -66,8 +68,10 @@ pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
                 Ok(machine.descriptors.borrow_mut().open_socket(new))
             }
             _ if (a as c_int) < FIRST => call_without_descriptors(number, arguments),
-            epoll_wait | epoll_pwait => Ok(poll_edges(machine, buffer(b, c as c_int as usize), d as c_int)),
-            sendto => send(machine, a, buffer(b, c), e, f as socklen_t),
+            epoll_wait | epoll_pwait => {
+                Ok(poll_edges(machine, writable(b as _, c as c_int as usize), d as c_int))
+            }
+            sendto => send(machine, a, readable(b as _, c), e, f as socklen_t),
             recvfrom => {
                 receive(machine, a, &[libc::iovec { iov_base: b as _, iov_len: c }], d as c_int, e, f as _)
                     .map(|length| if d as c_int & libc::MSG_TRUNC == 0 { length.min(c) } else { length })
@@ -84,7 +88,7 @@ pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
 }
 
 #[inline(always)]
-fn poll_edges(machine: &Machine, events: &mut [libc::epoll_event], timeout: c_int) -> usize {
+fn poll_edges(machine: &Machine, events: &mut [MaybeUninit<libc::epoll_event>], timeout: c_int) -> usize {
     machine.count_poll();
     let count = machine.descriptors.borrow_mut().take_edges(events);
     if count > 0 || timeout == 0 {
@@ -143,9 +147,7 @@ unsafe fn control(table: &mut Descriptors, number: Sysno, &[a, b, c, d, e, _]: &
                     (libc::SOL_SOCKET, libc::SO_TYPE) => libc::SOCK_DGRAM,
                     _ => 0,
                 };
-                let place = buffer::<u8>(d, *(e as *const socklen_t) as usize);
-                place.fill(0);
-                place.iter_mut().zip(value.to_ne_bytes()).for_each(|(byte, value)| *byte = value);
+                fill_padded(writable(d as _, *(e as *const socklen_t) as usize), &value.to_ne_bytes());
             }
             // Claiming segmentation offload would make a library send several datagrams as one.
             Sysno::setsockopt if option.0 == libc::SOL_UDP => return Err(libc::ENOPROTOOPT),
@@ -207,7 +209,7 @@ unsafe fn receive(
         sender.write(from, from_length);
         for part in parts {
             let (fitting, after) = rest.split_at(part.iov_len.min(rest.len()));
-            buffer(part.iov_base.addr(), fitting.len()).copy_from_slice(fitting);
+            writable(part.iov_base.cast(), fitting.len()).write_copy_of_slice(fitting);
             rest = after;
         }
     }
@@ -221,9 +223,9 @@ unsafe fn receive(
 unsafe fn send_message(machine: &Machine, number: usize, message: &libc::msghdr) -> Answer {
     // SAFETY: see the module's contract.
     unsafe {
-        let parts = buffer::<libc::iovec>(message.msg_iov.addr(), message.msg_iovlen).iter();
+        let parts = readable(message.msg_iov, message.msg_iovlen).iter();
         let payload: Vec<u8> =
-            parts.flat_map(|part| &*buffer(part.iov_base.addr(), part.iov_len)).copied().collect();
+            parts.flat_map(|part| readable(part.iov_base.cast(), part.iov_len)).copied().collect();
         send(machine, number, &payload, message.msg_name.addr(), message.msg_namelen)
     }
 }
@@ -235,7 +237,7 @@ unsafe fn receive_message(
     flags: c_int,
 ) -> Answer {
     // SAFETY: see the module's contract.
-    let parts = unsafe { buffer::<libc::iovec>(message.msg_iov.addr(), message.msg_iovlen) };
+    let parts = unsafe { readable(message.msg_iov, message.msg_iovlen) };
     // SAFETY: as above.
     let length =
         unsafe { receive(machine, number, parts, flags, message.msg_name.addr(), &mut message.msg_namelen) }?;
@@ -250,8 +252,8 @@ unsafe fn each_message(
     count: usize,
     mut one: impl FnMut(&mut libc::msghdr) -> Answer,
 ) -> Answer {
-    // SAFETY: see the module's contract.
-    let messages = unsafe { buffer::<libc::mmsghdr>(start, count as u32 as usize) };
+    // SAFETY: see the module's contract. Both calls read the headers, and write their results into them.
+    let messages = unsafe { writable(start as *mut libc::mmsghdr, count as u32 as usize).assume_init_mut() };
     for (done, message) in messages.iter_mut().enumerate() {
         match one(&mut message.msg_hdr) {
             Ok(length) => message.msg_len = length as u32,

@@ -3,6 +3,7 @@
 //! Readiness is edge-triggered, as mio asks for. A socket is always writable.
 
 use std::ffi::c_int;
+use std::mem::MaybeUninit;
 
 use libc::{EPOLLIN, EPOLLOUT};
 
@@ -144,7 +145,7 @@ impl Descriptors {
     }
 
     #[inline]
-    pub(super) fn take_edges(&mut self, events: &mut [libc::epoll_event]) -> usize {
+    pub(super) fn take_edges(&mut self, events: &mut [MaybeUninit<libc::epoll_event>]) -> usize {
         if !self.may_have_edges {
             return 0;
         }
@@ -152,7 +153,7 @@ impl Descriptors {
             let token = descriptor.token?;
             Some(libc::epoll_event { events: std::mem::take(&mut descriptor.ready) as u32, u64: token })
         });
-        let count = events.iter_mut().zip(edges).map(|(place, edge)| *place = edge).count();
+        let count = events.iter_mut().zip(edges).map(|(place, edge)| _ = place.write(edge)).count();
         self.may_have_edges = count == events.len();
         count
     }

@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use crate::seal::Region;
 use crate::seal::outside::outside;
-use crate::seal::system::buffer;
 
 const STACK: Range<usize> = Region::RUNTIMES.stack();
 /// The end of the stack.
@@ -57,5 +56,5 @@ impl Frames {
 #[inline]
 unsafe fn top<'a>(lines: usize) -> &'a mut [Line] {
     // SAFETY: the caller's promise.
-    unsafe { buffer(STACK_TOP - lines * size_of::<Line>(), lines) }
+    unsafe { std::slice::from_raw_parts_mut((STACK_TOP as *mut Line).sub(lines), lines) }
 }

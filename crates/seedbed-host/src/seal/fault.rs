@@ -7,7 +7,6 @@
 //! failure, and the process exits soon after.
 
 use std::cell::Cell;
-use std::panic::PanicHookInfo;
 
 use seedbed_format::{Failure, Location};
 use seedbed_sim::Activation;
@@ -19,11 +18,11 @@ use super::source::{Backtrace, Source};
 use super::stack::Resumption;
 use super::state::{SEALED, seal_state, unsealed};
 use super::statics::{self, Image};
-use super::{map_keys, output, stop, system};
+use super::{map_keys, stop, system};
 
 enum Fault {
     Escape { deed: &'static str, detail: String, backtrace: Backtrace },
-    Panic { message: String, location: Option<Location> },
+    Panic { message: String, location: Option<Location>, backtrace: Backtrace },
 }
 
 seal_state! {
@@ -66,6 +65,9 @@ extern "C" fn seedbed_node_runs(node: u32, now: u64, code: &mut &mut dyn FnMut()
 #[cold]
 pub(crate) fn refuse(deed: &'static str, detail: impl FnOnce() -> String) -> ! {
     Heap::SIMULATOR.select();
+    if NODE.get().is_some() && std::thread::panicking() {
+        panicked(&format!("its own panic hook then {deed}"), None);
+    }
     let fault = Fault::Escape { deed, detail: detail(), backtrace: unsealed(Backtrace::capture) };
     if NODE.get().is_none() {
         let Failure { message, location, .. } = fault.explain();
@@ -77,16 +79,12 @@ pub(crate) fn refuse(deed: &'static str, detail: impl FnOnce() -> String) -> ! {
     seedbed_node_fails(Box::new(fault))
 }
 
-/// The panic hook. It sees a panic in a task before tokio can swallow it.
-pub(super) fn on_panic(panic: &PanicHookInfo<'_>) {
+/// Ends the activation with a `no-panic` failure. Without a `location`, the backtrace supplies one.
+#[cold]
+pub(super) fn panicked(message: &str, location: Option<Location>) -> ! {
     Heap::SIMULATOR.select();
-    let location = panic.location().map(Location::from);
-    if NODE.get().is_some() {
-        let message = panic.payload_as_str().unwrap_or("a panic without a message").into();
-        seedbed_node_fails(Box::new(Fault::Panic { message, location }));
-    }
-    output::print(format!("{panic}\n").as_bytes());
-    SCENARIO_PANIC.set(location);
+    let backtrace = if location.is_some() { Backtrace::default() } else { unsealed(Backtrace::capture) };
+    seedbed_node_fails(Box::new(Fault::Panic { message: message.into(), location, backtrace }))
 }
 
 /// Abandons the activation. As a debugger's breakpoint, it still has the node's frames beneath it.
@@ -108,7 +106,9 @@ impl Fault {
     #[cold]
     fn explain(self) -> Failure {
         let (check, cause, message, location) = match self {
-            Self::Panic { message, location } => {
+            Self::Panic { message, location, backtrace } => {
+                let location =
+                    location.or_else(|| unsealed(|| backtrace.before_panic_hook().source())?.line());
                 let place = location.as_ref().map_or(String::new(), |at| format!(" at {at}"));
                 ("no-panic", format!("a node panicked{place}"), message, location)
             }

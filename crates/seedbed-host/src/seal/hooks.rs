@@ -9,8 +9,10 @@ use std::ffi::{c_int, c_long};
 
 use syscalls::Sysno;
 
+use super::buffers::writable;
 use super::fault::refuse;
 use super::interpose::interpose;
+use super::moment;
 use super::state::is_sealed;
 use super::system::{self, Answer};
 
@@ -46,13 +48,17 @@ pub(crate) use system_calls;
 // `epoll_wait`, `recvfrom` and `sendto` are defined beside a tokio node's descriptors.
 system_calls! {
     system::call:
-    clock_gettime, gettimeofday, time, nanosleep, clock_nanosleep, getrandom, getpid, gettid, sched_getaffinity,
+    clock_gettime, clock_getres, gettimeofday, time, times, getrusage, nanosleep, clock_nanosleep,
+    getrandom, getpid, gettid, getcpu, sched_getaffinity,
     open, open64 = open, read, write, writev, close, fcntl, fcntl64 = fcntl, ioctl,
     epoll_create1, epoll_ctl, eventfd = eventfd2,
     socket, socketpair, bind, connect, getsockname, getpeername, getsockopt, setsockopt,
     sendmsg, sendmmsg, recvmsg, recvmmsg,
     fork, posix_spawn = fork, posix_spawnp = fork, exit = exit_group,
 }
+
+/// The base for which `timespec_get` reads the calendar.
+const TIME_UTC: c_int = 1;
 
 /// Keys from here up are the seal's. Lower ones were made before the attempt began.
 const FIRST_KEY: u32 = 1 << 16;
@@ -90,6 +96,29 @@ interpose! {
     // The library answers this without the kernel, so no trap would see it.
     fn sched_getcpu() -> c_int {
         0
+    }
+
+    fn timespec_get(time: usize, base: c_int) -> c_int {
+        let read = || system::call(Sysno::clock_gettime, &[libc::CLOCK_REALTIME as usize, time, 0, 0, 0, 0]);
+        if base == TIME_UTC && read().is_ok() { base } else { 0 }
+    }
+
+    // Each release of the library makes these from the kernel's entropy in its own way.
+    fn getentropy(start: *mut u8, length: usize) -> c_int {
+        moment::fill_random(writable(start, length));
+        0
+    }
+
+    fn arc4random_buf(start: *mut u8, length: usize) -> () {
+        moment::fill_random(writable(start, length));
+    }
+
+    fn arc4random() -> u32 {
+        moment::random() as u32
+    }
+
+    fn arc4random_uniform(limit: u32) -> u32 {
+        moment::random().checked_rem(limit.into()).unwrap_or(0) as u32
     }
 
     fn abort() -> () {

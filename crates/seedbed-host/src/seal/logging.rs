@@ -1,18 +1,27 @@
-//! Printing `tracing` events without letting the log level change a run.
+//! Printing the `tracing` events that `RUST_LOG` asks for.
 //!
-//! A disabled event skips the evaluation of its arguments, which may allocate or make a map. So every
-//! event is enabled, and only the printing is filtered. Printing uses the simulator's heap.
+//! An attempt that decides a verdict has no filter. The seal then installs nothing, so a log line is
+//! evaluated and formatted just when the node's own subscriber or logger wants it.
+//!
+//! A replay for printing puts a [`Printer`] in front of the node's global subscriber. Evaluating more
+//! lines runs more of the node's code, so the runner checks the hash of such a replay.
 
 use std::cell::OnceCell;
 use std::fmt::{self, Write};
+use std::ops::Range;
+use std::sync::OnceLock;
+use std::{mem, ptr};
 
 use tracing::field::Field;
 use tracing::span::{Attributes, Id, Record};
-use tracing::{Event, Metadata, Subscriber};
-use tracing_subscriber::filter::Targets;
+use tracing::subscriber::{Interest, NoSubscriber};
+use tracing::{Dispatch, Event, Metadata, Subscriber, dispatcher};
+use tracing_core::span::Current;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 
-use super::heap::Heap;
+use super::executable::Executable;
 use super::output;
+use super::outside::outside;
 use super::state::seal_state;
 
 seal_state! {
@@ -27,45 +36,136 @@ pub(super) fn set_filter(filter: &str) {
     }
 }
 
-/// Takes the events of whoever owns the live thread-locals. A global subscriber that the code under
-/// test installs later is accepted and hears nothing.
-pub(super) fn subscribe() {
-    std::mem::forget(tracing::subscriber::set_default(Printer));
+/// If there is a filter, starts printing the events of whoever owns the live thread-locals.
+///
+/// The printer is the thread's subscriber, which leaves the place of the global one free for the node's own.
+pub(super) fn start() {
+    let Some(filter) = FILTER.get() else { return };
+    outside(|| {
+        let printer = Printer { filter, new_thread: ThreadLocals::save(), own: OnceLock::new() };
+        mem::forget(tracing::subscriber::set_default(printer));
+    });
 }
 
-struct Printer;
+/// Passes everything on to the node's own global subscriber, and prints the other events that the filter admits.
+struct Printer {
+    filter: &'static Targets,
+    /// The thread-locals from before the printer was installed.
+    new_thread: ThreadLocals,
+    own: OnceLock<Dispatch>,
+}
+
+impl Printer {
+    /// The node's own global subscriber. `tracing` shows it only to a thread that has no subscriber.
+    fn own(&self) -> Option<&Dispatch> {
+        if self.own.get().is_none() {
+            let global = outside(|| self.new_thread.during(|| dispatcher::get_default(Dispatch::clone)));
+            if !global.is::<NoSubscriber>() {
+                _ = self.own.set(global);
+            }
+        }
+        self.own.get()
+    }
+
+    fn admits(&self, metadata: &Metadata<'_>) -> bool {
+        metadata.is_event() && self.filter.would_enable(metadata.target(), metadata.level())
+    }
+}
 
 impl Subscriber for Printer {
-    fn enabled(&self, _: &Metadata<'_>) -> bool {
-        true
+    fn register_callsite(&self, _: &'static Metadata<'static>) -> Interest {
+        Interest::sometimes()
+    }
+
+    // `tracing` raises this to the level of the node's own subscriber.
+    fn max_level_hint(&self) -> Option<LevelFilter> {
+        self.filter.iter().map(|(_, level)| level).chain(self.filter.default_level()).max()
+    }
+
+    fn enabled(&self, metadata: &Metadata<'_>) -> bool {
+        self.admits(metadata) || self.own().is_some_and(|own| own.enabled(metadata))
     }
 
     fn event(&self, event: &Event<'_>) {
-        let (target, level) = (event.metadata().target(), event.metadata().level());
-        if !FILTER.get().is_some_and(|filter| filter.would_enable(target, level)) {
-            return;
+        let (is_admitted, printed_before) = (self.admits(event.metadata()), output::printed());
+        // `enabled` has asked the node's subscriber already, unless the filter admits the event.
+        if let Some(own) = self.own().filter(|own| !is_admitted || own.enabled(event.metadata())) {
+            own.event(event);
         }
-        Heap::SIMULATOR.during(|| {
-            let mut line = format!("{level:>5} {target}:");
-            event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
-                _ = match field.name() {
-                    "message" => write!(line, " {value:?}"),
-                    name => write!(line, " {name}={value:?}"),
-                };
-            });
-            output::print((line + "\n").as_bytes());
-        });
+        if is_admitted && output::printed() == printed_before {
+            outside(|| output::print(line(event).as_bytes()));
+        }
     }
 
-    fn new_span(&self, _: &Attributes<'_>) -> Id {
-        Id::from_u64(1)
+    fn new_span(&self, span: &Attributes<'_>) -> Id {
+        self.own().map_or(Id::from_u64(1), |own| own.new_span(span))
     }
 
-    fn record(&self, _: &Id, _: &Record<'_>) {}
+    fn record(&self, span: &Id, values: &Record<'_>) {
+        self.own().inspect(|own| own.record(span, values));
+    }
 
-    fn record_follows_from(&self, _: &Id, _: &Id) {}
+    fn record_follows_from(&self, span: &Id, follows: &Id) {
+        self.own().inspect(|own| own.record_follows_from(span, follows));
+    }
 
-    fn enter(&self, _: &Id) {}
+    fn enter(&self, span: &Id) {
+        self.own().inspect(|own| own.enter(span));
+    }
 
-    fn exit(&self, _: &Id) {}
+    fn exit(&self, span: &Id) {
+        self.own().inspect(|own| own.exit(span));
+    }
+
+    fn clone_span(&self, span: &Id) -> Id {
+        self.own().map_or(span.clone(), |own| own.clone_span(span))
+    }
+
+    fn try_close(&self, span: Id) -> bool {
+        self.own().is_some_and(|own| own.try_close(span))
+    }
+
+    fn current_span(&self) -> Current {
+        self.own().map_or(Current::none(), Dispatch::current_span)
+    }
+}
+
+fn line(event: &Event<'_>) -> String {
+    let mut line = format!("{:>5} {}:", event.metadata().level(), event.metadata().target());
+    event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
+        _ = match field.name() {
+            "message" => write!(line, " {value:?}"),
+            name => write!(line, " {name}={value:?}"),
+        };
+    });
+    line + "\n"
+}
+
+/// A copy of the executable's thread-locals.
+struct ThreadLocals {
+    block: Range<usize>,
+    bytes: Vec<mem::MaybeUninit<u8>>,
+}
+
+impl ThreadLocals {
+    fn save() -> Self {
+        let block = Executable::locate().thread_locals();
+        // SAFETY: the block is this thread's, and any bytes are a valid `MaybeUninit`.
+        let bytes = unsafe { std::slice::from_raw_parts(block.start as *const _, block.len()) }.to_vec();
+        Self { block, bytes }
+    }
+
+    /// Runs `code` with the copy in place of the live thread-locals, and forgets what it does to them.
+    fn during<R>(&self, code: fn() -> R) -> R {
+        let mut bytes = self.bytes.clone();
+        // SAFETY: the copy was taken from this block by its present owner. The live values are back before
+        // the caller, who alone may refer to them, goes on.
+        let mut swap =
+            || unsafe { ptr::swap_nonoverlapping(self.block.start as _, bytes.as_mut_ptr(), bytes.len()) };
+        swap();
+        // The compiler must not keep a thread-local in a register across the swaps.
+        let result = std::hint::black_box(code)();
+        swap();
+        result
+    }
 }

@@ -3,7 +3,9 @@
 //! | Source | Module |
 //! | --- | --- |
 //! | Heap and stack addresses | [`layout`], [`heap`], [`malloc`] |
-//! | Clocks, entropy, map order | [`moment`], [`map_keys`] |
+//! | Clocks, entropy, map order | [`moment`], [`vdso`], [`map_keys`] |
+//! | Code that runs before `main` | [`startup`] |
+//! | Panics | [`panics`] |
 //! | Threads, sockets, files, blocking | [`hooks`], [`traps`], [`system`], [`fault`], [`source`] |
 //! | Floating-point functions | [`math`] |
 //! | Log level and printing | [`logging`], [`output`] |
@@ -12,6 +14,7 @@
 //! Until [`close`] is called every hook passes its call to the C library, so the same executable
 //! runs ordinary tests too.
 
+pub(crate) mod buffers;
 pub(crate) mod executable;
 pub(crate) mod fault;
 pub(crate) mod heap;
@@ -26,14 +29,17 @@ mod mirror;
 mod moment;
 mod output;
 pub(crate) mod outside;
+mod panics;
 mod private;
 mod source;
 pub(crate) mod stack;
+pub(crate) mod startup;
 pub(crate) mod state;
 mod statics;
 pub(crate) mod stop;
 pub(crate) mod system;
 mod traps;
+mod vdso;
 
 use std::io;
 
@@ -56,7 +62,8 @@ pub(crate) fn map_memory() -> io::Result<()> {
 
 /// Does in the server what its attempts can inherit. Returns the guards that the kernel withholds.
 pub(crate) fn prepare() -> Vec<Guard> {
-    std::panic::set_hook(Box::new(fault::on_panic));
+    panics::install_hook();
+    vdso::close();
     let withheld = traps::prepare();
     let executable = Executable::locate();
     map_keys::locate(&executable);
@@ -85,12 +92,13 @@ pub(crate) unsafe fn close(terms: &Terms) {
     state::SEALED.set(true);
 }
 
-/// Gives the scenario's own code its entropy, and starts listening to `tracing`.
+/// Gives the scenario's own code its entropy, and starts its process.
 pub(crate) fn begin(seed: u64, terms: &Terms) {
+    moment::SEED.set(seed);
     moment::ENTROPY.set(seed);
     map_keys::initialise();
-    logging::subscribe();
     if let Some(filter) = &terms.log_filter {
         logging::set_filter(filter);
     }
+    startup::run();
 }

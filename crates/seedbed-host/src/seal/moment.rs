@@ -1,18 +1,29 @@
-//! Who is running, and the time and entropy that they see.
+//! Who is running, and the time, the entropy and the process id that they see.
+//!
+//! Crates seed generators from clocks and ids. Real processes never agree on those, so here they
+//! differ by seed, node and boot. Every clock still advances exactly as virtual time does.
 
 use std::cell::Cell;
+use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use seedbed_format::{NodeId, VirtualTime};
 
 use super::state::seal_state;
 
-/// What the monotonic clock reads at the start of a run. Code may subtract from an `Instant`.
-const UPTIME: Duration = Duration::from_secs(1_000_000);
-/// What the calendar reads then: 2026-01-01T00:00:00Z.
+/// The least that a monotonic clock reads at the start of a run. Code may subtract from an `Instant`.
+const UPTIME_SECONDS_MIN: u64 = 1_000_000;
+/// The calendar at the start of a run: 2026-01-01T00:00:00Z.
 const DATE: Duration = Duration::from_secs(1_767_225_600);
+/// How far a node's calendar may be ahead of virtual time, as between well synchronised machines.
+const LEAD_NANOS_MAX: u64 = 900_000;
+/// Linux's process ids are below this.
+const PROCESS_ID_LIMIT: u64 = 1 << 22;
+const PROCESS_ID_MIN: u64 = 1000;
 
 seal_state! {
+    /// The run's seed.
+    pub(super) static SEED: Cell<u64> = Cell::new(0);
     /// The running node and its boot, or `None` for the scenario.
     pub(super) static NODE: Cell<Option<(NodeId, u32)>> = Cell::new(None);
     /// The time of the present or latest activation.
@@ -21,24 +32,52 @@ seal_state! {
     pub(super) static ENTROPY: Cell<u64> = Cell::new(0);
 }
 
+/// A random number for the machine of whoever is running, and the number of their boot.
+fn machine_and_boot() -> (u64, u64) {
+    let (node, boot) = NODE.get().map_or((u32::MAX, 0), |(NodeId(node), boot)| (node, boot));
+    (mix(mix(SEED.get()) ^ u64::from(node)), boot.into())
+}
+
+/// The time since the run began, by the running node's clocks. Each boot adds a nanosecond, so that two
+/// boots at one instant read different times, and no clock goes back.
+fn elapsed() -> Duration {
+    let (machine, boot) = machine_and_boot();
+    NOW.get().elapsed() + Duration::from_nanos(machine % LEAD_NANOS_MAX + boot)
+}
+
 /// The reading of the monotonic clock.
-#[inline]
 pub(super) fn monotonic() -> Duration {
-    UPTIME + NOW.get().elapsed()
+    let (machine, _) = machine_and_boot();
+    Duration::from_secs(UPTIME_SECONDS_MIN + (machine >> 32) % UPTIME_SECONDS_MIN) + elapsed()
 }
 
 /// The time since 1970.
 pub(super) fn calendar() -> Duration {
-    DATE + NOW.get().elapsed()
+    DATE + elapsed()
+}
+
+/// The id of the process, and of its only thread.
+pub(super) fn process_id() -> usize {
+    let (machine, boot) = machine_and_boot();
+    (PROCESS_ID_MIN + mix(machine ^ boot) % (PROCESS_ID_LIMIT - PROCESS_ID_MIN)) as usize
+}
+
+/// The next number from [`ENTROPY`].
+pub(super) fn random() -> u64 {
+    ENTROPY.set(ENTROPY.get().wrapping_add(0x9e37_79b9_7f4a_7c15));
+    mix(ENTROPY.get())
 }
 
 /// Fills `bytes` from [`ENTROPY`].
-pub(super) fn fill_random(bytes: &mut [u8]) {
+pub(super) fn fill_random(bytes: &mut [MaybeUninit<u8>]) {
     for chunk in bytes.chunks_mut(8) {
-        ENTROPY.set(ENTROPY.get().wrapping_add(0x9e37_79b9_7f4a_7c15));
-        let mut word = ENTROPY.get();
-        word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-        chunk.copy_from_slice(&(word ^ word >> 31).to_le_bytes()[..chunk.len()]);
+        chunk.write_copy_of_slice(&random().to_le_bytes()[..chunk.len()]);
     }
+}
+
+/// SplitMix64's output function.
+fn mix(mut word: u64) -> u64 {
+    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    word ^ word >> 31
 }

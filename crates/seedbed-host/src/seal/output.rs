@@ -3,17 +3,24 @@
 use std::cell::Cell;
 use std::io::{self, Write};
 
-use super::heap::Heap;
 use super::moment::{NODE, NOW};
+use super::outside::outside;
 use super::state::{seal_state, unsealed};
 
 seal_state! {
     static MID_LINE: Cell<bool> = Cell::new(false);
+    static PRINTED: Cell<usize> = Cell::new(0);
+}
+
+/// How many bytes have been printed so far.
+pub(super) fn printed() -> usize {
+    PRINTED.get()
 }
 
 /// Prints `bytes`, starting each line with the virtual time and the node. Returns their length.
 pub(super) fn print(bytes: &[u8]) -> usize {
-    Heap::SIMULATOR.during(|| {
+    PRINTED.set(PRINTED.get() + bytes.len());
+    outside(|| {
         let speaker = NODE.get().map_or("scenario".into(), |(node, boot)| format!("node {}#{boot}", node.0));
         let mut text = Vec::new();
         for line in bytes.split_inclusive(|&byte| byte == b'\n') {

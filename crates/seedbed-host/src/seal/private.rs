@@ -5,7 +5,7 @@ use seedbed_format::NodeId;
 use super::heap::{self, Heap};
 use super::layout::{NURSERY, Region};
 use super::statics::{self, Image};
-use super::{logging, moment, stop};
+use super::{moment, startup, stop};
 
 /// The memory of one boot of one node. Dropping it is a crash: nothing in it is dropped.
 pub(crate) struct PrivateMemory {
@@ -26,8 +26,8 @@ impl PrivateMemory {
         // SAFETY: the last boot left the nursery zero, and the region stays mapped until `self` is dropped.
         let heap = unsafe { Heap::create(Region::nursery(NodeId(node)), region.heap()) };
         let mut memory = Self { region, heap, image: Image::default() };
-        // SAFETY: the subscriber stays in the node's thread-locals.
-        unsafe { memory.enter(logging::subscribe) };
+        // SAFETY: what the constructors make stays in the node's memory.
+        unsafe { memory.enter(startup::run) };
         memory
     }
 

@@ -3,6 +3,7 @@
 //! Only the executable's own debug information is read, so the answer is the same on any machine.
 
 use std::ffi::{c_int, c_void};
+use std::ops::Range;
 
 use addr2line::gimli::{Dwarf, EndianSlice, LittleEndian};
 use elf::ElfBytes;
@@ -13,6 +14,7 @@ use super::executable::{self, Executable};
 const DEPTH_MAX: usize = 64;
 
 /// Return addresses, innermost first.
+#[derive(Default)]
 pub(super) struct Backtrace(Vec<usize>);
 
 /// Where a fault came from.
@@ -34,14 +36,29 @@ impl Backtrace {
             let mut interrupted = 0;
             // SAFETY: the unwinder passed this frame.
             let address = unsafe { _Unwind_GetIPInfo(frame, &mut interrupted) };
-            // A return address may already belong to the next line.
-            addresses.push(address.wrapping_sub(usize::from(interrupted == 0)));
+            // A return address may already belong to the next line. The outermost frame's is zero.
+            addresses.extend(address.checked_sub(usize::from(interrupted == 0)));
             c_int::from(addresses.len() == DEPTH_MAX)
         }
         let mut addresses = Vec::with_capacity(DEPTH_MAX);
         // SAFETY: `step` treats the pointer as what it is.
         unsafe { _Unwind_Backtrace(step, (&raw mut addresses).cast()) };
         Self(addresses)
+    }
+
+    /// Leaves out the frames of a panic hook, if one is running.
+    pub(super) fn before_panic_hook(mut self) -> Self {
+        let hook_caller = || {
+            let (bytes, bias) = (executable::map_file()?, Executable::locate().bias());
+            let file = ElfBytes::minimal_parse(&bytes).ok()?;
+            let frame_in =
+                |code: &Range<usize>| self.0.iter().position(|at| code.contains(&at.wrapping_sub(bias)));
+            let mut functions = executable::symbols(&file, |code| frame_in(code).is_some())?;
+            frame_in(&functions.find(|(name, _)| name.ends_with("panic_with_hook"))?.1)
+        };
+        let hook_frames = hook_caller().unwrap_or(0);
+        self.0.drain(..hook_frames);
+        self
     }
 
     /// The innermost frame of the user's own code, or else of a dependency.
@@ -57,7 +74,7 @@ impl Backtrace {
         let debug = addr2line::Context::from_dwarf(dwarf.ok()?).ok()?;
         let bias = Executable::locate().bias();
         let (mut function, mut in_dependency) = (None, None);
-        for address in self.0.iter().map(|address| address.wrapping_sub(bias)) {
+        for address in self.0.iter().filter_map(|address| address.checked_sub(bias)) {
             let mut sources: Vec<_> = lines_at(&debug, address).map(Source::Line).collect();
             if sources.is_empty() {
                 let functions = executable::symbols(&file, |range| range.contains(&address));
@@ -99,6 +116,14 @@ enum Owner {
 }
 
 impl Source {
+    /// The line, if it is known.
+    pub(super) fn line(self) -> Option<Location> {
+        match self {
+            Self::Line(location) => Some(location),
+            Self::Function(_) => None,
+        }
+    }
+
     fn owner(&self) -> Owner {
         const CRATES: [&str; 8] = ["", "std", "core", "alloc", "tokio", "mio", "seedbed_host", "seedbed_sim"];
         const FOLDERS: [&str; 7] =

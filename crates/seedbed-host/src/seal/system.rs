@@ -2,14 +2,14 @@
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_long};
-use std::slice;
 use std::time::Duration;
 
 use syscalls::Sysno;
 
+use super::buffers::{fill_padded, readable, writable};
 use super::fault::refuse;
 use super::state::{seal_state, unsealed};
-use super::{heap, moment, output};
+use super::{heap, moment, output, startup};
 
 /// A system call's result, or its `errno`.
 pub(crate) type Answer = Result<usize, c_int>;
@@ -19,12 +19,17 @@ pub(crate) type Descriptors = unsafe fn(Sysno, &[usize; 6]) -> Answer;
 
 /// The descriptor of `/dev/urandom`. No real one is this high.
 const RANDOM: c_int = 1 << 23;
-const PROCESS_ID: usize = 1000;
+/// The id of the user, of the group and of the parent process.
+const OWNER_ID: usize = 1000;
+const PR_GET_AUXV: c_int = 0x4155_5856;
+/// The unit in which `times` counts.
+const CLOCK_TICK: Duration = Duration::from_millis(10);
 
 /// Files that libraries probe to learn about the machine, and do without.
-const ABSENT: [&str; 6] = [
+const ABSENT: [&str; 7] = [
     "/proc/self/cgroup",
     "/sys/devices/system/cpu/",
+    "/sys/devices/system/clocksource/",
     "/sys/kernel/mm/",
     "/etc/localtime",
     "/etc/timezone",
@@ -46,9 +51,7 @@ pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     // SAFETY: the caller's promise.
     unsafe {
         if number == Sysno::clock_gettime {
-            let now = read_clock(a as libc::clockid_t);
-            *(b as *mut _) =
-                libc::timespec { tv_sec: now.as_secs() as _, tv_nsec: now.subsec_nanos().into() };
+            *(b as *mut _) = timespec(read_clock(a as libc::clockid_t));
             return Ok(0);
         }
         match DESCRIPTORS.get() {
@@ -79,19 +82,26 @@ pub(crate) unsafe fn call_without_descriptors(number: Sysno, arguments: &[usize;
 #[inline]
 fn read_clock(clock: libc::clockid_t) -> Duration {
     match clock {
-        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_TAI => moment::calendar(),
+        libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_REALTIME_ALARM | libc::CLOCK_TAI => {
+            moment::calendar()
+        }
         _ => moment::monotonic(),
     }
 }
 
-/// The bytes of a buffer that C code passed.
+fn timespec(time: Duration) -> libc::timespec {
+    libc::timespec { tv_sec: time.as_secs() as _, tv_nsec: time.subsec_nanos().into() }
+}
+
+/// Stores one of a call's results, unless the caller passed a null pointer for it.
 ///
 /// # Safety
-/// The buffer must be valid and not otherwise in use for as long as the result is.
-#[inline]
-pub(crate) unsafe fn buffer<'a, T>(start: usize, length: usize) -> &'a mut [T] {
-    // SAFETY: the caller's promise. An empty buffer's pointer may be null.
-    if length == 0 { &mut [] } else { unsafe { slice::from_raw_parts_mut(start as _, length) } }
+/// `place` must be null, or have room for a `T`.
+unsafe fn store<T>(place: usize, value: T) {
+    if place != 0 {
+        // SAFETY: the caller's promise.
+        unsafe { (place as *mut T).write_unaligned(value) };
+    }
 }
 
 /// # Safety
@@ -115,9 +125,9 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
     use Sysno::*;
     let [a, b, c, d, ..] = *arguments;
     let descriptor = a as c_int;
-    let random = |start, length| {
+    let random = |start: usize, length| {
         // SAFETY: both callers pass the call's buffer.
-        moment::fill_random(unsafe { buffer(start, length) });
+        moment::fill_random(unsafe { writable(start as _, length) });
         length
     };
     // SAFETY: each arm uses its arguments as the kernel would.
@@ -128,26 +138,49 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
             close | fcntl if descriptor == RANDOM => 0,
             time => {
                 let seconds = moment::calendar().as_secs();
-                (a as *mut u64).as_mut().into_iter().for_each(|place| *place = seconds);
+                store(a, seconds);
                 seconds as usize
             }
             gettimeofday => {
                 let now = moment::calendar();
-                let value = libc::timeval { tv_sec: now.as_secs() as _, tv_usec: now.subsec_micros().into() };
-                (a as *mut libc::timeval).as_mut().into_iter().for_each(|place| *place = value);
+                store(a, libc::timeval { tv_sec: now.as_secs() as _, tv_usec: now.subsec_micros().into() });
+                // The time zone is UTC.
+                store(b, [0 as c_int; 2]);
                 0
             }
-            getpid | gettid | getppid | getuid | geteuid | getgid | getegid => PROCESS_ID,
+            clock_getres => {
+                store(b, timespec(Duration::from_nanos(1)));
+                0
+            }
+            // Computing takes no virtual time, so nothing has been used.
+            getrusage => {
+                store(b, std::mem::zeroed::<libc::rusage>());
+                0
+            }
+            times => {
+                store(a, std::mem::zeroed::<libc::tms>());
+                (moment::monotonic().as_millis() / CLOCK_TICK.as_millis()) as usize
+            }
+            getpid | gettid => moment::process_id(),
+            getppid | getuid | geteuid | getgid | getegid => OWNER_ID,
+            getcpu => {
+                store(a, 0u32);
+                store(b, 0u32);
+                0
+            }
             sched_getaffinity => {
-                let cores = buffer::<u8>(c, b);
-                cores.fill(0);
-                cores[0] = 1;
+                fill_padded(writable(c as _, b), &[1]);
                 0
             }
-            write if matches!(descriptor, 1 | 2) => output::print(buffer(b, c)),
-            writev if matches!(descriptor, 1 | 2) => buffer::<libc::iovec>(b, c as c_int as usize)
+            prctl if a as c_int == PR_GET_AUXV => {
+                let vector = startup::auxiliary_vector();
+                fill_padded(writable(b as _, c), readable(vector.as_ptr().cast(), size_of_val(&vector)));
+                size_of_val(&vector)
+            }
+            write if matches!(descriptor, 1 | 2) => output::print(readable(b as _, c)),
+            writev if matches!(descriptor, 1 | 2) => readable(b as *const libc::iovec, c as c_int as usize)
                 .iter()
-                .map(|part| output::print(buffer(part.iov_base.addr(), part.iov_len)))
+                .map(|part| output::print(readable(part.iov_base.cast(), part.iov_len)))
                 .sum(),
             ioctl if matches!(descriptor, 0..=2) => return Some(Err(libc::ENOTTY)),
             fstat | newfstatat if matches!(descriptor, 0..=2) => return Some(Err(libc::EBADF)),
@@ -175,7 +208,9 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
             mremap => return Some(Err(libc::ENOMEM)),
             _ => match path(number, arguments)?.as_str() {
                 "/dev/urandom" | "/dev/random" if matches!(number, open | openat) => RANDOM as usize,
-                file if ABSENT.iter().any(|absent| file.starts_with(absent)) => {
+                file if startup::IN_CONSTRUCTORS.get()
+                    || ABSENT.iter().any(|absent| file.starts_with(absent)) =>
+                {
                     return Some(Err(libc::ENOENT));
                 }
                 _ => return None,

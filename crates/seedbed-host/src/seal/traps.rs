@@ -108,6 +108,15 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     }
     // SAFETY: all four signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
+    if signal == libc::SIGSEGV && address == registers[REG_RIP as usize] as usize {
+        // The unwinder cannot start where there is no code, so undo the call that led there.
+        // SAFETY: that call left its return address on the stack. Only the unwinder reads the registers.
+        unsafe {
+            let stack = registers[REG_RSP as usize];
+            ptr::write_volatile(&mut registers[REG_RIP as usize], *(stack as *const i64) - 1);
+            ptr::write_volatile(&mut registers[REG_RSP as usize], stack + 8);
+        }
+    }
     let cause = match signal {
         libc::SIGILL => "ran an illegal instruction",
         libc::SIGFPE => "raised an arithmetic fault",

@@ -2,9 +2,10 @@
 //!
 //! Each attempt is a fork of the server, so nothing survives from one to the next, and a hang or a
 //! crash costs one attempt. The server's own past cannot show through either: it allocates from the
-//! C library's heap, which no sealed code uses, and it decodes no attempt and runs no scenario.
+//! C library's heap, which no sealed code uses, and it decodes no attempt and runs none of the user's code.
 
 mod child;
+mod greeting;
 mod start;
 mod watch;
 
@@ -12,9 +13,9 @@ use std::fs::File;
 use std::io::{self, BufReader, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use seedbed_format::protocol::{self, Guard, Hello, ProtocolError, Reply, Terms};
+use seedbed_format::protocol::{self, Guard, ProtocolError, Reply, Terms};
 
-use crate::{registry, seal};
+use crate::seal;
 
 type Result<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
@@ -24,9 +25,8 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
         (take_descriptor(libc::STDIN_FILENO)?, take_descriptor(libc::STDOUT_FILENO)?);
     // From here on, not even a stray print can reach the runner.
     redirect(libc::STDOUT_FILENO, io::stderr().as_fd());
-    let scenarios = registry::listing()?;
     withheld.extend(seal::prepare());
-    protocol::send(&mut replies, &Hello { scenarios, withheld })?;
+    greeting::send(&mut replies, withheld)?;
 
     let mut reader = BufReader::new(&requests);
     loop {

@@ -1,6 +1,6 @@
 //! Taking over a build before its `main`, and putting it in the same state on every machine.
 
-use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ffi::{CString, c_int, c_void};
 use std::ops::Range;
 use std::{io, mem, ptr};
 
@@ -9,21 +9,16 @@ use seedbed_format::protocol::{self, Guard};
 use crate::seal::executable::{self, Executable};
 use crate::seal::interpose::interpose;
 use crate::seal::stack::Resumption;
+use crate::seal::startup::PROGRAM;
 use crate::seal::{self, Region};
 
-type Main = unsafe extern "C" fn(c_int, *mut *const c_char) -> c_int;
-
-/// The only argument that sealed code sees.
-const PROGRAM: &CStr = c"seedbed-build";
-
 interpose! {
-    // Unlike a constructor, this lets every constructor run first.
+    // The library would run the executable's constructors, and then `main`. A server runs neither.
     fn __libc_start_main(
-        main: Main, count: c_int, arguments: *mut *const c_char, init: usize, fini: usize, exit: usize, end: usize
+        main: usize, count: c_int, arguments: usize, init: usize, fini: usize, exit: usize, end: usize
     ) -> c_int
-    where true = !ptr::fn_addr_eq(main, serve as Main) && std::env::var_os(protocol::SERVE).is_some() => {
-        *arguments = PROGRAM.as_ptr();
-        __libc_start_main(serve, 1, arguments, init, fini, exit, end)
+    where true = std::env::var_os(protocol::SERVE).is_some() => {
+        serve()
     }
 }
 
@@ -33,7 +28,7 @@ interpose! {
 /// At the top of a thread's stack the C library puts its record of the thread, then the executable's
 /// thread-locals, then its own and its first frames. How much room it takes varies by release, so the
 /// record and the server's first frame each start at a round address.
-extern "C" fn serve(_: c_int, _: *mut *const c_char) -> c_int {
+fn serve() -> ! {
     extern "C" fn idle_thread(_: *mut c_void) -> *mut c_void {
         ptr::null_mut()
     }

@@ -129,7 +129,8 @@ fn cpu_time(pid: libc::pid_t) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-fn wait(pid: libc::pid_t) -> io::Result<(ExitStatus, Usage)> {
+/// Waits for a child to end.
+pub(super) fn wait(pid: libc::pid_t) -> io::Result<(ExitStatus, Usage)> {
     // SAFETY: zeroes are a valid `rusage`.
     let (mut status, mut used) = (0, unsafe { mem::zeroed::<libc::rusage>() });
     // SAFETY: the call only writes to those two.

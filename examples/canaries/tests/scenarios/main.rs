@@ -2,8 +2,11 @@
 
 mod fixture;
 mod heap;
+mod logging;
+mod panics;
 mod seal;
 mod sending;
+mod startup;
 mod tokio_nodes;
 
 use canaries::canary::{Canary, FLOOD, LIVELOCK};

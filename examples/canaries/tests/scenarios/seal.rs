@@ -7,7 +7,7 @@ use canaries::canary::Canary;
 use canaries::cases::{self, LEAKS};
 use seedbed::{NodeId, Outcome, Sim, millis};
 use seedbed_format::protocol::Guard;
-use seedbed_format::{Attempt, Choices, Conclusion, End, Run, Schedule, Which};
+use seedbed_format::{Attempt, Choices, Conclusion, End, Run, Schedule};
 use seedbed_runner::{Error, Runner};
 
 use crate::fixture::{HOSTINGS, attempt, canary, events, run, runner, runner_with};
@@ -42,7 +42,7 @@ fn without_guards<R: Send>(code: impl FnOnce() -> R + Send) -> R {
 fn is_guarded(runner: &Runner, case: &str) -> bool {
     let needs = match case {
         "heap-address" | "map-order" | "logging" => Guard::FixedAddresses,
-        "raw-system-call" => Guard::SystemCalls,
+        "raw-system-call" | "other-clocks" => Guard::SystemCalls,
         "cycle-counter" => Guard::CycleCounter,
         _ => return true,
     };
@@ -92,7 +92,16 @@ fn a_recorded_schedule_shifts_neither_map_order_nor_addresses() {
 
 #[test]
 fn the_leaks_are_real_outside_the_seal() {
-    for case in ["map-order", "wall-clock", "os-random", "process-global", "cycle-counter", "logging"] {
+    for case in [
+        "map-order",
+        "wall-clock",
+        "other-clocks",
+        "os-random",
+        "other-random",
+        "process-global",
+        "cycle-counter",
+        "logging",
+    ] {
         let leak = cases::find(case).unwrap();
         assert_ne!(leak(), leak(), "{case}");
     }
@@ -101,7 +110,7 @@ fn the_leaks_are_real_outside_the_seal() {
 #[test]
 fn map_order_and_entropy_still_vary_with_the_seed() {
     let mut runner = runner();
-    for case in ["map-order", "os-random"] {
+    for case in ["map-order", "os-random", "other-random"] {
         for hosting in HOSTINGS {
             let first_event = |seed| events(&mut runner, &Run { seed, ..canary(case, hosting) }).1.remove(0);
             assert_eq!((0..8).map(first_event).collect::<BTreeSet<_>>().len(), 8, "{case} as {hosting}");
@@ -117,24 +126,9 @@ fn floating_point_functions_give_pinned_bits() {
 }
 
 #[test]
-fn log_lines_name_their_node_and_time_and_change_nothing() {
-    let mut verbose = runner_with(|options| {
-        options.terms.log_filter = Some("canaries=debug".into());
-        options.wrapper = in_shell(r#"exec "$@" 2>/dev/null"#);
-    });
-    let mut quiet = runner();
-    if !is_guarded(&quiet, "logging") {
-        return;
-    }
-    for hosting in HOSTINGS {
-        let trace = quiet.run(&canary("logging", hosting)).unwrap().trace;
-        assert_eq!(quiet.replay(&trace, Which::Original).unwrap().output, "");
-        let replay = verbose.replay(&trace, Which::Original).unwrap();
-        assert!(replay.divergence.is_none());
-        let line = replay.output.lines().next().unwrap().trim_start();
-        assert!(line.starts_with("0.0"), "{line}");
-        assert!(line.ends_with("s node 1#1   DEBUG canaries::cases: the canary sings leaked={}"), "{line}");
-    }
+fn every_calendar_reads_virtual_time() {
+    let seconds = events(&mut runner(), &canary("other-clocks", "tokio")).1.remove(0);
+    assert!(seconds.starts_with("\"([1767225600, 1767225600, 1767225600], "), "{seconds}");
 }
 
 #[test]
@@ -163,6 +157,7 @@ fn each_escape_fails_at_its_line_and_replays() {
         ("exit-zero", "exited the process", "process::exit"),
         ("stack-overflow", "overflowed its stack", ""),
         ("bad-pointer", "touched invalid memory", "read_volatile"),
+        ("bad-call", "touched invalid memory", "wild()"),
     ];
     let mut runner = runner();
     for (case, deed, code) in escapes {
@@ -211,6 +206,31 @@ fn a_node_that_never_finishes_is_no_pass_and_spoils_no_other_run() {
     spoil(&mut runner(), "livelock", "native", "");
     let failure = runner().run(&canary("livelock", "tokio")).unwrap().verdict.failures[0].clone();
     assert_eq!(failure.cause, "a node kept its runtime busy without ever waiting");
+}
+
+/// Only the standard library's and tokio's frames are on the stack when this one escapes.
+struct Unattended;
+
+impl seedbed::TokioNode for Unattended {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    async fn run((): (), _: seedbed::Link<Self>) {
+        tokio::spawn(tokio::net::TcpStream::connect(std::net::SocketAddr::from(([127, 0, 0, 1], 1))));
+    }
+}
+
+#[seedbed::scenario]
+fn escape_in_a_library_task(sim: &mut Sim<seedbed::Tokio<Unattended>>) -> Outcome {
+    sim.start("ada", ());
+    sim.run_for(millis(10))
+}
+
+#[test]
+fn an_escape_with_none_of_the_users_frames_is_still_a_failure() {
+    let trace = runner().run(&run("escape_in_a_library_task", &[])).unwrap().trace;
+    assert_eq!(trace.artifact().unwrap().shrunk.failure.cause, "a node opened a real socket");
 }
 
 #[seedbed::scenario]

@@ -1,0 +1,44 @@
+//! Printing the nodes' logs, from a replay that decides nothing.
+//!
+//! To print a log line is to run more of the node's code, which may change the run. So no other
+//! attempt is given the log filter, and this one only has its hash compared.
+
+use seedbed_format::{Attempt, Choices, Digest, End, Trace};
+
+use crate::runner::On;
+use crate::{Error, Runner};
+
+const CHANGED: &str = "warning: printing these log lines changed the run, so they may not show what the \
+                       verdict saw. Evaluating a line must have had an effect; try a narrower RUST_LOG.\n";
+
+impl Runner {
+    /// Executes the run of `trace` again to print its nodes' logs, if the options have a log filter.
+    pub fn print_run(&mut self, trace: &Trace) -> Result<(), Error> {
+        let hash = match &trace.end {
+            End::Passed(log) => Some(log.hash),
+            _ => trace.artifact().map(|artifact| artifact.original.log.hash),
+        };
+        self.print_attempt(&Attempt::new(trace.run.clone(), Choices::Strategy), hash)
+    }
+
+    /// Executes `attempt` again to print its nodes' logs, if the options have a log filter. Warns if
+    /// the event log then has another hash than `expected`.
+    pub(crate) fn print_attempt(&mut self, attempt: &Attempt, expected: Option<Digest>) -> Result<(), Error> {
+        if self.options.terms.log_filter.is_none() {
+            return Ok(());
+        }
+        let (terms, usage) = (self.options.terms.clone(), self.usage);
+        let hash = match self.execute_under(&terms, On::First, attempt, &mut drop) {
+            Ok(ending) => Some(ending.log_hash),
+            Err(Error::Unfinished(_)) => None,
+            Err(error) => return Err(error),
+        };
+        self.usage = usage;
+        if expected.is_some() && hash != expected {
+            // The build has printed the lines to the same stream.
+            eprint!("{CHANGED}");
+            self.output += CHANGED;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! A log line runs when the node's own subscriber wants it, and printing decides nothing.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use seedbed::{Link, Outcome, Sim, Tokio, TokioNode, millis};
+use seedbed_format::{Run, Which};
+use seedbed_runner::Runner;
+
+use crate::fixture::{HOSTINGS, canary, events, run, runner, runner_with};
+
+/// Installs the logger that its configuration names, at `info`. Emits how many of its log lines were evaluated.
+struct Talker;
+
+impl TokioNode for Talker {
+    type Config = String;
+    type Command = ();
+    type Event = u32;
+
+    async fn run(logger: String, link: Link<Self>) {
+        static EVALUATED: AtomicU32 = AtomicU32::new(0);
+        let count = || EVALUATED.fetch_add(1, Relaxed);
+        // Each of these panics if the process has a logger already.
+        match logger.as_str() {
+            "tracing" => tracing_subscriber::fmt().init(),
+            "log" => log::set_logger(&Stdout).map(|()| log::set_max_level(log::LevelFilter::Info)).unwrap(),
+            _ => {}
+        }
+        tracing::info_span!("serving").in_scope(|| tracing::info!("important {}", count()));
+        log::info!("from a library {}", count());
+        log::trace!("from a library's depths {}", count());
+        tracing::debug!(target: "pure", "detail");
+        tracing::debug!(target: "impure", "detail {}", count());
+        link.emit(&EVALUATED.load(Relaxed));
+    }
+}
+
+struct Stdout;
+
+impl log::Log for Stdout {
+    fn enabled(&self, _: &log::Metadata<'_>) -> bool {
+        true
+    }
+
+    fn log(&self, record: &log::Record<'_>) {
+        println!("{}", record.args());
+    }
+
+    fn flush(&self) {}
+}
+
+#[seedbed::scenario(params(logger = "none"))]
+fn talker(sim: &mut Sim<Tokio<Talker>>) -> Outcome {
+    let logger = sim.param("logger")?;
+    let ada = sim.start("ada", logger);
+    sim.run_for(millis(10))?;
+    sim.restart(ada);
+    sim.run_for(millis(10))
+}
+
+fn printing(filter: &str) -> Runner {
+    runner_with(|options| {
+        options.terms.log_filter = Some(filter.into());
+        options.wrapper = ["sh", "-c", r#"exec "$@" 2>/dev/null"#, "sh"].map(Into::into).into();
+    })
+}
+
+/// What a replay prints under `filter`. The filter must change neither the trace nor the replay's result.
+fn printed(run: &Run, filter: &str) -> String {
+    let mut printing = printing(filter);
+    let trace = printing.run(run).unwrap().trace;
+    assert_eq!(trace, runner().run(run).unwrap().trace);
+    let replay = printing.replay(&trace, Which::Original).unwrap();
+    assert!(replay.divergence.is_none());
+    replay.output
+}
+
+#[test]
+fn each_boot_evaluates_just_the_lines_that_its_own_logger_wants() {
+    for (logger, evaluated) in [("none", "0"), ("log", "1"), ("tracing", "2")] {
+        let run = run("talker", &[("logger", logger)]);
+        assert_eq!(events(&mut runner(), &run).1, [evaluated; 2], "{logger}");
+        assert_eq!(events(&mut printing("trace"), &run).1, [evaluated; 2], "{logger}, with a filter");
+    }
+}
+
+#[test]
+fn a_filter_adds_lines_to_those_of_the_nodes_own_subscriber() {
+    let output = printed(&run("talker", &[("logger", "tracing")]), "pure=debug,info");
+    for text in ["serving", "important 0", "from a library 1", "DEBUG pure: detail"] {
+        assert_eq!(output.matches(text).count(), 2, "{text} in {output}");
+    }
+    assert!(!output.contains("warning"), "{output}");
+}
+
+#[test]
+fn printing_that_changes_the_run_says_so_and_changes_no_verdict() {
+    let output = printed(&run("talker", &[]), "impure=debug");
+    assert!(output.contains("DEBUG impure: detail 0") && output.contains("changed the run"), "{output}");
+}
+
+#[test]
+fn log_lines_name_their_node_and_time() {
+    if !runner().withheld().is_empty() {
+        return;
+    }
+    for hosting in HOSTINGS {
+        let output = printed(&canary("logging", hosting), "canaries=debug");
+        let line = output.lines().next().unwrap().trim_start();
+        assert!(line.starts_with("0.0"), "{line}");
+        assert!(line.ends_with("s node 1#1   DEBUG canaries::cases: the canary sings leaked={}"), "{line}");
+    }
+}

@@ -187,6 +187,8 @@ impl SetArgs {
 
 fn assignment(text: &str) -> Result<(String, Setting), String> {
     let (name, value) = text.split_once('=').ok_or("write it as KEY=VALUE, such as nodes=50")?;
+    // In `nodes = 50` the spaces are layout. In `separator= ` the space is the value.
+    let value = if name.ends_with(' ') { value.trim() } else { value };
     Ok((name.trim().into(), value.parse().map_err(|error| format!("{error}"))?))
 }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Run, Seeds, Setting, Strategy};
 
-/// The runs of one scenario over a range of seeds: one `[[runs]]` table of a suite.
+/// The runs of one scenario over a range of seeds. A `[[runs]]` table of a suite has one for each range.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Series {
     /// The scenario's name.

@@ -33,6 +33,15 @@ impl Parameter {
     pub fn new(name: &str, default: impl fmt::Display) -> Self {
         Self { name: name.into(), default: default.to_string() }
     }
+
+    /// Reads a parameter's value as a `T`. The text is offered exactly as it was written, so a `String` is never
+    /// changed. Only if `T` rejects that are spaces trimmed, and `5_000` or `0x2a` read as whole numbers.
+    pub fn parse<T: FromStr>(text: &str) -> Result<T, T::Err> {
+        text.parse().or_else(|_| match crate::setting::whole_number(text) {
+            Some(number) => number.to_string().parse(),
+            None => text.trim().parse(),
+        })
+    }
 }
 
 /// What chooses faults.

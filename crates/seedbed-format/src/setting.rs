@@ -119,16 +119,15 @@ pub(crate) fn draw(name: &str, seed: u64, spread: u64) -> u128 {
     u128::from_le_bytes(*bits) % (u128::from(spread) + 1)
 }
 
-/// Reads a range of whole numbers (`50..91`, `50..=90`) or of durations (`30s..2m`); other text is fixed.
+/// Reads a range of whole numbers (`50..91`, `50..=90`) or of durations (`30s..2m`). Other text is fixed, exactly
+/// as it is written, since only the scenario knows its type.
 impl FromStr for Setting {
     type Err = SettingError;
 
     fn from_str(text: &str) -> Result<Self, SettingError> {
-        let text = text.trim();
-        let starts_with_digit = |text: &str| text.starts_with(|c: char| c.is_ascii_digit());
-        let Some((low, high, inclusive)) = split_range(text).filter(|_| starts_with_digit(text)) else {
-            let grouped = text.contains('_').then(|| whole_number(text)).flatten();
-            return Ok(Self::Fixed(grouped.map_or_else(|| text.to_owned(), |number| number.to_string())));
+        let starts_with_digit = text.trim_start().starts_with(|c: char| c.is_ascii_digit());
+        let Some((low, high, inclusive)) = split_range(text).filter(|_| starts_with_digit) else {
+            return Ok(Self::Fixed(text.to_owned()));
         };
         let numbers = whole_number(low).zip(whole_number(high)).map(|(low, high)| (low, high, ""));
         let (low, high, unit) = numbers.or_else(|| durations(low, high)).ok_or_else(|| {
@@ -139,7 +138,7 @@ impl FromStr for Setting {
     }
 }
 
-fn whole_number(text: &str) -> Option<u64> {
+pub(crate) fn whole_number(text: &str) -> Option<u64> {
     let text = text.trim();
     let digits = text.replace('_', "");
     match digits.strip_prefix("0x") {
@@ -214,9 +213,9 @@ mod tests {
 
     #[test]
     fn text_that_is_no_range_is_kept() {
-        assert_eq!(values("../peers", 0..1), ["../peers"]);
-        assert_eq!(values("007", 0..1), ["007"]);
-        assert_eq!(values("5_000_000", 0..1), ["5000000"]);
+        for text in ["../peers", "007", "1_0_2", "5_000", "0xde_ad", " ", "padded "] {
+            assert_eq!(values(text, 0..1), [text]);
+        }
         assert!("50..".parse::<Setting>().is_err());
     }
 }

@@ -49,13 +49,13 @@ pub struct Suite {
     pub no_default_features: bool,
     plan: Plan,
     source: Source,
-    /// Where each series' names are written.
+    /// Where each table's names are written.
     names: Vec<Names>,
 }
 
 #[derive(Clone, Debug)]
 struct Names {
-    scenario: Range<usize>,
+    scenario: Spanned<String>,
     parameters: BTreeMap<String, Range<usize>>,
 }
 
@@ -99,8 +99,9 @@ impl Suite {
             root,
             &["package", "test", "features", "all-features", "no-default-features", "runs"],
         )?;
-        let text_at = |key| root.get(key).map(|value| source.text_of(value)).transpose();
-        let (package, test, features) = (text_at("package")?, text_at("test")?, text_at("features")?);
+        let name_at = |key| root.get(key).map(|value| source.name_of(value)).transpose();
+        let (package, test) = (name_at("package")?, name_at("test")?);
+        let features = root.get("features").map(|value| source.text_or_list(value)).transpose()?;
         let flag_at = |key| root.get(key).map_or(Ok(false), |value| source.flag(value));
         let (all_features, no_default_features) = (flag_at("all-features")?, flag_at("no-default-features")?);
 
@@ -110,7 +111,12 @@ impl Suite {
         let tables = runs.get_ref().as_array().filter(|tables| !tables.is_empty()).ok_or_else(|| {
             source.error(runs.span(), "`runs` must be a list of tables", "write [[runs]], with two brackets")
         })?;
-        let (series, names) = tables.iter().map(|table| source.series(table)).collect::<Result<_, _>>()?;
+        let (mut series, mut names) = (Vec::new(), Vec::new());
+        for table in tables {
+            let (of_table, names_in_table) = source.series(table)?;
+            series.extend(of_table);
+            names.push(names_in_table);
+        }
         let plan = Plan::new(series).map_err(|error| SuiteError(format!("{name}: {error}")))?;
         Ok(Self { package, test, features, all_features, no_default_features, plan, names, source })
     }
@@ -124,11 +130,12 @@ impl Suite {
     pub fn check(&self, scenarios: &[ScenarioListing]) -> Result<(), SuiteError> {
         let by_name: BTreeMap<_, _> =
             scenarios.iter().map(|one| (one.name.as_str(), &one.parameters)).collect();
-        for ((_, Series { scenario, .. }), names) in self.plan.series().zip(&self.names) {
+        for names in &self.names {
+            let scenario = names.scenario.get_ref();
             let Some(parameters) = by_name.get(scenario.as_str()) else {
                 let title = format!("the build has no scenario `{scenario}`");
                 let hint = crate::suggest_scenario(scenario, scenarios);
-                return Err(self.source.error(names.scenario.clone(), &title, &hint));
+                return Err(self.source.error(names.scenario.span(), &title, &hint));
             };
             let known = || parameters.iter().map(|parameter| parameter.name.as_str());
             if let Some((name, span)) = names.parameters.iter().find(|(name, _)| known().all(|k| k != *name))
@@ -176,24 +183,69 @@ impl Source {
         value.get_ref().as_bool().ok_or_else(wrong)
     }
 
-    /// A value as the text that it would be on a command line; a list is joined by commas.
+    fn name_of(&self, value: &Value<'_>) -> Result<String, SuiteError> {
+        let wrong = || self.error(value.span(), "expected one name", "write it in quotes");
+        Ok(value.get_ref().as_str().ok_or_else(wrong)?.trim().into())
+    }
+
+    /// A single value, as the text that it would be on a command line.
     fn text_of(&self, value: &Value<'_>) -> Result<String, SuiteError> {
         let wrong = || self.error(value.span(), "expected text or a number", "write it in quotes");
         match value.get_ref() {
-            DeValue::String(text) => Ok(text.trim().into()),
+            DeValue::String(text) => Ok(text.to_string()),
             DeValue::Integer(number) => i128::from_str_radix(number.as_str(), number.radix())
                 .map(|n| n.to_string())
                 .map_err(|_| wrong()),
             DeValue::Float(number) => Ok(number.as_str().into()),
             DeValue::Boolean(flag) => Ok(flag.to_string()),
-            DeValue::Array(items) => {
-                Ok(items.iter().map(|item| self.text_of(item)).collect::<Result<Vec<_>, _>>()?.join(","))
-            }
-            DeValue::Datetime(_) | DeValue::Table(_) => Err(wrong()),
+            DeValue::Array(_) | DeValue::Datetime(_) | DeValue::Table(_) => Err(wrong()),
         }
     }
 
-    fn series(&self, value: &Value<'_>) -> Result<(Series, Names), SuiteError> {
+    /// A single value, or a list of them joined by commas.
+    fn text_or_list(&self, value: &Value<'_>) -> Result<String, SuiteError> {
+        let Some(items) = value.get_ref().as_array() else { return self.text_of(value) };
+        let text_of_item = |item| match self.text_of(item)? {
+            text if text.contains(',') => {
+                let label = "a list is joined by commas, so this would become several items";
+                Err(self.error(item.span(), "an item of a list cannot contain a comma", label))
+            }
+            text => Ok(text),
+        };
+        Ok(items.iter().map(text_of_item).collect::<Result<Vec<_>, _>>()?.join(","))
+    }
+
+    fn setting(&self, name: &str, value: &Value<'_>) -> Result<Setting, SuiteError> {
+        let wrong = |label: &str| self.error(value.span(), &format!("bad `{name}`"), label);
+        match self.text_or_list(value)?.parse::<Setting>() {
+            Ok(Setting::Drawn { .. }) if value.get_ref().is_array() => {
+                Err(wrong("a list cannot hold a range; to draw from the range, remove the brackets"))
+            }
+            parsed => parsed.map_err(|error| wrong(&error.to_string())),
+        }
+    }
+
+    /// A range or a count of seeds, or a list of single seeds and ranges. A number in a list is never a count.
+    fn seeds(&self, value: &Value<'_>) -> Result<Vec<Seeds>, SuiteError> {
+        let wrong = |value: &Value<'_>, label: String| self.error(value.span(), "bad seeds", &label);
+        let Some(items) = value.get_ref().as_array() else {
+            let seeds = self.text_of(value)?.parse::<Seeds>();
+            return Ok(vec![seeds.map_err(|error| wrong(value, error.to_string()))?]);
+        };
+        if items.is_empty() {
+            return Err(wrong(value, "the list is empty; write one like `[17, 42]`".into()));
+        }
+        let seeds_of_item = |item| {
+            let text = self.text_of(item)?;
+            let seeds =
+                if text.contains("..") { text.parse() } else { Seeds::parse_one(&text).map(Seeds::only) };
+            seeds.map_err(|error| wrong(item, error.to_string()))
+        };
+        items.iter().map(seeds_of_item).collect()
+    }
+
+    /// The series of one `[[runs]]` table: one for each item of its `seeds`.
+    fn series(&self, value: &Value<'_>) -> Result<(Vec<Series>, Names), SuiteError> {
         let table = self.table(value, "[[runs]]")?;
         self.only_keys(table, &["scenario", "seeds", "strategy", "set"])?;
         let required = |key: &str, example: &str| {
@@ -201,13 +253,13 @@ impl Source {
             table.get(key).ok_or_else(|| self.error(value.span(), &format!("`{key}` is missing"), &hint))
         };
         let (scenario, seeds) = (required("scenario", "network")?, required("seeds", "0..2000")?);
-        let seeds = (self.text_of(seeds)?.parse::<Seeds>())
-            .map_err(|error| self.error(seeds.span(), "bad seeds", &error.to_string()))?;
-        let mut series = Series::new(&self.text_of(scenario)?, seeds);
-        let mut names = Names { scenario: scenario.span(), parameters: BTreeMap::new() };
+        let scenario = Spanned::new(scenario.span(), self.name_of(scenario)?);
+        let seeds = self.seeds(seeds)?;
+        let mut series = Series::new(scenario.get_ref(), seeds[0]);
+        let mut names = Names { scenario, parameters: BTreeMap::new() };
 
         if let Some(strategy) = table.get("strategy") {
-            let name = self.text_of(strategy)?;
+            let name = self.name_of(strategy)?;
             series.strategy = name.parse().map_err(|_| {
                 let hint = suggest(&name, Strategy::ALL.map(Strategy::name));
                 self.error(strategy.span(), &format!("there is no strategy `{name}`"), &hint)
@@ -216,13 +268,11 @@ impl Source {
         if let Some(set) = table.get("set") {
             for (key, value) in self.table(set, "set = { nodes = 50 }")? {
                 let name = key.get_ref().to_string();
-                let setting = (self.text_of(value)?.parse::<Setting>()).map_err(|error| {
-                    self.error(value.span(), &format!("bad `{name}`"), &error.to_string())
-                })?;
+                let setting = self.setting(&name, value)?;
                 names.parameters.insert(name.clone(), key.span());
                 series.settings.insert(name, setting);
             }
         }
-        Ok((series, names))
+        Ok((seeds.into_iter().map(|seeds| Series { seeds, ..series.clone() }).collect(), names))
     }
 }

@@ -57,7 +57,7 @@ fn ordinary_differences_change_nothing() {
         CLEAN.replace("\"0..40000\"", "40_000"),
         CLEAN.replace("0..40000", "0 ..= 39999"),
         CLEAN.replace("\"5000\"", "5_000"),
-        CLEAN.replace("\"5000\"", "\"5_000\""),
+        CLEAN.replace("\"7..9\"", "[\"7..9\"]"),
         CLEAN.replace("\"a,b\"", "[\"a\", \"b\"]"),
         CLEAN.replace("set = { nodes = \"5000\" }", "[runs.set]\nnodes = 5000"),
     ];
@@ -65,6 +65,30 @@ fn ordinary_differences_change_nothing() {
         assert_ne!(variant, CLEAN);
         assert_eq!(plan(&variant), plan(CLEAN), "{variant}");
     }
+}
+
+#[test]
+fn a_list_of_seeds_runs_just_those() {
+    let seeds = |list: &str| -> Vec<u64> {
+        plan(&format!("[[runs]]\nscenario = 'storm'\nseeds = {list}")).runs().map(|run| run.seed).collect()
+    };
+    assert_eq!(seeds("[17]"), [17]);
+    assert_eq!(seeds("['17']"), [17]);
+    assert_eq!(seeds("[42, 0, '5..7']"), [42, 0, 5, 6]);
+}
+
+#[test]
+fn text_arrives_as_written_and_is_a_number_only_when_read_as_one() {
+    let value =
+        |text: &str| plan(&CLEAN.replace("5000", text)).run(40_000).unwrap().parameters["nodes"].clone();
+    for text in ["1_0_2", "0xde_ad", "007", " ", "5_000 "] {
+        assert_eq!(Parameter::parse(&value(text)), Ok(text.to_owned()));
+    }
+    for text in ["5_000", " 5000 ", "0x13_88"] {
+        assert_eq!(Parameter::parse(&value(text)), Ok(5000u32));
+    }
+    assert_eq!(Parameter::parse(&value(" true")), Ok(true));
+    assert!(Parameter::parse::<u8>(&value("5_000")).is_err());
 }
 
 #[test]
@@ -89,6 +113,12 @@ fn each_mistake_names_its_line_and_its_cure() {
         ("7..9", "7-9", 11, "like `0..2000`"),
         ("seeds = \"7..9\"", "", 9, "`seeds` is missing"),
         ("\"7..9\"", "7..9", 11, "not valid TOML"),
+        ("\"7..9\"", "[]", 11, "the list is empty"),
+        ("\"7..9\"", "[7, -9]", 11, "is not a seed"),
+        ("\"storm\"", "[\"storm\"]", 10, "expected one name"),
+        ("\"a,b\"", "[\"a,b\", \"c\"]", 7, "cannot contain a comma"),
+        ("\"a,b\"", "[[1, 2], [3]]", 7, "expected text or a number"),
+        ("\"50..91\"", "[\"50..91\"]", 7, "remove the brackets"),
         ("{ nodes = \"5000\" }", "\"nodes=5000\"", 12, "set = { nodes = 50 }"),
     ];
     for (right, wrong, line, cure) in cases {

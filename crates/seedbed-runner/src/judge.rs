@@ -2,7 +2,8 @@
 //!
 //! A failure counts only after it has been replayed from its recorded decisions, shrunk, and the
 //! shrunk schedule replayed too, all in fresh processes. A replay with another event log makes the
-//! verdict `diverged`. An attempt that does not finish decides nothing.
+//! verdict `diverged`. An attempt that does not finish decides nothing, but a run in which a check has failed
+//! can no longer pass.
 
 use std::time::Duration;
 
@@ -16,10 +17,7 @@ use seedbed_format::{
 use crate::divergence::Seen;
 use crate::runner::On;
 use crate::shrink::{first_survey, shrink};
-use crate::{Error, Runner};
-
-/// How often a run may hang or die before its verdict is `inconclusive`.
-pub const TRIES: u32 = 3;
+use crate::{Alarm, Error, Runner, Tries};
 
 /// How much of the shrunk schedule's event log an artifact keeps.
 const LAST_EVENTS: u32 = 1000;
@@ -47,38 +45,67 @@ impl From<Trace> for Judged {
     }
 }
 
+/// Whether a pass is executed again. It always is if the kernel withholds a guard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Passes {
+    Trusted,
+    Repeated,
+}
+
 impl Runner {
-    /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`] tries finishes.
+    /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`](crate::TRIES) tries finishes.
     pub fn run(&mut self, run: &Run) -> Result<Judged, Error> {
-        let mut unfinished = Vec::new();
+        self.run_with(run, Passes::Trusted)
+    }
+
+    /// Like [`run`](Self::run), and repeats the run if it passes. Another event log makes the verdict `diverged`.
+    pub fn run_and_repeat(&mut self, run: &Run) -> Result<Judged, Error> {
+        self.run_with(run, Passes::Repeated)
+    }
+
+    fn run_with(&mut self, run: &Run, passes: Passes) -> Result<Judged, Error> {
+        let mut tries = Tries::default();
         let mut cpu = Duration::ZERO;
-        for tries in 1..=TRIES {
-            match self.try_run(run) {
-                Ok(Judged { verdict, trace, file, .. }) => {
-                    return Ok(Judged {
-                        verdict: Verdict { attempts: tries, ..verdict },
-                        trace,
-                        file,
-                        unfinished,
-                    });
+        while !tries.exhausted() {
+            let tried = self.try_once(run, passes, |alarm| {
+                tries.alarm.get_or_insert_with(|| alarm.clone());
+            });
+            let admitted = tried.and_then(|judged| {
+                tries.admit(judged.verdict.outcome).map_err(Error::Unfinished)?;
+                Ok(judged)
+            });
+            match admitted {
+                Ok(judged) => {
+                    let verdict = Verdict { attempts: tries.reasons.len() as u32 + 1, ..judged.verdict };
+                    return Ok(Judged { verdict, unfinished: tries.reasons, ..judged });
                 }
-                Err(Error::Unfinished(reason)) => unfinished.push(reason),
+                Err(Error::Unfinished(reason)) => tries.reasons.push(reason),
                 Err(error) => return Err(error),
             }
             cpu += self.usage.cpu;
         }
-        let judged = Judged::from(self.trace(run, End::Inconclusive(unfinished.clone())));
+        let unfinished = tries.reasons.clone();
+        let judged = Judged::from(self.trace(run, tries.end()));
         Ok(Judged { verdict: Verdict { cpu, ..judged.verdict }, unfinished, ..judged })
     }
 
     /// Tries once to execute `run` to a verdict. A try that hangs or dies is [`Error::Unfinished`].
     pub fn try_run(&mut self, run: &Run) -> Result<Judged, Error> {
-        self.try_run_with_alarm(run, || {})
+        self.try_run_with_alarm(run, |_| {})
     }
 
-    /// Like [`try_run`](Self::try_run), and calls `alarm` as soon as the verdict cannot be a pass. That is
+    /// Like [`try_run`](Self::try_run), and calls `on_alarm` as soon as the verdict cannot be a pass. That is
     /// before replaying, shrinking or locating a divergence, which take far longer than the run.
-    pub fn try_run_with_alarm(&mut self, run: &Run, alarm: impl FnOnce()) -> Result<Judged, Error> {
+    pub fn try_run_with_alarm(&mut self, run: &Run, on_alarm: impl FnOnce(&Alarm)) -> Result<Judged, Error> {
+        self.try_once(run, Passes::Trusted, on_alarm)
+    }
+
+    fn try_once(
+        &mut self,
+        run: &Run,
+        passes: Passes,
+        on_alarm: impl FnOnce(&Alarm),
+    ) -> Result<Judged, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         self.usage = Usage::default();
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
@@ -86,21 +113,26 @@ impl Runner {
         let cpu = self.usage.cpu;
 
         let seen = Seen::new("the run", &attempt, &ending);
-        let end = match (&ending.conclusion, &ending.schedule) {
-            (Conclusion::Passed, _) if self.withheld().is_empty() => End::Passed(seen.log),
-            (Conclusion::Passed, _) => {
+        let end = match ending.conclusion.failure() {
+            None if passes == Passes::Trusted && self.withheld().is_empty() => End::Passed(seen.log),
+            None => {
                 let again = self.attempt_on(On::Second, &attempt, &mut drop)?;
                 if again.log_hash != ending.log_hash {
-                    alarm();
+                    on_alarm(&Alarm { check: None, log_hash: ending.log_hash });
                 }
                 let divergence = self.compare(&seen, &Seen::new("its repeat", &attempt, &again))?;
                 divergence.map_or(End::Passed(seen.log), End::Diverged)
             }
-            (Conclusion::Failed(failures), Some(schedule)) => {
-                alarm();
-                self.confirm(&seen, &ending, failures.first(), schedule)?
+            Some(failure) => {
+                let alarm = Alarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
+                on_alarm(&alarm);
+                self.confirm(&seen, &ending, failure).map_err(|error| match error {
+                    Error::Unfinished(why) => {
+                        Error::Unfinished(format!("{alarm}, but its replay did not finish: {why}"))
+                    }
+                    other => other,
+                })?
             }
-            _ => return Err(Error::Unfinished("the run failed without recording its schedule".into())),
         };
 
         let mut judged = Judged::from(self.trace(run, end));
@@ -119,13 +151,9 @@ impl Runner {
     }
 
     /// Replays a failure, shrinks it, and replays the result.
-    fn confirm(
-        &mut self,
-        seen: &Seen,
-        failed: &Ending,
-        failure: &Failure,
-        recorded: &Schedule,
-    ) -> Result<End, Error> {
+    fn confirm(&mut self, seen: &Seen, failed: &Ending, failure: &Failure) -> Result<End, Error> {
+        let recorded =
+            failed.schedule.as_ref().ok_or_else(|| Error::Unfinished("no schedule was recorded".into()))?;
         let run = &seen.attempt.run;
         let replay = Attempt::new(run.clone(), Choices::Recorded(recorded.clone()));
         // Shrinking begins by replaying the whole run too, and one execution serves both.
@@ -148,9 +176,14 @@ impl Runner {
 
         // Only the strategy's own schedule can be regenerated, so it replaces one that is too long to store.
         let stalled = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
-        let (_, end) =
-            self.twice(run, if stalled { recorded.clone() } else { schedule }, "the shrunk schedule")?;
+        let schedule = if stalled { recorded.clone() } else { schedule };
         let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
+        let end = match self.twice(run, schedule, "the shrunk schedule") {
+            Ok((_, end)) => end,
+            // The original has been replayed, so the failure stands without a shrunk schedule.
+            Err(Error::Unfinished(_)) => return Ok(End::failed(Artifact::of_one(original, Vec::new()))),
+            Err(error) => return Err(error),
+        };
         match end {
             End::Failed(artifacts) if artifacts.first().shrunk.failure.check == original.failure.check => {
                 let (Artifact { shrunk, last_events, .. }, _) = artifacts.split_off_first();

@@ -29,14 +29,16 @@ mod replay;
 mod runner;
 mod server;
 mod shrink;
+mod tries;
 
 pub use build::Build;
 pub use cargo::{Features, Package, Target};
 pub use dispute::{Dispute, Party};
 pub use error::Error;
 pub use jobs::Jobs;
-pub use judge::{Judged, TRIES};
+pub use judge::Judged;
 pub use regressions::Regressions;
 pub use replay::{Adapted, Replay};
 pub use runner::{Options, Runner};
 pub use server::Cancel;
+pub use tries::{Alarm, TRIES, Tries};

@@ -9,6 +9,7 @@ mod init;
 mod log;
 mod mistakes;
 mod planted;
+mod repeats;
 mod replay;
 mod run;
 mod samples;

@@ -112,6 +112,12 @@ fn leak(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::Leaks, true, u32::from(!fails))
 }
 
+#[seedbed::test(seeds = 3)]
+#[ignore = "red on purpose; `repeats` runs it"]
+fn leaks_and_passes(sim: &mut Sim<Asker>) -> Outcome {
+    ask(sim, Flaw::Leaks, true, 1)
+}
+
 /// Fails on the toss of a real coin, so that any few attempts may agree by chance.
 #[seedbed::scenario]
 fn coin(sim: &mut Sim<Asker>) -> Outcome {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
-use seedbed_format::{Digest, End, Trace};
+use seedbed_format::{Digest, End, Outcome, Seeds, Series, Trace};
 use seedbed_runner::{Build, Error, Options, Party, Runner};
 
 use crate::fixture::Project;
@@ -86,12 +86,15 @@ fn an_audit_catches_a_leak_in_a_run_that_passed_and_clears_a_sound_one() {
     let project = Project::new();
     let build = Build::open(&project.path("build")).unwrap();
     let mut runner = Runner::start(&build, Options::default()).unwrap();
-    let mut audit = |arguments: &str| {
-        let verdict = project.run(&format!("{arguments} --seed 1 --traces")).last("verdict");
-        runner.audit(&Trace::read(&project.path(verdict["artifact"].as_str().unwrap())).unwrap()).unwrap()
+    let mut audit = |scenario: &str, name: &str, value: &str| {
+        let mut run = Series::new(scenario, Seeds::only(1)).run(1);
+        run.parameters.insert(name.into(), value.into());
+        let passed = runner.try_run(&run).unwrap();
+        assert_eq!(passed.verdict.outcome, Outcome::Pass);
+        runner.audit(&passed.trace).unwrap()
     };
-    assert!(audit("duplicate --set fixed=true").is_none());
-    assert_eq!(audit("leak --set fails=false").unwrap().turn(), Some(Party::Dissenter));
+    assert!(audit("duplicate", "fixed", "true").is_none());
+    assert_eq!(audit("leak", "fails", "false").unwrap().turn(), Some(Party::Dissenter));
 }
 
 #[test]
@@ -106,6 +109,11 @@ fn a_kernel_that_withholds_a_guard_is_named_and_every_pass_is_repeated() {
         let project = Project::new();
         project.run("leak --set fails=false --seed 1").exits(107).says("address randomisation");
         project.run("duplicate --set fixed=true --seeds 0..20").exits(0);
+        // `run` repeats its first pass anyway. A worker's runner does so only for want of a guard.
+        let mut runner =
+            Runner::start(&Build::open(&project.path("build")).unwrap(), Options::default()).unwrap();
+        let leaky = Series::new("leaks_and_passes", Seeds::only(1)).run(1);
+        assert_eq!(runner.try_run(&leaky).unwrap().verdict.outcome, Outcome::Diverged);
     };
     std::thread::spawn(in_a_container).join().unwrap();
 }
@@ -115,7 +123,7 @@ fn a_cancelled_runner_gives_no_verdict() {
     let options = Options::default();
     let mut runner =
         Runner::start(&Build::open(&std::env::current_exe().unwrap()).unwrap(), options.clone()).unwrap();
-    let run = seedbed_format::Series::new("lucky", "1".parse().unwrap()).run(0);
+    let run = Series::new("lucky", "1".parse().unwrap()).run(0);
     assert!(runner.run(&run).is_ok());
     options.cancel.cancel();
     assert!(matches!(runner.run(&run), Err(Error::Cancelled)));

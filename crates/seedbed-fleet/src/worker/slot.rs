@@ -139,7 +139,7 @@ fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString], alarm:
 }
 
 fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce()) -> Result<JobResult, Error> {
-    let judged = runner.try_run_with_alarm(&lease.run, alarm)?;
+    let judged = runner.try_run_with_alarm(&lease.run, |_| alarm())?;
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
         let reason = format!(

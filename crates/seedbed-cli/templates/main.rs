@@ -20,6 +20,9 @@ fn a_ping_is_answered_once(sim: &mut Sim<Pinger>) -> Outcome {
 
     // No node can promise an answer while every datagram may be lost.
     sim.calm();
-    sim.wait(first_answer).within(secs(5))?;
+    let answer = sim.wait(first_answer).within(secs(5))?;
+
+    // This must hold in at least one run. It is unmet even if no run gets as far as this line.
+    sim.sometimes("an answer gets through the faults", answer.time.elapsed() < rough);
     Ok(())
 }

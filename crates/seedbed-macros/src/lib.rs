@@ -4,10 +4,11 @@
 #![forbid(unsafe_code)]
 
 mod options;
+mod sometimes;
 
 use proc_macro::TokenStream;
 use proc_macro2::TokenStream as Tokens;
-use quote::{format_ident, quote, quote_spanned};
+use quote::{ToTokens, format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Error, ItemFn, Result};
@@ -100,9 +101,13 @@ fn describe(Options { name, .. }: &Options) -> Tokens {
     quote!(::seedbed::harness::Test { scenario: #name })
 }
 
-fn register(Options { name, faults, parameters, inherited, .. }: &Options, function: &ItemFn) -> Tokens {
+fn register(options: &Options, function: &ItemFn) -> Tokens {
+    let Options { name, faults, parameters, inherited, sometimes: declared, .. } = options;
     let ident = &function.sig.ident;
-    let body = quote_spanned!(function.sig.span()=> |stage| stage.play(#ident));
+    let found = sometimes::names(function.block.to_token_stream());
+    let body = quote_spanned! {function.sig.span()=>
+        |stage| stage.play_expecting(&[#(#declared,)* #(#found),*], #ident)
+    };
     let (names, defaults): (Vec<_>, Vec<_>) =
         parameters.iter().map(|(name, default)| (name, default)).unzip();
     quote! {

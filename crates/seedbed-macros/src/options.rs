@@ -9,9 +9,9 @@ use syn::ext::IdentExt;
 use syn::meta::ParseNestedMeta;
 use syn::parse::{ParseStream, Parser};
 use syn::spanned::Spanned;
-use syn::{Error, Expr, Ident, LitStr, Result, Token, bracketed, parenthesized};
+use syn::{Error, Expr, ExprArray, Ident, LitStr, Result, Token, bracketed, parenthesized};
 
-const KEYS: &str = "`seeds`, `faults`, `strategy`, `params`, `name` or `fails`";
+const KEYS: &str = "`seeds`, `faults`, `strategy`, `params`, `sometimes`, `name` or `fails`";
 
 #[derive(Default)]
 pub(crate) struct Options {
@@ -26,6 +26,8 @@ pub(crate) struct Options {
     pub parameters: Vec<(String, Expr)>,
     /// Lists of parameters that are declared elsewhere.
     pub inherited: Vec<Expr>,
+    /// The names of `sometimes` checks that the function's own code does not show.
+    pub sometimes: Vec<Expr>,
     pub fails: Option<Expr>,
     /// An option that means nothing without a test.
     pub only_for_tests: Option<Span>,
@@ -53,6 +55,7 @@ impl Options {
             "name" => self.name = meta.value()?.parse::<LitStr>()?.value(),
             "faults" => self.faults = faults(meta.value()?)?,
             "params" => self.parse_parameters(meta.input)?,
+            "sometimes" => self.sometimes = meta.value()?.parse::<ExprArray>()?.elems.into_iter().collect(),
             "seeds" => {
                 self.seeds = Some(match meta.value()?.parse()? {
                     Expr::Range(range) => quote!(#range),

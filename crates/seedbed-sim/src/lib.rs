@@ -11,6 +11,7 @@
 #![deny(clippy::float_arithmetic, clippy::iter_over_hash_type)]
 
 mod address;
+mod alarms;
 mod applied;
 mod bytes;
 mod condition;
@@ -23,6 +24,7 @@ mod faults;
 mod flights;
 mod group;
 mod host;
+mod interest;
 mod local_nodes;
 mod log_hash;
 mod memo;
@@ -42,11 +44,14 @@ mod view;
 mod world;
 mod xxh3;
 
-pub use condition::{Condition, Each, Events, Holds, Packets, PerNode, Sighting, State, Traffic, published};
+pub use condition::{
+    Condition, Each, Events, Flaw, Holds, Packets, PerNode, Sighting, State, Traffic, published,
+};
 pub use dice::Dice;
 pub use faults::{Faults, Links};
 pub use group::Group;
 pub use host::{Activation, Host, Unsealed};
+pub use interest::Interest;
 pub use monitor::{Happening, Monitor, Review, Seen};
 pub use port::Port;
 pub use process::{Hosted, Input, Launch, Process};

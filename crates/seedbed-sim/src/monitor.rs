@@ -2,9 +2,11 @@
 
 use crate::bytes::Span;
 use crate::fact::{Deed, Fact};
+use crate::process::decode;
 use crate::world::World;
-use crate::{Datagram, Loss, View};
+use crate::{Datagram, Interest, Loss, View};
 use seedbed_format::{Coverage, EventId, Failure, NodeId, VirtualTime};
+use seedbed_node::Message;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -24,6 +26,7 @@ pub struct Seen<'a, E> {
     pub boot: u32,
     /// What happened.
     pub what: Happening<'a, E>,
+    command: Option<&'a [u8]>,
 }
 
 /// The kinds of event.
@@ -74,7 +77,30 @@ pub enum Happening<'a, E> {
     },
 }
 
+impl<'a, E> Happening<'a, E> {
+    /// The datagram that it happened to, if any.
+    pub fn datagram(&self) -> Option<&'a Datagram> {
+        match *self {
+            Self::Sent(datagram, _)
+            | Self::Delivered(datagram, _)
+            | Self::Lost(datagram, _)
+            | Self::Duplicated(datagram)
+            | Self::Delayed(datagram, _)
+            | Self::Held(datagram) => Some(datagram),
+            _ => None,
+        }
+    }
+}
+
 impl<'a, E> Seen<'a, E> {
+    /// The command that the node was given, if this is [`Happening::Commanded`].
+    ///
+    /// # Panics
+    /// If `C` is not the nodes' type of command.
+    pub fn command<C: Message>(&self) -> Option<C> {
+        self.command.map(decode)
+    }
+
     /// The fact as monitors see it; `None` for the entries that checks themselves make.
     #[inline(always)]
     pub(crate) fn of(fact: &Fact, event: Option<&'a E>, world: &'a World) -> Option<Self> {
@@ -107,7 +133,16 @@ impl<'a, E> Seen<'a, E> {
             Deed::Heal(index) => cut(index, true),
             Deed::WindowOpen(_) | Deed::CheckHeld(_) | Deed::CheckFailed(_) => return None,
         };
-        Some(Self { time: world.now, id: fact.id, cause: fact.cause, node: fact.node, boot: fact.boot, what })
+        let command = if let Deed::Command(bytes) = fact.deed { Some(world.outbox.get(bytes)) } else { None };
+        Some(Self {
+            time: world.now,
+            id: fact.id,
+            cause: fact.cause,
+            node: fact.node,
+            boot: fact.boot,
+            what,
+            command,
+        })
     }
 }
 
@@ -119,39 +154,84 @@ pub trait Monitor<E>: 'static {
     /// Called for every event of every life of every node.
     fn observe(&mut self, seen: &Seen<'_, E>, review: &mut Review<'_>);
 
-    /// Whether it needs sends and deliveries, which are most events. If nothing does, they are not shown.
+    /// Whether it needs sends and deliveries, which are most events.
     fn needs_traffic(&self) -> bool {
         true
+    }
+
+    /// The events that it must be shown, so that the others cost it nothing. It may be shown more.
+    /// The default is every event, apart from sends and deliveries if it does not need them.
+    fn interests(&self) -> Vec<Interest> {
+        vec![Interest::everything(self.needs_traffic())]
     }
 
     /// Called when an alarm that this monitor set is due, before any event of that instant.
     fn on_alarm(&mut self, _token: u64, _review: &mut Review<'_>) {}
 
+    /// Called when a run that has not failed is about to end. This is its last chance to fail the run.
+    fn finish(&mut self, _review: &mut Review<'_>) {}
+
     /// Called once when the run has ended, however it ended, to say what was reached and exercised.
     fn report(&self, _coverage: &mut Coverage) {}
 }
 
-pub(crate) enum Effect {
-    Alarm { monitor: u32, time: VirtualTime, token: u64 },
+/// Alarms sound in the order of these fields.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Alarm {
+    pub time: VirtualTime,
+    pub monitor: usize,
+    pub token: u64,
+}
+
+/// What an alarm is for, which decides whether it prolongs the run.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// It opens or closes a window, and always prolongs the run.
+    WindowEdge,
+    /// A user's monitor set it. It prolongs the run if the scenario had not returned by then.
+    MonitorDeadline,
+    /// It only has a condition or a window looked at again, and never prolongs the run.
+    Wake,
+}
+
+/// What a monitor has asked for. Monitors are named by their numbers.
+pub(crate) enum Request {
+    SetAlarm(Alarm, Purpose),
+    CancelAlarm(Alarm),
     Fail(Failure),
     Log(String, fn(Span) -> Deed),
-    Retire(u32),
+    /// Its interests have changed.
+    Subscribe(usize),
+    Retire(usize),
 }
 
 /// What a monitor can do.
 pub struct Review<'a> {
     /// The state of the run.
     pub view: View<'a>,
-    pub(crate) effects: &'a mut Vec<Effect>,
-    pub(crate) monitor: u32,
+    pub(crate) requests: &'a mut Vec<Request>,
+    pub(crate) monitor: usize,
     /// How many of the buffered facts come up to and including the one under review.
     pub(crate) position: usize,
 }
 
 impl Review<'_> {
     /// Calls [`Monitor::on_alarm`] with `token` at `time`, whether or not anything happens then.
+    ///
+    /// An alarm that is pending when the scenario returns prolongs the run until it sounds or is
+    /// cancelled. One that is set later does not. A time in the past means now.
     pub fn set_alarm(&mut self, time: VirtualTime, token: u64) {
-        self.effects.push(Effect::Alarm { monitor: self.monitor, time, token });
+        self.set_alarm_for(Purpose::MonitorDeadline, time, token);
+    }
+
+    /// Cancels this monitor's alarm for that time and token, if it is still pending.
+    pub fn cancel_alarm(&mut self, time: VirtualTime, token: u64) {
+        self.requests.push(Request::CancelAlarm(Alarm { time, monitor: self.monitor, token }));
+    }
+
+    pub(crate) fn set_alarm_for(&mut self, purpose: Purpose, time: VirtualTime, token: u64) {
+        let alarm = Alarm { time: time.max(self.view.now()), monitor: self.monitor, token };
+        self.requests.push(Request::SetAlarm(alarm, purpose));
     }
 
     /// Fails the run.
@@ -171,10 +251,19 @@ impl Review<'_> {
 
     /// Fails the run with a failure made elsewhere, so that it points at its own check.
     pub fn fail_with(&mut self, failure: Failure) {
-        self.effects.push(Effect::Fail(failure));
+        self.requests.push(Request::Fail(failure));
+    }
+
+    pub(crate) fn log(&mut self, check: &str, deed: fn(Span) -> Deed) {
+        self.requests.push(Request::Log(check.into(), deed));
+    }
+
+    /// Has [`Monitor::interests`] asked again before the next event.
+    pub(crate) fn change_interests(&mut self) {
+        self.requests.push(Request::Subscribe(self.monitor));
     }
 
     pub(crate) fn retire(&mut self) {
-        self.effects.push(Effect::Retire(self.monitor));
+        self.requests.push(Request::Retire(self.monitor));
     }
 }

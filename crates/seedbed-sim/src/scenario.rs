@@ -32,11 +32,22 @@ impl Stage<'_> {
     /// The simulation is leaked, not dropped: a node that failed may be in no state to be dropped,
     /// and an attempt's process ends with it.
     pub fn play<L: Launch>(self, script: impl FnOnce(&mut Sim<L>) -> Outcome) -> Ending {
+        self.play_expecting(&[], script)
+    }
+
+    /// Like [`play`](Self::play), given the names of the scenario's [`sometimes`](Sim::sometimes) checks. One
+    /// that no run reaches then counts as unmet.
+    pub fn play_expecting<L: Launch>(
+        self,
+        sometimes: &[&str],
+        script: impl FnOnce(&mut Sim<L>) -> Outcome,
+    ) -> Ending {
         let mut sim = ManuallyDrop::new(Sim::new(self));
+        sometimes.iter().for_each(|name| sim.sometimes(name, false));
         let played = catch_unwind(AssertUnwindSafe(|| {
             sim.proceed()?;
             script(&mut sim)?;
-            sim.close_windows()
+            sim.finish()
         }));
         // A `Stopped` is only a signal: whatever made it has stored the conclusion already.
         if let Err(panic) = played {

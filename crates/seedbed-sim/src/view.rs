@@ -60,6 +60,16 @@ impl<'a> View<'a> {
         self.0.nodes[node.index()].boots
     }
 
+    /// Whether the node takes part in the run and has booted at least once.
+    pub(crate) fn has_booted(self, node: NodeId) -> bool {
+        self.is_present(node) && self.boots(node) > 0
+    }
+
+    /// Whether the schedule leaves out any of the nodes declared so far, as a shrunk one may.
+    pub(crate) fn leaves_nodes_out(self) -> bool {
+        self.0.nodes.iter().any(|node| !node.present)
+    }
+
     /// Where the node is, or will be when it boots. Nodes that are left out have addresses too.
     pub fn address(self, node: NodeId) -> SocketAddr {
         self.0.nodes[node.index()].address

@@ -56,7 +56,7 @@ pub use seedbed_sim::*;
 
 /// Registers a scenario for `seedbed run` and suites, but not for `cargo test`: a storm, say.
 ///
-/// It takes the `faults`, `params` and `name` of [`#[seedbed::test]`](macro@test). The function stays
+/// It takes the `faults`, `params`, `sometimes` and `name` of [`#[seedbed::test]`](macro@test). The function stays
 /// callable. `cargo test` tries only the scenario's kept regressions, as `kept_regressions_of_NAME`.
 pub use seedbed_macros::scenario;
 
@@ -74,6 +74,7 @@ pub use seedbed_macros::scenario;
 /// | `strategy = pct` | The [`Strategy`] | `guided` |
 /// | `params(nodes = 50, duration = "60s")` | Parameters and their defaults, for [`Sim::param`] | None |
 /// | `params(nodes = 8, ..list())` | Also those of a `Vec<Parameter>`; a named default wins | |
+/// | `sometimes = ["a retry"]` | The `sometimes` checks in functions that it calls, so that one that no run reaches is unmet | Those whose names are literals in the function itself |
 /// | `name = "joins"` | What commands and suites call it | The function's name |
 /// | `fails = "reply-whole"` | Green only if a seed fails this check, which shows that it can | |
 ///

@@ -1,6 +1,6 @@
 //! Conditions made of others.
 
-use crate::{Condition, Events, Seen, State, Traffic, View};
+use crate::{Condition, Flaw, Interest, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use std::collections::BTreeSet;
 
@@ -29,6 +29,14 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
         format!("{} and {}", self.first.0.describe(), self.second.0.describe())
     }
 
+    fn needs_traffic(&self) -> bool {
+        self.first.0.needs_traffic() || self.second.0.needs_traffic()
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        [self.first.0.interests(), self.second.0.interests()].concat()
+    }
+
     fn deadline(&self) -> Option<VirtualTime> {
         let first = self.first.0.deadline().filter(|_| self.first.1.is_none());
         first.into_iter().chain(self.second.0.deadline().filter(|_| self.second.1.is_none())).min()
@@ -46,6 +54,11 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
         }
     }
 
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        let first = self.first.0.flaw(view).filter(|_| self.first.1.is_none());
+        first.into_iter().chain(self.second.0.flaw(view).filter(|_| self.second.1.is_none())).min()
+    }
+
     fn vacuity(&self) -> Option<String> {
         self.first.0.vacuity().or_else(|| self.second.0.vacuity())
     }
@@ -55,21 +68,30 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
 ///
 /// Those are its [culprits](Condition::culprits), or else the node of the event. A watch or a pair of
 /// conditions is not one: it stays met whichever node's event comes next.
-pub trait PerNode {}
+pub trait PerNode {
+    /// Called before the first check, to say that only these nodes matter.
+    fn narrow_to(&mut self, _nodes: &[NodeId]) {}
 
-impl<E> PerNode for Events<E> {}
-impl<T> PerNode for State<T> {}
-impl PerNode for Traffic {}
+    /// Called when the group has counted this node, which need not be among the culprits again.
+    fn note_counted(&mut self, _node: NodeId) {}
+
+    /// False if nothing that the node has done so far was even looked at.
+    fn can_hold_at(&self, _node: NodeId) -> bool {
+        true
+    }
+}
 
 /// Holds once a condition has held at every node of a [`Group`](crate::Group).
 pub struct Each<C> {
+    size: usize,
     missing: BTreeSet<NodeId>,
     condition: C,
 }
 
-impl<C> Each<C> {
-    pub(crate) fn new(nodes: &[NodeId], condition: C) -> Self {
-        Self { missing: nodes.iter().copied().collect(), condition }
+impl<C: PerNode> Each<C> {
+    pub(crate) fn new(nodes: &[NodeId], mut condition: C) -> Self {
+        condition.narrow_to(nodes);
+        Self { size: nodes.len(), missing: nodes.iter().copied().collect(), condition }
     }
 }
 
@@ -82,6 +104,7 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
             let of_event = seen.filter(|_| culprits.is_empty()).map(|seen| seen.node);
             for node in culprits.into_iter().chain(of_event) {
                 self.missing.remove(&node);
+                self.condition.note_counted(node);
             }
         }
         self.missing.is_empty().then_some(())
@@ -95,12 +118,37 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
         self.condition.deadline()
     }
 
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        if self.size == 0 {
+            return Some(Flaw::Empty("its group has no node".into()));
+        }
+        // A node that is down is excused, since a fault may have kept it down throughout.
+        let idle_node = |&node: &NodeId| {
+            let reason = if !view.has_booted(node) {
+                "never booted"
+            } else if view.is_up(node) && !self.condition.can_hold_at(node) {
+                "is outside the condition's scope, or never had its value"
+            } else {
+                return None;
+            };
+            Some(Flaw::Idle(format!("{}, which is in the group, {reason}", view.name(node))))
+        };
+        self.condition.flaw(view).or_else(|| self.missing.iter().find_map(idle_node))
+    }
+
     fn vacuity(&self) -> Option<String> {
         self.condition.vacuity()
     }
 
     fn needs_traffic(&self) -> bool {
         self.condition.needs_traffic()
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        let (wide, narrow): (Vec<_>, Vec<_>) =
+            self.condition.interests().into_iter().partition(|interest| interest.can_be_narrowed());
+        let narrowed = wide.iter().flat_map(|interest| self.missing.iter().map(|&node| interest.at(node)));
+        narrowed.chain(narrow).collect()
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
@@ -129,6 +177,14 @@ impl<E, C: Condition<E>> Condition<E> for Unit<C> {
 
     fn culprits(&self) -> Vec<NodeId> {
         self.0.culprits()
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        self.0.interests()
+    }
+
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        self.0.flaw(view)
     }
 
     fn vacuity(&self) -> Option<String> {

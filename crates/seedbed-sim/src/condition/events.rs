@@ -1,6 +1,7 @@
 //! Conditions on the events that nodes emit.
 
-use crate::{Condition, Happening, Seen, View};
+use super::scope::Scope;
+use crate::{Condition, Flaw, Happening, Interest, PerNode, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use std::fmt::Debug;
 use std::mem::discriminant;
@@ -11,14 +12,36 @@ use std::mem::discriminant;
 /// # #[derive(Clone, Debug)] enum Event { Evicted { peer: u32 }, Joined }
 /// let eviction = seedbed_sim::event!(Event::Evicted { peer } if *peer < 10);
 /// ```
+///
+/// A name in the pattern binds a new variable, which matches anything. It is an error unless the guard uses it:
+///
+/// ```compile_fail
+/// # #[derive(Clone, Debug)] enum Event { Evicted { peer: u32 }, Joined }
+/// let peer = 3;
+/// let eviction = seedbed_sim::event!(Event::Evicted { peer });
+/// ```
 #[macro_export]
 macro_rules! event {
     ($pattern:pat $(if $guard:expr)?) => {
         $crate::Events::matching(
             stringify!($pattern $(if $guard)?),
-            move |event| matches!(event, $pattern $(if $guard)?),
+            move |event| $crate::matches_pattern!(event, $pattern $(if $guard)?),
         )
     };
+}
+
+/// Like `matches!`, but refuses a variable that the guard does not use. Its author meant a comparison.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! matches_pattern {
+    ($value:expr, $pattern:pat $(if $guard:expr)?) => {{
+        #[deny(
+            unused_variables,
+            reason = "a name in a pattern matches anything; to compare with a value, write a guard such as `if *name == wanted`"
+        )]
+        let matches = ::core::matches!($value, $pattern $(if $guard)?);
+        matches
+    }};
 }
 
 /// An event, and where and when it was emitted.
@@ -36,7 +59,7 @@ pub struct Sighting<E> {
 pub struct Events<E> {
     description: String,
     test: Box<dyn Fn(&E) -> bool>,
-    nodes: Option<Vec<NodeId>>,
+    scope: Scope,
     /// The latest event of each variant that did not match.
     misses: Vec<Sighting<E>>,
 }
@@ -44,29 +67,40 @@ pub struct Events<E> {
 impl<E> Events<E> {
     /// Holds for each event that passes `test`.
     pub fn matching(description: impl Into<String>, test: impl Fn(&E) -> bool + 'static) -> Self {
-        Self { description: description.into(), test: Box::new(test), nodes: None, misses: Vec::new() }
+        Self {
+            description: description.into(),
+            test: Box::new(test),
+            scope: Scope::default(),
+            misses: Vec::new(),
+        }
     }
 
-    /// Only this node's events.
+    /// Only this node's events, and those of any nodes that were named before.
     #[must_use]
     pub fn on(self, node: NodeId) -> Self {
         self.on_any(&[node])
     }
 
-    /// Only these nodes' events.
+    /// Only these nodes' events, and those of any nodes that were named before.
     #[must_use]
-    pub fn on_any(self, nodes: &[NodeId]) -> Self {
-        Self { nodes: Some(nodes.into()), ..self }
+    pub fn on_any(mut self, nodes: &[NodeId]) -> Self {
+        self.scope.add(nodes);
+        self
+    }
+}
+
+impl<E> PerNode for Events<E> {
+    fn can_hold_at(&self, node: NodeId) -> bool {
+        self.scope.contains(node)
     }
 }
 
 impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
     type Output = Sighting<E>;
 
-    #[inline]
     fn check(&mut self, seen: Option<&Seen<'_, E>>, _: View<'_>) -> Option<Sighting<E>> {
         let &Seen { node, time, what: Happening::Event(event), .. } = seen? else { return None };
-        let holds = (self.test)(event) && self.nodes.as_ref().is_none_or(|nodes| nodes.contains(&node));
+        let holds = self.scope.contains(node) && (self.test)(event);
         holds.then(|| Sighting { node, time, event: event.clone() })
     }
 
@@ -78,7 +112,14 @@ impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
         false
     }
 
-    #[inline]
+    fn interests(&self) -> Vec<Interest> {
+        self.scope.interests(Interest::EVENTS)
+    }
+
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        self.scope.flaw(view)
+    }
+
     fn note_miss(&mut self, seen: &Seen<'_, E>) {
         if let &Seen { node, time, what: Happening::Event(event), .. } = seen {
             self.misses.retain(|miss| discriminant(&miss.event) != discriminant(event));
@@ -98,11 +139,12 @@ impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
             Some(miss) => {
                 format!("the nearest was {:?} on {} at {}", miss.event, view.name(miss.node), miss.time)
             }
+            None if self.scope.listed().is_some() => "nothing was emitted there".into(),
             None => "no node emitted anything".into(),
         };
-        match self.nodes.as_deref() {
-            Some(&[node]) => format!("it was expected on {}; {nearest}", view.name(node)),
-            _ => nearest,
+        match self.scope.listed().filter(|nodes| nodes.len() == 1).and_then(|nodes| nodes.first()) {
+            Some(&node) => format!("it was expected on {}; {nearest}", view.name(node)),
+            None => nearest,
         }
     }
 }

@@ -2,16 +2,20 @@
 
 mod combined;
 mod events;
+mod holds;
 mod packets;
+mod scope;
 mod state;
 
 pub(crate) use combined::Unit;
 pub use combined::{Each, PerNode};
 pub use events::{Events, Sighting};
-pub use packets::{Holds, Packets, Traffic};
+pub use holds::Holds;
+pub use packets::{Packets, Traffic};
 pub use state::{State, published};
 
-use crate::{Review, Seen, View};
+use crate::monitor::Purpose;
+use crate::{Interest, Review, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 
 /// Something that can hold at a moment of a run whose nodes emit `E`.
@@ -34,6 +38,11 @@ pub trait Condition<E>: 'static {
         true
     }
 
+    /// The events that it must be shown. See [`Monitor::interests`](crate::Monitor::interests).
+    fn interests(&self) -> Vec<Interest> {
+        vec![Interest::everything(self.needs_traffic())]
+    }
+
     /// When it will hold if nothing happens first.
     fn deadline(&self) -> Option<VirtualTime> {
         None
@@ -52,7 +61,12 @@ pub trait Condition<E>: 'static {
         Vec::new()
     }
 
-    /// Why it could never have held, such as a misspelt name. That fails a window.
+    /// Why its result so far says nothing about the nodes, because of how the scenario is written.
+    fn flaw(&self, _view: View<'_>) -> Option<Flaw> {
+        None
+    }
+
+    /// What it needed to see and never saw, such as a value whose name is misspelt. That fails a window.
     fn vacuity(&self) -> Option<String> {
         None
     }
@@ -67,6 +81,32 @@ pub trait Condition<E>: 'static {
     }
 }
 
+/// Why a check could not fail, with an explanation for the user. Of several, the least is reported.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Flaw {
+    /// Its scope or group has no node, or its count is zero. That fails a wait or a window at its line.
+    Empty(String),
+    /// The nodes that it looks at have had no chance to meet it. That fails a window that closes.
+    Idle(String),
+    /// Too little time has passed for it to hold. That fails a window that closes.
+    TooEarly(String),
+}
+
+impl Flaw {
+    /// The cause of a failure for any flaw.
+    pub(crate) const CAUSE: &str = "it could not fail";
+
+    /// Whether shrinking may have brought it about by leaving nodes out, so that it is not the scenario's mistake.
+    pub(crate) fn is_excused(&self, view: View<'_>) -> bool {
+        !matches!(self, Self::TooEarly(_)) && view.leaves_nodes_out()
+    }
+
+    pub(crate) fn into_message(self) -> String {
+        let (Self::Empty(message) | Self::Idle(message) | Self::TooEarly(message)) = self;
+        message
+    }
+}
+
 /// A condition whose monitor is woken at its deadline.
 pub(crate) struct Alarmed<C: ?Sized> {
     pub inner: Box<C>,
@@ -78,7 +118,6 @@ impl<C: ?Sized> Alarmed<C> {
         Self { inner, alarm: None }
     }
 
-    #[inline]
     pub fn check<E>(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) -> Option<C::Output>
     where
         C: Condition<E>,
@@ -88,7 +127,7 @@ impl<C: ?Sized> Alarmed<C> {
         if std::mem::replace(&mut self.alarm, deadline) != deadline
             && let Some(deadline) = deadline
         {
-            review.set_alarm(deadline, 0);
+            review.set_alarm_for(Purpose::Wake, deadline, 0);
         }
         output
     }

@@ -1,25 +1,38 @@
 //! Patterns over datagrams' labels and ends, and the conditions made from them.
 
-use crate::{Condition, Datagram, Gate, Happening, Seen, View};
+use super::scope::Scope;
+use crate::{Condition, Datagram, Flaw, Happening, Interest, PerNode, Seen, View};
 use seedbed_format::{Kind, Label, NodeId, VirtualTime};
 use std::fmt;
+use std::rc::Rc;
 
-/// A pattern for datagrams: a [`Kind`] constant, and optionally patterns for fields of the label.
+/// A pattern for datagrams: a [`Kind`] constant, and optionally patterns for fields of the label
+/// and an `if` guard, which can capture values.
 ///
 /// ```
 /// seedbed_node::kinds! { Nodes }
 /// let any_part = seedbed_sim::packet!(Nodes);
 /// let tail = seedbed_sim::packet!(Nodes { part: 2.., .. });
+/// let wanted = 3;
+/// let chosen = seedbed_sim::packet!(Nodes { part, .. } if *part == wanted);
+/// ```
+///
+/// A name in the pattern binds a new variable, which matches anything. It is an error unless the guard uses it:
+///
+/// ```compile_fail
+/// seedbed_node::kinds! { Nodes }
+/// let part = 3;
+/// let chosen = seedbed_sim::packet!(Nodes { part, .. });
 /// ```
 #[macro_export]
 macro_rules! packet {
     ($kind:path) => {
         $crate::Packets::of_kind($kind)
     };
-    ($kind:path { $($fields:tt)* }) => {
+    ($kind:path { $($fields:tt)* } $(if $guard:expr)?) => {
         $crate::Packets::of_kind($kind).labelled(
-            stringify!({ $($fields)* }),
-            |label| matches!(label, $crate::Label { $($fields)* }),
+            stringify!({ $($fields)* } $(if $guard)?),
+            move |label| $crate::matches_pattern!(label, $crate::Label { $($fields)* } $(if $guard)?),
         )
     };
 }
@@ -37,29 +50,25 @@ macro_rules! delivered {
 }
 
 /// A pattern for datagrams; see [`packet!`](crate::packet).
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Packets {
     kind: Option<Kind>,
-    fields: &'static str,
-    test: fn(&Label) -> bool,
-    from: Option<NodeId>,
-    to: Option<NodeId>,
-    either_way: bool,
+    /// The tests of the label, each with its description.
+    tests: Vec<(&'static str, LabelTest)>,
+    senders: Scope,
+    receivers: Scope,
+    /// If there are any, a datagram must pass between the nodes of one pair.
+    pairs: Vec<[NodeId; 2]>,
     pub(crate) quota: u64,
 }
+
+type LabelTest = Rc<dyn Fn(&Label) -> bool>;
 
 impl Packets {
     /// Every datagram, labelled or not.
     pub fn any() -> Self {
-        Self {
-            kind: None,
-            fields: "",
-            test: |_| true,
-            from: None,
-            to: None,
-            either_way: false,
-            quota: u64::MAX,
-        }
+        let (tests, senders, receivers, pairs) = Default::default();
+        Self { kind: None, tests, senders, receivers, pairs, quota: u64::MAX }
     }
 
     /// Datagrams of one kind.
@@ -69,26 +78,30 @@ impl Packets {
 
     /// Only those whose label passes `test`, which `fields` describes.
     #[must_use]
-    pub fn labelled(self, fields: &'static str, test: fn(&Label) -> bool) -> Self {
-        Self { fields, test, ..self }
+    pub fn labelled(mut self, fields: &'static str, test: impl Fn(&Label) -> bool + 'static) -> Self {
+        self.tests.push((fields, Rc::new(test)));
+        self
     }
 
-    /// Only those that this node sends.
+    /// Only those that this node sends, or any sender that was named before.
     #[must_use]
-    pub fn from(self, node: NodeId) -> Self {
-        Self { from: Some(node), ..self }
+    pub fn from(mut self, node: NodeId) -> Self {
+        self.senders.add(&[node]);
+        self
     }
 
-    /// Only those sent to this node.
+    /// Only those sent to this node, or to any receiver that was named before.
     #[must_use]
-    pub fn to(self, node: NodeId) -> Self {
-        Self { to: Some(node), ..self }
+    pub fn to(mut self, node: NodeId) -> Self {
+        self.receivers.add(&[node]);
+        self
     }
 
-    /// Only those between these nodes, in either direction.
+    /// Only those between these nodes, in either direction, or between any pair that was named before.
     #[must_use]
-    pub fn between(self, one: NodeId, other: NodeId) -> Self {
-        Self { either_way: true, ..self.from(one).to(other) }
+    pub fn between(mut self, one: NodeId, other: NodeId) -> Self {
+        self.pairs.push([one, other]);
+        self
     }
 
     /// For a gate or a release: only the first `count` that match.
@@ -108,31 +121,63 @@ impl Packets {
     }
 
     pub(crate) fn matches(&self, datagram: &Datagram) -> bool {
-        self.likeness(datagram) == [true; 3]
+        self.has_kind_of(datagram) && self.has_ends_of(datagram) && self.has_fields_of(datagram)
     }
 
     /// Which parts of the pattern a datagram meets, the most telling first.
     fn likeness(&self, datagram: &Datagram) -> [bool; 3] {
-        let runs =
-            |from, to| (self.from.is_none() || self.from == from) && (self.to.is_none() || self.to == to);
-        let (from, to) = (Some(datagram.from), datagram.to);
-        [
-            self.kind.is_none_or(|kind| kind == datagram.label.kind),
-            runs(from, to) || self.either_way && runs(to, from),
-            (self.test)(&datagram.label),
-        ]
+        let has_kind = self.has_kind_of(datagram);
+        // A guard may assume its kind, so it is not tried on other kinds.
+        [has_kind, self.has_ends_of(datagram), has_kind && self.has_fields_of(datagram)]
+    }
+
+    fn has_kind_of(&self, datagram: &Datagram) -> bool {
+        self.kind.is_none_or(|kind| kind == datagram.label.kind)
+    }
+
+    fn has_ends_of(&self, &Datagram { from, to, .. }: &Datagram) -> bool {
+        let Some(to) = to else {
+            return self.senders.contains(from) && self.receivers.listed().is_none() && self.pairs.is_empty();
+        };
+        let is_pair = |pair: &[NodeId; 2]| *pair == [from, to] || *pair == [to, from];
+        self.senders.contains(from)
+            && self.receivers.contains(to)
+            && (self.pairs.is_empty() || self.pairs.iter().any(is_pair))
+    }
+
+    fn has_fields_of(&self, datagram: &Datagram) -> bool {
+        self.tests.iter().all(|(_, test)| test(&datagram.label))
+    }
+
+    /// The nodes of all its pairs, or every node if it has none.
+    fn paired(&self) -> Scope {
+        let mut scope = Scope::default();
+        self.pairs.iter().for_each(|pair| scope.add(pair));
+        scope
+    }
+
+    /// The events of the datagrams that may match.
+    pub(super) fn interests(&self) -> Vec<Interest> {
+        let paired = self.paired();
+        let ends = [&self.senders, &self.receivers].into_iter().find(|ends| ends.listed().is_some());
+        ends.unwrap_or(&paired).interests(Interest::datagrams(self.kind))
     }
 }
 
 impl fmt::Display for Packets {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(
-            format!("{} {}", self.kind.as_ref().map_or("datagram", Kind::name), self.fields).trim_end(),
-        )
+        f.write_str(self.kind.as_ref().map_or("datagram", Kind::name))?;
+        self.tests.iter().try_for_each(|(fields, _)| write!(f, " {fields}"))
     }
 }
 
-fn show(datagram: &Datagram, view: View<'_>) -> String {
+impl fmt::Debug for Packets {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "packet!({self})")
+    }
+}
+
+pub(super) fn show(datagram: &Datagram, view: View<'_>) -> String {
     let to = datagram.to.map_or_else(|| datagram.destination.to_string(), |to| view.name(to).into());
     format!("{} from {} to {to}", datagram.label, view.name(datagram.from))
 }
@@ -165,6 +210,14 @@ impl Traffic {
     }
 }
 
+impl PerNode for Traffic {
+    fn can_hold_at(&self, node: NodeId) -> bool {
+        let Packets { senders, receivers, pairs, .. } = &self.packets;
+        let ends = if self.delivered { receivers } else { senders };
+        ends.contains(node) && (pairs.is_empty() || pairs.as_flattened().contains(&node))
+    }
+}
+
 impl<E> Condition<E> for Traffic {
     type Output = Datagram;
 
@@ -179,6 +232,16 @@ impl<E> Condition<E> for Traffic {
 
     fn describe(&self) -> String {
         format!("{} {}", self.packets, if self.delivered { "delivered" } else { "sent" })
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        self.packets.interests()
+    }
+
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        let Packets { senders, receivers, .. } = &self.packets;
+        let of_receivers = || receivers.flaw(view).filter(|_| self.delivered);
+        senders.flaw(view).or_else(of_receivers).or_else(|| self.packets.paired().flaw(view))
     }
 
     fn note_miss(&mut self, seen: &Seen<'_, E>) {
@@ -201,43 +264,7 @@ impl<E> Condition<E> for Traffic {
             Some((datagram, fate, time)) => {
                 format!("the nearest was {}, {fate} at {time}", show(datagram, view))
             }
-            None => "nothing was sent".into(),
+            None => "no such datagram was sent".into(),
         }
-    }
-}
-
-/// A condition on what a [`Gate`] has caught.
-#[derive(Clone, Debug)]
-pub struct Holds {
-    pub(crate) gate: Gate,
-    pub(crate) count: u64,
-    pub(crate) senders: Vec<NodeId>,
-}
-
-impl Holds {
-    fn held<'a>(&self, View(world): View<'a>) -> impl Iterator<Item = &'a Datagram> + use<'a> {
-        world.rules[self.gate.0].holding.iter().map(|&slot| &world.flights[slot].datagram)
-    }
-}
-
-impl<E> Condition<E> for Holds {
-    type Output = ();
-
-    fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
-        let holds_from = |sender: &NodeId| self.held(view).any(|datagram| datagram.from == *sender);
-        (view.0.rules[self.gate.0].caught >= self.count && self.senders.iter().all(holds_from)).then_some(())
-    }
-
-    fn describe(&self) -> String {
-        match self.senders.len() {
-            0 => format!("the gate to catch {}", self.count),
-            senders => format!("the gate to hold datagrams from {senders} nodes"),
-        }
-    }
-
-    fn nearest_miss(&self, view: View<'_>) -> String {
-        let rule = &view.0.rules[self.gate.0];
-        let held: Vec<_> = self.held(view).take(8).map(|datagram| show(datagram, view)).collect();
-        format!("the gate for {} caught {} and holds [{}]", rule.packets, rule.caught, held.join("; "))
     }
 }

@@ -1,10 +1,11 @@
 //! Conditions on the values that nodes publish.
 
+use super::scope::Scope;
 use crate::process::decode;
-use crate::{Condition, Happening, Seen, View};
+use crate::{Condition, Flaw, Happening, Interest, PerNode, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// A condition: some node's published value called `name` passes `test`. It gives that node.
@@ -17,10 +18,12 @@ pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) ->
         name: name.into(),
         test: Box::new(test),
         wanted: true,
-        nodes: None,
-        least: Duration::ZERO,
-        since: None,
+        scope: Scope::default(),
+        lasting: Duration::ZERO,
+        entered: None,
         checked: VirtualTime::ZERO,
+        standings: BTreeMap::new(),
+        candidates: BTreeSet::new(),
         latest: None,
     }
 }
@@ -29,59 +32,110 @@ pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) ->
 pub struct State<T> {
     name: String,
     test: Box<dyn Fn(&T) -> bool>,
+    /// The result of the test at which the condition holds.
     wanted: bool,
-    nodes: Option<Vec<NodeId>>,
-    least: Duration,
-    /// The nodes at which the test gives `wanted`, and since when. `None` before entry.
-    since: Option<BTreeMap<NodeId, VirtualTime>>,
+    scope: Scope,
+    lasting: Duration,
+    /// When it was first checked.
+    entered: Option<VirtualTime>,
     /// When it was last checked.
     checked: VirtualTime,
+    /// Every node in scope that has had the value since entry.
+    standings: BTreeMap<NodeId, Standing>,
+    /// The nodes that are [`Standing::Due`], in the order of their times.
+    candidates: BTreeSet<(VirtualTime, NodeId)>,
     latest: Option<(NodeId, T)>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    /// The node's value does not give the wanted result, or a crash has withdrawn it.
+    Unmet,
+    /// It gives the wanted result, and will have lasted long enough at this time.
+    Due(VirtualTime),
+    /// A group has counted the node, so its value no longer matters.
+    Counted,
+}
+
 impl<T: Message> State<T> {
-    /// Only this node's value.
+    /// Only this node's value, and those of any nodes that were named before.
     #[must_use]
     pub fn on(self, node: NodeId) -> Self {
         self.on_any(&[node])
     }
 
-    /// Only these nodes' values.
+    /// Only these nodes' values, and those of any nodes that were named before.
     #[must_use]
-    pub fn on_any(self, nodes: &[NodeId]) -> Self {
-        Self { nodes: Some(nodes.into()), ..self }
+    pub fn on_any(mut self, nodes: &[NodeId]) -> Self {
+        self.scope.add(nodes);
+        self
     }
 
     /// Holds only once it has been so at one node for `duration` without a break, counted from
     /// entry at the earliest. It fires at that moment, whether or not anything happens then.
     #[must_use]
     pub fn lasting(self, duration: Duration) -> Self {
-        Self { least: duration, ..self }
+        Self { lasting: duration, ..self }
     }
 
     pub(crate) fn negated(self) -> Self {
         Self { wanted: !self.wanted, ..self }
     }
 
-    fn update(&mut self, node: NodeId, value: T, now: VirtualTime) {
-        if self.nodes.as_ref().is_none_or(|nodes| nodes.contains(&node)) {
-            let since = self.since.get_or_insert_default();
-            if (self.test)(&value) == self.wanted {
-                since.entry(node).or_insert(now);
-            } else {
-                since.remove(&node);
+    /// Reads the values that stand on entry.
+    fn enter(&mut self, view: View<'_>) {
+        self.entered = Some(view.now());
+        let nodes: Vec<_> = self.scope.nodes(view).collect();
+        for node in nodes {
+            if !view.has_unseen_value(node, &self.name)
+                && let Some(value) = view.published(node, &self.name)
+            {
+                self.update(node, value);
             }
-            self.latest = Some((node, value));
         }
     }
 
-    /// The nodes at which the test gives `wanted`, each with the time at which it has lasted long enough.
-    fn candidates(&self) -> impl Iterator<Item = (VirtualTime, NodeId)> {
-        self.since.iter().flatten().map(|(&node, &since)| (since + self.least, node))
+    fn update(&mut self, node: NodeId, value: T) {
+        let standing = *self.standings.entry(node).or_insert(Standing::Unmet);
+        if (self.test)(&value) != self.wanted {
+            self.withdraw(node, Standing::Unmet);
+        } else if standing == Standing::Unmet {
+            let due = self.checked + self.lasting;
+            self.standings.insert(node, Standing::Due(due));
+            self.candidates.insert((due, node));
+        }
+        self.latest = Some((node, value));
     }
 
-    fn holders(&self) -> impl Iterator<Item = (VirtualTime, NodeId)> {
-        self.candidates().filter(|&(due, _)| due <= self.checked)
+    /// The nodes at which it holds, starting with the one at which it has held longest.
+    fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.candidates.iter().take_while(|&&(due, _)| due <= self.checked).map(|&(_, node)| node)
+    }
+}
+
+impl<T> State<T> {
+    /// Gives a node this standing, if it is a candidate.
+    fn withdraw(&mut self, node: NodeId, new: Standing) {
+        if let Some(standing) = self.standings.get_mut(&node)
+            && let Standing::Due(due) = *standing
+        {
+            self.candidates.remove(&(due, node));
+            *standing = new;
+        }
+    }
+}
+
+impl<T> PerNode for State<T> {
+    fn narrow_to(&mut self, nodes: &[NodeId]) {
+        self.scope.narrow(nodes);
+    }
+
+    fn note_counted(&mut self, node: NodeId) {
+        self.withdraw(node, Standing::Counted);
+    }
+
+    fn can_hold_at(&self, node: NodeId) -> bool {
+        self.standings.contains_key(&node)
     }
 }
 
@@ -89,35 +143,45 @@ impl<E, T: Message> Condition<E> for State<T> {
     type Output = NodeId;
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<NodeId> {
-        if self.since.is_none() {
-            self.since = Some(BTreeMap::new());
-            for node in view.nodes() {
-                if !view.has_unseen_value(node, &self.name)
-                    && let Some(value) = view.published(node, &self.name)
-                {
-                    self.update(node, value, view.now());
-                }
-            }
-        }
         self.checked = view.now();
-        match seen.filter(|seen| !view.has_unseen_action(seen.node)) {
-            Some(&Seen { node, what: Happening::Published(name, value), .. }) if name == self.name => {
-                self.update(node, decode(value), view.now());
-            }
-            Some(Seen { node, what: Happening::Crashed, .. }) => _ = self.since.as_mut()?.remove(node),
-            _ => {}
+        if self.entered.is_none() {
+            self.enter(view);
         }
-        self.holders().min().map(|(_, node)| node)
+        if let Some(seen) = seen.filter(|seen| self.scope.contains(seen.node)) {
+            match seen.what {
+                Happening::Published(name, value)
+                    if name == self.name && !view.has_unseen_action(seen.node) =>
+                {
+                    self.update(seen.node, decode(value));
+                }
+                Happening::Crashed if !view.has_unseen_action(seen.node) => {
+                    self.withdraw(seen.node, Standing::Unmet)
+                }
+                _ => {}
+            }
+        }
+        self.holders().next()
     }
 
     fn describe(&self) -> String {
         let test = if self.wanted { "passing" } else { "failing" };
-        let lasting = if self.least.is_zero() { String::new() } else { format!(" for {:?}", self.least) };
+        let lasting = if self.lasting.is_zero() { String::new() } else { format!(" for {:?}", self.lasting) };
         format!("`{}` {test} its test{lasting}", self.name)
     }
 
+    fn needs_traffic(&self) -> bool {
+        false
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        [Interest::value(&self.name), Interest::CRASHES]
+            .map(|interest| self.scope.interests(interest))
+            .concat()
+    }
+
     fn deadline(&self) -> Option<VirtualTime> {
-        self.candidates().map(|(due, _)| due).filter(|&due| due > self.checked).min()
+        let after_now = (self.checked + Duration::from_nanos(1), NodeId(0))..;
+        self.candidates.range(after_now).next().map(|&(due, _)| due)
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
@@ -128,7 +192,18 @@ impl<E, T: Message> Condition<E> for State<T> {
     }
 
     fn culprits(&self) -> Vec<NodeId> {
-        self.holders().map(|(_, node)| node).collect()
+        self.holders().collect()
+    }
+
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        self.scope.flaw(view).or_else(|| {
+            let (name, lasting, watched) = (&self.name, self.lasting, view.now() - self.entered?);
+            (!lasting.is_zero() && watched <= lasting).then(|| {
+                Flaw::TooEarly(format!(
+                    "`{name}` must last {lasting:?}, so the window must be longer than {watched:?}"
+                ))
+            })
+        })
     }
 
     fn vacuity(&self) -> Option<String> {

@@ -1,11 +1,53 @@
-//! Summing up an attempt.
+//! The end of an attempt: running on after the scenario has returned, and summing up.
 
-use super::Sim;
-use crate::Launch;
+use super::{Outcome, Sim};
 use crate::fact::{COUNTED, SEND_TAG};
-use seedbed_format::{Conclusion, Ending, Participant, Schedule};
+use crate::{Launch, View};
+use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
+use std::time::Duration;
 
 impl<L: Launch> Sim<L> {
+    /// Runs on for the windows and the pending alarms. Whatever the scenario left undone fails the run.
+    pub(crate) fn finish(&mut self) -> Outcome {
+        if let Some(location) = self.incomplete.pop() {
+            let message = "a wait needs `.within(…)`, and `never` or `always` a window such as `.during(…)`";
+            return Err(self.fail("checks-complete", "no deadline or window", message.into(), location));
+        }
+        self.windows.clear();
+        let awaited = self.monitors.alarms.note_scenario_returned();
+        // Running for no time finishes the turn and sounds the alarms of this instant, which can open a window.
+        self.run_for(Duration::ZERO)?;
+        while awaited.get() > 0 {
+            self.advance(VirtualTime::NEVER, || awaited.get() == 0)?;
+            self.run_for(Duration::ZERO)?;
+        }
+        self.monitors.finish(View(&self.world));
+        self.monitors.apply_effects(&mut self.world, &mut self.coverage);
+        self.dispatch();
+        if let Some(rule) = self.world.rules.iter().find(|rule| rule.caught == 0) {
+            let message = format!("no datagram matched {}, so the race never formed", rule.packets);
+            return Err(self.fail("gates-catch", "a gate caught nothing", message, rule.location.clone()));
+        }
+        if self.checked_nothing() {
+            self.world.fail(Failure {
+                check: "checks-complete".into(),
+                cause: "the run checked nothing".into(),
+                message: "no node booted, and the scenario reached no `check` or `sometimes`".into(),
+                nodes: Vec::new(),
+                location: None,
+            });
+        }
+        self.proceed()
+    }
+
+    /// A node that boots is always checked, at least for panics and escapes.
+    fn checked_nothing(&self) -> bool {
+        let view = self.view();
+        let judged =
+            !self.coverage.sometimes.is_empty() || self.coverage.exercised.values().any(|&count| count > 0);
+        !judged && !view.nodes().any(|node| view.has_booted(node)) && !view.leaves_nodes_out()
+    }
+
     pub(crate) fn ending(&mut self) -> Ending {
         self.finish_log();
         let mut coverage = std::mem::take(&mut self.coverage);

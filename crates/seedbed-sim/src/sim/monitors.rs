@@ -1,96 +1,132 @@
-//! The monitors of a run and their alarms.
+//! The monitors of a run: who is shown each event, and what they ask for in return.
 //!
 //! A monitor cannot change the world while it looks at it, so what it asks for is collected as
-//! effects. Call [`Monitors::apply_effects`] after showing an event or sounding an alarm.
+//! requests. Call [`Monitors::apply_effects`] after showing an event or sounding an alarm.
 
-use crate::monitor::Effect;
+use crate::alarms::Alarms;
+use crate::interest::Subscribers;
+use crate::monitor::Request;
 use crate::world::World;
-use crate::{Monitor, Review, Seen, View};
+use crate::{Interest, Monitor, Review, Seen, View};
 use seedbed_format::{Coverage, VirtualTime};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 
 pub(super) struct Monitors<E> {
-    /// In the order of their numbers.
-    active: Vec<(u32, Box<dyn Monitor<E>>)>,
-    added: u32,
-    /// Whether any of them needs sends and deliveries.
-    need_traffic: bool,
-    alarms: BinaryHeap<Reverse<(VirtualTime, u32, u64)>>,
-    effects: Vec<Effect>,
+    /// A monitor's number is its index here. One that has retired leaves a gap.
+    all: Vec<Option<Active<E>>>,
+    subscribers: Subscribers,
+    pub alarms: Alarms,
+    requests: Vec<Request>,
+    /// The monitors that the latest event was shown to. It is kept for its allocation.
+    audience: Vec<usize>,
+}
+
+struct Active<E> {
+    monitor: Box<dyn Monitor<E>>,
+    interests: Vec<Interest>,
 }
 
 impl<E> Default for Monitors<E> {
     fn default() -> Self {
-        let (active, alarms, effects) = Default::default();
-        Self { active, added: 0, need_traffic: false, alarms, effects }
+        let (all, subscribers, alarms, requests, audience) = Default::default();
+        Self { all, subscribers, alarms, requests, audience }
     }
 }
 
 impl<E: 'static> Monitors<E> {
     /// Adds a monitor and starts it.
-    pub fn add(&mut self, mut monitor: Box<dyn Monitor<E>>, view: View<'_>, position: usize) {
-        self.added += 1;
-        monitor.start(&mut Review { view, effects: &mut self.effects, monitor: self.added, position });
-        self.need_traffic |= monitor.needs_traffic();
-        self.active.push((self.added, monitor));
+    pub fn add(&mut self, monitor: Box<dyn Monitor<E>>, view: View<'_>, position: usize) {
+        let number = self.all.len();
+        self.all.push(Some(Active { monitor, interests: Vec::new() }));
+        self.call(number, view, position, |monitor, review| monitor.start(review));
+        self.requests.push(Request::Subscribe(number));
     }
 
     /// Shows the monitor that was added last an event from before it was added.
     pub fn catch_up(&mut self, seen: &Seen<'_, E>, view: View<'_>, position: usize) {
-        if let Some((number, monitor)) = self.active.last_mut() {
-            monitor
-                .observe(seen, &mut Review { view, effects: &mut self.effects, monitor: *number, position });
-        }
+        self.call(self.all.len() - 1, view, position, |monitor, review| monitor.observe(seen, review));
     }
 
-    /// Shows the monitors an event that has just happened.
+    /// Shows an event that has just happened to the monitors that have an interest in it.
     pub fn show(&mut self, seen: &Seen<'_, E>, view: View<'_>, position: usize) {
-        for (number, monitor) in &mut self.active {
-            monitor
-                .observe(seen, &mut Review { view, effects: &mut self.effects, monitor: *number, position });
+        self.subscribers.find(seen, view, &mut self.audience);
+        for index in 0..self.audience.len() {
+            self.call(self.audience[index], view, position, |monitor, review| monitor.observe(seen, review));
         }
     }
 
     /// Whether any monitor needs to be shown sends and deliveries.
     pub fn need_traffic(&self) -> bool {
-        self.need_traffic
+        self.subscribers.need_traffic()
     }
 
     /// When the next alarm is due, or `NEVER`.
     pub fn next_alarm(&self) -> VirtualTime {
-        self.alarms.peek().map_or(VirtualTime::NEVER, |alarm| alarm.0.0)
+        self.alarms.next_time()
     }
 
     /// Sounds the next alarm. The clock must have reached its time.
     pub fn sound_alarm(&mut self, view: View<'_>) {
-        let Reverse((_, monitor, token)) = self.alarms.pop().expect("an alarm is due");
-        if let Ok(index) = self.active.binary_search_by_key(&monitor, |(number, _)| *number) {
-            let mut review = Review { view, effects: &mut self.effects, monitor, position: 0 };
-            self.active[index].1.on_alarm(token, &mut review);
+        let alarm = self.alarms.pop().expect("an alarm is due");
+        self.call(alarm.monitor, view, 0, |monitor, review| monitor.on_alarm(alarm.token, review));
+    }
+
+    /// Tells the monitors that the run is about to end.
+    pub fn finish(&mut self, view: View<'_>) {
+        for number in 0..self.all.len() {
+            self.call(number, view, 0, |monitor, review| monitor.finish(review));
+        }
+    }
+
+    /// Calls a method of a monitor, unless the monitor has retired.
+    fn call(
+        &mut self,
+        number: usize,
+        view: View<'_>,
+        position: usize,
+        method: impl FnOnce(&mut dyn Monitor<E>, &mut Review<'_>),
+    ) {
+        if let Some(active) = &mut self.all[number] {
+            let mut review = Review { view, requests: &mut self.requests, monitor: number, position };
+            method(&mut *active.monitor, &mut review);
         }
     }
 
     /// Does what the monitors have asked for. This may add entries to the log, or fail the run.
     pub fn apply_effects(&mut self, world: &mut World, coverage: &mut Coverage) {
-        for effect in self.effects.drain(..) {
-            match effect {
-                Effect::Alarm { monitor, time, token } => self.alarms.push(Reverse((time, monitor, token))),
-                Effect::Fail(failure) => world.fail(failure),
-                Effect::Log(name, deed) if world.conclusion.is_none() => world.record_check(&name, deed),
-                Effect::Log(..) => {}
-                Effect::Retire(monitor) => {
-                    if let Ok(index) = self.active.binary_search_by_key(&monitor, |(number, _)| *number) {
-                        self.active.remove(index).1.report(coverage);
-                        self.need_traffic = self.active.iter().any(|(_, monitor)| monitor.needs_traffic());
-                    }
-                }
+        if self.requests.is_empty() {
+            return;
+        }
+        let mut requests = std::mem::take(&mut self.requests);
+        for request in requests.drain(..) {
+            match request {
+                Request::SetAlarm(alarm, purpose) => self.alarms.set(alarm, purpose),
+                Request::CancelAlarm(alarm) => self.alarms.cancel(alarm),
+                Request::Fail(failure) => world.fail(failure),
+                Request::Log(name, deed) if world.conclusion.is_none() => world.record_check(&name, deed),
+                Request::Log(..) => {}
+                Request::Subscribe(number) => self.subscribe(number),
+                Request::Retire(number) => self.retire(number, coverage),
             }
         }
+        self.requests = requests;
+    }
+
+    /// Replaces a monitor's subscriptions with its present interests.
+    fn subscribe(&mut self, number: usize) {
+        let Some(Active { monitor, interests }) = &mut self.all[number] else { return };
+        let old = std::mem::replace(interests, monitor.interests());
+        old.into_iter().for_each(|interest| self.subscribers.remove(number, interest));
+        interests.iter().for_each(|&interest| self.subscribers.add(number, interest));
+    }
+
+    fn retire(&mut self, number: usize, coverage: &mut Coverage) {
+        let Some(Active { monitor, interests }) = self.all[number].take() else { return };
+        interests.into_iter().for_each(|interest| self.subscribers.remove(number, interest));
+        monitor.report(coverage);
     }
 
     /// Adds what the remaining monitors reached and exercised.
     pub fn report(&self, coverage: &mut Coverage) {
-        self.active.iter().for_each(|(_, monitor)| monitor.report(coverage));
+        self.all.iter().flatten().for_each(|active| active.monitor.report(coverage));
     }
 }

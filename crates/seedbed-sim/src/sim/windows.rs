@@ -3,14 +3,17 @@
 use super::{Outcome, Sim};
 use crate::condition::{Alarmed, Unit};
 use crate::fact::Deed;
-use crate::monitor::Effect;
-use crate::{Condition, Happening, Launch, Monitor, Review, Seen, State};
+use crate::monitor::Purpose;
+use crate::{Condition, Flaw, Happening, Interest, Launch, Monitor, Review, Seen, State, View};
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
-use std::cell::Cell;
-use std::ops::Range;
-use std::rc::Rc;
+use std::ops::{Bound, RangeBounds};
 use std::time::Duration;
+
+const NEVER_OPENED: &str = "its window never opened";
+const NO_WITNESS: &str = "it had no witness";
+
+pub(super) type Pending = ();
 
 type Test<E> = Alarmed<dyn Condition<E, Output = ()>>;
 
@@ -18,54 +21,22 @@ fn test<E: 'static>(condition: impl Condition<E>) -> Test<E> {
     Alarmed::new(Box::new(Unit(condition)))
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    /// It opens at this time; `NEVER` while it waits for a condition.
-    Before(VirtualTime),
-    /// It closes at this time.
-    Open(VirtualTime),
-    Closed,
-}
-
-/// A window that must have closed before the run can pass.
-pub(super) struct Pending {
-    name: String,
-    location: Location,
-    phase: Rc<Cell<Phase>>,
-}
-
 /// A check that still needs its window. Dropping it fails the run.
 #[must_use = "a check needs a window: call `.during(…)`, `.over(…)` or `.after(…)`"]
 pub struct Window<'a, L: Launch> {
     sim: &'a mut Sim<L>,
-    guard: Guard<L::Event>,
-}
-
-struct Guard<E> {
     name: String,
     location: Location,
-    violation: Test<E>,
-    /// Those that have not occurred yet.
-    witnesses: Vec<Test<E>>,
-    opener: Option<Test<E>>,
-    length: Duration,
-    phase: Rc<Cell<Phase>>,
+    violation: Test<L::Event>,
+    witnesses: Vec<Test<L::Event>>,
 }
 
 impl<L: Launch> Sim<L> {
     /// Checks that something is not so on entry to a window, and does not happen at any instant of it.
     #[track_caller]
     pub fn never(&mut self, name: &str, violation: impl Condition<L::Event>) -> Window<'_, L> {
-        let guard = Guard {
-            name: name.into(),
-            location: self.begin_check(),
-            violation: test(violation),
-            witnesses: Vec::new(),
-            opener: None,
-            length: Duration::ZERO,
-            phase: Rc::new(Cell::new(Phase::Before(VirtualTime::NEVER))),
-        };
-        Window { sim: self, guard }
+        let location = self.begin_check();
+        Window { sim: self, name: name.into(), location, violation: test(violation), witnesses: Vec::new() }
     }
 
     /// Checks that every published value in scope satisfies `state`, on entry to a window and throughout it.
@@ -76,35 +47,26 @@ impl<L: Launch> Sim<L> {
         self.never(name, state.negated())
     }
 
-    /// Runs on until every window has closed. Whatever the scenario left undone fails the run.
-    pub(crate) fn close_windows(&mut self) -> Outcome {
-        if let Some(location) = self.incomplete.pop() {
-            let message = "a wait needs `.within(…)`, and `never` or `always` a window such as `.during(…)`";
-            return Err(self.fail("checks-complete", "no deadline or window", message.into(), location));
+    /// Whether the condition is about no node or no datagram. That fails the check, unless shrinking emptied it.
+    pub(super) fn refuse_if_empty<C>(&mut self, check: &str, condition: &C, location: &Location) -> bool
+    where
+        C: Condition<L::Event> + ?Sized,
+    {
+        let Some(flaw @ Flaw::Empty(_)) = condition.flaw(self.view()) else { return false };
+        if !flaw.is_excused(self.view()) {
+            let message = format!("{}: {}", condition.describe(), flaw.into_message());
+            self.fail(check, Flaw::CAUSE, message, location.clone());
         }
-        let next = |window: &Pending| match window.phase.get() {
-            Phase::Before(time) | Phase::Open(time) => Some(time).filter(|&time| time != VirtualTime::NEVER),
-            Phase::Closed => None,
-        };
-        while let Some(time) = self.windows.iter().filter_map(next).max() {
-            self.run_until(time)?;
-        }
-        if let Some(index) = self.windows.iter().position(|window| window.phase.get() != Phase::Closed) {
-            let Pending { name, location, .. } = self.windows.swap_remove(index);
-            return Err(self.fail(&name, "its window never opened", "nothing was checked".into(), location));
-        }
-        if let Some(rule) = self.world.rules.iter().find(|rule| rule.caught == 0) {
-            let message = format!("no datagram matched {}, so the race never formed", rule.packets);
-            return Err(self.fail("gates-catch", "a gate caught nothing", message, rule.location.clone()));
-        }
-        self.proceed()
+        true
     }
 }
 
 impl<L: Launch> Window<'_, L> {
     /// Fails the check unless `witness` occurs inside the window, so that silence is not a pass.
     pub fn witnessed_by(mut self, witness: impl Condition<L::Event>) -> Self {
-        self.guard.witnesses.push(test(witness));
+        if !self.sim.refuse_if_empty(&self.name, &witness, &self.location) {
+            self.witnesses.push(test(witness));
+        }
         self
     }
 
@@ -113,96 +75,144 @@ impl<L: Launch> Window<'_, L> {
     /// # Errors
     /// If this or another check fails meanwhile.
     pub fn during(self, length: Duration) -> Outcome {
-        let Self { sim, guard } = self;
-        Window { sim: &mut *sim, guard }.over(Duration::ZERO..length);
+        let Self { sim, name, location, violation, witnesses } = self;
+        Window { sim: &mut *sim, name, location, violation, witnesses }.over(..length);
         sim.run_for(length)
     }
 
     /// Checks over this stretch, counted from now, while the scenario carries on. The run lasts at
-    /// least that long.
-    pub fn over(mut self, stretch: Range<Duration>) {
-        self.guard.phase.set(Phase::Before(self.sim.now() + stretch.start));
-        self.guard.length = stretch.end.saturating_sub(stretch.start);
-        self.install();
+    /// least that long. A stretch with no end, such as `..`, lasts until the run ends.
+    pub fn over(self, stretch: impl RangeBounds<Duration>) {
+        let (now, instant) = (self.sim.now(), Duration::from_nanos(1));
+        let start = match stretch.start_bound() {
+            Bound::Included(&start) => now + start,
+            Bound::Excluded(&start) => now + start + instant,
+            Bound::Unbounded => now,
+        };
+        let end = match stretch.end_bound() {
+            Bound::Included(&end) => now + end + instant,
+            Bound::Excluded(&end) => now + end,
+            Bound::Unbounded => VirtualTime::NEVER,
+        };
+        self.install(Phase::Scheduled(start), end - start);
     }
 
     /// Checks for `length` from the first time that `opener` holds, while the scenario carries on.
-    pub fn after(mut self, opener: impl Condition<L::Event>, length: Duration) {
-        (self.guard.opener, self.guard.length) = (Some(test(opener)), length);
-        self.install();
+    pub fn after(self, opener: impl Condition<L::Event>, length: Duration) {
+        self.install(Phase::Awaiting(test(opener)), length);
     }
 
-    fn install(self) {
-        let Self { sim, guard } = self;
+    fn install(self, phase: Phase<L::Event>, length: Duration) {
+        let Self { sim, name, location, violation, witnesses } = self;
         sim.incomplete.pop();
-        let (name, location) = (guard.name.clone(), guard.location.clone());
-        if guard.length.is_zero() {
-            sim.fail(&name, "its window never opened", "the window is empty".into(), location);
-        } else {
-            sim.windows.push(Pending { name, location, phase: Rc::clone(&guard.phase) });
-            sim.monitor(guard);
+        if length.is_zero() {
+            sim.fail(&name, NEVER_OPENED, "the window is empty".into(), location);
+            return;
+        }
+        let mut is_empty = |condition: &Test<_>| sim.refuse_if_empty(&name, &*condition.inner, &location);
+        let is_void = is_empty(&violation) || matches!(&phase, Phase::Awaiting(opener) if is_empty(opener));
+        if !is_void {
+            sim.monitor(Guard { name, location, violation, witnesses, length, phase });
         }
     }
+}
+
+/// The monitor of one window.
+struct Guard<E> {
+    name: String,
+    location: Location,
+    violation: Test<E>,
+    /// Those that have not occurred yet.
+    witnesses: Vec<Test<E>>,
+    length: Duration,
+    phase: Phase<E>,
+}
+
+enum Phase<E> {
+    /// The window opens at this time.
+    Scheduled(VirtualTime),
+    /// It opens when this condition holds.
+    Awaiting(Test<E>),
+    /// It has been open since this time.
+    Open(VirtualTime),
+    Closed,
 }
 
 impl<E: Message> Guard<E> {
     /// Moves the window on to the present, then checks the event, or else the state.
     fn review(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
         let now = review.view.now();
-        match self.phase.get() {
-            Phase::Before(start) => {
-                let opens =
-                    self.opener.as_mut().map_or(now >= start, |opener| opener.check(seen, review).is_some());
-                if opens {
-                    self.phase.set(Phase::Open(now + self.length));
-                    review.set_alarm(now + self.length, 0);
-                    review.effects.push(Effect::Log(self.name.clone(), Deed::WindowOpen));
-                    self.check(None, review);
+        match &mut self.phase {
+            Phase::Scheduled(start) if now >= *start => self.open(review),
+            Phase::Awaiting(opener) => {
+                if opener.check(seen, review).is_some() {
+                    self.open(review);
                 }
             }
-            Phase::Open(end) if now < end => self.check(seen, review),
+            Phase::Open(start) if now < *start + self.length => self.check(seen, review),
             Phase::Open(_) => self.close(review),
-            Phase::Closed => {}
+            Phase::Scheduled(_) | Phase::Closed => {}
         }
+    }
+
+    fn open(&mut self, review: &mut Review<'_>) {
+        let now = review.view.now();
+        self.phase = Phase::Open(now);
+        review.set_alarm_for(Purpose::WindowEdge, now + self.length, 0);
+        review.change_interests();
+        review.log(&self.name, Deed::WindowOpen);
+        self.check(None, review);
     }
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
         self.witnesses.retain_mut(|witness| witness.check(seen, review).is_none());
-        if self.violation.check(seen, review).is_none() {
-            return;
+        if self.violation.check(seen, review).is_some() {
+            let nodes = self.culprits(seen, review.view);
+            let mut message = match seen {
+                Some(Seen { what: Happening::Event(event), time, .. }) => format!("{event:?} at {time}"),
+                _ => format!("{} at {}", self.violation.inner.describe(), review.view.now()),
+            };
+            if !nodes.is_empty() {
+                let names: Vec<_> = nodes.iter().map(|&node| review.view.name(node)).collect();
+                message += &format!(" ({})", names.join(", "));
+            }
+            self.fail("it happened", message, nodes, review);
         }
+    }
+
+    /// The nodes to blame for a violation that has just held.
+    fn culprits(&self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Vec<NodeId> {
         let mut nodes = self.violation.inner.culprits();
-        if let Some(Happening::Sent(datagram, _) | Happening::Delivered(datagram, _)) =
-            seen.map(|seen| &seen.what)
-        {
-            nodes.extend([datagram.from].into_iter().chain(datagram.to));
-        } else if nodes.is_empty() {
-            nodes.extend(seen.map(|seen| seen.node));
+        match seen {
+            Some(Seen { what: Happening::Sent(datagram, _) | Happening::Delivered(datagram, _), .. }) => {
+                nodes.extend([datagram.from].into_iter().chain(datagram.to));
+            }
+            // A partition happens at no node.
+            Some(seen) if nodes.is_empty() && view.is_present(seen.node) => nodes.push(seen.node),
+            _ => {}
         }
-        let names: Vec<_> = nodes.iter().map(|&node| review.view.name(node)).collect();
-        let what = match seen.map(|seen| &seen.what) {
-            Some(Happening::Event(event)) => format!("{event:?}"),
-            _ => self.violation.inner.describe(),
-        };
-        self.fail(
-            "it happened",
-            format!("{what} at {} ({})", review.view.now(), names.join(", ")),
-            nodes,
-            review,
-        );
+        nodes
     }
 
     fn close(&mut self, review: &mut Review<'_>) {
-        self.phase.set(Phase::Closed);
-        let unseen =
-            self.witnesses.first().map(|witness| format!("{} never occurred", witness.inner.describe()));
-        match unseen.or_else(|| self.violation.inner.vacuity()) {
-            Some(reason) => {
-                self.fail("it had no witness", format!("in the window, {reason}"), Vec::new(), review)
-            }
-            None => review.effects.push(Effect::Log(self.name.clone(), Deed::CheckHeld)),
+        self.phase = Phase::Closed;
+        match self.complaint(review.view) {
+            Some((cause, reason)) => self.fail(cause, format!("in the window, {reason}"), Vec::new(), review),
+            None => review.log(&self.name, Deed::CheckHeld),
         }
         review.retire();
+    }
+
+    /// Why a window that saw no violation is still not a pass: the cause, and an explanation.
+    fn complaint(&self, view: View<'_>) -> Option<(&'static str, String)> {
+        if let Some(flaw) = self.violation.inner.flaw(view) {
+            let description = self.violation.inner.describe();
+            return (!flaw.is_excused(view))
+                .then(|| (Flaw::CAUSE, format!("{description} could not hold: {}", flaw.into_message())));
+        }
+        let missing = self.witnesses.iter().find(|witness| !is_excused(witness, view));
+        let missing = missing.map(|witness| format!("{} never occurred", witness.inner.describe()));
+        missing.or_else(|| self.violation.inner.vacuity()).map(|reason| (NO_WITNESS, reason))
     }
 
     fn fail(&self, cause: &str, message: String, nodes: Vec<NodeId>, review: &mut Review<'_>) {
@@ -211,12 +221,32 @@ impl<E: Message> Guard<E> {
     }
 }
 
+/// Whether shrinking has taken away the nodes that the condition needs.
+fn is_excused<E: 'static>(condition: &Test<E>, view: View<'_>) -> bool {
+    condition.inner.flaw(view).is_some_and(|flaw| flaw.is_excused(view))
+}
+
 impl<E: Message> Monitor<E> for Guard<E> {
     fn start(&mut self, review: &mut Review<'_>) {
-        if let Phase::Before(start) = self.phase.get() {
-            review.set_alarm(start, 0);
-        }
         self.review(None, review);
+        if let Phase::Scheduled(start) = self.phase {
+            // A window with no end does not prolong the run, even to open.
+            let is_endless = start + self.length == VirtualTime::NEVER;
+            review.set_alarm_for(if is_endless { Purpose::Wake } else { Purpose::WindowEdge }, start, 0);
+        }
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        match &self.phase {
+            Phase::Awaiting(opener) => opener.inner.interests(),
+            Phase::Open(_) => self
+                .witnesses
+                .iter()
+                .chain([&self.violation])
+                .flat_map(|test| test.inner.interests())
+                .collect(),
+            Phase::Scheduled(_) | Phase::Closed => Vec::new(),
+        }
     }
 
     fn observe(&mut self, seen: &Seen<'_, E>, review: &mut Review<'_>) {
@@ -227,8 +257,28 @@ impl<E: Message> Monitor<E> for Guard<E> {
         self.review(None, review);
     }
 
+    /// Only a window with no end can still be open here.
+    fn finish(&mut self, review: &mut Review<'_>) {
+        match &self.phase {
+            Phase::Open(start) if *start == review.view.now() => {
+                self.fail(
+                    Flaw::CAUSE,
+                    "the run ended as soon as the window opened".into(),
+                    Vec::new(),
+                    review,
+                );
+            }
+            Phase::Open(_) => self.close(review),
+            Phase::Awaiting(opener) if is_excused(opener, review.view) => {}
+            Phase::Awaiting(_) | Phase::Scheduled(_) => {
+                self.fail(NEVER_OPENED, "nothing was checked".into(), Vec::new(), review);
+            }
+            Phase::Closed => {}
+        }
+    }
+
     fn report(&self, coverage: &mut Coverage) {
-        let opened = !matches!(self.phase.get(), Phase::Before(_));
+        let opened = matches!(self.phase, Phase::Open(_) | Phase::Closed);
         *coverage.exercised.entry(self.name.clone()).or_default() += u64::from(opened);
     }
 }

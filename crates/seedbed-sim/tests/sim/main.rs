@@ -3,7 +3,10 @@
 mod fixture;
 mod gates;
 mod lives;
+mod monitors;
+mod patterns;
 mod replay;
+mod scopes;
 mod sharing;
 mod sketches;
 mod strategies;

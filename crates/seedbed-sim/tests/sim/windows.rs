@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use seedbed_format::{Attempt, Choices, Conclusion, Strategy};
 use seedbed_node::{VirtualTime, micros, secs};
-use seedbed_sim::{Outcome, Sim, event, published};
+use seedbed_sim::{Condition, Happening, Outcome, Seen, Sim, View, event, published};
 use std::time::Duration;
 
 const NANO: Duration = Duration::from_nanos(1);
@@ -177,4 +177,91 @@ fn a_misspelt_name_fails_however_it_is_wrapped() {
         sim.never("alarm", swarm.each(misspelt())).during(secs(1))
     });
     assert!([watched, grouped].iter().all(|failure| failure.message.contains("alram")));
+}
+
+#[test]
+fn a_window_too_short_for_its_rule_fails() {
+    fn stuck(sim: &mut Sim<Puppet>, length: Duration) -> Outcome {
+        sim.start("ada", ());
+        sim.never("stuck", lowered().lasting(secs(10))).during(length)
+    }
+    assert_eq!(fails(|sim| stuck(sim, secs(10))).cause, "it could not fail");
+    assert_eq!(fails(|sim| stuck(sim, secs(10) + NANO)).cause, "it happened");
+}
+
+#[test]
+fn a_rule_that_is_too_long_fails_however_it_is_wrapped() {
+    let scripts: [Script; 4] = [
+        |sim| {
+            pair(sim);
+            sim.always("stuck", raised().lasting(secs(10))).during(secs(5))
+        },
+        |sim| {
+            pair(sim);
+            sim.never("stuck", event!(Event::Booted { .. }).and(raised().lasting(secs(10)))).during(secs(5))
+        },
+        |sim| {
+            let swarm = sim.start_many(2, ());
+            sim.never("stuck", swarm.each(raised().lasting(secs(10)))).during(secs(5))
+        },
+        |sim| {
+            pair(sim);
+            sim.never("stuck", raised().lasting(secs(10))).over(..);
+            sim.run_for(secs(5))
+        },
+    ];
+    for failure in scripts.map(fails) {
+        assert!(failure.message.contains("must last 10s"), "{}", failure.message);
+    }
+}
+
+#[test]
+fn a_window_with_no_end_lasts_until_the_run_ends() {
+    fn alarm_after(sim: &mut Sim<Puppet>, delay: Duration) -> Outcome {
+        let ada = sim.start("ada", ());
+        sim.never("alarm", raised()).over(secs(1)..Duration::MAX);
+        sim.never("a longer window", event!(Event::Synced)).over(..secs(8));
+        sim.command(ada, Command::Set(delay, vec![true]));
+        sim.run_for(secs(5))
+    }
+    assert_eq!(fails(|sim| alarm_after(sim, secs(7))).check, "alarm");
+    let ending = play(|sim| alarm_after(sim, secs(8)));
+    assert_eq!((ending.conclusion, ending.time.elapsed()), (Conclusion::Passed, secs(8)));
+}
+
+#[test]
+fn a_window_with_no_end_must_open_and_last() {
+    fn opening_at(sim: &mut Sim<Puppet>, start: Duration) -> Outcome {
+        sim.start("ada", ());
+        sim.never("alarm", raised()).over(start..);
+        sim.run_for(secs(5))
+    }
+    passes(|sim| opening_at(sim, secs(5) - NANO));
+    assert_eq!(fails(|sim| opening_at(sim, secs(5))).cause, "it could not fail");
+    assert_eq!(fails(|sim| opening_at(sim, secs(6))).cause, "its window never opened");
+}
+
+#[test]
+fn a_violation_that_is_noticed_at_a_partition_fails_its_own_check() {
+    let failure = fails(|sim| {
+        let (ada, bob) = pair(sim);
+        sim.never("a cut", AnyPartition).over(..secs(1));
+        sim.partition(&[ada], &[bob]);
+        Ok(())
+    });
+    assert_eq!((failure.check.as_str(), failure.nodes.len()), ("a cut", 0));
+}
+
+struct AnyPartition;
+
+impl Condition<Event> for AnyPartition {
+    type Output = ();
+
+    fn check(&mut self, seen: Option<&Seen<'_, Event>>, _: View<'_>) -> Option<()> {
+        matches!(seen?.what, Happening::Partition { .. }).then_some(())
+    }
+
+    fn describe(&self) -> String {
+        "a partition".into()
+    }
 }

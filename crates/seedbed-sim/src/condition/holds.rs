@@ -1,0 +1,45 @@
+//! Conditions on what a gate has caught.
+
+use super::packets::show;
+use crate::{Condition, Datagram, Flaw, Gate, Seen, View};
+use seedbed_format::NodeId;
+
+/// A condition on what a [`Gate`] has caught.
+#[derive(Clone, Debug)]
+pub struct Holds {
+    pub(crate) gate: Gate,
+    pub(crate) count: u64,
+    pub(crate) senders: Vec<NodeId>,
+}
+
+impl Holds {
+    fn held<'a>(&self, View(world): View<'a>) -> impl Iterator<Item = &'a Datagram> + use<'a> {
+        world.rules[self.gate.0].holding.iter().map(|&slot| &world.flights[slot].datagram)
+    }
+}
+
+impl<E> Condition<E> for Holds {
+    type Output = ();
+
+    fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
+        let holds_from = |sender: &NodeId| self.held(view).any(|datagram| datagram.from == *sender);
+        (view.0.rules[self.gate.0].caught >= self.count && self.senders.iter().all(holds_from)).then_some(())
+    }
+
+    fn describe(&self) -> String {
+        match self.senders.len() {
+            0 => format!("the gate to catch {}", self.count),
+            senders => format!("the gate to hold datagrams from {senders} nodes"),
+        }
+    }
+
+    fn flaw(&self, _: View<'_>) -> Option<Flaw> {
+        (self.count == 0 && self.senders.is_empty()).then(|| Flaw::Empty("it asks for no datagram".into()))
+    }
+
+    fn nearest_miss(&self, view: View<'_>) -> String {
+        let rule = &view.0.rules[self.gate.0];
+        let held: Vec<_> = self.held(view).take(8).map(|datagram| show(datagram, view)).collect();
+        format!("the gate for {} caught {} and holds [{}]", rule.packets, rule.caught, held.join("; "))
+    }
+}

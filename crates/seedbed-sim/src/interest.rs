@@ -1,0 +1,132 @@
+//! Which events a monitor or a condition needs, and the index that finds the monitors for an event.
+//!
+//! Thanks to the index, an event costs nothing for the windows and watches that it does not touch.
+
+use crate::{Happening, Seen, View};
+use rustc_hash::{FxBuildHasher, FxHashMap};
+use seedbed_format::{Kind, NodeId};
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+
+/// A class of events that a [`Monitor`](crate::Monitor) or a [`Condition`](crate::Condition) must be shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Interest {
+    topic: Topic,
+    node: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Topic {
+    Everything,
+    AllButTraffic,
+    Events,
+    Crashes,
+    /// Holds the hash of the value's name. A collision only shows a monitor more than it needs.
+    Value(u64),
+    Datagrams(Option<Kind>),
+}
+
+impl Interest {
+    /// The events that nodes emit.
+    pub const EVENTS: Self = Self { topic: Topic::Events, node: None };
+    /// The crashes of nodes.
+    pub const CRASHES: Self = Self { topic: Topic::Crashes, node: None };
+
+    /// The publications of the value with this name.
+    pub fn value(name: &str) -> Self {
+        Self { topic: Topic::Value(FxBuildHasher.hash_one(name)), node: None }
+    }
+
+    /// All that happens to datagrams of this kind, or of every kind.
+    pub fn datagrams(kind: Option<Kind>) -> Self {
+        Self { topic: Topic::Datagrams(kind), node: None }
+    }
+
+    /// Narrows it to one node, unless it is narrowed already. A datagram concerns both of its ends.
+    #[must_use]
+    pub fn at(self, node: NodeId) -> Self {
+        if self.can_be_narrowed() { Self { node: Some(node), ..self } } else { self }
+    }
+
+    pub(crate) fn can_be_narrowed(self) -> bool {
+        self.node.is_none() && !matches!(self.topic, Topic::Everything | Topic::AllButTraffic)
+    }
+
+    /// Every event, with or without sends and deliveries.
+    pub(crate) fn everything(with_traffic: bool) -> Self {
+        Self { topic: if with_traffic { Topic::Everything } else { Topic::AllButTraffic }, node: None }
+    }
+
+    pub(crate) fn includes_traffic(self) -> bool {
+        matches!(self.topic, Topic::Everything | Topic::Datagrams(_))
+    }
+}
+
+/// The numbers of the monitors that have each interest.
+#[derive(Default)]
+pub(crate) struct Subscribers {
+    to_everything: BTreeSet<usize>,
+    to_some: FxHashMap<Interest, BTreeSet<usize>>,
+    /// How many of the keys of `to_some` are about datagrams.
+    datagram_interests: usize,
+}
+
+impl Subscribers {
+    pub fn add(&mut self, monitor: usize, interest: Interest) {
+        if interest.topic == Topic::Everything {
+            self.to_everything.insert(monitor);
+        } else {
+            let monitors = self.to_some.entry(interest).or_default();
+            self.datagram_interests += usize::from(monitors.is_empty() && interest.includes_traffic());
+            monitors.insert(monitor);
+        }
+    }
+
+    pub fn remove(&mut self, monitor: usize, interest: Interest) {
+        if interest.topic == Topic::Everything {
+            self.to_everything.remove(&monitor);
+        } else if let Some(monitors) = self.to_some.get_mut(&interest)
+            && monitors.remove(&monitor)
+            && monitors.is_empty()
+        {
+            self.to_some.remove(&interest);
+            self.datagram_interests -= usize::from(interest.includes_traffic());
+        }
+    }
+
+    /// Whether any monitor needs sends and deliveries.
+    pub fn need_traffic(&self) -> bool {
+        !self.to_everything.is_empty() || self.datagram_interests > 0
+    }
+
+    /// Fills `found` with the monitors that must be shown the event, in the order of their numbers.
+    pub fn find<E>(&self, seen: &Seen<'_, E>, view: View<'_>, found: &mut Vec<usize>) {
+        found.clear();
+        found.extend(&self.to_everything);
+        if self.to_some.is_empty() {
+            return;
+        }
+        let mut look_up = |topic, nodes: &[NodeId]| {
+            for node in nodes.iter().copied().map(Some).chain([None]) {
+                found.extend(self.to_some.get(&Interest { topic, node }).into_iter().flatten());
+            }
+        };
+        if !matches!(seen.what, Happening::Sent(..) | Happening::Delivered(..)) {
+            look_up(Topic::AllButTraffic, &[]);
+        }
+        match seen.what {
+            Happening::Event(_) => look_up(Topic::Events, &[seen.node]),
+            Happening::Crashed => look_up(Topic::Crashes, &[seen.node]),
+            Happening::Published(name, _) => look_up(Interest::value(name).topic, &[seen.node]),
+            _ => {}
+        }
+        if let Some(datagram) = seen.what.datagram().filter(|_| self.datagram_interests > 0) {
+            let receiver = datagram.to.or_else(|| view.node_at(datagram.destination));
+            for kind in [None, Some(datagram.label.kind)] {
+                look_up(Topic::Datagrams(kind), &[datagram.from, receiver.unwrap_or(datagram.from)]);
+            }
+        }
+        found.sort_unstable();
+        found.dedup();
+    }
+}

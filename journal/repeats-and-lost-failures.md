@@ -1,0 +1,26 @@
+# Repeating passes, and keeping failures
+
+## A leak that exited 0
+
+`seedbed run` and `cargo test` replayed failures but never repeated a pass. A node that emitted a value from `rdrand` therefore
+passed, although no run of it could be had again.
+
+| Rule | Outcome |
+| --- | --- |
+| Repeat every pass | Doubles the cost of every run |
+| Repeat the first run only | Misses a leak that needs a fault to show |
+| Repeat a fixed number of runs | Too few for a test of a millisecond, and too many for runs of 40 s |
+| The first run, every 20th, and all runs in the first half second of processor time | Chosen |
+
+One in 20 is the share that sweeps audit. The half second makes the choice depend on the machine, which cannot change the verdict
+of a deterministic run. A command with one seed now takes twice as long, and we accepted that.
+
+## A failure that was dropped
+
+If the replay that confirms a failure hit a limit, the try counted as unfinished, like a hang. The check was never named, and the
+next try of a leaky run could pass. Now the reason names the check, and a pass after a failure counts as one more unfinished try.
+Local runs and coordinators share that policy, in `Tries`.
+
+We considered calling the unconfirmed failure a `fail`. That would break the promise that every artifact has been replayed, so it
+stays `inconclusive`. The opposite case was also wrong: when the recorded schedule had been confirmed and only the shrunk one did
+not finish, the failure was dropped too. It is now a `fail` with the recorded schedule.

@@ -39,7 +39,7 @@ hashers before the scenario can. Giving the scenario a third heap would be more 
 each other at too many points to keep apart. Another library with the same trick would show up as `diverged`.
 
 Log level had the same shape of problem: a disabled `tracing` event does not evaluate its arguments, and they may allocate. We
-enable every event and filter only the printing.
+first enabled every event and filtered only the printing. [That was wrong](what-a-node-installs.md#logging).
 
 ## What memory costs
 

@@ -154,8 +154,8 @@ impl Args {
         Ok(limits.start(&original)?.restore(trace, which)?)
     }
 
-    /// The code as it is now, compiled as the failure's build was: an optimised build would skip the
-    /// `debug_assert!` that a debug one failed. Away from that code, the kept build will do for changing parameters.
+    /// The code as it is now, compiled as the failure's build was, so that cargo reuses what it has.
+    /// Away from that code, the kept build will do for changing parameters.
     fn changed_build(&self, trace: &Trace) -> anyhow::Result<Build> {
         let TraceArgs { file, build, .. } = &self.stored;
         let Some(kept) = Build::beside(file, trace)?.filter(|_| build.build.is_none()) else {

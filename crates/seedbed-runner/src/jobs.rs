@@ -53,6 +53,7 @@ impl Jobs {
                 let spent = Duration::from_micros(spent_micros.load(Ordering::Relaxed));
                 let repeat = index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR;
                 let judged = if repeat { runner.run_and_repeat(&run) } else { runner.run(&run) }?;
+                runner.print_run(&judged.trace)?;
                 spent_micros.fetch_add(judged.verdict.cpu.as_micros() as u64, Ordering::Relaxed);
                 if self.stops_at(&judged) {
                     next.store(plan.len(), Ordering::Relaxed);

@@ -1,7 +1,8 @@
 //! Simulated addresses. All lie in 127.0.0.0/8, so a send that escapes reaches only loopback.
 //!
 //! Node `n` that has moved `m` times owns every port of `127.(1 + m).(n / 256).(n % 256)`, and of
-//! the same address mapped into IPv6. Routing is arithmetic and needs no table.
+//! the same address mapped into IPv6. Routing is arithmetic and needs no table. After 250 moves the
+//! second byte starts again from 1, and the node's own port goes up by one, so its address is still a new one.
 
 use seedbed_format::NodeId;
 use std::net::{IpAddr, SocketAddr};
@@ -9,11 +10,14 @@ use std::net::{IpAddr, SocketAddr};
 /// How many nodes the scheme has room for.
 pub(crate) const NODES_MAX: usize = 1 << 16;
 
-const PORT: u16 = 9000;
+const FIRST_PORT: u16 = 9000;
+const MOVES_PER_PORT: u32 = 250;
 
 pub(crate) fn of(node: NodeId, moves: u32) -> SocketAddr {
     let [_, _, high, low] = node.0.to_be_bytes();
-    SocketAddr::from(([127, 1 + (moves % 250) as u8, high, low], PORT))
+    let port = u16::try_from(u32::from(FIRST_PORT) + moves / MOVES_PER_PORT);
+    let port = port.expect("a node has moved so often that it has had every address");
+    SocketAddr::from(([127, 1 + (moves % MOVES_PER_PORT) as u8, high, low], port))
 }
 
 /// The node that has, had or will have this address.

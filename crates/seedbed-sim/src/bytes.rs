@@ -10,11 +10,15 @@ pub(crate) struct Span {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Bytes(Vec<u8>);
+pub(crate) struct Bytes {
+    buffer: Vec<u8>,
+    /// How many bytes have been forgotten from the buffer's start. Spans count them too.
+    forgotten: usize,
+}
 
 impl Default for Bytes {
     fn default() -> Self {
-        Self(Vec::with_capacity(8192))
+        Self { buffer: Vec::with_capacity(8192), forgotten: 0 }
     }
 }
 
@@ -27,22 +31,34 @@ impl Bytes {
     /// Stores whatever `append` adds to the buffer.
     #[inline]
     pub fn store_with(&mut self, append: impl FnOnce(&mut Vec<u8>)) -> Span {
-        let start = self.0.len();
-        append(&mut self.0);
-        Span { start, end: self.0.len() }
+        let start = self.end();
+        append(&mut self.buffer);
+        Span { start, end: self.end() }
     }
 
     #[inline]
     pub fn get(&self, span: Span) -> &[u8] {
-        &self.0[span.start..span.end]
+        &self.buffer[span.start - self.forgotten..span.end - self.forgotten]
     }
 
     pub fn text(&self, span: Span) -> &str {
         str::from_utf8(self.get(span)).expect("names are stored from strings")
     }
 
+    /// Where the next byte string will start.
+    #[inline]
+    pub fn end(&self) -> usize {
+        self.forgotten + self.buffer.len()
+    }
+
+    /// Frees the byte strings before `end`, which [`end`](Self::end) once gave. Later spans stay valid.
+    pub fn forget_before(&mut self, end: usize) {
+        self.buffer.drain(..end - self.forgotten);
+        self.forgotten = end;
+    }
+
     #[inline]
     pub fn clear(&mut self) {
-        self.0.clear();
+        self.buffer.clear();
     }
 }

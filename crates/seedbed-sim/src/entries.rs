@@ -25,14 +25,14 @@ impl Entries {
         let index = self.next_index;
         self.next_index += 1;
         if !self.filter.indices.contains(&index)
-            || !self.filter.time.contains(&world.now)
+            || !self.filter.time.contains(&fact.time)
             || !self.concerns(fact, world)
         {
             return;
         }
         self.selected.push_back(Entry {
             index,
-            time: world.now,
+            time: fact.time,
             id: fact.id,
             cause: fact.cause,
             node: (fact.node != NOBODY).then_some(fact.node),
@@ -62,7 +62,7 @@ impl Entries {
             | Deed::Delay(slot, _)
             | Deed::Hold(slot) => {
                 let datagram = &world.flights[slot].datagram;
-                wanted(datagram.from) || datagram.to.is_some_and(wanted)
+                wanted(datagram.from) || world.flights[slot].receiver.is_some_and(wanted)
             }
             _ => fact.node == NOBODY || wanted(fact.node),
         }
@@ -70,7 +70,7 @@ impl Entries {
 
     fn describe(&self, deed: Deed, message: &dyn Debug, world: &World) -> What {
         let datagram = |slot| world.flights[slot].datagram;
-        let text = |span| world.outbox.text(span).to_owned();
+        let text = |span| world.log.bytes.text(span).to_owned();
         match deed {
             Deed::Send(slot) if self.filter.payloads => {
                 What::Send(datagram(slot), world.flights[slot].payload.clone())
@@ -85,7 +85,7 @@ impl Entries {
             Deed::Synced(_) => What::Synced,
             Deed::Command(_) => What::Command(format!("{message:?}")),
             Deed::Event(_) => What::Event(format!("{message:?}")),
-            Deed::Publish(name, value) => What::Publish(text(name), world.outbox.get(value).into()),
+            Deed::Publish(name, value) => What::Publish(text(name), world.log.bytes.get(value).into()),
             Deed::Boot(address) => What::Boot(address),
             Deed::Crash => What::Crash,
             Deed::Wipe => What::Wipe,

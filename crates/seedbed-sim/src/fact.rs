@@ -1,17 +1,18 @@
-//! The compact form of a log entry, which lives from its event until every monitor has seen it.
+//! The compact form of a log entry, which is kept for as long as a monitor or a wait may need it.
 
 use crate::bytes::Span;
 use seedbed_format::log::Loss;
-use seedbed_format::{EventId, NodeId};
+use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::net::SocketAddr;
 use std::time::Duration;
 
 /// Stands for "no node" in a fact.
 pub(crate) const NOBODY: NodeId = NodeId(u32::MAX);
 
-/// Something that has just happened. Its time is the world's present time.
+/// An entry of the log.
 #[derive(Clone, Copy)]
 pub(crate) struct Fact {
+    pub time: VirtualTime,
     pub id: EventId,
     pub cause: Option<EventId>,
     pub node: NodeId,
@@ -62,11 +63,6 @@ pub(crate) const SEND_TAG: usize = 0;
 pub(crate) const TAGS: usize = 21;
 
 impl Deed {
-    /// Whether it is one of the things that a scenario does to a node to change its state.
-    pub fn is_action(self) -> bool {
-        matches!(self, Self::Boot(_) | Self::Crash | Self::Command(_))
-    }
-
     /// Its number in the log hash.
     #[inline]
     pub fn tag(&self) -> usize {

@@ -1,13 +1,17 @@
 //! Every datagram on its way, in one table of reusable slots.
 
-use crate::Datagram;
-use seedbed_format::{EventId, VirtualTime};
+use crate::{Datagram, address};
+use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::{Index, IndexMut};
 
 pub(crate) struct Flight {
     pub id: EventId,
     pub datagram: Datagram,
     pub payload: Vec<u8>,
+    /// The node that has, had or will have the address. Unlike `datagram.to`, it need not have been declared yet.
+    pub receiver: Option<NodeId>,
+    /// While it is held, the time before which it may not arrive.
+    pub earliest: VirtualTime,
     /// When it will arrive, if that is after the base latency.
     pub base_arrival: Option<VirtualTime>,
     /// When it did arrive, once it has. A paused receiver gets it later.
@@ -18,16 +22,24 @@ pub(crate) struct Flight {
 pub(crate) struct Flights {
     slots: Vec<Flight>,
     free: Vec<u32>,
-    /// Flights that have ended but that facts still refer to.
+    /// Flights that have ended, but that the log may still refer to: since the latest recycling, and before it.
     landed: Vec<u32>,
+    landed_earlier: Vec<u32>,
 }
 
 impl Flights {
     /// Starts a flight, and returns its slot.
     #[inline]
     pub fn add(&mut self, id: EventId, datagram: Datagram, payload: &[u8]) -> u32 {
-        let flight =
-            |payload| Flight { id, datagram, payload, base_arrival: None, arrival: VirtualTime::NEVER };
+        let flight = |payload| Flight {
+            id,
+            datagram,
+            payload,
+            receiver: address::owner(datagram.destination),
+            earliest: datagram.sent,
+            base_arrival: None,
+            arrival: VirtualTime::NEVER,
+        };
         let Some(slot) = self.free.pop() else {
             self.slots.push(flight(payload.into()));
             return self.slots.len() as u32 - 1;
@@ -38,15 +50,16 @@ impl Flights {
         slot
     }
 
-    /// Ends a flight. It can be read until [`recycle`](Self::recycle).
+    /// Ends a flight. It can be read until the second [`recycle`](Self::recycle) from now.
     #[inline]
     pub fn land(&mut self, slot: u32) {
         self.landed.push(slot);
     }
 
-    #[inline]
+    /// Frees the slots of the flights that ended before the previous call.
     pub fn recycle(&mut self) {
-        self.free.append(&mut self.landed);
+        self.free.append(&mut self.landed_earlier);
+        std::mem::swap(&mut self.landed, &mut self.landed_earlier);
     }
 }
 

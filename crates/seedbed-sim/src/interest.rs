@@ -2,7 +2,7 @@
 //!
 //! Thanks to the index, an event costs nothing for the windows and watches that it does not touch.
 
-use crate::{Happening, Seen, View};
+use crate::{Happening, Seen, address};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use seedbed_format::{Kind, NodeId};
 use std::collections::BTreeSet;
@@ -100,7 +100,7 @@ impl Subscribers {
     }
 
     /// Fills `found` with the monitors that must be shown the event, in the order of their numbers.
-    pub fn find<E>(&self, seen: &Seen<'_, E>, view: View<'_>, found: &mut Vec<usize>) {
+    pub fn find<E>(&self, seen: &Seen<'_, E>, found: &mut Vec<usize>) {
         found.clear();
         found.extend(&self.to_everything);
         if self.to_some.is_empty() {
@@ -121,7 +121,7 @@ impl Subscribers {
             _ => {}
         }
         if let Some(datagram) = seen.what.datagram().filter(|_| self.datagram_interests > 0) {
-            let receiver = datagram.to.or_else(|| view.node_at(datagram.destination));
+            let receiver = address::owner(datagram.destination);
             for kind in [None, Some(datagram.label.kind)] {
                 look_up(Topic::Datagrams(kind), &[datagram.from, receiver.unwrap_or(datagram.from)]);
             }

@@ -26,6 +26,7 @@ mod group;
 mod host;
 mod interest;
 mod local_nodes;
+mod log;
 mod log_hash;
 mod memo;
 mod monitor;

@@ -122,7 +122,7 @@ impl<'a, E> Seen<'a, E> {
             Deed::Command(_) => Happening::Commanded,
             Deed::Event(_) => Happening::Event(event?),
             Deed::Publish(name, value) => {
-                Happening::Published(world.outbox.text(name), world.outbox.get(value))
+                Happening::Published(world.log.bytes.text(name), world.log.bytes.get(value))
             }
             Deed::Boot(address) => Happening::Booted(address),
             Deed::Crash => Happening::Crashed,
@@ -133,16 +133,14 @@ impl<'a, E> Seen<'a, E> {
             Deed::Heal(index) => cut(index, true),
             Deed::WindowOpen(_) | Deed::CheckHeld(_) | Deed::CheckFailed(_) => return None,
         };
-        let command = if let Deed::Command(bytes) = fact.deed { Some(world.outbox.get(bytes)) } else { None };
-        Some(Self {
-            time: world.now,
-            id: fact.id,
-            cause: fact.cause,
-            node: fact.node,
-            boot: fact.boot,
-            what,
-            command,
-        })
+        let command =
+            if let Deed::Command(bytes) = fact.deed { Some(world.log.bytes.get(bytes)) } else { None };
+        Some(Self { command, ..Self::new(fact, what) })
+    }
+
+    #[inline]
+    pub(crate) fn new(&Fact { time, id, cause, node, boot, .. }: &Fact, what: Happening<'a, E>) -> Self {
+        Self { time, id, cause, node, boot, what, command: None }
     }
 }
 
@@ -211,8 +209,6 @@ pub struct Review<'a> {
     pub view: View<'a>,
     pub(crate) requests: &'a mut Vec<Request>,
     pub(crate) monitor: usize,
-    /// How many of the buffered facts come up to and including the one under review.
-    pub(crate) position: usize,
 }
 
 impl Review<'_> {

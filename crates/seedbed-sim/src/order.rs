@@ -43,13 +43,25 @@ impl Order {
         crate::dice::scale(bits, self.entries.len() as u64) as usize
     }
 
-    /// The link's time. The caller must leave it above zero.
+    /// The latest time that has been taken on the link, unless that has passed and been forgotten.
+    pub fn last(&self, link: Link) -> Option<VirtualTime> {
+        Some(self.entries[self.index(link)].1).filter(|&last| last != FREE.1)
+    }
+
+    /// Where the link's entry is, or else where it would go.
     #[inline]
-    fn entry(&mut self, link: Link) -> &mut VirtualTime {
+    fn index(&self, link: Link) -> usize {
         let mut index = self.home(link);
         while self.entries[index].1 != FREE.1 && self.entries[index].0 != link {
             index = if index + 1 == self.entries.len() { 0 } else { index + 1 };
         }
+        index
+    }
+
+    /// The link's time. The caller must leave it above zero.
+    #[inline]
+    fn entry(&mut self, link: Link) -> &mut VirtualTime {
+        let index = self.index(link);
         let (owner, last) = &mut self.entries[index];
         self.used += usize::from(*last == FREE.1);
         *owner = link;

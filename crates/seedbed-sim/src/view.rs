@@ -1,16 +1,16 @@
 //! What checks and prompters may know about the run besides its events.
 
-use crate::fact::Deed;
 use crate::process::decode;
 use crate::world::World;
+use crate::{Datagram, Gate};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::net::SocketAddr;
 
 /// The present state of the run, as seen from outside the nodes.
 ///
-/// A monitor sees an event once the node has finished handling the input that caused it, so the
-/// view may already include that input's later effects.
+/// A monitor sees it as it is at the event that it is shown. Only while a new monitor reads the events from before
+/// its line is the view ahead of them.
 #[derive(Clone, Copy)]
 pub struct View<'a>(pub(crate) &'a World);
 
@@ -85,20 +85,30 @@ impl<'a> View<'a> {
         self.0.cuts.block(from, to)
     }
 
-    /// Whether the monitor that is being added has still to be shown a boot, crash or command of the node.
-    pub(crate) fn has_unseen_action(self, node: NodeId) -> bool {
-        self.unseen(node).any(Deed::is_action)
+    /// How many entries of the log come up to and including the one that is being shown.
+    pub(crate) fn position(self) -> usize {
+        self.0.log.shown.get()
     }
 
-    /// Whether it has still to be shown a value called `name` that the node published since the last of those.
+    /// Whether the monitor that is being added has still to be shown a crash of the node, or the start of a turn.
+    pub(crate) fn has_unseen_turn(self, node: NodeId) -> bool {
+        self.0.nodes[node.index()].latest_turn > self.position()
+    }
+
+    /// Whether it has still to be shown a value called `name` that the node published in its latest turn.
     pub(crate) fn has_unseen_value(self, node: NodeId, name: &str) -> bool {
-        let mut latest = self.unseen(node).rev().take_while(|deed| !deed.is_action());
-        latest.any(|deed| matches!(deed, Deed::Publish(each, _) if self.0.outbox.text(each) == name))
+        let node = &self.0.nodes[node.index()];
+        node.published.get(name).is_some_and(|value| value.position > self.position().max(node.latest_turn))
     }
 
-    fn unseen(self, node: NodeId) -> impl DoubleEndedIterator<Item = Deed> + 'a {
-        let unseen = &self.0.facts[self.0.facts.len() - self.0.unseen.get()..];
-        unseen.iter().filter(move |fact| fact.node == node).map(|fact| fact.deed)
+    /// How many datagrams the gate had caught by the entry that is being shown.
+    pub(crate) fn caught(self, gate: Gate) -> u64 {
+        self.0.gates[gate.0].caught_by(self.position())
+    }
+
+    /// The datagrams that the gate holds, among those sent by then, oldest first.
+    pub(crate) fn held(self, gate: Gate) -> impl Iterator<Item = &'a Datagram> {
+        self.0.gates[gate.0].held_by(self.position()).map(|slot| &self.0.flights[slot].datagram)
     }
 
     /// The value that this boot of the node last published under `name`.
@@ -106,6 +116,6 @@ impl<'a> View<'a> {
     /// # Panics
     /// If it is not a `T`.
     pub fn published<T: Message>(self, node: NodeId, name: &str) -> Option<T> {
-        self.0.nodes[node.index()].published.get(name).map(|bytes| decode(bytes))
+        self.0.nodes[node.index()].published.get(name).map(|value| decode(&value.bytes))
     }
 }

@@ -1,7 +1,7 @@
 //! Conditions on what a gate has caught.
 
 use super::packets::show;
-use crate::{Condition, Datagram, Flaw, Gate, Seen, View};
+use crate::{Condition, Flaw, Gate, Seen, View};
 use seedbed_format::NodeId;
 
 /// A condition on what a [`Gate`] has caught.
@@ -12,18 +12,12 @@ pub struct Holds {
     pub(crate) senders: Vec<NodeId>,
 }
 
-impl Holds {
-    fn held<'a>(&self, View(world): View<'a>) -> impl Iterator<Item = &'a Datagram> + use<'a> {
-        world.rules[self.gate.0].holding.iter().map(|&slot| &world.flights[slot].datagram)
-    }
-}
-
 impl<E> Condition<E> for Holds {
     type Output = ();
 
     fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
-        let holds_from = |sender: &NodeId| self.held(view).any(|datagram| datagram.from == *sender);
-        (view.0.rules[self.gate.0].caught >= self.count && self.senders.iter().all(holds_from)).then_some(())
+        let holds_from = |sender: &NodeId| view.held(self.gate).any(|datagram| datagram.from == *sender);
+        (view.caught(self.gate) >= self.count && self.senders.iter().all(holds_from)).then_some(())
     }
 
     fn describe(&self) -> String {
@@ -38,8 +32,8 @@ impl<E> Condition<E> for Holds {
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
-        let rule = &view.0.rules[self.gate.0];
-        let held: Vec<_> = self.held(view).take(8).map(|datagram| show(datagram, view)).collect();
-        format!("the gate for {} caught {} and holds [{}]", rule.packets, rule.caught, held.join("; "))
+        let gate = &view.0.gates[self.gate.0];
+        let held: Vec<_> = view.held(self.gate).take(8).map(|datagram| show(datagram, view)).collect();
+        format!("the gate for {} caught {} and holds [{}]", gate.packets, gate.caught, held.join("; "))
     }
 }

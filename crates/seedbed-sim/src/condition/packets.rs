@@ -135,8 +135,9 @@ impl Packets {
         self.kind.is_none_or(|kind| kind == datagram.label.kind)
     }
 
-    fn has_ends_of(&self, &Datagram { from, to, .. }: &Datagram) -> bool {
-        let Some(to) = to else {
+    fn has_ends_of(&self, &Datagram { from, destination, .. }: &Datagram) -> bool {
+        // The receiver may be a node that starts later.
+        let Some(to) = crate::address::owner(destination) else {
             return self.senders.contains(from) && self.receivers.listed().is_none() && self.pairs.is_empty();
         };
         let is_pair = |pair: &[NodeId; 2]| *pair == [from, to] || *pair == [to, from];

@@ -12,7 +12,7 @@ use std::time::Duration;
 ///
 /// It sees the values on entry and then every publication, even one replaced at the same instant.
 /// A crash withdraws a node's values. Of what a node published just before a wait or window began,
-/// only the effects of its latest boot or command count.
+/// only the effects of its latest turn count.
 pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) -> State<T> {
     State {
         name: name.into(),
@@ -150,11 +150,11 @@ impl<E, T: Message> Condition<E> for State<T> {
         if let Some(seen) = seen.filter(|seen| self.scope.contains(seen.node)) {
             match seen.what {
                 Happening::Published(name, value)
-                    if name == self.name && !view.has_unseen_action(seen.node) =>
+                    if name == self.name && !view.has_unseen_turn(seen.node) =>
                 {
                     self.update(seen.node, decode(value));
                 }
-                Happening::Crashed if !view.has_unseen_action(seen.node) => {
+                Happening::Crashed if !view.has_unseen_turn(seen.node) => {
                     self.withdraw(seen.node, Standing::Unmet)
                 }
                 _ => {}

@@ -1,7 +1,7 @@
-//! Letting time pass, and showing each fact to everything that watches the run.
+//! Showing each entry of the log to everything that watches the run.
 
+use super::Sim;
 use super::monitors::Monitors;
-use super::{Outcome, Sim};
 use crate::entries::Entries;
 use crate::fact::{Deed, Fact};
 use crate::process::{decode, with_decoded};
@@ -9,13 +9,11 @@ use crate::prompter::Prompting;
 use crate::survey::Surveyor;
 use crate::world::World;
 use crate::{Happening, Launch, Monitor, Seen, StandIn, View};
-use seedbed_format::{Conclusion, VirtualTime};
 use seedbed_node::Message;
-use std::time::Duration;
 
 #[inline]
 fn event_of<E: Message>(fact: &Fact, world: &World) -> Option<E> {
-    if let Deed::Event(bytes) = fact.deed { Some(decode(world.outbox.get(bytes))) } else { None }
+    if let Deed::Event(bytes) = fact.deed { Some(decode(world.log.bytes.get(bytes))) } else { None }
 }
 
 /// Everything that watches a run.
@@ -24,7 +22,6 @@ struct Audience<'a, L: Launch> {
     prompting: &'a mut Prompting<L>,
     entries: &'a mut Option<Entries>,
     surveyor: &'a mut Option<Surveyor>,
-    position: usize,
 }
 
 impl<L: Launch> Audience<'_, L> {
@@ -32,7 +29,7 @@ impl<L: Launch> Audience<'_, L> {
     fn show(&mut self, fact: &Fact, event: Option<&L::Event>, world: &World) {
         // Decoded whether or not the log is wanted, since decoding runs the user's code.
         let command = match fact.deed {
-            Deed::Command(bytes) => Some(decode::<L::Command>(world.outbox.get(bytes))),
+            Deed::Command(bytes) => Some(decode::<L::Command>(world.log.bytes.get(bytes))),
             _ => None,
         };
         if let Some(entries) = self.entries {
@@ -52,7 +49,7 @@ impl<L: Launch> Audience<'_, L> {
         }
         if let Some(prompter) = &mut self.prompting.prompter {
             prompter.observe(&seen, View(world));
-            let natural = self.prompting.natural.as_mut().filter(|_| !world.standing_in);
+            let natural = self.prompting.natural.as_mut().filter(|_| !world.is_standing_in());
             if let Happening::Event(event) = seen.what
                 && (surveyor.is_some() || natural.is_some())
                 && let Some(stand_in) = prompter.stand_in(fact.node, event, View(world))
@@ -65,66 +62,30 @@ impl<L: Launch> Audience<'_, L> {
                 }
             }
         }
-        self.monitors.show(&seen, View(world), self.position);
+        self.monitors.show(&seen, View(world));
     }
 }
 
 impl<L: Launch> Sim<L> {
-    /// Adds a monitor for the rest of the run. It first sees the events since time last passed.
+    /// Adds a monitor for the rest of the run. It first sees the events since the previous wait ended.
     pub fn monitor(&mut self, monitor: impl Monitor<L::Event>) {
-        let view = View(&self.world);
-        self.world.unseen.set(self.dispatched - self.consumed);
-        self.monitors.add(Box::new(monitor), view, self.consumed);
-        for (position, fact) in (self.consumed + 1..).zip(&self.world.facts[self.consumed..self.dispatched]) {
-            self.world.unseen.set(self.dispatched - position);
+        self.add_monitor(monitor, || false);
+    }
+
+    /// Adds a monitor, and shows it the events since the previous wait ended until it is `done`.
+    pub(super) fn add_monitor(&mut self, monitor: impl Monitor<L::Event>, done: impl Fn() -> bool) {
+        let (view, log) = (View(&self.world), &self.world.log);
+        let shown = log.shown.replace(self.used_up);
+        self.monitors.add(Box::new(monitor), view);
+        for fact in log.between(self.used_up..shown).iter().take_while(|_| !done()) {
+            log.shown.update(|position| position + 1);
             if let Some(seen) = Seen::of(fact, event_of(fact, &self.world).as_ref(), &self.world) {
-                self.monitors.catch_up(&seen, view, position);
+                self.monitors.catch_up(&seen, view);
             }
         }
+        log.shown.set(shown);
         self.apply_effects();
         self.dispatch();
-    }
-
-    /// Lets virtual time pass. Monitors and windows keep checking.
-    ///
-    /// # Errors
-    /// If a check fails meanwhile.
-    pub fn run_for(&mut self, duration: Duration) -> Outcome {
-        self.run_until(self.now() + duration)
-    }
-
-    /// Handles every event before `time`, and none at it.
-    ///
-    /// # Errors
-    /// If a check fails meanwhile.
-    pub fn run_until(&mut self, time: VirtualTime) -> Outcome {
-        self.advance(time, || false)
-    }
-
-    /// Advances until `done`, or else to `end`.
-    pub(super) fn advance(&mut self, end: VirtualTime, done: impl Fn() -> bool) -> Outcome {
-        let stop = end.min(self.give_up_at);
-        loop {
-            self.proceed()?;
-            if done() {
-                return Ok(());
-            }
-            self.world.clear_facts();
-            (self.dispatched, self.consumed) = (0, 0);
-            let alarm = self.monitors.next_alarm();
-            if !self.world.step(alarm.min(stop), &self.prompting) {
-                self.world.set_time(alarm.min(stop));
-                if alarm <= stop && alarm != VirtualTime::NEVER {
-                    self.monitors.sound_alarm(View(&self.world));
-                    self.apply_effects();
-                } else if stop == end {
-                    return Ok(());
-                } else {
-                    self.world.conclusion = Some(Conclusion::Unfinished(format!("cut off at {stop}")));
-                }
-            }
-            self.dispatch();
-        }
     }
 
     /// Shows the new facts to the monitors, the prompter and whoever asked for the log.
@@ -135,28 +96,27 @@ impl<L: Launch> Sim<L> {
             || self.surveyor.is_some()
             || self.prompting.prompter.is_some();
         let is_traffic = |fact: &Fact| matches!(fact.deed, Deed::Send(_) | Deed::Deliver(_));
-        if watched || !self.world.facts[self.dispatched..].iter().all(is_traffic) {
+        if watched || !self.world.log.unshown().iter().all(is_traffic) {
             self.show_facts();
         } else {
-            self.dispatched = self.world.facts.len();
+            self.world.log.shown.set(self.world.log.end());
         }
     }
 
     #[inline(never)] // So that `dispatch` stays small enough to inline.
     fn show_facts(&mut self) {
-        while let Some(fact) = self.world.facts.get(self.dispatched) {
-            self.dispatched += 1;
+        while let Some(fact) = self.world.log.unshown().first() {
+            self.world.log.shown.update(|position| position + 1);
             let mut audience = Audience {
                 monitors: &mut self.monitors,
                 prompting: &mut self.prompting,
                 entries: &mut self.entries,
                 surveyor: &mut self.surveyor,
-                position: self.dispatched,
             };
             let world = &self.world;
             match fact.deed {
                 Deed::Event(bytes) => {
-                    with_decoded(world.outbox.get(bytes), |event| audience.show(fact, Some(event), world))
+                    with_decoded(world.log.bytes.get(bytes), |event| audience.show(fact, Some(event), world))
                 }
                 _ => audience.show(fact, None, world),
             }
@@ -170,13 +130,13 @@ impl<L: Launch> Sim<L> {
     /// Gives the rest of the log to the host without running any more of the user's checks.
     pub(super) fn finish_log(&mut self) {
         let Some(entries) = &mut self.entries else { return };
-        for fact in &self.world.facts[self.dispatched..] {
+        for fact in self.world.log.unshown() {
             entries.push(fact, &format_args!("(not decoded)"), &self.world);
         }
         entries.flush(&mut *self.world.host, true);
     }
 
-    fn apply_effects(&mut self) {
+    pub(super) fn apply_effects(&mut self) {
         self.monitors.apply_effects(&mut self.world, &mut self.coverage);
     }
 }

@@ -1,5 +1,6 @@
 //! The end of an attempt: running on after the scenario has returned, and summing up.
 
+use super::stepping::Until;
 use super::{Outcome, Sim};
 use crate::fact::{COUNTED, SEND_TAG};
 use crate::{Launch, View};
@@ -13,20 +14,20 @@ impl<L: Launch> Sim<L> {
             let message = "a wait needs `.within(…)`, and `never` or `always` a window such as `.during(…)`";
             return Err(self.fail("checks-complete", "no deadline or window", message.into(), location));
         }
-        self.windows.clear();
+        self.finish_turn();
         let awaited = self.monitors.alarms.note_scenario_returned();
         // Running for no time finishes the turn and sounds the alarms of this instant, which can open a window.
         self.run_for(Duration::ZERO)?;
         while awaited.get() > 0 {
-            self.advance(VirtualTime::NEVER, || awaited.get() == 0)?;
+            self.advance(Until::Time(VirtualTime::NEVER), || awaited.get() == 0)?;
             self.run_for(Duration::ZERO)?;
         }
         self.monitors.finish(View(&self.world));
         self.monitors.apply_effects(&mut self.world, &mut self.coverage);
         self.dispatch();
-        if let Some(rule) = self.world.rules.iter().find(|rule| rule.caught == 0) {
-            let message = format!("no datagram matched {}, so the race never formed", rule.packets);
-            return Err(self.fail("gates-catch", "a gate caught nothing", message, rule.location.clone()));
+        if let Some(gate) = self.world.gates.iter().find(|gate| gate.caught == 0) {
+            let message = format!("no datagram matched {}, so the race never formed", gate.packets);
+            return Err(self.fail("gates-catch", "a gate caught nothing", message, gate.location.clone()));
         }
         if self.checked_nothing() {
             self.world.fail(Failure {
@@ -53,36 +54,38 @@ impl<L: Launch> Sim<L> {
         let mut coverage = std::mem::take(&mut self.coverage);
         self.monitors.report(&mut coverage);
         for (tag, name) in COUNTED {
-            if self.world.counts[tag] > 0 {
-                coverage.reached.insert(name.into(), self.world.counts[tag]);
+            if self.world.log.counts[tag] > 0 {
+                coverage.reached.insert(name.into(), self.world.log.counts[tag]);
             }
         }
         let conclusion = self.world.conclusion.take().unwrap_or(Conclusion::Passed);
         let failed = matches!(conclusion, Conclusion::Failed(_));
-        let participants = self.view().nodes().filter(|_| failed || self.entries.is_some()).map(|id| {
+        let is_described = failed || self.entries.is_some();
+        let participants = self.view().nodes().filter(|_| is_described).map(|id| {
             let node = &self.world.nodes[id.index()];
             Participant { id, name: node.name.clone(), removable: node.removable }
         });
         let participants = participants.collect();
         let world = &mut self.world;
-        let (log_hash, checkpoints) = world.hash.finish();
+        let (log_hash, checkpoints) = world.log.hash.finish();
         let applied = std::mem::take(&mut world.applied);
         let count = applied.len();
-        let decisions = if failed || self.surveyor.is_some() { applied.into_list() } else { Vec::new() };
+        let decisions =
+            if is_described || self.surveyor.is_some() { applied.into_list() } else { Vec::new() };
         let survey = self.surveyor.take().map(|surveyor| surveyor.finish(&decisions));
         Ending {
             conclusion,
             log_hash,
             checkpoints,
-            events: world.hash.entries(),
-            datagrams: world.counts[SEND_TAG],
+            events: world.log.hash.entries(),
+            datagrams: world.log.counts[SEND_TAG],
             time: world.now,
             nodes: world.nodes.iter().filter(|node| node.boots > 0).count() as u32,
             participants,
             unmatched: self
                 .recorded
                 .map_or(0, |recorded| (recorded.saturating_sub(count) + world.network.unmet_holds) as u32),
-            schedule: failed.then(|| Schedule {
+            schedule: is_described.then(|| Schedule {
                 latency: world.network.constant_latency,
                 absent: std::mem::take(&mut self.absent),
                 decisions,

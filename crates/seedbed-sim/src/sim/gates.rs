@@ -1,12 +1,16 @@
 //! Forcing a race by script: catching the datagrams that match a pattern, and letting them go.
 
 use super::Sim;
-use crate::world::{Rule, Treatment};
-use crate::{Datagram, Holds, Launch, Packets};
+use crate::world::{GateState, Treatment};
+use crate::{Datagram, Holds, Launch, Loss, Packets};
 use seedbed_format::NodeId;
 use std::time::Duration;
 
 /// A rule that catches matching datagrams as they are sent, ahead of any strategy.
+///
+/// Gates compose. The oldest matching [`hold`](Sim::hold) or [`drop`](Sim::drop) takes a datagram. Unless it is
+/// dropped, every matching [`delay`](Sim::delay) and [`duplicate`](Sim::duplicate) applies too, and the copies meet
+/// the other gates in turn.
 ///
 /// A gate that has caught nothing when the scenario returns fails the run: its race never formed.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +47,7 @@ impl<L: Launch> Sim<L> {
         self.add_gate(packets, Treatment::Duplicate)
     }
 
-    /// Gives matching datagrams this latency. Others may overtake them.
+    /// Gives matching datagrams this latency, or the link's least if that is longer. Others may overtake them.
     #[track_caller]
     pub fn delay(&mut self, packets: Packets, latency: Duration) -> Gate {
         self.add_gate(packets, Treatment::Delay(latency))
@@ -51,48 +55,71 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     fn add_gate(&mut self, packets: Packets, treatment: Treatment) -> Gate {
-        let (quota, location) = (packets.quota, std::panic::Location::caller().into());
-        self.world.rules.push(Rule { packets, treatment, quota, caught: 0, holding: Vec::new(), location });
-        Gate(self.world.rules.len() - 1)
+        self.world.gates.push(GateState::new(packets, treatment, std::panic::Location::caller().into()));
+        Gate(self.world.gates.len() - 1)
     }
 
     /// The datagrams that a gate holds, oldest first.
     pub fn held(&self, gate: Gate) -> Vec<Datagram> {
-        self.world.rules[gate.0].holding.iter().map(|&slot| self.world.flights[slot].datagram).collect()
+        self.view().held(gate).copied().collect()
     }
 
-    /// Delivers the held datagrams that match, in the order in which they were sent. The gate stays
-    /// in place, so repeated calls give any chosen order.
+    /// As [`release`](Self::release), for the held datagrams that match. The gate stays in place, so repeated calls
+    /// give any chosen order. If none matches, the run fails, since the race was not the one that was meant.
+    #[track_caller]
     pub fn release_only(&mut self, gate: Gate, packets: Packets) {
-        let flights = &self.world.flights;
-        let chosen =
-            self.world.rules[gate.0].holding.extract_if(.., |slot| packets.matches(&flights[*slot].datagram));
-        let chosen: Vec<_> = chosen.take(packets.quota as usize).collect();
-        self.act(|world, _| world.release_flights(&chosen));
+        self.catch_up();
+        let chosen = self.world.take_held(gate, &packets);
+        if chosen.is_empty() {
+            let held = self.view().held(gate).take(8).map(|datagram| datagram.label.to_string());
+            let held = held.collect::<Vec<_>>().join("; ");
+            let message = format!("no held datagram matched {packets}; the gate holds [{held}]");
+            self.fail(
+                "gates-catch",
+                "a release matched nothing",
+                message,
+                std::panic::Location::caller().into(),
+            );
+        }
+        self.deliver(&chosen);
     }
 
     /// Removes the gate, and delivers what it holds in the order in which it was sent.
+    ///
+    /// Each datagram has arrived, and a running receiver has handled it, by the time that this returns. Time passes
+    /// first if a datagram would otherwise be faster than its link.
     pub fn release(&mut self, gate: Gate) {
         let held = self.remove_gate(gate);
-        self.act(|world, _| world.release_flights(&held));
+        self.deliver(&held);
     }
 
-    /// Removes the gate, and delivers what it holds in an order that the seed picks.
+    /// As [`release`](Self::release), in an order that the seed picks.
     pub fn release_in_any_order(&mut self, gate: Gate) {
         let mut held = self.remove_gate(gate);
         self.dice("release").fork(gate.0 as u64).shuffle(&mut held);
-        self.act(|world, _| world.release_flights(&held));
+        self.deliver(&held);
     }
 
     /// Removes the gate, and loses what it holds.
     pub fn discard(&mut self, gate: Gate) {
-        let held = self.remove_gate(gate);
-        self.act(|world, _| world.discard_flights(&held));
+        self.action_id();
+        for slot in self.remove_gate(gate) {
+            self.act(|world| world.lose(slot, Loss::Dropped, false));
+        }
     }
 
+    /// Returns the slots of the flights that the gate held. It catches the rest of the unfinished turn first.
     fn remove_gate(&mut self, gate: Gate) -> Vec<u32> {
-        let rule = &mut self.world.rules[gate.0];
-        rule.quota = 0;
-        std::mem::take(&mut rule.holding)
+        self.catch_up();
+        self.world.gates[gate.0].remove()
+    }
+
+    /// Has the flights arrive in this order, each as soon as it may.
+    fn deliver(&mut self, slots: &[u32]) {
+        self.action_id();
+        for &slot in slots {
+            self.pass_time_for_action(self.world.flights[slot].earliest);
+            self.act_between_turns(|world| world.arrive(slot));
+        }
     }
 }

@@ -1,10 +1,12 @@
 //! The handle that a scenario's code holds. Each file here adds one family of methods.
 
 mod dispatch;
+mod earlier;
 mod ending;
 mod gates;
 mod monitors;
 mod nodes;
+mod stepping;
 mod waits;
 mod windows;
 mod workload;
@@ -23,7 +25,7 @@ use crate::world::{Origin, World};
 use crate::{Dice, Launch, View, strategy};
 use seedbed_format::schedule::{Decision, Trigger};
 use seedbed_format::{
-    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Sketch, VirtualTime,
+    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Parameter, Sketch, VirtualTime,
 };
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
@@ -39,7 +41,8 @@ pub type Outcome<T = ()> = Result<T, Stopped>;
 
 /// A simulated network of nodes of type `L`, or of other types with the same commands and events.
 ///
-/// Actions take effect at once. Time passes only inside waits, windows and [`run_for`](Self::run_for).
+/// An action takes effect before the next line. Time passes in waits, windows and [`run_for`](Self::run_for), and in
+/// the actions that need it: a [restart](Self::restart) and a [release](Self::release).
 pub struct Sim<L: Launch> {
     pub(crate) world: World,
     seed: u64,
@@ -49,15 +52,12 @@ pub struct Sim<L: Launch> {
     recorded: Option<usize>,
     give_up_at: VirtualTime,
     monitors: monitors::Monitors<L::Event>,
-    /// How many of the world's facts the monitors have seen.
-    dispatched: usize,
-    /// How many of them lie in the scenario's past. A new monitor is shown the rest, which is how
-    /// a wait sees the effects of the actions before it.
-    consumed: usize,
+    /// The position of the log at which the previous wait ended. A new monitor is first shown the entries after it.
+    used_up: usize,
+    earlier: earlier::Earlier,
     prompting: Prompting<L>,
     entries: Option<Entries>,
     surveyor: Option<Surveyor>,
-    windows: Vec<windows::Pending>,
     /// Where a wait or window was begun and never given its deadline or length.
     incomplete: Vec<Location>,
     coverage: Coverage,
@@ -79,12 +79,11 @@ impl<L: Launch> Sim<L> {
             recorded: None,
             give_up_at: attempt.give_up_at,
             monitors: monitors::Monitors::default(),
-            dispatched: 0,
-            consumed: 0,
+            used_up: 0,
+            earlier: earlier::Earlier::default(),
             prompting: Prompting { prompter: None, natural: None },
             entries: attempt.log.clone().map(Entries::new),
             surveyor: attempt.survey.clone().map(Surveyor::new),
-            windows: Vec::new(),
             incomplete: Vec::new(),
             coverage: Coverage::default(),
             actions: 0,
@@ -151,7 +150,8 @@ impl<L: Launch> Sim<L> {
         let Some(value) = self.parameters.get(name) else {
             panic!("the scenario reads the parameter `{name}` but does not declare it")
         };
-        let parsed = value.trim().parse().map_err(|error| format!("`{name}` cannot be `{value}`: {error}"));
+        let parsed =
+            Parameter::parse(value).map_err(|error| format!("`{name}` cannot be `{value}`: {error}"));
         parsed.map_err(|reason| self.reject(reason))
     }
 
@@ -234,13 +234,25 @@ impl<L: Launch> Sim<L> {
         if self.world.conclusion.is_none() { Ok(()) } else { Err(Stopped(())) }
     }
 
-    /// Does something to the world under a fresh id, unless the run has ended.
-    fn act(&mut self, action: impl FnOnce(&mut World, EventId)) {
+    /// Numbers an action, and gives it an id. Even an action that needs no id is numbered, since stored schedules
+    /// refer to the ids of the later ones.
+    fn action_id(&mut self) -> EventId {
+        self.actions += 1;
+        follow(self.world.root, Branch::Scripted, self.actions)
+    }
+
+    /// Changes the world at the point where the scenario stands, unless the run has ended. It must start no turn.
+    fn act(&mut self, action: impl FnOnce(&mut World)) {
         if self.proceed().is_ok() {
-            self.actions += 1;
-            let id = follow(self.world.root, Branch::Scripted, self.actions);
-            action(&mut self.world, id);
+            action(&mut self.world);
             self.dispatch();
         }
+    }
+
+    /// As [`act`](Self::act), for a change that may start turns. It comes after those under way, and finishes its own.
+    fn act_between_turns(&mut self, action: impl FnOnce(&mut World)) {
+        self.catch_up();
+        self.act(action);
+        self.catch_up();
     }
 }

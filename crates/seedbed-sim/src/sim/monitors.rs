@@ -34,23 +34,23 @@ impl<E> Default for Monitors<E> {
 
 impl<E: 'static> Monitors<E> {
     /// Adds a monitor and starts it.
-    pub fn add(&mut self, monitor: Box<dyn Monitor<E>>, view: View<'_>, position: usize) {
+    pub fn add(&mut self, monitor: Box<dyn Monitor<E>>, view: View<'_>) {
         let number = self.all.len();
         self.all.push(Some(Active { monitor, interests: Vec::new() }));
-        self.call(number, view, position, |monitor, review| monitor.start(review));
+        self.call(number, view, |monitor, review| monitor.start(review));
         self.requests.push(Request::Subscribe(number));
     }
 
     /// Shows the monitor that was added last an event from before it was added.
-    pub fn catch_up(&mut self, seen: &Seen<'_, E>, view: View<'_>, position: usize) {
-        self.call(self.all.len() - 1, view, position, |monitor, review| monitor.observe(seen, review));
+    pub fn catch_up(&mut self, seen: &Seen<'_, E>, view: View<'_>) {
+        self.call(self.all.len() - 1, view, |monitor, review| monitor.observe(seen, review));
     }
 
     /// Shows an event that has just happened to the monitors that have an interest in it.
-    pub fn show(&mut self, seen: &Seen<'_, E>, view: View<'_>, position: usize) {
-        self.subscribers.find(seen, view, &mut self.audience);
+    pub fn show(&mut self, seen: &Seen<'_, E>, view: View<'_>) {
+        self.subscribers.find(seen, &mut self.audience);
         for index in 0..self.audience.len() {
-            self.call(self.audience[index], view, position, |monitor, review| monitor.observe(seen, review));
+            self.call(self.audience[index], view, |monitor, review| monitor.observe(seen, review));
         }
     }
 
@@ -67,13 +67,13 @@ impl<E: 'static> Monitors<E> {
     /// Sounds the next alarm. The clock must have reached its time.
     pub fn sound_alarm(&mut self, view: View<'_>) {
         let alarm = self.alarms.pop().expect("an alarm is due");
-        self.call(alarm.monitor, view, 0, |monitor, review| monitor.on_alarm(alarm.token, review));
+        self.call(alarm.monitor, view, |monitor, review| monitor.on_alarm(alarm.token, review));
     }
 
     /// Tells the monitors that the run is about to end.
     pub fn finish(&mut self, view: View<'_>) {
         for number in 0..self.all.len() {
-            self.call(number, view, 0, |monitor, review| monitor.finish(review));
+            self.call(number, view, |monitor, review| monitor.finish(review));
         }
     }
 
@@ -82,11 +82,10 @@ impl<E: 'static> Monitors<E> {
         &mut self,
         number: usize,
         view: View<'_>,
-        position: usize,
         method: impl FnOnce(&mut dyn Monitor<E>, &mut Review<'_>),
     ) {
         if let Some(active) = &mut self.all[number] {
-            let mut review = Review { view, requests: &mut self.requests, monitor: number, position };
+            let mut review = Review { view, requests: &mut self.requests, monitor: number };
             method(&mut *active.monitor, &mut review);
         }
     }

@@ -18,7 +18,8 @@ impl<L: Launch> Sim<L> {
         M: Launch<Command = L::Command, Event = L::Event>,
     {
         let node = self.world.add_node(name.into(), false, Some(M::process(config)));
-        self.act(|world, _| world.boot(node, world.nodes[node.index()].boot_id));
+        self.action_id();
+        self.act_between_turns(|world| world.boot(node, world.nodes[node.index()].boot_id));
         node
     }
 
@@ -71,27 +72,33 @@ impl<L: Launch> Sim<L> {
     /// Gives a node a command. A paused node gets it on resuming; one that is down never does.
     pub fn command(&mut self, node: NodeId, command: L::Command) {
         self.boot_if_due(node);
-        self.act(|world, id| world.command(node, id, &encode(&command)));
+        let id = self.action_id();
+        self.act_between_turns(|world| world.command(node, id, &encode(&command)));
     }
 
-    /// Takes a node's memory, timers and unsynced writes. Its datagrams stay in flight.
+    /// Takes a node's memory, timers and unsynced writes, and the rest of its turn if a wait has stopped in one.
+    /// The datagrams that it has sent stay in flight.
     pub fn crash(&mut self, node: NodeId) {
-        self.act(|world, id| {
-            world.take_back_inputs(node);
-            world.crash(node, id, false);
-        });
+        let id = self.action_id();
+        self.act(|world| world.crash(node, id, false));
     }
 
-    /// Boots a node again, crashing it first if it is up.
+    /// Boots a node again, crashing it first if it is up. Time passes until 1 ms after the crash.
     pub fn restart(&mut self, node: NodeId) {
         self.crash(node);
-        self.act(|world, id| world.boot(node, id));
+        let id = self.action_id();
+        if self.view().is_present(node) {
+            self.catch_up();
+            self.pass_time_for_action(self.world.nodes[node.index()].earliest_boot);
+            self.act_between_turns(|world| world.boot(node, id));
+        }
     }
 
     /// Crashes a node and empties its disk.
     pub fn wipe(&mut self, node: NodeId) {
         self.crash(node);
-        self.act(|world, id| world.wipe(node, id, false));
+        let id = self.action_id();
+        self.act(|world| world.wipe(node, id, false));
     }
 
     /// Crashes a node and gives its next boot another address.
@@ -100,45 +107,46 @@ impl<L: Launch> Sim<L> {
         self.world.relocate(node);
     }
 
-    /// Stops a node until [`resume`](Self::resume). Its datagrams, timers and commands wait.
+    /// Stops a node until [`resume`](Self::resume) or [`crash`](Self::crash); no fault ends this pause. The rest of
+    /// its turn, and its datagrams, timers and commands, wait. If it is down, its boot waits.
     pub fn pause(&mut self, node: NodeId) {
         self.boot_if_due(node);
-        self.act(|world, id| world.pause_for_good(node, id));
+        let id = self.action_id();
+        self.act(|world| world.pause_by_script(node, id));
     }
 
-    /// Lets a paused node carry on.
+    /// Lets a paused node carry on. It has handled everything that waited by the time that this returns.
     pub fn resume(&mut self, node: NodeId) {
-        self.act(|world, _| {
-            if let Some(resumption) = world.nodes[node.index()].pause {
-                world.resume_if_awaited(node, resumption);
-            }
-        });
+        self.action_id();
+        self.act_between_turns(|world| world.resume_by_script(node));
     }
 
     /// Loses every datagram that arrives across the cut, in either direction, until [`heal`](Self::heal).
     pub fn partition(&mut self, one: &[NodeId], other: &[NodeId]) {
-        self.act(|world, id| world.partition(id, [one, other], false, VirtualTime::NEVER, false));
+        let id = self.action_id();
+        self.act(|world| world.partition(id, [one, other], false, VirtualTime::NEVER, false));
     }
 
     /// Like [`partition`](Self::partition), but datagrams from `to` still reach `from`.
     pub fn partition_one_way(&mut self, from: &[NodeId], to: &[NodeId]) {
-        self.act(|world, id| world.partition(id, [from, to], true, VirtualTime::NEVER, false));
+        let id = self.action_id();
+        self.act(|world| world.partition(id, [from, to], true, VirtualTime::NEVER, false));
     }
 
     /// Ends every partition.
     pub fn heal(&mut self) {
-        self.act(|world, _| {
+        self.action_id();
+        self.act(|world| {
             while let Some(id) = world.cuts.oldest_open() {
                 world.heal(id);
             }
         });
     }
 
-    /// Not an action, since the boot has its id already.
+    /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.
     fn boot_if_due(&mut self, node: NodeId) {
-        if self.proceed().is_ok() {
-            self.world.boot_if_due(node);
-            self.dispatch();
+        if self.world.due_boot(node).is_some() {
+            self.act_between_turns(|world| world.boot_if_due(node));
         }
     }
 }

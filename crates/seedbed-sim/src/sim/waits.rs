@@ -1,5 +1,6 @@
 //! Waiting for a condition, always with a virtual deadline.
 
+use super::stepping::Until;
 use super::{Outcome, Sim};
 use crate::condition::Alarmed;
 use crate::fact::Deed;
@@ -15,7 +16,7 @@ pub struct Watch<E, T>(Rc<RefCell<Watched<E, T>>>);
 
 struct Watched<E, T> {
     condition: Alarmed<dyn Condition<E, Output = T>>,
-    /// What the condition gave, and how many of the buffered facts it had seen by then.
+    /// What the condition gave, and the position of the log at which it did.
     result: Option<(T, usize)>,
 }
 
@@ -32,7 +33,7 @@ impl<E: 'static, T: 'static> Watch<E, T> {
             return;
         }
         if let Some(output) = watched.condition.check(seen, review) {
-            watched.result = Some((output, review.position));
+            watched.result = Some((output, review.view.position()));
             review.retire();
         } else if let Some(seen) = seen {
             watched.condition.inner.note_miss(seen);
@@ -61,8 +62,10 @@ impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
 impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     type Output = T;
 
-    fn check(&mut self, _: Option<&Seen<'_, E>>, _: View<'_>) -> Option<T> {
-        self.0.borrow().result.as_ref().map(|(output, _)| output.clone())
+    fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<T> {
+        let watched = self.0.borrow();
+        let (output, position) = watched.result.as_ref()?;
+        (*position <= view.position()).then(|| output.clone())
     }
 
     fn describe(&self) -> String {
@@ -91,8 +94,8 @@ pub struct Wait<'a, L: Launch, C> {
 }
 
 impl<L: Launch> Sim<L> {
-    /// Waits until the condition holds. It sees every event since the previous wait ended,
-    /// including the immediate effects of the actions in between.
+    /// Waits until the condition holds. It sees every event since the previous wait ended, including the effects of the
+    /// actions in between. It ends at its event, even in the middle of a node's turn.
     #[track_caller]
     pub fn wait<C: Condition<L::Event>>(&mut self, condition: C) -> Wait<'_, L, C> {
         let location = self.begin_check();
@@ -104,8 +107,20 @@ impl<L: Launch> Sim<L> {
         let condition: Box<dyn Condition<L::Event, Output = C::Output>> = Box::new(condition);
         let watch =
             Watch(Rc::new(RefCell::new(Watched { condition: Alarmed::new(condition), result: None })));
-        self.monitor(watch.clone());
+        self.add_monitor(watch.clone(), || watch.0.borrow().result.is_some());
         watch
+    }
+
+    /// Says why a wait's condition was not met: its event came too early, or else what came nearest.
+    fn explain_miss<T: 'static>(&mut self, condition: &mut dyn Condition<L::Event, Output = T>) -> String {
+        let nearest = condition.nearest_miss(self.view());
+        self.earlier.save(&self.world);
+        self.earlier.find(|seen| condition.check(Some(seen), self.view()).is_some()).map_or(nearest, |time| {
+            format!(
+                "a matching event came at {time}, before the wait began; to count it, call `sim.watch(…)` \
+                 before it happens, and wait for the watch"
+            )
+        })
     }
 
     /// Notes a check that must be completed, by popping the note, or the run fails.
@@ -127,18 +142,16 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         sim.incomplete.pop();
         let name = format!("wait for {}", condition.describe());
         let Watch(watched) = sim.watch(condition);
-        sim.advance(sim.now() + limit + Duration::from_nanos(1), || watched.borrow().result.is_some())?;
+        sim.earlier.begin_wait(sim.used_up);
+        sim.advance(Until::Deadline(sim.now() + limit), || watched.borrow().result.is_some())?;
         let watched = &mut *watched.borrow_mut();
         let Some((output, position)) = watched.result.take() else {
-            let miss = watched.condition.inner.nearest_miss(sim.view());
-            return Err(sim.fail(
-                &name,
-                "the deadline passed",
-                format!("not within {limit:?}; {miss}"),
-                location,
-            ));
+            let message =
+                format!("not within {limit:?}; {}", sim.explain_miss(&mut *watched.condition.inner));
+            return Err(sim.fail(&name, "the deadline passed", message, location));
         };
-        sim.consumed = position;
+        sim.earlier.end_wait();
+        sim.use_up(position);
         sim.world.record_check(&name, Deed::CheckHeld);
         sim.dispatch();
         Ok(output)

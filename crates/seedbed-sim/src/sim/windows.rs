@@ -13,8 +13,6 @@ use std::time::Duration;
 const NEVER_OPENED: &str = "its window never opened";
 const NO_WITNESS: &str = "it had no witness";
 
-pub(super) type Pending = ();
-
 type Test<E> = Alarmed<dyn Condition<E, Output = ()>>;
 
 fn test<E: 'static>(condition: impl Condition<E>) -> Test<E> {

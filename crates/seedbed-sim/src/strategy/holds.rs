@@ -48,8 +48,9 @@ impl Holds {
         if matches!(fate, Fate::Duplicate(_)) {
             hold.datagram = World::copy_id(hold.datagram);
         }
-        self.by_node.resize_with(world.nodes.len(), Vec::new);
-        self.peers.resize(world.nodes.len(), 0);
+        let count = self.by_node.len().max(hold.node.index() + 1);
+        self.by_node.resize_with(count, Vec::new);
+        self.peers.resize(count, 0);
         self.by_node[hold.node.index()].push((hold, world.now + world.allowance.longest));
         self.peers[hold.node.index()] |= bit(hold.peer);
         Move::Fate(fate)
@@ -57,7 +58,7 @@ impl Holds {
 
     /// Releases the holds for which this was the last awaited event.
     #[inline]
-    pub fn after(&mut self, world: &World, handled: &Handled<'_>, moves: &mut Vec<Move>) {
+    pub fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
         let Some(peers) = self.peers.get_mut(handled.node.index()) else { return };
         let (peer, kind) = match handled.cue {
             Cue::Datagram(slot) => {

@@ -41,11 +41,11 @@ pub(crate) trait Strategy {
         false
     }
 
-    /// A datagram for a known node has left, while its sender handled `cause`.
+    /// A datagram has left, while its sender handled `cause`. It has a receiver, which may be declared only later.
     fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>);
 
     /// A node has handled an event, and its sends have been decided.
-    fn after(&mut self, _world: &World, _handled: &Handled<'_>, _moves: &mut Vec<Move>) {}
+    fn after(&mut self, _world: &World, _handled: &Handled, _moves: &mut Vec<Move>) {}
 
     /// The run has begun, the scenario has allowed faults, or a `Move::Wake` is due.
     fn on_wake(&mut self, _world: &World, _moves: &mut Vec<Move>) {}

@@ -50,7 +50,7 @@ impl Pct {
 impl Strategy for Pct {
     fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>) {
         self.base.on_send(world, flight, cause, moves);
-        let (from, Some(to)) = (flight.datagram.from, flight.datagram.to) else { return };
+        let (from, Some(to)) = (flight.datagram.from, flight.receiver) else { return };
         if world.allowance.faults.contains(Faults::REORDER) && self.at_change_point(from, to) {
             let (node, peer) = if self.dice.chance(1, 2) { (to, from) } else { (from, to) };
             let count = 1 + self.dice.below(CHANGE_POINTS_MAX);
@@ -66,7 +66,7 @@ impl Strategy for Pct {
         }
     }
 
-    fn after(&mut self, world: &World, handled: &Handled<'_>, moves: &mut Vec<Move>) {
+    fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
         self.holds.after(world, handled, moves);
     }
 

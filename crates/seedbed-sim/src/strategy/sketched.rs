@@ -47,9 +47,9 @@ impl Sketched {
     }
 
     /// The expected datagram whose place this one takes.
-    fn recognise(&mut self, Flight { id, datagram, .. }: &Flight) -> Option<Sending> {
+    fn recognise(&mut self, Flight { id, datagram, receiver, .. }: &Flight) -> Option<Sending> {
         let alike =
-            self.expected.get_mut(&(datagram.from, datagram.to, datagram.label.kind, datagram.label.part))?;
+            self.expected.get_mut(&(datagram.from, *receiver, datagram.label.kind, datagram.label.part))?;
         let distances =
             alike.iter().map(|send| if send.id == *id { 0 } else { send.at.0.abs_diff(datagram.sent.0) });
         let (distance, index) = distances.zip(0..).min()?;

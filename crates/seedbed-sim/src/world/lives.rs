@@ -1,5 +1,6 @@
-//! Nodes' lives: boots, pauses and crashes, and the inputs that wait while a node is paused.
+//! Nodes' lives: boots and crashes, and the inputs that do not come over the network.
 
+use super::pauses::Waiting;
 use super::{Cue, World};
 use crate::dice::{Branch, follow};
 use crate::disk::Syncs;
@@ -9,6 +10,10 @@ use crate::{Loss, Process, address};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::time::Duration;
+
+/// No node boots sooner than this after its crash, so even a clock that counts milliseconds has moved on.
+const RESTART_TIME: Duration = Duration::from_millis(1);
 
 pub(crate) struct NodeState {
     /// False for a node that the schedule leaves out.
@@ -19,22 +24,28 @@ pub(crate) struct NodeState {
     pub address: SocketAddr,
     /// The id of the resumption that will end its pause.
     pub pause: Option<EventId>,
+    /// Whether the scenario has paused it. It may be down, and then does not boot.
+    pub paused_by_script: bool,
     pub disk: Syncs,
     pub name: String,
     pub removable: bool,
-    pub published: BTreeMap<String, Vec<u8>>,
+    pub published: BTreeMap<String, Published>,
+    /// The log's position after the input of its latest turn, or after its crash if that came later.
+    pub latest_turn: usize,
+    /// It cannot boot before this time.
+    pub earliest_boot: VirtualTime,
     moves: u32,
     /// The queued boot that may still start it.
     awaited_boot: Option<(VirtualTime, EventId)>,
-    backlog: Vec<Deferred>,
+    /// What it has still to do because of a pause, oldest first.
+    pub(super) waiting: VecDeque<Waiting>,
 }
 
-/// An input that fell due during a pause.
-pub(crate) enum Deferred {
-    Datagram(u32),
-    Timer(Due, NodeId, u64),
-    Synced { node: NodeId, boot: u32, id: EventId, token: u64 },
-    Command { node: NodeId, id: EventId, bytes: Vec<u8> },
+/// The value that a node last published under some name.
+pub(crate) struct Published {
+    pub bytes: Vec<u8>,
+    /// The log's position after the publication.
+    pub position: usize,
 }
 
 impl World {
@@ -51,13 +62,16 @@ impl World {
             boot_id: follow(self.root, Branch::FirstBoot, node.0.into()),
             address: address::of(node, 0),
             pause: None,
+            paused_by_script: false,
             disk: Syncs::default(),
             name,
             removable,
             published: BTreeMap::new(),
+            latest_turn: 0,
+            earliest_boot: VirtualTime::ZERO,
             moves: 0,
             awaited_boot: None,
-            backlog: Vec::new(),
+            waiting: VecDeque::new(),
         });
         node
     }
@@ -68,20 +82,29 @@ impl World {
         self.nodes.get(node.index()).is_some_and(|node| node.up && node.pause.is_none())
     }
 
+    /// Has the node boot at `time`, or as soon after it as it can.
     pub fn boot_at(&mut self, time: VirtualTime, node: NodeId, id: EventId) {
-        self.nodes[node.index()].awaited_boot = Some((time, id));
-        self.schedule(time.max(self.now), id, Task::Boot(node));
+        let state = &mut self.nodes[node.index()];
+        let time = time.max(state.earliest_boot).max(self.now);
+        state.awaited_boot = Some((time, id));
+        self.schedule(time, id, Task::Boot(node));
     }
 
     pub(super) fn boot_if_awaited(&mut self, node: NodeId, id: EventId) {
-        if self.nodes[node.index()].awaited_boot.is_some_and(|(_, awaited)| awaited == id) {
+        if self.due_boot(node) == Some(id) {
             self.boot(node, id);
         }
     }
 
-    /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.
+    /// The id of the node's boot, if that is due and the scenario has not put it off.
+    pub fn due_boot(&self, node: NodeId) -> Option<EventId> {
+        let state = &self.nodes[node.index()];
+        let (time, id) = state.awaited_boot?;
+        (time <= self.now && !state.paused_by_script).then_some(id)
+    }
+
     pub fn boot_if_due(&mut self, node: NodeId) {
-        if let Some((_, id)) = self.nodes[node.index()].awaited_boot.filter(|&(time, _)| time <= self.now) {
+        if let Some(id) = self.due_boot(node) {
             self.boot(node, id);
         }
     }
@@ -92,25 +115,28 @@ impl World {
         state.boots += 1;
         let address = state.address;
         self.record(id, None, node, false, Deed::Boot(address));
-        self.activate(node, id, id, Cue::Boot);
+        self.start_turn(node, id, id, Cue::Boot);
     }
 
-    /// Takes the node's memory, timers, waiting inputs and unsynced writes, and any boot it awaits.
+    /// Takes the rest of the node's turn, its memory, timers, waiting inputs and unsynced writes, and any boot that
+    /// it awaits.
     pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
         let state = &mut self.nodes[node.index()];
-        state.awaited_boot = None;
+        (state.awaited_boot, state.pause, state.paused_by_script) = (None, None, false);
         if !std::mem::take(&mut state.up) {
             return;
         }
         self.processes.crash(node, std::mem::take(&mut state.disk).durable_writes);
         state.published.clear();
-        state.pause = None;
-        let backlog = std::mem::take(&mut state.backlog);
+        (state.earliest_boot, state.latest_turn) = (self.now + RESTART_TIME, self.log.end() + 1);
+        let waiting = std::mem::take(&mut state.waiting);
         self.timers.clear(node);
         self.record(id, None, node, decided, Deed::Crash);
-        for deferred in backlog {
-            if let Deferred::Datagram(slot) = deferred {
-                self.lose(slot, Loss::Down, false);
+        for unfinished in self.interrupt_turn(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {
+            match unfinished {
+                Waiting::RestOfTurn(turn) => self.cut_off_turn(&turn),
+                Waiting::Datagram(slot) => self.lose(slot, Loss::Down, false),
+                Waiting::Timer(..) | Waiting::Synced { .. } | Waiting::Command { .. } => {}
             }
         }
     }
@@ -126,101 +152,34 @@ impl World {
         state.address = address::of(node, state.moves);
     }
 
-    /// Pauses a running node until `end`.
-    pub fn pause(&mut self, node: NodeId, id: EventId, end: VirtualTime, decided: bool) {
-        let resumption = follow(id, Branch::End, 0);
-        self.nodes[node.index()].pause = Some(resumption);
-        self.record(id, None, node, decided, Deed::Pause);
-        self.schedule(end, resumption, Task::Resume(node));
-    }
-
-    /// Pauses a node until the scenario resumes it, even if a fault has paused it already.
-    pub fn pause_for_good(&mut self, node: NodeId, id: EventId) {
-        if self.is_running(node) {
-            self.take_back_inputs(node);
-            self.pause(node, id, VirtualTime::NEVER, false);
-        } else if let Some(resumption) = &mut self.nodes[node.index()].pause {
-            *resumption = follow(id, Branch::End, 0);
-        }
-    }
-
-    /// Returns to the node's backlog what it has not handled since it resumed.
-    pub fn take_back_inputs(&mut self, node: NodeId) {
-        let (own, others): (VecDeque<_>, _) =
-            std::mem::take(&mut self.resumed).into_iter().partition(|&(owner, _)| owner == node);
-        self.resumed = others;
-        self.nodes[node.index()].backlog.splice(..0, own.into_iter().map(|(_, input)| input));
-    }
-
-    pub fn resume_if_awaited(&mut self, node: NodeId, id: EventId) {
-        let state = &mut self.nodes[node.index()];
-        if state.pause.take_if(|awaited| *awaited == id).is_some() {
-            self.resumed.extend(state.backlog.drain(..).map(|input| (node, input)));
-            self.record(id, None, node, false, Deed::Resume);
-        }
-    }
-
-    /// Keeps the input for later if the node is paused, and says whether it did.
-    #[inline]
-    pub(super) fn defer(&mut self, node: NodeId, input: impl FnOnce() -> Deferred) -> bool {
-        let state = &mut self.nodes[node.index()];
-        if state.pause.is_some() {
-            state.backlog.push(input());
-        }
-        state.pause.is_some()
-    }
-
-    pub(super) fn handle_deferred(&mut self, deferred: Deferred) {
-        match deferred {
-            Deferred::Datagram(slot) => self.deliver(slot),
-            Deferred::Timer(due, node, number) => self.fire_timer(due, node, number),
-            Deferred::Synced { node, boot, id, token } => self.report_sync(node, boot, id, token),
-            Deferred::Command { node, id, bytes } => self.offer_command(node, id, &bytes),
-        }
-    }
-
     #[inline]
     pub(super) fn fire_timer(&mut self, due: Due, node: NodeId, number: u64) {
         let Some(&timer) = self.timers.due(due, node, number) else { return };
-        if !self.defer(node, || Deferred::Timer(due, node, number)) {
+        if !self.keep_if_paused(node, || Waiting::Timer(due, number)) {
             self.timers.remove(node, number);
             self.record(timer.id, Some(timer.cause), node, false, Deed::Timer(timer.token, timer.peer));
-            self.activate(node, timer.id, timer.id, Cue::Timer(timer.token, timer.peer));
+            self.start_turn(node, timer.id, timer.id, Cue::Timer(timer.token, timer.peer));
         }
     }
 
     /// The disk finishes on time even while its node is paused.
     pub(super) fn finish_sync(&mut self, node: NodeId, id: EventId) {
-        let state = &mut self.nodes[node.index()];
-        let boot = state.boots;
-        if let Some(token) = state.disk.finish_sync(id) {
-            self.report_sync(node, boot, id, token);
+        if let Some(token) = self.nodes[node.index()].disk.finish_sync(id) {
+            self.report_sync(node, id, token);
         }
     }
 
-    fn report_sync(&mut self, node: NodeId, boot: u32, id: EventId, token: u64) {
-        let state = &self.nodes[node.index()];
-        if state.up && state.boots == boot && !self.defer(node, || Deferred::Synced { node, boot, id, token })
-        {
+    pub(super) fn report_sync(&mut self, node: NodeId, id: EventId, token: u64) {
+        if !self.keep_if_paused(node, || Waiting::Synced { id, token }) {
             self.record(id, None, node, false, Deed::Synced(token));
-            self.activate(node, id, id, Cue::Synced(token));
+            self.start_turn(node, id, id, Cue::Synced(token));
         }
     }
 
-    /// Gives a node the scenario's command: at once, after the inputs that waited through a pause,
-    /// or never if it is down.
+    /// Gives a node the scenario's command: at once, when it resumes, or never if it is down.
     pub fn command(&mut self, node: NodeId, id: EventId, bytes: &[u8]) {
-        if self.resumed.iter().any(|&(owner, _)| owner == node) {
-            self.resumed.push_back((node, Deferred::Command { node, id, bytes: bytes.into() }));
-        } else {
-            self.offer_command(node, id, bytes);
-        }
-    }
-
-    fn offer_command(&mut self, node: NodeId, id: EventId, bytes: &[u8]) {
-        if self.nodes[node.index()].up
-            && !self.defer(node, || Deferred::Command { node, id, bytes: bytes.into() })
-        {
+        let waiting = || Waiting::Command { id, bytes: bytes.into() };
+        if self.nodes[node.index()].up && !self.keep_if_paused(node, waiting) {
             self.give_command(node, id, id, bytes, false);
         }
     }
@@ -233,8 +192,8 @@ impl World {
         bytes: &[u8],
         decided: bool,
     ) {
-        let stored = self.outbox.store(bytes);
+        let stored = self.log.bytes.store(bytes);
         self.record(cause, None, node, decided, Deed::Command(stored));
-        self.activate(node, id, cause, Cue::Command(bytes));
+        self.start_turn(node, id, cause, Cue::Command(stored));
     }
 }

@@ -1,28 +1,31 @@
 //! The state of a run and the loop that advances it. It knows bytes, not the nodes' types.
 //!
-//! Each call of [`World::step`] handles one due event and leaves [`Fact`]s for the monitors.
+//! Each call of [`World::step`] does one thing, such as starting a turn or applying one of its effects, so that
+//! monitors and the scenario see the world as it is at each entry of the log. `docs/order.md` has the rules.
 
+mod gates;
 mod later;
 mod lives;
 mod network;
-mod rules;
+mod pauses;
 mod steps;
 mod turns;
 
+pub(crate) use gates::{GateState, Treatment};
 pub(crate) use lives::NodeState;
-pub(crate) use rules::{Rule, Treatment};
 pub(crate) use steps::{Origin, Prompts};
 pub(crate) use turns::{Cue, Handled};
 
 use crate::applied::Applied;
-use crate::bytes::{Bytes, Span};
+use crate::bytes::Span;
 use crate::cuts::Cuts;
 use crate::dice::mix;
-use crate::fact::{Deed, Fact, NOBODY, TAGS};
+use crate::fact::{Deed, Fact, NOBODY};
 use crate::faults::{Allowance, Faults, Links};
 use crate::flights::{Flight, Flights};
 use crate::local_nodes::LocalNodes;
-use crate::log_hash::{LogHash, fold};
+use crate::log::Log;
+use crate::log_hash::fold;
 use crate::queue::{Due, Queue, Task};
 use crate::strategy::{Move, Strategy};
 use crate::timers::Timers;
@@ -30,8 +33,7 @@ use crate::turn::{Effects, Nodes};
 use crate::xxh3::Xxh3;
 use crate::{Host, address};
 use seedbed_format::{Conclusion, EventId, Excess, Failure, NodeId, VirtualTime};
-use std::cell::{Cell, RefCell};
-use std::collections::VecDeque;
+use std::cell::RefCell;
 
 /// More events than this at one instant is a livelock.
 const INSTANT_EVENTS_MAX: u32 = 2_000_000;
@@ -50,41 +52,33 @@ pub(crate) struct World {
     pub network: network::Network,
     pub flights: Flights,
     pub cuts: Cuts,
-    pub rules: Vec<Rule>,
+    pub gates: Vec<GateState>,
     /// The nodes' code and disks.
     pub processes: Box<dyn Nodes>,
-    /// The names and messages that facts refer to.
-    pub outbox: Bytes,
-    pub facts: Vec<Fact>,
-    /// While a new monitor catches up, how many of the facts it has still to be shown. Otherwise 0.
-    pub unseen: Cell<usize>,
-    pub counts: [u64; TAGS],
-    pub hash: LogHash,
+    pub log: Log,
     /// The decisions that have taken effect.
     pub applied: Applied,
     /// Those among them that were declared or replayed beyond the allowance.
     pub excesses: Vec<(EventId, Excess)>,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
-    /// Whether the latest input was a stand-in for another event.
-    pub standing_in: bool,
     pub has_prompter: bool,
     /// Whether the strategy hears of sends and inputs. It has nothing to say until a fault is first allowed, unless it replays.
     pub strategy_is_active: bool,
+    /// The unfinished turn, and its effects.
+    turn: Option<turns::OpenTurn>,
     effects: Effects,
     xxh3: Xxh3,
     queue: Queue,
     later: later::Later,
-    /// Inputs of nodes that have just resumed, in the order in which they fell due.
-    resumed: VecDeque<(NodeId, lives::Deferred)>,
+    /// The node that has just resumed, until it has handled what waited.
+    resumed: Option<NodeId>,
     steps: steps::Steps,
     siblings: turns::Siblings,
     strategy: RefCell<Box<dyn Strategy>>,
     /// What the strategy has just proposed.
     moves: RefCell<Vec<Move>>,
     instant_events: u32,
-    /// When the flight that a rule let go last arrives.
-    last_release: VirtualTime,
 }
 
 impl World {
@@ -100,48 +94,44 @@ impl World {
             network: network::Network::default(),
             cuts: Cuts::default(),
             flights: Flights::default(),
-            rules: Vec::new(),
+            gates: Vec::new(),
             processes: Box::new(LocalNodes::default()),
-            outbox: Bytes::default(),
-            facts: Vec::new(),
-            unseen: Cell::new(0),
-            counts: [0; TAGS],
-            hash: LogHash::new(),
+            log: Log::new(),
             applied: Applied::default(),
             excesses: Vec::new(),
             conclusion: None,
-            standing_in: false,
             has_prompter: false,
             strategy_is_active: strategy.replays() || !faults.is_empty(),
+            turn: None,
             effects: Effects::default(),
             xxh3: Xxh3::new(),
             queue: Queue::default(),
             later: later::Later::default(),
-            resumed: VecDeque::new(),
+            resumed: None,
             steps: steps::Steps::default(),
             siblings: turns::Siblings::default(),
             strategy: RefCell::new(strategy),
             moves: RefCell::default(),
             instant_events: 0,
-            last_release: VirtualTime::ZERO,
         }
     }
 
-    /// Handles the next event if it is due before `limit`, and says whether there was one.
+    /// Carries on with the unfinished turn, or else does the next thing that is due before `limit`.
+    /// Says whether there was anything to do.
     #[inline]
     pub fn step(&mut self, limit: VirtualTime, prompts: &dyn Prompts) -> bool {
+        if self.continue_turn() {
+            return true;
+        }
         if self.now >= limit {
             return false;
         }
         if let Some(step) = self.steps.urgent.pop_front() {
             self.take_step(step, prompts);
-        } else if let Some((_, deferred)) = self.resumed.pop_front() {
-            self.handle_deferred(deferred);
-        } else if let Some(due) = self.queue.pop_before(limit) {
+        } else if !self.take_waiting_input() {
+            let Some(due) = self.queue.pop_before(limit) else { return false };
             self.set_time(due.time);
             self.handle(due, prompts);
-        } else {
-            return false;
         }
         self.instant_events += 1;
         if self.instant_events > INSTANT_EVENTS_MAX || self.is_flooded() {
@@ -199,7 +189,7 @@ impl World {
     /// Adds an entry to the log.
     #[inline(always)] // Each caller then keeps one arm, and builds its fact in place.
     pub fn record(&mut self, id: EventId, cause: Option<EventId>, node: NodeId, decided: bool, deed: Deed) {
-        let of = |span: Span| self.outbox.get(span);
+        let of = |span: Span| self.log.bytes.get(span);
         let detail = match deed {
             Deed::Send(slot) => {
                 let Flight { datagram, payload, .. } = &self.flights[slot];
@@ -220,34 +210,29 @@ impl World {
             | Deed::CheckFailed(bytes) => fold(0, of(bytes)),
             _ => 0,
         };
-        let tag = deed.tag();
-        self.counts[tag] += 1;
-        self.hash.push([tag as u64 | u64::from(node.0) << 32, self.now.0, id.0, detail]);
         let boot = self.nodes.get(node.index()).map_or(0, |node| node.boots);
-        self.facts.push(Fact { id, cause, node, boot, decided, deed });
+        self.log.push(Fact { time: self.now, id, cause, node, boot, decided, deed }, detail);
     }
 
     /// Adds an entry about the check called `name`.
     pub fn record_check(&mut self, name: &str, deed: fn(Span) -> Deed) {
-        let name = self.outbox.store(name.as_bytes());
+        let name = self.log.bytes.store(name.as_bytes());
         self.record(self.root, None, NOBODY, false, deed(name));
     }
 
     /// Ends the run with this failure, unless it has ended already.
     pub fn fail(&mut self, failure: Failure) {
         if self.conclusion.is_none() {
-            let name = self.outbox.store(failure.check.as_bytes());
-            let cause = self.facts.last().map(|latest| latest.cause.unwrap_or(latest.id));
+            let name = self.log.bytes.store(failure.check.as_bytes());
+            let cause = self.log.latest().map(|latest| latest.cause.unwrap_or(latest.id));
             self.record(self.root, cause, NOBODY, false, Deed::CheckFailed(name));
             self.conclusion = Some(Conclusion::failed(failure));
         }
     }
 
-    /// Forgets the facts, and frees the bytes and flights that they kept alive.
-    #[inline]
-    pub fn clear_facts(&mut self) {
-        self.facts.clear();
-        self.outbox.clear();
+    /// Forgets the log's older entries, and frees the flights that only they referred to.
+    pub fn forget_older_entries(&mut self) {
+        self.log.forget_older();
         self.flights.recycle();
     }
 }

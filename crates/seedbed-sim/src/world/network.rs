@@ -1,7 +1,7 @@
 //! Datagrams in flight: their latency, their fates, and the cuts that they may arrive at.
 
-use super::lives::Deferred;
-use super::{Cue, World};
+use super::pauses::Waiting;
+use super::{Cue, Handled, World};
 use crate::dice::{Branch, follow, scale};
 use crate::fact::{Deed, NOBODY};
 use crate::order::{Link, Order};
@@ -22,6 +22,8 @@ struct Held {
     decision: usize,
     /// Whether the event is known already, as in a replay.
     awaits: bool,
+    /// It arrives by this time, if its link lets it.
+    latest: VirtualTime,
 }
 
 #[derive(Default)]
@@ -30,24 +32,25 @@ pub(crate) struct Network {
     pub constant_latency: Option<Duration>,
     /// How many datagrams were held for a known event that has not released them.
     pub unmet_holds: usize,
-    pub(super) order: Order,
+    order: Order,
+    /// For each link and latency, the arrival of the latest datagram that a gate gave that latency.
+    delayed: FxHashMap<(Link, Duration), VirtualTime>,
     held: FxHashMap<EventId, Held>,
     /// For each event, the held datagrams that it releases.
     behind: FxHashMap<EventId, Vec<EventId>>,
 }
 
 impl World {
-    /// Decides what becomes of a datagram that has just left. The scenario's rules come first.
+    /// Decides what becomes of a datagram that has just left. The scenario's gates come first.
     #[inline]
     pub(super) fn send(&mut self, slot: u32, cause: EventId) {
         let flight = &self.flights[slot];
-        let (id, from, to) = (flight.id, flight.datagram.from, flight.datagram.to);
+        let (id, from, to) = (flight.id, flight.datagram.from, flight.receiver);
         self.record(id, Some(cause), from, false, Deed::Send(slot));
-        // Its address may have an owner by the time that it arrives.
-        let Some(to) = to else { return self.fly(slot) };
-        if !self.rules.is_empty() && self.apply_rules(slot) {
+        if !self.gates.is_empty() && self.apply_gates(slot) {
             return;
         }
+        let Some(to) = to else { return self.fly(slot) };
         if self.strategy_is_active
             && self
                 .consult(|strategy, world, moves| strategy.on_send(world, &world.flights[slot], cause, moves))
@@ -58,26 +61,29 @@ impl World {
         }
     }
 
-    #[inline(never)]
+    /// A datagram meets the first of the strategy's fates that applies, and has at most one copy.
     fn follow_fates(&mut self, slot: u32, to: NodeId, cause: EventId) {
         let mut moves = self.moves.take();
-        // A datagram meets the first fate that applies, and has at most one copy.
-        let (mut placed, mut copied) = (false, false);
-        for chosen in moves.drain(..) {
-            match chosen {
-                Move::Fate(fate @ Fate::Duplicate(_)) => copied = copied || self.decide(slot, to, fate),
-                Move::Fate(fate) => placed = placed || self.decide(slot, to, fate),
-                other => self.make_move(other, cause),
-            }
-        }
-        *self.moves.get_mut() = moves;
-        if !placed {
+        let fates = || {
+            moves.iter().filter_map(|chosen| if let Move::Fate(fate) = chosen { Some(*fate) } else { None })
+        };
+        let is_copy = |fate: &Fate| matches!(fate, Fate::Duplicate(_));
+        let fate = fates().filter(|fate| !is_copy(fate)).find(|&fate| self.decide(slot, to, fate));
+        if fate.is_none() {
             self.fly(slot);
         }
+        // A late copy of a datagram that was lost would be a reordering.
+        if fate != Some(Fate::Drop) || !self.keeps_order() {
+            fates().filter(is_copy).any(|fate| self.decide(slot, to, fate));
+        }
+        for chosen in moves.drain(..).filter(|chosen| !matches!(chosen, Move::Fate(_))) {
+            self.make_move(chosen, cause);
+        }
+        *self.moves.get_mut() = moves;
     }
 
     #[inline]
-    pub(super) fn keeps_order(&self) -> bool {
+    fn keeps_order(&self) -> bool {
         self.links.keep_order && !self.allowance.faults.contains(Faults::REORDER)
     }
 
@@ -94,7 +100,7 @@ impl World {
     }
 
     /// Sends the flight on its way with the base latency.
-    #[inline(always)]
+    #[inline]
     pub(super) fn fly(&mut self, slot: u32) {
         let id = self.flights[slot].id;
         let mut time = VirtualTime(self.now.0.saturating_add(self.base_latency_nanos(id)));
@@ -108,11 +114,18 @@ impl World {
 
     #[inline]
     fn link(&self, slot: u32) -> Link {
-        let datagram = &self.flights[slot].datagram;
-        (datagram.from, datagram.to.unwrap_or(NOBODY))
+        let flight = &self.flights[slot];
+        (flight.datagram.from, flight.receiver.unwrap_or(NOBODY))
     }
 
-    pub(super) fn land_at(&mut self, time: VirtualTime, slot: u32) {
+    /// When a flight that leaves now can arrive, if it takes `latency` and overtakes nothing on a link that keeps
+    /// order. Later flights may overtake it.
+    pub(super) fn earliest_arrival(&self, slot: u32, latency: Duration) -> VirtualTime {
+        let last = self.network.order.last(self.link(slot)).filter(|_| self.keeps_order());
+        (self.now + latency).max(last.map_or(self.now, |last| last + TICK))
+    }
+
+    fn land_at(&mut self, time: VirtualTime, slot: u32) {
         self.schedule(time, self.flights[slot].id, Task::Arrive(slot));
     }
 
@@ -125,15 +138,19 @@ impl World {
             self.lose(slot, Loss::Dropped, true);
             return true;
         };
+        let least = self.links.latency.start;
         let (arrival, latency) = match wanted {
-            Arrival::After(latency) => (Arrival::After(latency.min(longest)), latency.min(longest)),
+            Arrival::After(latency) => {
+                let latency = latency.min(longest).max(least);
+                (Arrival::After(latency), latency)
+            }
             Arrival::Behind { limit, .. } => {
                 (Arrival::Behind { event: None, limit: limit.min(longest) }, limit.min(longest))
             }
             Arrival::AtTimer { timer, offset } => {
                 let Some(timer) = self.timers.of(to).find(|live| live.id == timer) else { return false };
                 let latency = VirtualTime(timer.deadline.0.saturating_add_signed(offset.into())) - self.now;
-                if latency.is_zero() || latency > longest {
+                if latency < least.max(TICK) || latency > longest {
                     return false;
                 }
                 (wanted, latency)
@@ -142,59 +159,71 @@ impl World {
         let copied = matches!(fate, Fate::Duplicate(_));
         let fate = if copied { Fate::Duplicate(arrival) } else { Fate::Arrive(arrival) };
         self.applied.push(Decision::Datagram { id, from, to, fate });
-        let slot = if copied { self.duplicate(slot, true) } else { slot };
+        let slot = if copied { self.duplicate(slot, 0, true) } else { slot };
         match wanted {
             Arrival::Behind { event, .. } => self.hold_behind(slot, event, latency, !copied),
-            _ if copied => self.land_at(self.now + latency, slot),
-            _ => self.delay(slot, latency, true),
+            _ if copied => self.land_at(self.earliest_arrival(slot, latency), slot),
+            _ => self.delay(slot, latency),
         }
         true
     }
 
-    /// The id of a datagram's duplicate.
+    /// The id of a datagram's first copy, which is the only one that a strategy can make.
     pub fn copy_id(id: EventId) -> EventId {
         follow(id, Branch::Copy, 0)
     }
 
-    /// Makes a copy that is not yet on its way, and returns its slot.
-    pub(super) fn duplicate(&mut self, slot: u32, decided: bool) -> u32 {
+    /// Makes the copy with this number, from 0, and returns its slot. It is not yet on its way.
+    pub(super) fn duplicate(&mut self, slot: u32, number: u64, decided: bool) -> u32 {
         let original = &self.flights[slot];
         let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
-        let copy = self.flights.add(Self::copy_id(id), datagram, &payload);
-        self.record(Self::copy_id(id), Some(id), datagram.from, decided, Deed::Duplicate(copy));
+        let copy_id = follow(id, Branch::Copy, number);
+        let copy = self.flights.add(copy_id, datagram, &payload);
+        self.record(copy_id, Some(id), datagram.from, decided, Deed::Duplicate(copy));
         copy
     }
 
-    pub(super) fn delay(&mut self, slot: u32, latency: Duration, decided: bool) {
-        let (id, link) = (self.flights[slot].id, self.link(slot));
-        self.record(id, None, link.0, decided, Deed::Delay(slot, latency));
-        let time = self.now + latency;
-        let time =
-            if decided && self.keeps_order() { self.network.order.next(link, self.now, time) } else { time };
+    /// Gives a flight the strategy's latency. On a link that keeps order, later flights wait behind it.
+    fn delay(&mut self, slot: u32, latency: Duration) {
+        let (link, mut time) = (self.link(slot), self.now + latency);
+        self.record(self.flights[slot].id, None, link.0, true, Deed::Delay(slot, latency));
+        if self.keeps_order() {
+            time = self.network.order.next(link, self.now, time);
+        }
+        self.land_at(time, slot);
+    }
+
+    /// Gives a flight a gate's latency. Only later flights with the same latency wait behind it.
+    pub(super) fn delay_by_script(&mut self, slot: u32, latency: Duration) {
+        let (link, earliest) = (self.link(slot), self.earliest_arrival(slot, latency));
+        self.record(self.flights[slot].id, None, link.0, false, Deed::Delay(slot, latency));
+        let last = self.network.delayed.entry((link, latency));
+        let time = *last.and_modify(|last| *last = earliest.max(*last + TICK)).or_insert(earliest);
         self.land_at(time, slot);
     }
 
     fn hold_behind(&mut self, slot: u32, event: Option<EventId>, limit: Duration, decided: bool) {
         let (id, from) = (self.flights[slot].id, self.link(slot).0);
         self.record(id, None, from, decided, Deed::Hold(slot));
-        self.network
-            .held
-            .insert(id, Held { slot, decision: self.applied.len() - 1, awaits: event.is_some() });
+        self.flights[slot].earliest = self.earliest_arrival(slot, self.links.latency.start);
+        let (decision, latest) = (self.applied.len() - 1, self.now + limit);
+        self.network.held.insert(id, Held { slot, decision, awaits: event.is_some(), latest });
         if let Some(event) = event {
             self.network.unmet_holds += 1;
             self.network.behind.entry(event).or_default().push(id);
         }
-        self.schedule(self.now + limit, id, Task::Unhold);
+        self.schedule(latest, id, Task::Unhold);
     }
 
-    /// Lets a held datagram arrive next, because of `by` or because its time is up.
+    /// Lets a held datagram arrive as soon as its link allows, because of `by` or because its time is up.
     pub(super) fn release_held(&mut self, id: EventId, by: Option<EventId>) {
         let Some(held) = self.network.held.remove(&id) else { return };
         self.network.unmet_holds -= usize::from(held.awaits && by.is_some());
         if let Some(by) = by {
             self.applied.release(held.decision, by);
         }
-        self.land_at(self.now + TICK, held.slot);
+        let time = (self.now + TICK).min(held.latest).max(self.flights[held.slot].earliest);
+        self.land_at(time, held.slot);
     }
 
     #[inline]
@@ -206,36 +235,42 @@ impl World {
         }
     }
 
-    pub(super) fn lose(&mut self, slot: u32, loss: Loss, decided: bool) {
-        let (from, to) = self.link(slot);
-        let node = if to == NOBODY { from } else { to };
-        self.record(self.flights[slot].id, None, node, decided, Deed::Lose(slot, loss));
+    pub fn lose(&mut self, slot: u32, loss: Loss, decided: bool) {
+        let Datagram { from, to, .. } = self.flights[slot].datagram;
+        self.record(self.flights[slot].id, None, to.unwrap_or(from), decided, Deed::Lose(slot, loss));
         self.flights.land(slot);
     }
 
     #[inline]
-    pub(super) fn arrive(&mut self, slot: u32) {
+    pub fn arrive(&mut self, slot: u32) {
         let Datagram { from, to, destination, .. } = self.flights[slot].datagram;
         let Some(to) = to.or_else(|| self.node_at(destination)) else {
             return self.lose(slot, Loss::Unreachable, false);
         };
         let flight = &mut self.flights[slot];
         (flight.datagram.to, flight.arrival) = (Some(to), self.now);
-        if self.cuts.block(from, to) { self.lose(slot, Loss::Partitioned, false) } else { self.deliver(slot) }
-    }
-
-    #[inline]
-    pub(super) fn deliver(&mut self, slot: u32) {
-        let (flight, to) = (&self.flights[slot], self.link(slot).1);
-        let (id, receiver) = (flight.id, &self.nodes[to.index()]);
-        if receiver.address.ip() != flight.datagram.destination.ip().to_canonical() {
+        let receiver = &self.nodes[to.index()];
+        if self.cuts.block(from, to) {
+            self.lose(slot, Loss::Partitioned, false);
+        } else if receiver.address.ip() != destination.ip().to_canonical() {
             self.lose(slot, Loss::Unreachable, false);
         } else if !receiver.up {
             self.lose(slot, Loss::Down, false);
-        } else if !self.defer(to, || Deferred::Datagram(slot)) {
+        } else if !self.keep_if_paused(to, || Waiting::Datagram(slot)) {
+            self.deliver(slot, to);
+        }
+    }
+
+    /// Offers a datagram to a running node. Only the node knows whether anything in it receives on that port.
+    #[inline]
+    pub(super) fn deliver(&mut self, slot: u32, to: NodeId) {
+        let (id, cue) = (self.flights[slot].id, Cue::Datagram(slot));
+        self.run_node(to, id, cue);
+        if self.effects.refused {
+            self.lose(slot, Loss::Unreachable, false);
+        } else {
             self.record(id, None, to, false, Deed::Deliver(slot));
-            self.activate(to, id, id, Cue::Datagram(slot));
-            self.flights.land(slot);
+            self.open_turn(Handled { id, node: to, cue }, false);
         }
     }
 

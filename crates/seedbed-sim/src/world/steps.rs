@@ -57,7 +57,7 @@ impl World {
 
     /// Lets the strategy and the waiting decisions react to an event that a node has handled.
     #[inline(always)]
-    pub(super) fn follow_up(&mut self, handled: &Handled<'_>) {
+    pub(super) fn follow_up(&mut self, handled: &Handled) {
         if self.strategy_is_active
             && self.consult(|strategy, world, moves| strategy.after(world, handled, moves))
         {
@@ -116,6 +116,11 @@ impl World {
         if origin != Origin::Declared && !self.allowance.admit(&mut step.action) {
             return;
         }
+        // A strategy can hear of a peer from a datagram that was sent before the peer was declared.
+        if matches!(step.action, Action::Prompt(Prompt { peer: Some(peer), .. }) if peer.index() >= self.nodes.len())
+        {
+            return;
+        }
         if let (Origin::Invented(draw), Action::Prompt(prompt)) = (origin, &mut step.action) {
             let Some(request) = prompts.invent(self, prompt, draw) else { return };
             prompt.request = request;
@@ -135,7 +140,7 @@ impl World {
                 return self.give_command(node, id, cause, &command, true);
             }
             Action::Restart { node, downtime, wiped, moved }
-                if self.nodes.get(node.index()).is_some_and(|n| n.up) =>
+                if self.nodes.get(node.index()).is_some_and(|node| node.up && !node.paused_by_script) =>
             {
                 self.crash(node, id, true);
                 if wiped {

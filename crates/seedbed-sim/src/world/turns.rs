@@ -1,32 +1,54 @@
 //! Giving a node its turn, and applying the effects one at a time as events with causal ids.
 
 use super::World;
+use super::lives::Published;
+use crate::bytes::Span;
 use crate::dice::{Branch, follow};
 use crate::fact::Deed;
 use crate::queue::Task;
 use crate::timers::Timer;
-use crate::turn::{Boot, Effect, Turn};
+use crate::turn::{Boot, Effect, Effects, Turn};
 use crate::{Datagram, Input, address};
 use seedbed_format::{EventId, NodeId};
 use std::net::SocketAddr;
 
 /// Why a node is called.
 #[derive(Clone, Copy)]
-pub(crate) enum Cue<'a> {
+pub(crate) enum Cue {
     Boot,
     /// The flight in this slot.
     Datagram(u32),
     /// A timer's token, and the peer that it waited for.
     Timer(u64, Option<NodeId>),
     Synced(u64),
-    Command(&'a [u8]),
+    /// The command, among the log's bytes.
+    Command(Span),
 }
 
-/// An event that a node has just handled.
-pub(crate) struct Handled<'a> {
+/// An event that a node handles.
+#[derive(Clone, Copy)]
+pub(crate) struct Handled {
     pub id: EventId,
     pub node: NodeId,
-    pub cue: Cue<'a>,
+    pub cue: Cue,
+}
+
+/// A turn whose input has been logged, and whose effects the world is applying.
+#[derive(Clone, Copy)]
+pub(super) struct OpenTurn {
+    /// Its id is the one that the effects descend from.
+    input: Handled,
+    /// Whether the input is a prompt that stands in for the event with that id.
+    is_stand_in: bool,
+    /// How many of the effects have been applied.
+    applied: usize,
+}
+
+/// A turn that a pause has put aside.
+pub(super) struct InterruptedTurn {
+    turn: OpenTurn,
+    effects: Effects,
+    siblings: Siblings,
 }
 
 /// Numbers the effects of one cause separately for each peer, so that what a node sends to one peer
@@ -66,11 +88,18 @@ impl World {
         address::owner(address).filter(|node| node.index() < self.nodes.len())
     }
 
-    /// Lets a node handle event `id`. Its effects descend from `cause`, which differs from `id`
-    /// only for a stand-in.
+    /// Lets a node handle an input that has just been logged. Its effects descend from `cause`, which differs from
+    /// `id` only for a stand-in.
     #[inline]
-    pub(super) fn activate(&mut self, node: NodeId, id: EventId, cause: EventId, cue: Cue<'_>) {
-        self.standing_in = id != cause;
+    pub(super) fn start_turn(&mut self, node: NodeId, id: EventId, cause: EventId, cue: Cue) {
+        self.run_node(node, id, cue);
+        self.open_turn(Handled { id: cause, node, cue }, id != cause);
+    }
+
+    /// Runs the node's code for one input, which leaves its effects in `self.effects`.
+    #[inline]
+    pub(super) fn run_node(&mut self, node: NodeId, id: EventId, cue: Cue) {
+        debug_assert!(self.turn.is_none(), "a turn starts only once the previous one is over");
         let input = match cue {
             Cue::Boot => Input::Boot,
             Cue::Datagram(slot) => {
@@ -80,20 +109,82 @@ impl World {
             }
             Cue::Timer(token, _) => Input::Timer(token),
             Cue::Synced(token) => Input::Synced(token),
-            Cue::Command(bytes) => Input::Command(bytes),
+            Cue::Command(bytes) => Input::Command(self.log.bytes.get(bytes)),
         };
         let state = &self.nodes[node.index()];
         let boot = Boot { number: state.boots, id: state.boot_id, address: state.address };
         let turn = Turn { node, boot, id, now: self.now, durable_writes: state.disk.durable_writes, input };
         self.processes.post(turn, &mut *self.host);
         self.processes.collect(&mut self.effects);
-        for index in 0..self.effects.list.len() {
-            self.apply(node, cause, self.effects.list[index]);
+    }
+
+    /// Makes the collected effects the next things to happen. The input must be the latest entry of the log.
+    #[inline]
+    pub(super) fn open_turn(&mut self, input: Handled, is_stand_in: bool) {
+        self.nodes[input.node.index()].latest_turn = self.log.end();
+        self.turn = Some(OpenTurn { input, is_stand_in, applied: 0 });
+        // The scenario must have no chance to hide a panic by crashing the node first.
+        if let Some(failure) = self.effects.failure.take() {
+            while self.apply_next_effect() {}
+            self.fail(*failure);
         }
-        match self.effects.failure.take() {
-            None => self.follow_up(&Handled { id: cause, node, cue }),
-            Some(failure) => self.fail(*failure),
+    }
+
+    /// Applies the turn's effects up to the next one that is logged, and says whether there was one.
+    /// If there was not, the turn is over.
+    #[inline]
+    pub fn continue_turn(&mut self) -> bool {
+        let Some(OpenTurn { input, .. }) = self.turn else { return false };
+        let position = self.log.end();
+        while self.apply_next_effect() {
+            if self.log.end() > position {
+                return true;
+            }
         }
+        self.turn = None;
+        self.follow_up(&input);
+        self.forget_input(input);
+        false
+    }
+
+    /// Whether the node whose turn it is was prompted in place of another event.
+    pub fn is_standing_in(&self) -> bool {
+        self.turn.is_some_and(|turn| turn.is_stand_in)
+    }
+
+    /// Takes the rest of the turn away, if it is this node's.
+    pub(super) fn interrupt_turn(&mut self, node: NodeId) -> Option<Box<InterruptedTurn>> {
+        let turn = self.turn.take_if(|turn| turn.input.node == node)?;
+        let (effects, siblings) = (std::mem::take(&mut self.effects), std::mem::take(&mut self.siblings));
+        Some(Box::new(InterruptedTurn { turn, effects, siblings }))
+    }
+
+    /// Carries on with a turn that was interrupted.
+    pub(super) fn restore_turn(&mut self, InterruptedTurn { turn, effects, siblings }: InterruptedTurn) {
+        (self.turn, self.effects, self.siblings) = (Some(turn), effects, siblings);
+    }
+
+    /// Drops the rest of a turn that was interrupted.
+    pub(super) fn cut_off_turn(&mut self, interrupted: &InterruptedTurn) {
+        self.forget_input(interrupted.turn.input);
+    }
+
+    #[inline]
+    fn forget_input(&mut self, input: Handled) {
+        if let Cue::Datagram(slot) = input.cue {
+            self.flights.land(slot);
+        }
+    }
+
+    /// Applies one effect of the open turn, and says whether any was left.
+    #[inline]
+    fn apply_next_effect(&mut self) -> bool {
+        let Some(turn) = &mut self.turn else { return false };
+        let Some(&effect) = self.effects.list.get(turn.applied) else { return false };
+        turn.applied += 1;
+        let Handled { node, id, .. } = turn.input;
+        self.apply(node, id, effect);
+        true
     }
 
     #[inline]
@@ -104,7 +195,8 @@ impl World {
                 let (to, payload) = (self.node_at(destination), bytes.get(payload));
                 let (length, sent) = (payload.len() as u32, self.now);
                 let datagram = Datagram { from: node, to, source, destination, label, length, sent };
-                let slot = self.flights.add(self.siblings.next(cause, Branch::Send, to), datagram, payload);
+                let id = self.siblings.next(cause, Branch::Send, address::owner(destination));
+                let slot = self.flights.add(id, datagram, payload);
                 self.send(slot, cause);
             }
             Effect::SetTimer { number, deadline, token, peer } => {
@@ -121,12 +213,13 @@ impl World {
                 self.schedule(self.now + self.links.sync, id, Task::Sync(node));
             }
             Effect::Emit(event) => {
-                let event = self.outbox.store(bytes.get(event));
+                let event = self.log.bytes.store(bytes.get(event));
                 self.record(cause, Some(cause), node, false, Deed::Event(event));
             }
             Effect::Publish { name, value } => {
-                self.nodes[node.index()].published.insert(bytes.text(name).into(), bytes.get(value).into());
-                let (name, value) = (self.outbox.store(bytes.get(name)), self.outbox.store(bytes.get(value)));
+                let published = Published { bytes: bytes.get(value).into(), position: self.log.end() + 1 };
+                self.nodes[node.index()].published.insert(bytes.text(name).into(), published);
+                let [name, value] = [name, value].map(|span| self.log.bytes.store(bytes.get(span)));
                 self.record(cause, Some(cause), node, false, Deed::Publish(name, value));
             }
         }

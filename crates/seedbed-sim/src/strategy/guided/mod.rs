@@ -86,6 +86,11 @@ impl Guided {
         Self { dice, ticks, outages, holds, bouts, first_bout: 0, players, kinds }
     }
 
+    /// Makes sure that this many nodes have a [`Player`].
+    fn make_room(&mut self, nodes: usize) {
+        self.players.resize(self.players.len().max(nodes), Player::default());
+    }
+
     /// The place of the bout that the node is in.
     fn bout_of(&self, node: NodeId, now: VirtualTime) -> Option<usize> {
         self.players[node.index()]
@@ -167,11 +172,11 @@ impl Strategy for Guided {
         if world.allowance.faults.is_empty() {
             return;
         }
-        let (from, Some(to), kind) = (flight.datagram.from, flight.datagram.to, flight.datagram.label.kind)
+        let (from, Some(to), kind) = (flight.datagram.from, flight.receiver, flight.datagram.label.kind)
         else {
             return;
         };
-        self.players.resize(world.nodes.len(), Player::default());
+        self.make_room(world.nodes.len().max(to.index() + 1));
         self.players[from.index()].last_peer = Some(to);
         let kind = self.kinds.iter().position(|&seen| seen == kind).unwrap_or_else(|| {
             self.kinds.push(kind);
@@ -191,13 +196,13 @@ impl Strategy for Guided {
         }
     }
 
-    fn after(&mut self, world: &World, handled: &Handled<'_>, moves: &mut Vec<Move>) {
+    fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
         self.holds.after(world, handled, moves);
         let unsynced = world.nodes[handled.node.index()].disk.has_unsynced();
         if !unsynced && matches!(handled.cue, Cue::Datagram(_)) {
             return;
         }
-        self.players.resize(world.nodes.len(), Player::default());
+        self.make_room(world.nodes.len());
         let mut bout = self.bout_of(handled.node, world.now);
         // A node that writes is worth restarting, even if it has nobody to talk to.
         if bout.is_none()
@@ -214,7 +219,7 @@ impl Strategy for Guided {
 
     fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
         let until = self.ticks.next(world.now, moves);
-        self.players.resize(world.nodes.len(), Player::default());
+        self.make_room(world.nodes.len());
         let is_idle = |node: NodeId| self.players[node.index()].idle_at <= world.now;
         self.outages.draw(world, until, |node| if is_idle(node) { &IDLE_GAPS } else { &BUSY_GAPS }, moves);
         if can_prompt(world) {

@@ -146,7 +146,7 @@ impl Tricks<'_> {
     }
 
     /// Reacts to a moment that no datagram marks: a timer, a sync, or writes that are not yet durable.
-    pub fn after(&mut self, handled: &Handled<'_>, unsynced: bool) {
+    pub fn after(&mut self, handled: &Handled, unsynced: bool) {
         let peer = match handled.cue {
             Cue::Timer(_, Some(peer)) if self.cast.contains(&peer) => peer,
             _ if unsynced || matches!(handled.cue, Cue::Synced(_)) => self.partner(handled.node),

@@ -1,0 +1,59 @@
+//! The events from just before a wait began, which explain a wait that came too late.
+
+use crate::bytes::{Bytes, Span};
+use crate::fact::{Deed, Fact};
+use crate::process::decode;
+use crate::world::World;
+use crate::{Datagram, Happening, Seen};
+use seedbed_format::VirtualTime;
+use seedbed_node::Message;
+
+/// The log forgets these events while a long wait goes on, so they are copied out first.
+#[derive(Default)]
+pub(super) struct Earlier {
+    /// The position of the log at which the present wait began, until the events before it have been copied.
+    unsaved: Option<usize>,
+    /// Each with its datagram and payload, or else with the node's encoded event.
+    events: Vec<(Fact, Option<Datagram>, Span)>,
+    bytes: Bytes,
+}
+
+impl Earlier {
+    pub fn begin_wait(&mut self, position: usize) {
+        self.unsaved = Some(position);
+    }
+
+    pub fn end_wait(&mut self) {
+        self.unsaved = None;
+    }
+
+    /// Copies what the log still has from before the present wait, unless that has been done.
+    pub fn save(&mut self, world: &World) {
+        let Some(position) = self.unsaved.take() else { return };
+        self.events.clear();
+        self.bytes.clear();
+        for &fact in world.log.between(world.log.start()..position) {
+            let (datagram, bytes) = match fact.deed {
+                Deed::Event(event) => (None, world.log.bytes.get(event)),
+                Deed::Send(slot) | Deed::Deliver(slot) => {
+                    (Some(world.flights[slot].datagram), world.flights[slot].payload.as_slice())
+                }
+                _ => continue,
+            };
+            self.events.push((fact, datagram, self.bytes.store(bytes)));
+        }
+    }
+
+    /// The time of the latest saved event that `meets` accepts. It is shown them from the latest back.
+    pub fn find<E: Message>(&self, mut meets: impl FnMut(&Seen<'_, E>) -> bool) -> Option<VirtualTime> {
+        let found = self.events.iter().rfind(|(fact, datagram, span)| {
+            let bytes = self.bytes.get(*span);
+            match (fact.deed, datagram) {
+                (Deed::Send(_), Some(datagram)) => meets(&Seen::new(fact, Happening::Sent(datagram, bytes))),
+                (_, Some(datagram)) => meets(&Seen::new(fact, Happening::Delivered(datagram, bytes))),
+                (_, None) => meets(&Seen::new(fact, Happening::Event(&decode(bytes)))),
+            }
+        });
+        found.map(|(fact, ..)| fact.time)
+    }
+}

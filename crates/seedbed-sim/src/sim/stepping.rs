@@ -1,0 +1,103 @@
+//! Letting the world move on, one entry of the log at a time. `docs/order.md` has the rules.
+
+use super::{Outcome, Sim};
+use crate::{Launch, View};
+use seedbed_format::{Conclusion, VirtualTime};
+use std::time::Duration;
+
+/// How far time may pass, and on whose behalf.
+#[derive(Clone, Copy)]
+pub(super) enum Until {
+    /// Everything before this time happens, and is used up.
+    Time(VirtualTime),
+    /// As `Time`, and what is due at that very time happens too.
+    Deadline(VirtualTime),
+    /// As `Time`, but the next wait still sees the events.
+    ActionCanHappen(VirtualTime),
+}
+
+impl<L: Launch> Sim<L> {
+    /// Lets virtual time pass. Monitors and windows keep checking.
+    ///
+    /// This counts as a wait, so a later wait does not see the events. Use [`watch`](Self::watch) to keep one.
+    ///
+    /// # Errors
+    /// If a check fails meanwhile.
+    pub fn run_for(&mut self, duration: Duration) -> Outcome {
+        self.run_until(self.now() + duration)
+    }
+
+    /// As [`run_for`](Self::run_for). It handles every event before `time`, and none at it.
+    ///
+    /// # Errors
+    /// If a check fails meanwhile.
+    pub fn run_until(&mut self, time: VirtualTime) -> Outcome {
+        self.advance(Until::Time(time.max(self.now())), || false)
+    }
+
+    /// Lets time pass for an action that cannot happen before `time`.
+    pub(super) fn pass_time_for_action(&mut self, time: VirtualTime) {
+        if time > self.now() {
+            // If the run ends meanwhile, the action does nothing.
+            _ = self.advance(Until::ActionCanHappen(time), || false);
+        }
+    }
+
+    /// Lets time pass until `done`, or else for as long as it may.
+    pub(super) fn advance(&mut self, until: Until, done: impl Fn() -> bool) -> Outcome {
+        let (end, limit) = match until {
+            Until::Time(end) | Until::ActionCanHappen(end) => (end, end),
+            Until::Deadline(end) => (end, end + Duration::from_nanos(1)),
+        };
+        let is_cut_off = limit > self.give_up_at;
+        let (end, limit) = (end.min(self.give_up_at), limit.min(self.give_up_at));
+        loop {
+            self.proceed()?;
+            if done() {
+                return Ok(());
+            }
+            if !matches!(until, Until::ActionCanHappen(_)) {
+                self.use_up(self.world.log.end());
+            }
+            let alarm = self.monitors.next_alarm();
+            if !self.world.step(alarm.min(limit), &self.prompting) {
+                self.world.set_time(alarm.min(end));
+                if alarm <= end && alarm != VirtualTime::NEVER {
+                    self.monitors.sound_alarm(View(&self.world));
+                    self.apply_effects();
+                } else if is_cut_off {
+                    self.world.conclusion = Some(Conclusion::Unfinished(format!("cut off at {end}")));
+                } else {
+                    return Ok(());
+                }
+            }
+            self.dispatch();
+        }
+    }
+
+    /// Puts the events before this position of the log behind the scenario, so that no later wait sees them.
+    #[inline]
+    pub(super) fn use_up(&mut self, position: usize) {
+        self.used_up = position;
+        if self.world.log.can_forget(position) {
+            self.earlier.save(&self.world);
+            self.world.forget_older_entries();
+        }
+    }
+
+    /// Applies the rest of the unfinished turn, if there is one.
+    pub(super) fn finish_turn(&mut self) {
+        while self.proceed().is_ok() && self.world.continue_turn() {
+            self.dispatch();
+        }
+    }
+
+    /// Finishes the turn, and lets a node that has just resumed handle the inputs that waited. No time passes.
+    pub(super) fn catch_up(&mut self) {
+        self.finish_turn();
+        while self.proceed().is_ok() && self.world.take_waiting_input() {
+            self.dispatch();
+            self.finish_turn();
+        }
+    }
+}

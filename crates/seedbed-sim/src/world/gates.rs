@@ -1,0 +1,149 @@
+//! The scenario's gates, which catch the datagrams that match a pattern as they are sent.
+
+use super::World;
+use crate::fact::Deed;
+use crate::{Datagram, Gate, Loss, Packets};
+use seedbed_format::Location;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Treatment {
+    Hold,
+    Drop,
+    Duplicate,
+    Delay(Duration),
+}
+
+pub(crate) struct GateState {
+    pub packets: Packets,
+    pub location: Location,
+    treatment: Treatment,
+    /// How many more datagrams it may catch.
+    quota: u64,
+    pub caught: u64,
+    /// The log's position after the send of each of the latest catches.
+    catches: VecDeque<usize>,
+    /// The slots of the flights that it holds, oldest first, each with the log's position after its send.
+    holding: Vec<(u32, usize)>,
+}
+
+impl GateState {
+    pub fn new(packets: Packets, treatment: Treatment, location: Location) -> Self {
+        let (quota, catches, holding) = (packets.quota, VecDeque::new(), Vec::new());
+        Self { packets, location, treatment, quota, caught: 0, catches, holding }
+    }
+
+    fn matches(&self, datagram: &Datagram) -> bool {
+        self.quota > 0 && self.packets.matches(datagram)
+    }
+
+    /// Counts a datagram whose send lies just before `position`. The log keeps nothing before `log_start`.
+    fn catch(&mut self, position: usize, log_start: usize) {
+        self.quota -= 1;
+        self.caught += 1;
+        while self.catches.pop_front_if(|oldest| *oldest <= log_start).is_some() {}
+        self.catches.push_back(position);
+    }
+
+    /// How many datagrams it had caught by this position of the log.
+    pub fn caught_by(&self, position: usize) -> u64 {
+        let later = self.catches.len() - self.catches.partition_point(|&catch| catch <= position);
+        self.caught - later as u64
+    }
+
+    /// The slots of the flights that it still holds, among those sent by this position of the log.
+    pub fn held_by(&self, position: usize) -> impl Iterator<Item = u32> {
+        self.holding.iter().take_while(move |&&(_, sent)| sent <= position).map(|&(slot, _)| slot)
+    }
+
+    /// Stops catching datagrams, and gives up those that it holds.
+    pub fn remove(&mut self) -> Vec<u32> {
+        self.quota = 0;
+        self.holding.drain(..).map(|(slot, _)| slot).collect()
+    }
+}
+
+/// What the gates did with a datagram, apart from copying it.
+#[derive(PartialEq, Eq)]
+enum Gated {
+    Dropped,
+    HeldOrDelayed,
+    Passed,
+}
+
+impl World {
+    /// Lets the gates treat a datagram whose send has just been logged, and says whether any caught it.
+    pub(super) fn apply_gates(&mut self, slot: u32) -> bool {
+        let position = self.log.end();
+        let gated = self.hold_drop_or_delay(slot, position);
+        if gated == Gated::Dropped {
+            return true;
+        }
+        let (datagram, mut copies) = (&self.flights[slot].datagram, 0);
+        for gate in &mut self.gates {
+            if gate.treatment == Treatment::Duplicate && gate.matches(datagram) {
+                gate.catch(position, self.log.start());
+                copies += 1;
+            }
+        }
+        if gated == Gated::Passed {
+            if copies == 0 {
+                return false;
+            }
+            self.fly(slot);
+        }
+        for number in 0..copies {
+            let copy = self.duplicate(slot, number, false);
+            if self.hold_drop_or_delay(copy, position) == Gated::Passed {
+                self.fly(copy);
+            }
+        }
+        true
+    }
+
+    fn hold_drop_or_delay(&mut self, slot: u32, position: usize) -> Gated {
+        let (id, datagram) = (self.flights[slot].id, self.flights[slot].datagram);
+        let takes = |gate: &&mut GateState| {
+            matches!(gate.treatment, Treatment::Hold | Treatment::Drop) && gate.matches(&datagram)
+        };
+        let mut is_held = false;
+        if let Some(gate) = self.gates.iter_mut().find(takes) {
+            gate.catch(position, self.log.start());
+            if gate.treatment == Treatment::Drop {
+                self.lose(slot, Loss::Dropped, false);
+                return Gated::Dropped;
+            }
+            gate.holding.push((slot, position));
+            is_held = true;
+        }
+
+        let mut delay = None;
+        for gate in &mut self.gates {
+            if let Treatment::Delay(latency) = gate.treatment
+                && gate.matches(&datagram)
+            {
+                gate.catch(position, self.log.start());
+                delay = delay.max(Some(latency));
+            }
+        }
+
+        let latency = delay.unwrap_or_default().max(self.links.latency.start);
+        if is_held {
+            self.flights[slot].earliest = self.earliest_arrival(slot, latency);
+            self.record(id, None, datagram.from, false, Deed::Hold(slot));
+        } else if delay.is_some() {
+            self.delay_by_script(slot, latency);
+        } else {
+            return Gated::Passed;
+        }
+        Gated::HeldOrDelayed
+    }
+
+    /// Takes the held flights that match out of a gate, oldest first.
+    pub fn take_held(&mut self, gate: Gate, packets: &Packets) -> Vec<u32> {
+        let matches = |&mut (slot, _): &mut (u32, usize)| packets.matches(&self.flights[slot].datagram);
+        let taken = self.gates[gate.0].holding.extract_if(.., matches);
+        taken.take(packets.quota as usize).map(|(slot, _)| slot).collect()
+    }
+}

@@ -38,5 +38,5 @@ pub use reporter::{Output, Reporter};
 pub use status::Status;
 pub use story::{difference, story};
 pub use tally::{Audits, Saved, Tally, Totals};
-pub use text::shell_word;
+pub use text::{shell_word, without_ci_commands};
 pub use wording::Names;

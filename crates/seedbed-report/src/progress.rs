@@ -1,6 +1,6 @@
 //! Progress on standard error: a bar on a terminal, and a line every so often elsewhere.
 
-use crate::text::{grouped, rounded};
+use crate::text::{grouped, rounded, without_ci_commands};
 use crate::{Status, Tally};
 use anstyle::AnsiColor;
 use indicatif::{ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
@@ -93,5 +93,5 @@ pub fn say(text: &str) {
         });
         painted.unwrap_or_else(|| format!("{line}\n"))
     };
-    anstream::eprint!("{}", text.lines().map(paint).collect::<String>());
+    anstream::eprint!("{}", without_ci_commands(text).lines().map(paint).collect::<String>());
 }

@@ -4,18 +4,36 @@ use seedbed_format::Run;
 use std::path::Path;
 use std::time::Duration;
 
-/// `text` on one line, with anything that a terminal would act on spelled out.
+/// `text` on one line, with anything that a terminal would act on, or that XML forbids, spelled out.
 pub(crate) fn printable(text: &str) -> String {
     let mut line = String::with_capacity(text.len());
     for character in text.chars() {
-        // The two ranges reverse the direction of what follows, which can disguise it.
-        if character.is_control() || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}') {
+        // These reverse the direction of what follows, which can disguise it.
+        let reverses = matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        let ends_line = matches!(character, '\u{2028}' | '\u{2029}');
+        let is_not_xml = matches!(character, '\u{fffe}' | '\u{ffff}');
+        if character.is_control() || reverses || ends_line || is_not_xml {
             line.extend(character.escape_default());
         } else {
             line.push(character);
         }
     }
     line
+}
+
+/// `text` with a character spelled out wherever a CI service would read a command from its job's output.
+///
+/// GitHub Actions obeys `::name::` at the start of a line, even an indented one, and `##[name]` anywhere. Azure
+/// Pipelines and TeamCity have their own words between `##` and `[`.
+pub fn without_ci_commands(text: &str) -> String {
+    let inert = |line: &str| {
+        let line =
+            if line.trim_start().starts_with("::") { line.replacen(':', "\\u{3a}", 1) } else { line.into() };
+        let spell_out =
+            |line: String, word| line.replace(&format!("##{word}["), &format!("##{word}\\u{{5b}}"));
+        ["", "vso", "teamcity"].into_iter().fold(line, spell_out)
+    };
+    text.split_inclusive(['\n', '\r']).map(inert).collect()
 }
 
 /// At most `length` characters of `text`; an ellipsis marks a cut.
@@ -72,4 +90,23 @@ pub(crate) fn run_title(run: &Run) -> String {
 /// A length of virtual time, as precise as the times beside it.
 pub(crate) fn to_the_microsecond(duration: Duration) -> String {
     format!("{:?}", Duration::new(duration.as_secs(), duration.subsec_micros() * 1000))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_line_holds_a_command_for_a_ci_service() {
+        let text = "std::fmt\n  ::error::a\r::stop-commands::b\nc ##[error]d ##vso[task.complete]";
+        let inert = "std::fmt\n  \\u{3a}:error::a\r\\u{3a}:stop-commands::b\nc ##\\u{5b}error]d ##vso\\u{5b}task.complete]";
+        assert_eq!(without_ci_commands(text), inert);
+    }
+
+    #[test]
+    fn every_printable_character_is_allowed_in_xml() {
+        let allowed =
+            |character| matches!(character, ' '..='\u{d7ff}' | '\u{e000}'..='\u{fffd}' | '\u{10000}'..);
+        assert!(printable(&String::from_iter('\0'..=char::MAX)).chars().all(allowed));
+    }
 }

@@ -11,16 +11,19 @@ use crate::{Status, Tally, story};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 pub(super) fn render(sweep: &Sweep<'_>) -> String {
-    let mut report = Report::new(sweep.id.map_or("seedbed".into(), |id| format!("seedbed sweep {id}")));
+    let mut report =
+        Report::new(sweep.id.map_or("seedbed".into(), |id| format!("seedbed sweep {}", printable(id))));
     report.set_time(sweep.elapsed);
     let scenarios = sweep.tally.scenarios.iter().map(|(name, of)| (name.as_str(), cases(sweep, name, of)));
     for (name, mut cases) in scenarios.chain([("sweep", sweep_cases(sweep.tally))]) {
         for case in &mut cases {
             case.set_classname(printable(name));
+            // Some tools read a missing time as "not a number".
+            case.time.get_or_insert_default();
         }
         if !cases.is_empty() {
             let mut suite = TestSuite::new(printable(name));
-            suite.add_test_cases(cases);
+            suite.set_time(cases.iter().filter_map(|case| case.time).sum()).add_test_cases(cases);
             report.add_test_suite(suite);
         }
     }
@@ -32,7 +35,7 @@ fn cases(sweep: &Sweep<'_>, name: &str, scenario: &Scenario) -> Vec<TestCase> {
     if scenario.totals.pass > 0 {
         // Tools follow a case by its name from night to night, so the count is not part of it.
         let mut passes = TestCase::new("passing runs", TestCaseStatus::success());
-        passes.set_assertions(scenario.totals.pass as usize).set_time(scenario.cpu);
+        passes.set_assertions(scenario.totals.pass as usize).set_time(scenario.passing_cpu);
         passes.set_system_out(format!("{} passed", counted(scenario.totals.pass, "run")));
         cases.push(passes);
     }
@@ -57,12 +60,10 @@ fn run_case(sweep: &Sweep<'_>, example: &Example) -> TestCase {
         Some(smallest) => story(&smallest.trace, Some(smallest.file)),
         None => format!("{}\n{}", example.title(), example.command()),
     };
-    red(
-        &format!("seed {} (run {})", example.run.seed, example.number),
-        example.outcome.into(),
-        &message,
-        &description,
-    )
+    let name = format!("seed {} (run {})", example.run.seed, example.number);
+    let mut case = red(&name, example.outcome.into(), &message, &description);
+    case.set_time(example.cpu);
+    case
 }
 
 /// What belongs to no one scenario.

@@ -8,6 +8,7 @@ use seedbed_format::{FailureSummary, Outcome, Run};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::time::Duration;
 
 /// A cause that includes a name or a time would otherwise make a group of every failure.
 const GROUPS_MAX: usize = 1000;
@@ -18,6 +19,8 @@ pub(crate) struct Example {
     pub number: u64,
     pub run: Run,
     pub outcome: Outcome,
+    /// The processor time of its own attempt.
+    pub cpu: Duration,
     pub failure: Option<FailureSummary>,
     pub artifact: Option<PathBuf>,
 }
@@ -32,6 +35,7 @@ impl From<Saved<'_>> for Example {
             number: saved.number,
             run: saved.run.clone(),
             outcome: saved.verdict.outcome,
+            cpu: saved.verdict.cpu,
             failure: saved.verdict.failure().map(clip),
             artifact: saved.artifact.map(PathBuf::from),
         }

@@ -93,6 +93,8 @@ pub struct Audits {
 pub(crate) struct Scenario {
     pub totals: Totals,
     pub cpu: Duration,
+    /// The share of `cpu` that went to passes.
+    pub passing_cpu: Duration,
     /// The first runs that did not pass.
     pub listed: Vec<Example>,
     pub coverage: coverage::Sum,
@@ -158,6 +160,9 @@ impl Tally {
         let scenario = slot(&mut self.scenarios, &run.scenario);
         scenario.totals.add(verdict.outcome);
         scenario.cpu += verdict.cpu;
+        if verdict.outcome == Outcome::Pass {
+            scenario.passing_cpu += verdict.cpu;
+        }
         scenario.coverage.add(&verdict.coverage);
         if verdict.outcome != Outcome::Pass && scenario.listed.len() < LISTED_MAX {
             scenario.listed.push(saved.into());

@@ -35,6 +35,8 @@ fn junit_is_well_formed_and_red_for_everything_but_passes() {
         ]
     );
     assert!(xml.contains("94 runs passed"));
+    let mut timed = document.descendants().filter(|node| node.tag_name().name().starts_with("test"));
+    assert!(timed.all(|node| node.attribute("time").is_some_and(|time| time.parse::<f64>().is_ok())));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 /// Text that would do harm, or break a file, wherever it was not kept as text.
-pub const HOSTILE: &str = "</script><img src=x onerror=\"document.title='hacked'\"><!-- ]]> &amp; `a``|[b](c) $(id)\x1b[2J\n\0\u{202e}";
+pub const HOSTILE: &str = "</script><img src=x onerror=\"document.title='hacked'\"><!-- ]]> &amp; `a``|[b](c) $(id)\x1b[2J\n\0\u{202e}\u{ffff}";
 
 pub const ADA: NodeId = NodeId(0);
 pub const BOB: NodeId = NodeId(1);

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use seedbed_format::protocol::Origin;
 use seedbed_format::{Outcome, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
-use seedbed_report::{Saved, Tally, shell_word, story};
+use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
 use seedbed_runner::{Adapted, Error, Jobs, Judged, Options, Runner};
 
 use environment::Environment;
@@ -193,7 +193,7 @@ impl Test {
 fn conclude(body: impl FnOnce(&Environment) -> Result<(), Red>) {
     let result = Environment::get().map_err(|error| Red(format!("error: {error}"))).and_then(body);
     if let Err(Red(text)) = result {
-        eprintln!("{text}");
+        eprintln!("{}", without_ci_commands(&text));
         std::panic::resume_unwind(Box::new(text));
     }
 }
@@ -201,5 +201,5 @@ fn conclude(body: impl FnOnce(&Environment) -> Result<(), Red>) {
 /// Writes past libtest's capture, which hides everything that a passing test prints.
 fn warn(text: &str) {
     // There is nowhere left to report a failure to write to stderr.
-    let _ = writeln!(io::stderr(), "{text}");
+    let _ = writeln!(io::stderr(), "{}", without_ci_commands(text));
 }

@@ -1,6 +1,5 @@
-//! The official test vectors of discv5 5.1. They carry no licence, so they are read from beside the repository.
-
-use std::io::Write;
+//! The official test vectors of discv5 5.1. They carry no licence, so they are not in the repository, and these tests
+//! are ignored unless asked for. `DISCV5_WIRE_VECTORS` names the file.
 
 use larkspur::cipher::{self, Cipher, Masking};
 use larkspur::curve::{self, KeyPair};
@@ -10,14 +9,10 @@ use larkspur::wire::packet::{self, Auth, Handshake, Header, Packet};
 use larkspur::wire::record::Record;
 use serde_json::Value;
 
-const VECTORS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/data/discv5-wire-vectors.json");
-
 fn with_vectors(test: impl FnOnce(&Value)) {
-    match std::fs::read(VECTORS) {
-        Ok(json) => test(&serde_json::from_slice(&json).unwrap()),
-        #[expect(clippy::explicit_write, reason = "the test runner hides what a passing test prints")]
-        Err(error) => writeln!(std::io::stderr(), "wire vectors NOT CHECKED: {VECTORS}: {error}").unwrap(),
-    }
+    let path = std::env::var("DISCV5_WIRE_VECTORS").expect("DISCV5_WIRE_VECTORS must name the vectors' file");
+    let json = std::fs::read(&path).unwrap_or_else(|error| panic!("cannot read {path}: {error}"));
+    test(&serde_json::from_slice(&json).unwrap());
 }
 
 fn bytes(value: &Value) -> Vec<u8> {
@@ -67,6 +62,7 @@ fn assert_handshake(vectors: &Value, vector: &Value, record: &[u8]) {
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn ping_in_a_session() {
     with_vectors(|vectors| {
         let vector = &vectors["packets"]["ping_message"];
@@ -75,6 +71,7 @@ fn ping_in_a_session() {
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn challenge() {
     with_vectors(|vectors| {
         let vector = &vectors["packets"]["whoareyou"];
@@ -93,11 +90,13 @@ fn challenge() {
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn handshake() {
     with_vectors(|vectors| assert_handshake(vectors, &vectors["packets"]["ping_handshake"], &[]));
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn handshake_with_record() {
     with_vectors(|vectors| {
         let vector = &vectors["packets"]["ping_handshake_with_record"];
@@ -113,6 +112,7 @@ fn handshake_with_record() {
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn key_agreement() {
     with_vectors(|vectors| {
         let vector = &vectors["primitives"]["ecdh"];
@@ -122,6 +122,7 @@ fn key_agreement() {
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn key_derivation() {
     with_vectors(|vectors| {
         let vector = &vectors["primitives"]["key_derivation"];
@@ -134,6 +135,7 @@ fn key_derivation() {
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn identity_signature() {
     with_vectors(|vectors| {
         let vector = &vectors["primitives"]["id_signature"];
@@ -144,6 +146,7 @@ fn identity_signature() {
 }
 
 #[test]
+#[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn message_encryption() {
     with_vectors(|vectors| {
         let vector = &vectors["primitives"]["aes_gcm"];

@@ -78,8 +78,9 @@ mod tests {
     use super::*;
 
     #[test]
+    #[ignore = "needs AES-NI"]
     fn the_instructions_agree_with_the_library() {
-        let Some(proof) = X64CryptoToken::summon() else { return eprintln!("NOT CHECKED: no AES-NI") };
+        let proof = X64CryptoToken::summon().expect("this processor has no AES-NI");
         let mut random = fastrand::Rng::with_seed(1);
         for len in 0..500 {
             let [key, iv] = [(); 2].map(|()| random.u128(..).to_be_bytes());

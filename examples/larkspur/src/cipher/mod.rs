@@ -110,8 +110,9 @@ mod tests {
     use super::*;
 
     #[test]
+    #[ignore = "needs AVX-512"]
     fn wide_vectors_seal_and_open_every_length_as_ring_does() {
-        let Some(proof) = X64V4xToken::summon() else { return eprintln!("NOT CHECKED: no AVX-512") };
+        let proof = X64V4xToken::summon().expect("this processor has no AVX-512");
         compare_with_ring(
             |key, nonce, associated, message| wide::Gcm::new(proof, key).seal(nonce, associated, message),
             |key, nonce, associated, message, tag| wide::open(proof, key, nonce, associated, message, tag),
@@ -119,8 +120,9 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "needs VAES"]
     fn narrow_vectors_seal_and_open_every_length_as_ring_does() {
-        let Some(proof) = X64V3CryptoToken::summon() else { return eprintln!("NOT CHECKED: no VAES") };
+        let proof = X64V3CryptoToken::summon().expect("this processor has no VAES");
         compare_with_ring(
             |key, nonce, associated, message| narrow::Gcm::new(proof, key).seal(nonce, associated, message),
             |key, nonce, associated, message, tag| narrow::open(proof, key, nonce, associated, message, tag),

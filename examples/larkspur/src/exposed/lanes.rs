@@ -164,8 +164,9 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "needs AVX-512"]
     fn the_extremes_agree_with_one_element_at_a_time() {
-        let Some(proof) = X64V4xToken::summon() else { return eprintln!("NOT CHECKED: no AVX-512") };
+        let proof = X64V4xToken::summon().expect("this processor has no AVX-512");
         let pairs: Vec<_> =
             extremes().flat_map(|one| extremes().map(move |other| [one.0, other.0])).collect();
         for pairs in pairs.array_windows::<8>() {

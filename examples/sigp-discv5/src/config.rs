@@ -40,10 +40,11 @@ impl DiscoveryConfig for Config {
             // An opener and a handshake may each time out, and leave a challenge to expire.
             settling: 2 * trying + REQUEST_TIMEOUT,
             survives_one_loss: self.sends > 1,
-            rejoins_within: None,
-            refreshes_records: true,
+            // The crate does refresh records, but it does not report the pings that would let a check see it.
+            refreshes_records: false,
             lookup_size: discv5::kbucket::MAX_NODES_PER_BUCKET,
             reports: Reports { lookup_requests: false, ..Reports::ALL },
+            ..Profile::DEFAULT
         }
     }
 

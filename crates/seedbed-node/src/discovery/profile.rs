@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-/// What a node promises.
+/// What a node promises. End a literal with `..Profile::DEFAULT`, since later releases add fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Profile {
+    /// The longest that a boot takes to emit [`Published`](super::Event::Published).
+    pub boot_deadline: Duration,
+    /// The longest that a ready node takes to start a commanded request or lookup, to publish an updated record, or
+    /// to store the records that it is given.
+    pub command_deadline: Duration,
     /// The longest that a request stays open, queueing, handshakes and retries included.
     pub request_deadline: Duration,
     /// The longest that a lookup stays open.
@@ -16,19 +21,48 @@ pub struct Profile {
     pub settling: Duration,
     /// Whether a request still succeeds when a single lost datagram is all that disturbs it.
     pub survives_one_loss: bool,
+    /// Whether a request still succeeds when it overtakes the handshake that was sent just before it. The
+    /// specification does not require that.
+    pub survives_overtaken_handshake: bool,
+    /// The most parts of a reply that the node reads, if it ignores the rest as the specification allows.
+    pub parts_limit: Option<u8>,
     /// The longest that the node stays with an empty table before it asks its bootnodes again, if it ever does.
     pub rejoins_within: Option<Duration>,
     /// Whether the node fetches a stored peer's record when a reply to its ping shows that there is a newer one.
+    /// It must report those pings, with [`Origin::Liveness`](super::Origin::Liveness).
     pub refreshes_records: bool,
     /// How many nodes a lookup returns, given enough of them.
     pub lookup_size: usize,
+    /// How many records at one logarithmic distance the table is sure to have room for.
+    pub bucket_size: usize,
     /// The optional events that the node emits.
     pub reports: Reports,
 }
 
+impl Profile {
+    /// A node with generous timeouts that promises only what discv5 requires, and emits no optional event.
+    pub const DEFAULT: Profile = Profile {
+        boot_deadline: Duration::from_secs(5),
+        command_deadline: Duration::from_secs(1),
+        request_deadline: Duration::from_secs(10),
+        lookup_deadline: Duration::from_secs(70),
+        challenge_lifetime: Duration::from_secs(1),
+        settling: Duration::from_secs(3),
+        survives_one_loss: false,
+        survives_overtaken_handshake: false,
+        parts_limit: None,
+        rejoins_within: None,
+        refreshes_records: false,
+        lookup_size: 16,
+        bucket_size: 16,
+        reports: Reports::NONE,
+    };
+}
+
 /// Which of the optional [`Event`](super::Event)s a node emits.
 ///
-/// Every node emits `Published`, and the start and end of each request and lookup that a command asks for.
+/// Every node emits `Published`, and the start and end of each request and lookup that a command asks for. The stock
+/// scenario is not green until it has exercised the checks that these events are for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Reports {
     /// The start and end of the requests that lookups make. `lookup-finds-closest` needs them.
@@ -37,11 +71,23 @@ pub struct Reports {
     pub answers: bool,
     /// `HandshakeAccepted`. `valid-handshake-accepted` needs it, and labels on challenges and handshakes.
     pub handshakes: bool,
+    /// `Encrypted`, for `nonce-unique`.
+    pub encryptions: bool,
     /// `Stored` and `Evicted`, for the half of `record-monotonic` that is about peers.
     pub table: bool,
 }
 
 impl Reports {
     /// Every event.
-    pub const ALL: Reports = Reports { lookup_requests: true, answers: true, handshakes: true, table: true };
+    pub const ALL: Reports =
+        Reports { lookup_requests: true, answers: true, handshakes: true, encryptions: true, table: true };
+
+    /// None of the optional events.
+    pub const NONE: Reports = Reports {
+        lookup_requests: false,
+        answers: false,
+        handshakes: false,
+        encryptions: false,
+        table: false,
+    };
 }

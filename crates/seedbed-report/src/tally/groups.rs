@@ -20,6 +20,7 @@ pub(crate) struct Example {
     pub run: Run,
     pub outcome: Outcome,
     /// The processor time of its own attempt.
+    #[cfg_attr(not(feature = "cli"), expect(dead_code))]
     pub cpu: Duration,
     pub failure: Option<FailureSummary>,
     pub artifact: Option<PathBuf>,

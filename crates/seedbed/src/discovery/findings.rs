@@ -1,6 +1,7 @@
 //! What the stock checks hand back: a violation, counts, and the moments at which to look again.
 
 use super::checks::Check;
+use super::rules::Rule;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 
@@ -14,34 +15,48 @@ pub(super) struct Violation {
     pub nodes: Vec<NodeId>,
 }
 
-/// A check's wish to look at a node again.
-pub(super) struct Wake {
+/// A check's wish to look at a node again. A run does not end while one is pending.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Alarm {
     pub at: VirtualTime,
     pub check: Check,
     pub node: NodeId,
+    /// Tells apart alarms that are otherwise the same.
+    pub serial: u32,
 }
 
 /// Collects the results of all the checks.
 #[derive(Default)]
 pub(super) struct Findings {
     pub violation: Option<Violation>,
-    pub wakes: Vec<Wake>,
-    /// How often each check had something to judge, indexed by `Check as usize`.
-    pub exercised: [u64; Check::ALL.len()],
+    /// The alarms that have been set, and those that have been cancelled, since the simulator was last told.
+    pub alarms_set: Vec<Alarm>,
+    pub alarms_cancelled: Vec<Alarm>,
+    serial: u32,
+    exercised: [u64; Rule::ALL.len()],
 }
 
 impl Findings {
-    #[inline]
-    pub fn exercise(&mut self, check: Check) {
-        self.exercised[check as usize] += 1;
+    /// Notes that a rule had something to judge.
+    pub fn exercise(&mut self, rule: Rule) {
+        self.exercised[rule as usize] += 1;
     }
 
-    pub fn wake(&mut self, check: Check, node: NodeId, at: VirtualTime) {
-        self.wakes.push(Wake { at, check, node });
+    /// How often a rule has had something to judge.
+    pub fn exercised(&self, rule: Rule) -> u64 {
+        self.exercised[rule as usize]
+    }
+
+    pub fn set_alarm(&mut self, check: Check, node: NodeId, at: VirtualTime) -> Alarm {
+        self.serial = self.serial.wrapping_add(1);
+        *self.alarms_set.push_mut(Alarm { at, check, node, serial: self.serial })
+    }
+
+    pub fn cancel_alarm(&mut self, alarm: Alarm) {
+        self.alarms_cancelled.push(alarm);
     }
 
     /// Records a violation, unless there is one already.
-    #[cold]
     pub fn fail(
         &mut self,
         check: Check,

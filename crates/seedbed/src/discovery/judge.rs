@@ -6,7 +6,6 @@ use super::observation::{Ending, Observation};
 use super::races::Races;
 use super::world::World;
 use seedbed_format::NodeId;
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Event;
 
 /// The stock checks of one run. It knows nothing of the simulator, so tests can tell it any story.
@@ -62,9 +61,9 @@ impl Judge {
         }
     }
 
-    /// The latest deadline of a duty that a run should not end without seeing done.
-    pub fn undecided_until(&self) -> VirtualTime {
-        self.checks.undecided_until()
+    /// Whether any command has yet to take effect.
+    pub fn awaits_command(&self) -> bool {
+        self.checks.awaits_command()
     }
 
     /// Lets one check look at a node again, as it asked to.

@@ -6,6 +6,7 @@ use super::observer::Observer;
 use super::pending::{PendingRequest, Ticketed};
 use super::prompts::Prompts;
 use super::roster::{self, Roster, Signer};
+use super::rules::Rule;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{
     Command, DiscoveryConfig, Event, Identity, LookupId, PeerId, PeerTag, Query, Record, RecordTags,
@@ -25,6 +26,8 @@ impl<L: Launch<Command = Command, Event = Event, Config: DiscoveryConfig>> Disco
 /// What the script, the checks and the prompts all need.
 pub(super) struct State {
     pub judge: Judge,
+    /// The rules that some run of the test or sweep must exercise.
+    pub demanded: Vec<Rule>,
     roster: Roster,
 }
 
@@ -83,7 +86,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
 
     /// [`new`](Self::new) with only these checks.
     pub fn with_checks(sim: &'a mut Sim<L>, checks: CheckSet) -> Self {
-        let state = State { judge: Judge::new(checks), roster: Roster::new(sim) };
+        let state = State { judge: Judge::new(checks), demanded: Vec::new(), roster: Roster::new(sim) };
         let shared = Rc::new(RefCell::new(state));
         sim.monitor(Observer::new(Rc::clone(&shared)));
         sim.prompter(Prompts(Rc::clone(&shared)));

@@ -16,6 +16,7 @@ mod pending;
 mod prompts;
 mod races;
 mod roster;
+mod rules;
 #[cfg(test)]
 mod story;
 mod wording;

@@ -5,8 +5,9 @@
 
 use super::kit::{DiscoveryNode, Kit, NodeType};
 use super::parameters::Network;
-use super::workload::Workload;
-use seedbed_node::{VirtualTime, secs};
+use super::rules::Rule;
+use super::workload::{PROBING, Workload};
+use seedbed_node::{millis, secs};
 use seedbed_sim::{Dice, Outcome, Sim};
 use std::time::Duration;
 
@@ -47,15 +48,31 @@ impl Network {
                 nodes.push((node, begin + wait));
             }
         }
+        let calm = kit.shared.borrow().judge.world.calm();
+        let calm = (self.calm > 0).then_some(calm);
         if kit.wants_workload() {
-            Workload { network: self, nodes: &nodes, begin, last_fault, dice: kit.dice("workload") }
+            Workload { network: self, nodes: &nodes, begin, last_fault, calm, dice: kit.dice("workload") }
                 .declare(&mut |at, action| kit.declare(at, action));
         }
 
         kit.run_until(last_fault)?;
         kit.calm();
-        kit.run_until(begin + self.duration)?;
-        wait_for_rejoins(&mut kit)
+        kit.run_until((begin + self.duration).max(calm.map_or(begin, |calm| calm + PROBING)))?;
+        // What is still open when the scenario returns is judged too, so every command must have started by then.
+        while kit.shared.borrow().judge.awaits_command() {
+            kit.run_for(millis(100))?;
+        }
+        self.demand_claimed_rules(&mut kit);
+        Ok(())
+    }
+
+    /// Keeps a test or sweep from being green unless some run exercised each rule that a node's profile claims.
+    fn demand_claimed_rules<L: DiscoveryNode>(&self, kit: &mut Kit<'_, L>) {
+        let claimed = |&rule: &Rule| {
+            kit.shared.borrow().judge.world.members().any(|member| rule.is_claimed(&member.profile, self))
+        };
+        let rules = Rule::ALL.into_iter().filter(claimed).collect();
+        kit.shared.borrow_mut().demanded = rules;
     }
 
     /// A quarter of the churn is nodes that join late.
@@ -64,14 +81,4 @@ impl Network {
             if dice.chance(self.churn.into(), 400) { rough } else { self.joining.min(self.duration) };
         dice.duration(Duration::ZERO..latest)
     }
-}
-
-/// Runs on while a node that is alone at the end may still rejoin, so that a short tail cannot hide one that never does.
-fn wait_for_rejoins<L: DiscoveryNode>(kit: &mut Kit<'_, L>) -> Outcome {
-    let undecided_until = |kit: &Kit<'_, L>| kit.shared.borrow().judge.undecided_until();
-    let limit: VirtualTime = undecided_until(kit);
-    while kit.now() < limit.min(undecided_until(kit)) {
-        kit.run_for(secs(1))?;
-    }
-    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use super::world::{Lookup, Request};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Event, RecordTags, Reply};
+use seedbed_node::discovery::{Command, Event, RecordTags, Reply};
 use seedbed_node::{Label, VirtualTime};
 use std::net::SocketAddr;
 
@@ -80,6 +80,11 @@ pub(super) enum Observation<'a> {
         from: NodeId,
         to: NodeId,
     },
+    /// The node is about to handle a command.
+    Commanded {
+        node: NodeId,
+        command: &'a Command,
+    },
     Emitted {
         node: NodeId,
         event: &'a Event,
@@ -92,7 +97,7 @@ pub(super) enum Observation<'a> {
         lookup: &'a Lookup,
         found: &'a RecordTags,
     },
-    /// A moment that this check asked for with [`Findings::wake`](super::findings::Findings::wake).
+    /// A moment that this check asked for with [`Findings::set_alarm`](super::findings::Findings::set_alarm).
     Woken {
         node: NodeId,
     },

@@ -4,10 +4,11 @@
 //! latency can be. A latency within that range is no excuse, even when a hold or a schedule dictates it.
 
 use super::checks::Check;
-use super::findings::Violation;
+use super::findings::{Alarm, Violation};
 use super::judge::Judge;
-use super::kit::Shared;
+use super::kit::{Shared, State};
 use super::observation::{Datagram, Observation};
+use super::rules::Rule;
 use rustc_hash::FxHashMap;
 use seedbed_format::Failure;
 use seedbed_node::discovery::Event;
@@ -81,7 +82,12 @@ impl Monitor<Event> for Observer {
                 }
             }
             Happening::Delayed(datagram, latency) if is_slow(latency) => disturb(judge, datagram, false),
-            Happening::Timer(_) | Happening::Synced | Happening::Commanded => judge.world.handling = None,
+            Happening::Timer(_) | Happening::Synced => judge.world.handling = None,
+            Happening::Commanded => {
+                judge.world.handling = None;
+                let command = &seen.command().expect("a discovery node takes the kit's commands");
+                judge.see(Observation::Commanded { node, command });
+            }
             Happening::Booted(addr) => {
                 judge.world.handling = None;
                 judge.see(Observation::Booted { node, addr });
@@ -98,14 +104,20 @@ impl Monitor<Event> for Observer {
     fn on_alarm(&mut self, token: u64, review: &mut Review<'_>) {
         let judge = &mut self.shared.borrow_mut().judge;
         judge.world.now = review.view.now();
-        judge.wake(Check::ALL[(token >> 32) as usize], NodeId(token as u32));
+        let (check, node) = from_token(token);
+        judge.wake(check, node);
         pass_on(judge, review);
     }
 
     fn report(&self, coverage: &mut Coverage) {
-        let judge = &mut self.shared.borrow_mut().judge;
-        for check in judge.enabled.iter() {
-            coverage.exercised.insert(check.name().into(), judge.findings.exercised[check as usize]);
+        let State { judge, demanded, .. } = &mut *self.shared.borrow_mut();
+        for &rule in &*demanded {
+            let name = format!("`{}` has occasion to judge that {}", rule.check().name(), rule.text());
+            coverage.sometimes.insert(name, judge.findings.exercised(rule) > 0);
+        }
+        for rule in Rule::ALL.into_iter().filter(|rule| judge.enabled.contains(rule.check())) {
+            *coverage.exercised.entry(rule.check().name().into()).or_default() +=
+                judge.findings.exercised(rule);
         }
         coverage.reached.extend(judge.races.counts(&judge.world).map(|(race, count)| (race.into(), count)));
     }
@@ -135,17 +147,22 @@ fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, lost: bool) {
     }
 }
 
-#[inline(always)]
-fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
-    if !judge.findings.wakes.is_empty() || judge.findings.violation.is_some() {
-        pass_on_findings(judge, review);
-    }
+/// The simulator's token for an alarm. Node numbers have 16 bits.
+fn token(alarm: Alarm) -> u64 {
+    u64::from(alarm.serial) << 32 | (alarm.check as u64) << 16 | u64::from(alarm.node.0)
 }
 
-#[cold]
-fn pass_on_findings(judge: &mut Judge, review: &mut Review<'_>) {
-    while let Some(wake) = judge.findings.wakes.pop() {
-        review.set_alarm(wake.at, (wake.check as u64) << 32 | u64::from(wake.node.0));
+fn from_token(token: u64) -> (Check, NodeId) {
+    (Check::ALL[usize::from((token >> 16) as u16)], NodeId((token as u16).into()))
+}
+
+/// Tells the simulator what the checks have found and asked for.
+fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
+    for alarm in judge.findings.alarms_set.drain(..) {
+        review.set_alarm(alarm.at, token(alarm));
+    }
+    for alarm in judge.findings.alarms_cancelled.drain(..) {
+        review.cancel_alarm(alarm.at, token(alarm));
     }
     if let Some(Violation { check, cause, message, nodes }) = judge.findings.violation.take() {
         // No line of the user's is at fault, and one of the kit's would only distract.

@@ -1,8 +1,10 @@
 //! The fixture for the checks' tests: tells a [`Judge`] what four made-up nodes did, with no simulator.
 
-use super::checks::{Check, CheckSet};
+pub(super) use super::checks::Check;
+use super::checks::CheckSet;
 use super::judge::Judge;
 use super::observation::{Datagram, Observation};
+use super::rules::Rule;
 use super::world::World;
 pub(super) use seedbed_format::NodeId;
 pub(super) use seedbed_node::discovery::*;
@@ -17,6 +19,8 @@ pub(super) const CAL: NodeId = NodeId(2);
 pub(super) const DEE: NodeId = NodeId(3);
 pub(super) const ADAS_BOOTNODE: NodeId = DEE;
 
+pub(super) const BOOT_DEADLINE: Duration = secs(2);
+pub(super) const COMMAND_DEADLINE: Duration = millis(100);
 pub(super) const REQUEST_DEADLINE: Duration = millis(1500);
 pub(super) const LOOKUP_DEADLINE: Duration = secs(20);
 pub(super) const CHALLENGE_LIFETIME: Duration = secs(1);
@@ -24,14 +28,19 @@ pub(super) const SETTLING: Duration = secs(3);
 pub(super) const REJOINS_WITHIN: Duration = secs(2);
 
 pub(super) const PROFILE: Profile = Profile {
+    boot_deadline: BOOT_DEADLINE,
+    command_deadline: COMMAND_DEADLINE,
     request_deadline: REQUEST_DEADLINE,
     lookup_deadline: LOOKUP_DEADLINE,
     challenge_lifetime: CHALLENGE_LIFETIME,
     settling: SETTLING,
     survives_one_loss: true,
+    survives_overtaken_handshake: true,
+    parts_limit: None,
     rejoins_within: Some(REJOINS_WITHIN),
     refreshes_records: true,
     lookup_size: 2,
+    bucket_size: 1,
     reports: Reports::ALL,
 };
 
@@ -39,7 +48,7 @@ fn addr(node: NodeId) -> SocketAddr {
     ([127, 0, 0, 1], 9000 + node.0 as u16).into()
 }
 
-fn record(node: NodeId, seq: u64, content: &str) -> Record {
+pub(super) fn record(node: NodeId, seq: u64, content: &str) -> Record {
     let (id, content) = (PeerId([node.0 as u8; 32]), Digest::of(content.as_bytes()));
     Record { id, seq, addr: addr(node), content, bytes: Vec::new() }
 }
@@ -105,10 +114,14 @@ pub(super) struct Story {
 impl Story {
     /// Four ready nodes, watched by one check.
     pub fn of(check: Check) -> Story {
+        Story::with(check, PROFILE)
+    }
+
+    pub fn with(check: Check, profile: Profile) -> Story {
         let mut story = Story { judge: Judge::new(CheckSet::only(check)), serial: 0 };
         for (node, name) in [(ADA, "ada"), (BOB, "bob"), (CAL, "cal"), (DEE, "dee")] {
             let bootnodes = (node == ADA).then(|| record(ADAS_BOOTNODE, 1, "first"));
-            story.judge.world.enrol(node, name.into(), PROFILE, bootnodes.into_iter().collect());
+            story.judge.world.enrol(node, name.into(), profile.clone(), bootnodes.into_iter().collect());
             story.boot(node).publish(node, 1, "first");
         }
         story
@@ -137,15 +150,22 @@ impl Story {
         self
     }
 
+    pub fn command(&mut self, node: NodeId, command: Command) -> &mut Story {
+        self.see(Observation::Commanded { node, command: &command })
+    }
+
     /// Lets time pass, and wakes the check whenever it asked to be.
     pub fn wait(&mut self, time: Duration) -> &mut Story {
         let until = self.judge.world.now + time;
         self.judge.world.handling = None;
         loop {
-            self.judge.findings.wakes.sort_by_key(|wake| std::cmp::Reverse(wake.at));
-            let Some(wake) = self.judge.findings.wakes.pop_if(|wake| wake.at <= until) else { break };
-            self.judge.world.now = wake.at;
-            self.judge.wake(wake.check, wake.node);
+            let findings = &mut self.judge.findings;
+            let cancelled = std::mem::take(&mut findings.alarms_cancelled);
+            findings.alarms_set.retain(|alarm| !cancelled.contains(alarm));
+            findings.alarms_set.sort_by_key(|alarm| std::cmp::Reverse(alarm.at));
+            let Some(alarm) = findings.alarms_set.pop_if(|alarm| alarm.at <= until) else { break };
+            self.judge.world.now = alarm.at;
+            self.judge.wake(alarm.check, alarm.node);
         }
         self.judge.world.now = until;
         self
@@ -257,6 +277,11 @@ impl Story {
         self.start(from, to, id, Origin::Upkeep)
     }
 
+    pub fn ask_with(&mut self, ticket: Ticket, from: NodeId, to: NodeId) -> Asked {
+        let id = RequestId(self.serial());
+        self.start(from, to, id, Origin::Command(ticket))
+    }
+
     /// A new request with the id of an old one.
     pub fn ask_again(&mut self, old: Asked) -> Asked {
         self.start(old.from, old.to, old.id, Origin::Upkeep)
@@ -309,7 +334,7 @@ impl Story {
     }
 
     fn exercised(&self) -> u64 {
-        self.judge.findings.exercised.iter().sum()
+        Rule::ALL.iter().map(|&rule| self.judge.findings.exercised(rule)).sum()
     }
 
     /// The check has judged something and found nothing wrong.

@@ -15,6 +15,10 @@ const CHURN_DOWNTIME: Range<Duration> = millis(100)..secs(10);
 const ROLLING_DOWNTIME: Range<Duration> = millis(10)..millis(500);
 const PARTITION_LENGTH: Range<Duration> = secs(1)..secs(20);
 
+/// How many nodes are probed, and how long after the start of the calm tail that is over.
+const PROBED: usize = 4;
+pub(super) const PROBING: Duration = millis(10);
+
 type Declare<'a> = dyn FnMut(VirtualTime, Action) + 'a;
 
 /// Ranks from 0, each as likely as 1 / (rank + 1).
@@ -44,6 +48,8 @@ pub(super) struct Workload<'a> {
     pub begin: VirtualTime,
     /// Every fault declared here is over by then.
     pub last_fault: VirtualTime,
+    /// When the calm tail begins, if there is one.
+    pub calm: Option<VirtualTime>,
     pub dice: Dice,
 }
 
@@ -57,6 +63,29 @@ impl Workload<'_> {
             self.churn(declare);
             self.rolling_restart(declare);
             (0..self.network.partitions).for_each(|_| self.partition(declare));
+        }
+        if let Some(calm) = self.calm {
+            self.probes(calm, declare);
+        }
+        // Only a node that has just booted is sure to lack a record, and to have room for it.
+        if let [.., (peer, _), (node, start)] = *self.nodes {
+            declare(start + millis(1), Action::Prompt(Errand::Learn(vec![peer]).prompt(node, None)));
+        }
+    }
+
+    /// Gives a few nodes a request, a lookup and an update as the calm tail begins, so that even a short run tests its rules.
+    fn probes(&mut self, calm: VirtualTime, declare: &mut Declare<'_>) {
+        let (network, nodes) = (self.network, self.shuffled());
+        let peers = nodes.iter().cycle().skip(1);
+        for (&node, &peer) in nodes.iter().zip(peers).take(PROBED) {
+            let commands = [
+                (network.request_interval, Errand::any_request(&mut self.dice).prompt(node, Some(peer))),
+                (network.lookup_interval, Errand::LookUpNode(peer).prompt(node, None)),
+                (network.update_interval, Errand::any_update(&mut self.dice).prompt(node, None)),
+            ];
+            for (_, prompt) in commands.into_iter().filter(|(interval, _)| !interval.is_zero()) {
+                declare(calm + self.dice.duration(Duration::ZERO..PROBING), Action::Prompt(prompt));
+            }
         }
     }
 
@@ -156,8 +185,14 @@ mod tests {
         for count in 0..40 {
             let nodes: Vec<_> =
                 (0..count).map(|index| (NodeId(3 * index), begin + millis(200) * index)).collect();
-            let workload =
-                Workload { network, nodes: &nodes, begin, last_fault, dice: Dice::new(count.into(), "test") };
+            let workload = Workload {
+                network,
+                nodes: &nodes,
+                begin,
+                last_fault,
+                calm: None,
+                dice: Dice::new(count.into(), "test"),
+            };
             workload.declare(&mut |at, action| {
                 let length = match action {
                     Action::Prompt(_) => return assert!(at < begin + network.duration),

@@ -157,10 +157,12 @@ impl DiscoveryConfig for Config {
             challenge_lifetime: CHALLENGE_LIFETIME,
             settling: REQUEST_DEADLINE + CHALLENGE_LIFETIME,
             survives_one_loss: true,
+            survives_overtaken_handshake: true,
             rejoins_within: self.ping_interval.map(|interval| interval * 3 / 2 + LOOKUP_DEADLINE),
-            refreshes_records: true,
+            refreshes_records: self.ping_interval.is_some(),
             lookup_size: LOOKUP_SIZE,
             reports: Reports::ALL,
+            ..Profile::DEFAULT
         }
     }
 

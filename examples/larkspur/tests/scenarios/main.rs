@@ -3,6 +3,7 @@
 mod defects;
 mod handshakes;
 mod hard;
+mod idle;
 mod kit;
 mod replies;
 mod restarts;

@@ -4,7 +4,7 @@
 //! test red. Without, it must pass, which shows that the trigger is the cause.
 
 use seedbed::discovery::kind::{Challenge, Handshake, Nodes, Opener, Ping};
-use seedbed::discovery::{Command, Event, Query, Ticket};
+use seedbed::discovery::{Command, Event, Query, Reply, Ticket};
 use seedbed::prelude::*;
 
 use crate::split::look_up_through;
@@ -141,7 +141,8 @@ fn lookup_with_late_tail(sim: &mut Sim<Discv5>, duplicate: bool) -> Outcome {
 finding!(lookup_with_late_tail, duplicate_part_counted => "the lookup tries every node in the reply",
     a_lookup_waits_for_a_late_part);
 
-fn request_behind_handshake(sim: &mut Sim<Discv5>, overtakes: bool) -> Outcome {
+/// Gives how the second of two requests ended.
+fn request_behind_handshake(sim: &mut Sim<Discv5>, overtakes: bool) -> Outcome<Reply> {
     let (mut sim, ada, bob) = pair(sim)?;
     let handshake = overtakes.then(|| sim.hold(packet!(Handshake)));
 
@@ -152,8 +153,18 @@ fn request_behind_handshake(sim: &mut Sim<Discv5>, overtakes: bool) -> Outcome {
         sim.release(handshake);
     }
 
-    sim.wait(second.ok()).within(secs(5)).map(drop)
+    sim.wait(second.finished()).within(secs(5))
 }
 
-finding!(request_behind_handshake, request_overtakes_handshake => "undisturbed-request-succeeds",
-    a_request_in_order_behind_its_handshake_succeeds);
+/// The specification allows this and the profile declares it, so the stock checks hold.
+#[seedbed::test(seeds = 5)]
+fn request_overtakes_handshake(sim: &mut Sim<Discv5>) -> Outcome {
+    let reply = request_behind_handshake(sim, true)?;
+    sim.check_eq("the request is lost", reply, Reply::Missing)
+}
+
+#[seedbed::test(seeds = 5)]
+fn a_request_in_order_behind_its_handshake_succeeds(sim: &mut Sim<Discv5>) -> Outcome {
+    let reply = request_behind_handshake(sim, false)?;
+    sim.check("the request succeeds", reply.is_complete())
+}

@@ -1,6 +1,6 @@
 //! `datagram-fits`: no datagram exceeds 1,280 bytes.
 
-use super::{Check, Findings, Observation, Rule, World};
+use super::{Check, Checker, Findings, Observation, Rule, World};
 use seedbed_node::discovery::DATAGRAM_LIMIT;
 
 const CHECK: Check = Check::DatagramFits;
@@ -8,11 +8,10 @@ const CHECK: Check = Check::DatagramFits;
 #[derive(Default)]
 pub(super) struct DatagramFits;
 
-impl Rule for DatagramFits {
-    #[inline(always)]
+impl Checker for DatagramFits {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         let Observation::Transmitted { node, bytes } = seen else { return };
-        findings.exercise(CHECK);
+        findings.exercise(Rule::DatagramFits);
         if bytes > DATAGRAM_LIMIT {
             let asker = world.handled_by(node).map(|handling| handling.from);
             let message = format!("{} sent {bytes} bytes; the limit is {DATAGRAM_LIMIT}", world[node].name);

@@ -3,7 +3,7 @@
 //! The closest nodes in the whole network would be too much to ask, since tables need not hold them. A named node that
 //! the lookup asked in vain is excused: its record may be stale, and `recovers` judges the request itself.
 
-use super::{Check, Findings, Observation, Rule, World};
+use super::{Check, Checker, Findings, Observation, Rule, World};
 use crate::discovery::world::Lookup;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{PeerTag, RecordTags};
@@ -13,8 +13,7 @@ const CHECK: Check = Check::LookupFindsClosest;
 #[derive(Default)]
 pub(super) struct LookupFindsClosest;
 
-impl Rule for LookupFindsClosest {
-    #[inline(always)]
+impl Checker for LookupFindsClosest {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         if let Observation::LookupOver { node, lookup, found } = seen
             && !lookup.named.is_empty()
@@ -31,7 +30,7 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, world: &World, findi
     if member.unpaused(world.now) >= lookup.due && !lookup.unanswered.is_empty() {
         return;
     }
-    findings.exercise(CHECK);
+    findings.exercise(Rule::LookupFindsClosest);
     let is_live = |peer| world.live(peer, lookup.started).is_some();
     let distance = |peer: PeerTag| peer.distance(lookup.target);
     let mut returned: Vec<u64> =

@@ -4,7 +4,10 @@
 //! configured, beyond the node's own `Profile`. Each holds for a correct node in any subset of a run's nodes,
 //! requests and faults, so shrinking cannot create a failure.
 
+mod boot_publishes;
+mod command_takes_effect;
 mod datagram_fits;
+mod duties;
 mod lookup_finds_closest;
 mod nonce_unique;
 mod record_monotonic;
@@ -17,25 +20,21 @@ mod valid_handshake_accepted;
 
 use super::findings::Findings;
 use super::observation::{Ending, Observation};
+use super::rules::Rule;
 use super::world::World;
-use seedbed_node::VirtualTime;
 use std::fmt;
 use std::str::FromStr;
 
 /// The state and logic of one check.
-trait Rule: Default {
+trait Checker: Default {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings);
-
-    /// The latest deadline of a duty that a run should not end without seeing done.
-    fn undecided_until(&self) -> VirtualTime {
-        VirtualTime::ZERO
-    }
 }
 
 macro_rules! checks {
     ($($(#[$doc:meta])* $name:literal => $module:ident::$check:ident,)*) => {
         /// A stock check.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[non_exhaustive]
         pub enum Check {
             $($(#[$doc])* $check,)*
         }
@@ -57,11 +56,6 @@ macro_rules! checks {
         }
 
         impl Checks {
-            pub fn undecided_until(&self) -> VirtualTime {
-                VirtualTime::ZERO$(.max(self.$module.undecided_until()))*
-            }
-
-            #[inline(always)]
             pub fn see(&mut self, enabled: CheckSet, seen: Observation<'_>, world: &World, findings: &mut Findings) {
                 $(if enabled.contains(Check::$check) {
                     self.$module.see(seen, world, findings);
@@ -92,6 +86,17 @@ checks! {
     "datagram-fits" => datagram_fits::DatagramFits,
     /// In the calm tail, a lookup returns the closest live nodes among those that its replies named.
     "lookup-finds-closest" => lookup_finds_closest::LookupFindsClosest,
+    /// Unless it crashes first, every boot publishes a record in time.
+    "boot-publishes" => boot_publishes::BootPublishes,
+    /// Unless its node crashes first, every command is carried out in time.
+    "command-takes-effect" => command_takes_effect::CommandTakesEffect,
+}
+
+impl Checks {
+    /// Whether any command has yet to take effect.
+    pub fn awaits_command(&self) -> bool {
+        self.command_takes_effect.is_waiting()
+    }
 }
 
 /// The simulator's own checks, which may be named in a list and cannot be switched off.

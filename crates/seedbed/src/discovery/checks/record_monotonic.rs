@@ -2,7 +2,7 @@
 //!
 //! This binds a node's own record across boots that kept the disk, and a peer's record while it stays in the table.
 
-use super::{Check, Findings, Observation, Rule, World};
+use super::{Check, Checker, Findings, Observation, Rule, World};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event, PeerTag, Record};
 
@@ -11,8 +11,7 @@ const CHECK: Check = Check::RecordMonotonic;
 #[derive(Default)]
 pub(super) struct RecordMonotonic;
 
-impl Rule for RecordMonotonic {
-    #[inline(always)]
+impl Checker for RecordMonotonic {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
             Observation::Emitted { node, event: Event::Published(record) } => {
@@ -39,7 +38,7 @@ fn regression(old: (u64, Digest), new: (u64, Digest)) -> Option<String> {
 fn published(node: NodeId, new: &Record, world: &World, findings: &mut Findings) {
     let member = &world[node];
     let Some(old) = member.record.as_ref().filter(|_| !member.wiped) else { return };
-    findings.exercise(CHECK);
+    findings.exercise(Rule::OwnRecordRises);
     if let Some(regression) = regression((old.seq, old.content), (new.seq, new.content)) {
         let message = format!("{} published {regression}", member.name);
         findings.fail(CHECK, "a node's own sequence number did not rise", [node], message);
@@ -48,7 +47,7 @@ fn published(node: NodeId, new: &Record, world: &World, findings: &mut Findings)
 
 fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), world: &World, findings: &mut Findings) {
     let Some(old) = world[node].table.get(&peer) else { return };
-    findings.exercise(CHECK);
+    findings.exercise(Rule::StoredRecordRises);
     if let Some(regression) = regression((old.seq, old.content), new) {
         let source = world.handled_by(node).map(|handling| handling.from);
         let subject = world.node_of(peer).filter(|&subject| Some(subject) != source);

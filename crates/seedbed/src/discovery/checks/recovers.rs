@@ -7,12 +7,13 @@
 //!
 //! Each clause asks only what the node has the means to do, so none depends on the network being connected.
 
+use super::duties::Duties;
 use super::undisturbed_request_succeeds::must_succeed;
-use super::{Check, Ending, Findings, Observation, Rule, World};
-use crate::discovery::world::{Lookup, Member, PerNode};
+use super::{Check, Checker, Ending, Findings, Observation, Rule, World};
+use crate::discovery::world::{Lookup, Member};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Event, Origin, PeerTag, Record};
+use seedbed_node::discovery::{Event, Origin, PeerTag, Record, RecordTags};
 
 const CHECK: Check = Check::Recovers;
 
@@ -21,56 +22,49 @@ struct Refresh {
     peer: NodeId,
     seq: u64,
     pinged_at: VirtualTime,
-    due: VirtualTime,
 }
 
-#[derive(Default)]
-struct Duties {
-    /// When the table, which is empty, must have an entry again.
-    rejoin_by: Option<VirtualTime>,
-    refreshes: Vec<Refresh>,
+enum Duty {
+    /// Have an entry in the table again.
+    Rejoin,
+    Refresh(Refresh),
 }
 
-#[derive(Default)]
 pub(super) struct Recovers {
-    duties: PerNode<Duties>,
+    duties: Duties<Duty>,
 }
 
-impl Rule for Recovers {
-    fn undecided_until(&self) -> VirtualTime {
-        self.duties.values().filter_map(|duties| duties.rejoin_by).max().unwrap_or_default()
+impl Default for Recovers {
+    fn default() -> Self {
+        Recovers { duties: Duties::new(CHECK) }
     }
+}
 
-    #[inline(always)]
+impl Checker for Recovers {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
             Observation::RequestOver(ending) if ending.request.started >= world.calm() => {
-                must_succeed(CHECK, ending, world, findings);
+                must_succeed(Rule::CalmRequestSucceeds, ending, world, findings);
                 if ending.request.origin == Origin::Liveness && ending.reply.is_complete() {
                     self.pinged(ending, world, findings);
                 }
             }
-            Observation::LookupOver { node, lookup, found } if lookup.calm && found.is_empty() => {
-                found_nobody(node, lookup, world, findings);
+            Observation::LookupOver { node, lookup, found } if lookup.calm => {
+                must_find_someone(node, lookup, found, world, findings);
             }
             Observation::Booted { node, .. } => self.emptied(node, world, findings),
             Observation::Emitted { node, event: Event::Evicted { .. } } if world[node].table.len() == 1 => {
                 self.emptied(node, world, findings);
             }
-            Observation::Emitted { node, event: Event::Stored { .. } } => {
-                self.duties.get_mut(node).rejoin_by = None
-            }
-            Observation::Crashed { node, .. } => *self.duties.get_mut(node) = Duties::default(),
-            Observation::Woken { node } => {
-                let duties = self.duties.get_mut(node);
-                if duties.rejoin_by.take_if(|due| *due <= world.now).is_some() {
-                    still_alone(node, world, findings);
-                }
-                for refresh in duties.refreshes.extract_if(.., |refresh| refresh.due <= world.now) {
-                    refresh_is_due(node, &refresh, world, findings);
-                }
+            Observation::Emitted { node, event: &Event::Stored { peer, seq, .. } } => {
+                self.stored(node, world.node_of(peer), seq, findings);
             }
             _ => {}
+        }
+        match self.duties.overdue(seen, world, findings) {
+            Some((node, Duty::Rejoin)) => still_alone(node, world, findings),
+            Some((node, Duty::Refresh(refresh))) => refresh_is_due(node, &refresh, world, findings),
+            None => {}
         }
     }
 }
@@ -82,10 +76,10 @@ impl Recovers {
             .rejoins_within
             .filter(|_| profile.reports.table && !bootnodes.is_empty() && world.calm() < VirtualTime::NEVER)
         {
+            let until_calm = world.now.max(world.calm()) - world.now;
             // An attempt under way may have to fail first, and the bootnode may be pinged before it is stored.
-            let due = world.now.max(world.calm()) + wait + 3 * profile.request_deadline;
-            self.duties.get_mut(node).rejoin_by = Some(due);
-            findings.wake(CHECK, node, due);
+            let within = until_calm + wait + 3 * profile.request_deadline;
+            self.duties.open(node, Duty::Rejoin, within, world, findings);
         }
     }
 
@@ -99,20 +93,40 @@ impl Recovers {
         if world[peer].published_at < request.started
             && table.get(&request.peer).is_some_and(|held| held.seq < seq)
         {
-            let due = world.now + 2 * profile.request_deadline;
-            self.duties.get_mut(node).refreshes.push(Refresh { peer, seq, pinged_at: request.started, due });
-            findings.wake(CHECK, node, due);
+            let refresh = Duty::Refresh(Refresh { peer, seq, pinged_at: request.started });
+            self.duties.open(node, refresh, 2 * profile.request_deadline, world, findings);
+        }
+    }
+
+    fn stored(&mut self, node: NodeId, peer: Option<NodeId>, seq: u64, findings: &mut Findings) {
+        if self.duties.close_all(node, |duty| matches!(duty, Duty::Rejoin), findings) {
+            findings.exercise(Rule::Rejoins);
+        }
+        let is_fetched = |duty: &Duty| matches!(duty, Duty::Refresh(refresh) if Some(refresh.peer) == peer && refresh.seq <= seq);
+        if self.duties.close_all(node, is_fetched, findings) {
+            findings.exercise(Rule::RefreshesRecords);
         }
     }
 }
 
-fn found_nobody(node: NodeId, lookup: &Lookup, world: &World, findings: &mut Findings) {
+fn must_find_someone(
+    node: NodeId,
+    lookup: &Lookup,
+    found: &RecordTags,
+    world: &World,
+    findings: &mut Findings,
+) {
     let member = &world[node];
-    if !member.profile.reports.lookup_requests || !lookup.unanswered.is_empty() {
+    if !member.profile.reports.lookup_requests {
         return;
     }
     let held_before = member.table.iter().filter(|(_, entry)| entry.since < lookup.started);
-    if let Some(peer) = held_before.filter_map(|(&peer, _)| world.live(peer, lookup.started)).min() {
+    let mut live = held_before.filter_map(|(&peer, _)| world.live(peer, lookup.started));
+    if !found.is_empty() {
+        if live.next().is_some() {
+            findings.exercise(Rule::LookupFindsSomeone);
+        }
+    } else if let Some(peer) = live.min().filter(|_| lookup.unanswered.is_empty()) {
         let (name, peer_name) = (&member.name, &world[peer].name);
         let message = format!(
             "{name}'s lookup {} found nobody, though {peer_name} is live and in its table",
@@ -137,7 +151,7 @@ fn still_alone(node: NodeId, world: &World, findings: &mut Findings) {
 }
 
 fn refresh_is_due(node: NodeId, refresh: &Refresh, world: &World, findings: &mut Findings) {
-    let &Refresh { peer, seq, pinged_at, .. } = refresh;
+    let &Refresh { peer, seq, pinged_at } = refresh;
     let held = world[peer].tag().and_then(|tag: PeerTag| world[node].table.get(&tag));
     if let Some(held) = held.filter(|held| held.seq < seq && held.since <= pinged_at)
         && world.undisturbed(node, peer, pinged_at)

@@ -3,7 +3,7 @@
 //! The peer must have answered this very request before the datagram that ended it left, and every record in the reply
 //! must come from such an answer. A stray reply that says just what the true one has already said cannot be told from it.
 
-use super::{Check, Ending, Findings, Observation, Rule, World};
+use super::{Check, Checker, Ending, Findings, Observation, Rule, World};
 use seedbed_node::discovery::RecordTags;
 
 const CHECK: Check = Check::ReplyMatchesRequest;
@@ -11,8 +11,7 @@ const CHECK: Check = Check::ReplyMatchesRequest;
 #[derive(Default)]
 pub(super) struct ReplyMatchesRequest;
 
-impl Rule for ReplyMatchesRequest {
-    #[inline(always)]
+impl Checker for ReplyMatchesRequest {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         if let Observation::RequestOver(ending) = seen
             && let Some(records) = ending.reply.records()
@@ -27,7 +26,7 @@ fn judge(ending: &Ending<'_>, records: &RecordTags, world: &World, findings: &mu
     if request.wire_id.is_none() || !world[peer].profile.reports.answers {
         return;
     }
-    findings.exercise(CHECK);
+    findings.exercise(Rule::ReplyMatchesRequest);
     let (name, id, peer_name) = (&world[node].name, request.id.0, &world[peer].name);
     let sent_at =
         world.handled_by(node).filter(|handling| handling.from == peer).map_or(world.now, |h| h.sent_at);

@@ -1,9 +1,10 @@
 //! `reply-whole`: a reply reported complete holds every record of one answer.
 //!
 //! Parts have no index, so a node cannot tell apart two different answers that one boot gave to one request, and that
-//! case is excused. Answers from different boots come under different keys, and must not be mixed.
+//! case is excused. Answers from different boots come under different keys, and must not be mixed. A reply with
+//! more parts than the node's profile says that it reads is excused too.
 
-use super::{Check, Ending, Findings, Observation, Rule, World};
+use super::{Check, Checker, Ending, Findings, Observation, Rule, World};
 use crate::discovery::world::{Answer, Request};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{RecordTags, Reply};
@@ -13,10 +14,10 @@ const CHECK: Check = Check::ReplyWhole;
 #[derive(Default)]
 pub(super) struct ReplyWhole;
 
-impl Rule for ReplyWhole {
-    #[inline(always)]
+impl Checker for ReplyWhole {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         if let Observation::RequestOver(&Ending { node, request, reply: Reply::Complete(records), .. }) = seen
+            && !request.over_parts_limit
         {
             judge(node, request, records, world, findings);
         }
@@ -30,7 +31,7 @@ fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, f
     {
         return;
     }
-    findings.exercise(CHECK);
+    findings.exercise(Rule::ReplyWhole);
     if answers.iter().any(|answer| answer.records == *records) {
         return;
     }
@@ -76,6 +77,20 @@ mod tests {
             .answer(short, [1, 2, 3])
             .end(short, complete([1, 1, 2]))
             .fails("a complete reply lacks records");
+    }
+
+    #[test]
+    fn a_declared_limit_excuses_only_replies_that_exceed_it() {
+        let three_parts = |parts_limit| {
+            let mut story = Story::with(super::CHECK, Profile { parts_limit, ..PROFILE });
+            let request = story.ask(ADA, BOB);
+            story.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+            story.end(request, complete([1, 2]));
+            story
+        };
+        three_parts(Some(2)).undecided();
+        three_parts(Some(3)).fails("a complete reply lacks records");
+        three_parts(None).fails("a complete reply lacks records");
     }
 
     #[test]

@@ -1,56 +1,71 @@
 //! `request-ends-once`: unless its node goes down, each request ends exactly once, by its deadline in unpaused time.
 //!
 //! A lookup is held to the same rule. Deadlines are checked as they pass, because a later restart would erase a hang.
-//! Each node has one alarm, for whatever falls due first.
 
-use super::{Check, Findings, Observation, Rule, World};
-use crate::discovery::world::{Member, PerNode};
+use super::duties::Duties;
+use super::{Check, Checker, Findings, Observation, Rule, World};
+use crate::discovery::world::Member;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::Event;
-use std::time::Duration;
+use seedbed_node::discovery::{Event, LookupId, PeerTag, RequestId};
 
 const CHECK: Check = Check::RequestEndsOnce;
 
-/// Ending at the very instant of the deadline is in time.
-const JUST_AFTER: Duration = Duration::from_nanos(1);
-
-#[derive(Default)]
-pub(super) struct RequestEndsOnce {
-    alarms: PerNode<Option<VirtualTime>>,
+/// Something that has started and must end.
+enum Open {
+    Request { id: RequestId, peer: PeerTag, started: VirtualTime },
+    Lookup { id: LookupId, started: VirtualTime },
 }
 
-impl Rule for RequestEndsOnce {
-    #[inline(always)]
+pub(super) struct RequestEndsOnce {
+    open: Duties<Open>,
+}
+
+impl Default for RequestEndsOnce {
+    fn default() -> Self {
+        RequestEndsOnce { open: Duties::new(CHECK) }
+    }
+}
+
+impl Checker for RequestEndsOnce {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
-        match seen {
-            Observation::Emitted { node, event } => self.emitted(node, event, world, findings),
-            Observation::Resumed { node } => self.wake_after(node, Duration::ZERO, world, findings),
-            Observation::Woken { node }
-                if self.alarms.get_mut(node).take_if(|at| *at <= world.now).is_some() =>
-            {
-                self.look_for_overdue(node, world, findings);
-            }
-            _ => {}
+        if let Observation::Emitted { node, event } = seen {
+            self.emitted(node, event, world, findings);
+        }
+        if let Some((node, open)) = self.open.overdue(seen, world, findings) {
+            report_overdue(node, &open, world, findings);
         }
     }
 }
 
 impl RequestEndsOnce {
-    #[inline]
     fn emitted(&mut self, node: NodeId, event: &Event, world: &World, findings: &mut Findings) {
-        let was_open = match *event {
-            Event::RequestStarted { .. } => {
-                return self.wake_after(node, world[node].profile.request_deadline, world, findings);
+        let (profile, started) = (&world[node].profile, world.now);
+        let (rule, was_open) = match *event {
+            Event::RequestStarted { request: id, peer, .. } => {
+                let request = Open::Request { id, peer, started };
+                return self.open.open(node, request, profile.request_deadline, world, findings);
             }
-            Event::LookupStarted { .. } => {
-                return self.wake_after(node, world[node].profile.lookup_deadline, world, findings);
+            Event::LookupStarted { lookup: id, .. } => {
+                return self.open.open(
+                    node,
+                    Open::Lookup { id, started },
+                    profile.lookup_deadline,
+                    world,
+                    findings,
+                );
             }
-            Event::RequestEnded { request, .. } => world[node].requests.contains(request),
-            Event::LookupEnded { lookup, .. } => world[node].lookups.iter().any(|open| open.id == lookup),
+            Event::RequestEnded { request, .. } => {
+                let has_ended = |open: &Open| matches!(*open, Open::Request { id, .. } if id == request);
+                (Rule::RequestEnds, self.open.close(node, has_ended, findings))
+            }
+            Event::LookupEnded { lookup, .. } => {
+                let has_ended = |open: &Open| matches!(*open, Open::Lookup { id, .. } if id == lookup);
+                (Rule::LookupEnds, self.open.close(node, has_ended, findings))
+            }
             _ => return,
         };
-        findings.exercise(CHECK);
+        findings.exercise(rule);
         if !was_open {
             let peer = world.handled_by(node).map(|handling| handling.from);
             let message =
@@ -58,41 +73,27 @@ impl RequestEndsOnce {
             findings.fail(CHECK, "a request ended twice", [node].into_iter().chain(peer), message);
         }
     }
+}
 
-    #[inline]
-    fn wake_after(&mut self, node: NodeId, wait: Duration, world: &World, findings: &mut Findings) {
-        let (alarm, at) = (self.alarms.get_mut(node), world.now + wait + JUST_AFTER);
-        if alarm.is_none_or(|set| at < set) {
-            *alarm = Some(at);
-            findings.wake(CHECK, node, at);
-        }
-    }
-
-    fn look_for_overdue(&mut self, node: NodeId, world: &World, findings: &mut Findings) {
-        let member @ Member { name, profile, .. } = &world[node];
-        let now = member.unpaused(world.now);
-        let (request, lookup) = (member.requests.oldest(), member.lookups.first());
-        if let Some(request) = request.filter(|request| request.due < now) {
+fn report_overdue(node: NodeId, open: &Open, world: &World, findings: &mut Findings) {
+    let Member { name, profile, .. } = &world[node];
+    match *open {
+        Open::Request { id, peer, started } => {
             let message = format!(
-                "{name}'s request {} to {}, begun at {}, is still open; the deadline is {:?}",
-                request.id.0,
-                world.name_of(request.peer),
-                request.started,
+                "{name}'s request {} to {}, begun at {started}, is still open; the deadline is {:?}",
+                id.0,
+                world.name_of(peer),
                 profile.request_deadline,
             );
-            let nodes = [node].into_iter().chain(world.node_of(request.peer));
+            let nodes = [node].into_iter().chain(world.node_of(peer));
             findings.fail(CHECK, "a request outlived its deadline", nodes, message);
-        } else if let Some(lookup) = lookup.filter(|lookup| lookup.due < now) {
+        }
+        Open::Lookup { id, started } => {
             let message = format!(
-                "{name}'s lookup {}, begun at {}, is still open; the deadline is {:?}",
-                lookup.id.0, lookup.started, profile.lookup_deadline,
+                "{name}'s lookup {}, begun at {started}, is still open; the deadline is {:?}",
+                id.0, profile.lookup_deadline,
             );
             findings.fail(CHECK, "a lookup outlived its deadline", [node], message);
-        } else if !member.is_paused()
-            && let Some(due) =
-                request.map(|open| open.due).into_iter().chain(lookup.map(|open| open.due)).min()
-        {
-            self.wake_after(node, due - now, world, findings);
         }
     }
 }

@@ -5,30 +5,27 @@
 //! to judge: a restart counts only if the link was busy at the time, and one lost datagram does not count between
 //! nodes that promise to survive it.
 
-use super::{Check, Ending, Findings, Observation, Rule, World};
-
-const CHECK: Check = Check::UndisturbedRequestSucceeds;
+use super::{Checker, Ending, Findings, Observation, Rule, World};
 
 #[derive(Default)]
 pub(super) struct UndisturbedRequestSucceeds;
 
-impl Rule for UndisturbedRequestSucceeds {
-    #[inline(always)]
+impl Checker for UndisturbedRequestSucceeds {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         if let Observation::RequestOver(ending) = seen {
-            must_succeed(CHECK, ending, world, findings);
+            must_succeed(Rule::UndisturbedRequestSucceeds, ending, world, findings);
         }
     }
 }
 
-/// Fails `check` if the request failed with no excuse.
-#[inline]
-pub(super) fn must_succeed(check: Check, ending: &Ending<'_>, world: &World, findings: &mut Findings) {
+/// Fails the rule's check if the request failed with no excuse.
+pub(super) fn must_succeed(rule: Rule, ending: &Ending<'_>, world: &World, findings: &mut Findings) {
     let (&Ending { node, request, reply, .. }, Some(peer)) = (ending, ending.undisturbed_peer()) else {
         return;
     };
-    findings.exercise(check);
-    if !reply.is_complete() {
+    findings.exercise(rule);
+    let cut_short = request.over_parts_limit && reply.records().is_some();
+    if !reply.is_complete() && !cut_short {
         let losses = if world.lost_since(node, peer, request.started) {
             "only one datagram was lost"
         } else {
@@ -42,7 +39,7 @@ pub(super) fn must_succeed(check: Check, ending: &Ending<'_>, world: &World, fin
             request.started,
             world.reply_text(reply),
         );
-        findings.fail(check, "a request to a live peer failed", [node, peer], message);
+        findings.fail(rule.check(), "a request to a live peer failed", [node, peer], message);
     }
 }
 
@@ -57,7 +54,7 @@ mod tests {
         before: impl Fn(&mut Story) -> &mut Story,
         during: impl Fn(&mut Story) -> &mut Story,
     ) -> Story {
-        let mut story = Story::of(super::CHECK);
+        let mut story = Story::of(Check::UndisturbedRequestSucceeds);
         let request = before(story.wait(secs(60))).ask(ADA, BOB);
         during(story.wait(millis(10))).end(request, Reply::Missing);
         story
@@ -98,6 +95,37 @@ mod tests {
         failure_between(|story| story.chat(ADA, BOB).restart(ADA), nothing).undecided();
         failure_between(|story| story.chat(ADA, BOB).wait(secs(9)).restart(BOB), nothing).fails(FAILED);
         failure_between(nothing, |story| story.restart(BOB)).undecided();
+    }
+
+    #[test]
+    fn an_overtaken_handshake_excuses_it_only_if_the_profile_allows() {
+        let failure = |survives_overtaken_handshake, overtaken| {
+            let profile = Profile { survives_overtaken_handshake, ..PROFILE };
+            let mut story = Story::with(Check::UndisturbedRequestSucceeds, profile);
+            let request = story.ask(ADA, BOB);
+            let mut packets = [story.handshake(ADA, BOB), story.send(ADA, BOB, kind::Ping, vec![])];
+            packets.rotate_left(usize::from(overtaken));
+            story.deliver(&packets[0]).deliver(&packets[1]).end(request, Reply::Missing);
+            story
+        };
+        failure(false, true).undecided();
+        failure(false, false).fails(FAILED);
+        failure(true, true).fails(FAILED);
+    }
+
+    #[test]
+    fn a_reply_may_be_partial_only_if_it_has_more_parts_than_the_node_reads() {
+        let three_parts = |parts_limit, reply| {
+            let mut story =
+                Story::with(Check::UndisturbedRequestSucceeds, Profile { parts_limit, ..PROFILE });
+            let request = story.ask(ADA, BOB);
+            story.split_reply(BOB, ADA);
+            story.end(request, reply);
+            story
+        };
+        three_parts(Some(2), Reply::Partial(records([1]))).holds();
+        three_parts(Some(2), Reply::Missing).fails(FAILED);
+        three_parts(Some(3), Reply::Partial(records([1]))).fails(FAILED);
     }
 
     #[test]

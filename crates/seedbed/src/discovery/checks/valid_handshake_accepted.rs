@@ -2,7 +2,7 @@
 //!
 //! No fault excuses a refusal. Accepting any handshake from a peer answers every challenge sent to it until then.
 
-use super::{Check, Findings, Observation, Rule, World};
+use super::{Check, Checker, Findings, Observation, Rule, World};
 use crate::discovery::world::Member;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -22,8 +22,7 @@ pub(super) struct ValidHandshakeAccepted {
     owed: Option<Owed>,
 }
 
-impl Rule for ValidHandshakeAccepted {
-    #[inline(always)]
+impl Checker for ValidHandshakeAccepted {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         match seen {
             Observation::Delivered { datagram, .. } => {
@@ -47,14 +46,13 @@ impl ValidHandshakeAccepted {
             && let Some(challenge) = world.challenges.answered_by(challenger, handshake, world.now)
             && !challenge.closed
         {
-            findings.exercise(CHECK);
-            findings.wake(CHECK, challenger, world.now);
+            findings.exercise(Rule::HandshakeAccepted);
+            findings.set_alarm(CHECK, challenger, world.now);
             self.owed = Some(Owed { challenger, peer: challenge.peer, issued_at: challenge.issued_at });
         }
     }
 
     /// The node has finished with the last datagram, so what it still owes it has refused.
-    #[inline]
     fn settle(&mut self, world: &World, findings: &mut Findings) {
         if let Some(Owed { challenger, peer, issued_at }) = self.owed.take() {
             let Member { name, profile, .. } = &world[challenger];

@@ -107,6 +107,22 @@ impl Member {
         self.tag
     }
 
+    /// Whether this boot has published a record.
+    pub fn is_ready(&self) -> bool {
+        self.ready_at != VirtualTime::NEVER
+    }
+
+    /// Whether two peers are at the same logarithmic distance from this node.
+    pub fn same_bucket(&self, one: PeerTag, other: PeerTag) -> bool {
+        self.tag.is_some_and(|own| own.distance(one).leading_zeros() == own.distance(other).leading_zeros())
+    }
+
+    /// How many places are free in the bucket that a peer belongs in.
+    pub fn room_for(&self, peer: PeerTag) -> usize {
+        let taken = self.table.keys().filter(|&&held| self.same_bucket(held, peer)).count();
+        self.profile.bucket_size.saturating_sub(taken)
+    }
+
     pub fn is_paused(&self) -> bool {
         self.paused_at.is_some()
     }

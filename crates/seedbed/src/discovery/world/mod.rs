@@ -40,6 +40,13 @@ pub(super) struct Handling {
     challenge: Option<Digest>,
 }
 
+/// A handshake on its way.
+struct Handshake {
+    sent_at: VirtualTime,
+    /// Whether a datagram that its sender sent after it has arrived.
+    overtaken: bool,
+}
+
 /// The discovery nodes of a run and what has passed between them.
 pub(super) struct World {
     pub now: VirtualTime,
@@ -59,6 +66,8 @@ pub(super) struct World {
     profiles: Vec<Rc<Profile>>,
     links: Links,
     sends: Sends,
+    /// The last handshake from one node to another, if either says that overtaking it can lose a request.
+    handshakes: FxHashMap<(NodeId, NodeId), Handshake>,
     unfiled: Vec<Unfiled>,
 }
 
@@ -76,6 +85,7 @@ impl World {
             profiles: Vec::new(),
             links: Links::default(),
             sends: Sends::default(),
+            handshakes: FxHashMap::default(),
             unfiled: Vec::new(),
         }
     }
@@ -97,6 +107,11 @@ impl World {
     #[inline]
     pub fn member(&self, node: NodeId) -> Option<&Member> {
         self.members.get(node)?.as_deref()
+    }
+
+    /// The discovery nodes that take part in this run.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().filter_map(Option::as_deref)
     }
 
     /// The node that has published a record with this id.
@@ -166,7 +181,10 @@ impl World {
             Observation::Released { from, to } => self.links.release(from, to),
             Observation::Emitted { node, event } => self.emitted(node, event),
             Observation::RequestOver(ending) => self[ending.node].credit_lookup(ending.request, ending.reply),
-            Observation::Transmitted { .. } | Observation::LookupOver { .. } | Observation::Woken { .. } => {}
+            Observation::Transmitted { .. }
+            | Observation::Commanded { .. }
+            | Observation::LookupOver { .. }
+            | Observation::Woken { .. } => {}
         }
     }
 
@@ -187,6 +205,16 @@ impl World {
             return; // The first part has said all that there is to say.
         }
         self.sends.note(from, to, self.now, self.settling);
+        if self[to].profile.parts_limit.is_some_and(|limit| label.parts > limit)
+            && let Some(sender) = self[from].tag()
+        {
+            self[to].requests.to(sender).for_each(|request| request.over_parts_limit = true);
+        }
+        if label.kind == kind::Handshake
+            && [from, to].iter().any(|&end| !self[end].profile.survives_overtaken_handshake)
+        {
+            self.handshakes.insert((from, to), Handshake { sent_at: self.now, overtaken: false });
+        }
         if label.kind == kind::Challenge {
             let challenger = self.members.get(from).and_then(Option::as_deref).expect("senders are members");
             self.challenges.issue(from, challenger, to, Digest::of(payload), self.now);
@@ -202,11 +230,16 @@ impl World {
     fn delivered(&mut self, Datagram { from, to, label, payload, sent_at }: Datagram<'_>) {
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
         self.handling = Some(Handling { from, to, sent_at, challenge });
-        if self[to].ready_at == VirtualTime::NEVER {
+        if !self[to].is_ready() {
             self.links.disturb(from, to, false, self.now);
         }
         if label.kind == kind::Handshake {
             self.challenges.receive(to, Digest::of(payload));
+            if self.handshakes.remove(&(from, to)).is_some_and(|handshake| handshake.overtaken) {
+                self.links.disturb(from, to, false, self.now);
+            }
+        } else if let Some(handshake) = self.handshakes.get_mut(&(from, to)) {
+            handshake.overtaken |= sent_at >= handshake.sent_at;
         }
     }
 
@@ -219,10 +252,10 @@ impl World {
                 self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
-                let member = self.up_to_date(node);
-                let due = member.unpaused(now) + member.profile.request_deadline;
                 let answers = SmallVec::new();
-                member.requests.open(Request { id, origin, peer, to, wire_id, started: now, due, answers });
+                let request =
+                    Request { id, origin, peer, to, wire_id, started: now, answers, over_parts_limit: false };
+                self.up_to_date(node).requests.open(request);
             }
             Event::LookupStarted { lookup: id, target, .. } => {
                 let member = &mut self[node];

@@ -13,8 +13,8 @@ pub(crate) struct Request {
     pub to: SocketAddr,
     pub wire_id: Option<Digest>,
     pub started: VirtualTime,
-    /// Its deadline, on its node's unpaused clock.
-    pub due: VirtualTime,
+    /// Whether the peer has since sent a reply of more parts than the asker reads.
+    pub over_parts_limit: bool,
     /// What the peer said each time that a copy of this request reached it, in order.
     pub answers: SmallVec<[Answer; 1]>,
 }
@@ -35,14 +35,6 @@ struct Listed {
 pub(crate) struct Requests(SmallVec<[Listed; OPEN_USUAL]>);
 
 impl Requests {
-    pub fn oldest(&self) -> Option<&Request> {
-        self.0.first().map(|listed| &*listed.request)
-    }
-
-    pub fn contains(&self, id: RequestId) -> bool {
-        self.0.iter().any(|listed| listed.id == id)
-    }
-
     pub(super) fn close(&mut self, id: RequestId) -> Option<Box<Request>> {
         let place = self.0.iter().position(|listed| listed.id == id)?;
         let closed = self.0.remove(place);
@@ -134,19 +126,17 @@ mod tests {
                         to,
                         wire_id: None,
                         started,
-                        due: started,
+                        over_parts_limit: false,
                         answers,
                     });
                     list.push((id, peer, started));
                 } else {
                     let expected =
                         list.iter().position(|open| open.0 == id).map(|place| list.remove(place).2);
-                    assert_eq!(requests.contains(id), expected.is_some());
                     assert_eq!(requests.close(id).map(|request| request.started), expected);
                 }
                 let expected = list.iter().filter(|open| open.1 == peer).map(|open| open.2);
                 assert!(requests.to(peer).map(|request| request.started).eq(expected));
-                assert_eq!(requests.oldest().map(|request| request.started), list.first().map(|open| open.2));
             }
         }
     }

@@ -6,7 +6,7 @@
 mod keys;
 mod rising;
 
-use super::{Check, Findings, Observation, Rule, World};
+use super::{Check, Checker, Findings, Observation, Rule, World};
 use crate::discovery::wording::hex;
 use rising::Rising;
 use rustc_hash::FxHashMap;
@@ -40,11 +40,10 @@ pub(super) struct NonceUnique {
     unordered: FxHashMap<Digest, [u8; 4]>,
 }
 
-impl Rule for NonceUnique {
-    #[inline(always)]
+impl Checker for NonceUnique {
     fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
         if let Observation::Emitted { node, event: &Event::Encrypted { key, nonce, tag } } = seen {
-            findings.exercise(CHECK);
+            findings.exercise(Rule::NonceUnique);
             let used = Use { key, nonce, tag };
             let is_new = self.unordered.is_empty() && self.rising.add(used);
             if !is_new && self.repeats_with_other_bytes(used) {

@@ -1,0 +1,66 @@
+//! `boot-publishes`: unless it crashes first, every boot publishes a record within the time that its profile states.
+//!
+//! The other checks excuse a node that is still starting, so without this one a node that never starts would pass.
+
+use super::duties::Duties;
+use super::{Check, Checker, Findings, Observation, Rule, World};
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::Event;
+
+const CHECK: Check = Check::BootPublishes;
+
+pub(super) struct BootPublishes {
+    /// When each node that is still starting booted.
+    starting: Duties<VirtualTime>,
+}
+
+impl Default for BootPublishes {
+    fn default() -> Self {
+        BootPublishes { starting: Duties::new(CHECK) }
+    }
+}
+
+impl Checker for BootPublishes {
+    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+        match seen {
+            Observation::Booted { node, .. } => {
+                self.starting.open(node, world.now, world[node].profile.boot_deadline, world, findings);
+            }
+            Observation::Emitted { node, event: Event::Published(_) }
+                if self.starting.close(node, |_| true, findings) =>
+            {
+                findings.exercise(Rule::BootPublishes);
+            }
+            _ => {}
+        }
+        if let Some((node, booted)) = self.starting.overdue(seen, world, findings) {
+            let member = &world[node];
+            let cause = if member.boots == 1 { "a node never started" } else { "a node did not come back" };
+            let message = format!(
+                "{} booted at {booted} and has not published its record; the deadline is {:?}",
+                member.name, member.profile.boot_deadline,
+            );
+            findings.fail(CHECK, cause, [node], message);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::story::*;
+
+    #[test]
+    fn a_boot_may_publish_at_its_deadline_and_no_later() {
+        let mut story = Story::of(super::CHECK);
+        story.crash(ADA, false).boot(ADA).wait(BOOT_DEADLINE).publish(ADA, 1, "first").wait(secs(60)).holds();
+        story.crash(ADA, false).boot(ADA).wait(BOOT_DEADLINE).holds();
+        story.wait(micros(1)).fails("a node did not come back");
+    }
+
+    #[test]
+    fn a_pause_stops_the_clock_and_a_crash_ends_the_duty() {
+        let mut story = Story::of(super::CHECK);
+        story.crash(ADA, false).boot(ADA).pause(ADA, secs(60)).wait(BOOT_DEADLINE).holds();
+        story.crash(ADA, false).wait(secs(60)).holds();
+    }
+}

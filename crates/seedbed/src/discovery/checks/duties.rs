@@ -1,0 +1,83 @@
+//! Things that nodes must do by a deadline.
+//!
+//! A deadline is measured on its node's unpaused clock, and a crash releases the node from all its duties. Each open
+//! duty has an alarm, so it is judged as its deadline passes, and a run goes on until every duty is done or overdue.
+
+use super::{Check, Findings, Observation, World};
+use crate::discovery::findings::Alarm;
+use crate::discovery::world::PerNode;
+use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
+use std::time::Duration;
+
+/// Acting at the very instant of the deadline is in time.
+const JUST_AFTER: Duration = Duration::from_nanos(1);
+
+struct Duty<T> {
+    what: T,
+    /// The deadline, on the node's unpaused clock.
+    due: VirtualTime,
+    alarm: Alarm,
+}
+
+/// One check's open duties. `T` says what must be done.
+pub(super) struct Duties<T> {
+    check: Check,
+    open: PerNode<Vec<Duty<T>>>,
+}
+
+impl<T> Duties<T> {
+    pub fn new(check: Check) -> Self {
+        Duties { check, open: PerNode::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.values().all(Vec::is_empty)
+    }
+
+    pub fn open(&mut self, node: NodeId, what: T, within: Duration, world: &World, findings: &mut Findings) {
+        let due = world[node].unpaused(world.now) + within;
+        let alarm = findings.set_alarm(self.check, node, world.now + within + JUST_AFTER);
+        self.open.get_mut(node).push(Duty { what, due, alarm });
+    }
+
+    /// Closes the node's oldest duty that is done, and says whether there was one.
+    pub fn close(&mut self, node: NodeId, is_done: impl Fn(&T) -> bool, findings: &mut Findings) -> bool {
+        let open = self.open.get_mut(node);
+        let place = open.iter().position(|duty| is_done(&duty.what));
+        place.map(|place| findings.cancel_alarm(open.remove(place).alarm)).is_some()
+    }
+
+    /// Closes all the node's duties that are done, and says whether there were any.
+    pub fn close_all(&mut self, node: NodeId, is_done: impl Fn(&T) -> bool, findings: &mut Findings) -> bool {
+        let done = self.open.get_mut(node).extract_if(.., |duty| is_done(&duty.what));
+        done.map(|duty| findings.cancel_alarm(duty.alarm)).count() > 0
+    }
+
+    /// Follows crashes, pauses and alarms, and gives a duty that has just become overdue. It must see every observation.
+    pub fn overdue(
+        &mut self,
+        seen: Observation<'_>,
+        world: &World,
+        findings: &mut Findings,
+    ) -> Option<(NodeId, T)> {
+        match seen {
+            Observation::Crashed { node } => _ = self.close_all(node, |_| true, findings),
+            Observation::Resumed { node } => {
+                let now = world[node].unpaused(world.now);
+                for duty in self.open.get_mut(node) {
+                    findings.cancel_alarm(duty.alarm);
+                    duty.alarm =
+                        findings.set_alarm(self.check, node, world.now + (duty.due - now) + JUST_AFTER);
+                }
+            }
+            Observation::Woken { node } => {
+                let (open, now) = (self.open.get_mut(node), world[node].unpaused(world.now));
+                let place = open.iter().position(|duty| duty.due < now)?;
+                return Some((node, open.remove(place).what));
+            }
+            _ => {}
+        }
+        None
+    }
+}

@@ -1,7 +1,7 @@
 //! Conditions on the requests and lookups that a script starts.
 
 use seedbed_node::discovery::{Event, LookupId, Origin, RecordTags, Reply, RequestId, Ticket};
-use seedbed_sim::{Condition, Happening, NodeId, Seen, View, Watch};
+use seedbed_sim::{Condition, Happening, Interest, NodeId, Seen, View, Watch};
 
 /// A request that a script has made. Its conditions hold from the moment that it ends, however late they are asked.
 #[derive(Clone)]
@@ -33,6 +33,10 @@ impl Condition<Event> for Success {
             failure => self.failure = Some(failure),
         }
         None
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        self.request.interests()
     }
 
     fn describe(&self) -> String {
@@ -93,6 +97,10 @@ impl Condition<Event> for Ticketed<RequestId> {
         }
     }
 
+    fn interests(&self) -> Vec<Interest> {
+        vec![Interest::EVENTS.at(self.node)]
+    }
+
     fn describe(&self) -> String {
         self.description.clone()
     }
@@ -116,6 +124,10 @@ impl Condition<Event> for Ticketed<LookupId> {
             }
             _ => None,
         }
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        vec![Interest::EVENTS.at(self.node)]
     }
 
     fn describe(&self) -> String {

@@ -13,7 +13,11 @@ passed, although no run of it could be had again.
 | The first run, every 20th, and all runs in the first half second of processor time | Chosen |
 
 One in 20 is the share that sweeps audit. The half second makes the choice depend on the machine, which cannot change the verdict
-of a deterministic run. A command with one seed now takes twice as long, and we accepted that.
+of a deterministic run.
+
+Our first version had two faults. It chose before each run, so with 32 jobs the first 32 runs were all repeated, however long they
+were. It also made a command with one seed take twice as long. Now the choice follows the run, and the first run's repeat executes
+beside it if a job is free.
 
 ## A failure that was dropped
 

@@ -1,24 +1,15 @@
 //! The runs of a plan, several at a time, on this machine.
-//!
-//! A pass proves little if the run is not deterministic, so some passes are executed twice and their event logs
-//! compared. A failure needs no such check, since it is always replayed.
 
 use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::thread;
-use std::time::Duration;
 
 use seedbed_format::{Outcome, Plan};
 
+use crate::repeats::Repeats;
 use crate::{Build, Cancel, Error, Judged, Options, Runner};
-
-/// The first run, and one in this many after it, is repeated whatever that costs.
-const REPEAT_EVERY: u64 = 20;
-
-/// Every run is repeated until the plan has used this much processor time, which covers most tests in full.
-const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
 
 /// How to work through a plan.
 #[derive(Clone, Copy, Debug)]
@@ -42,7 +33,7 @@ impl Jobs {
     ) -> Result<(), E> {
         let options = &Options { cancel: Cancel::default(), ..options.clone() };
         let next = &AtomicU64::new(0);
-        let spent_micros = &AtomicU64::new(0);
+        let repeats = &Repeats::new(plan.len() < self.count.get() as u64);
         let (sender, results) = mpsc::sync_channel(self.count.get());
 
         let job = |sender: &mpsc::SyncSender<_>| {
@@ -50,11 +41,8 @@ impl Jobs {
             loop {
                 let index = next.fetch_add(1, Ordering::Relaxed);
                 let Some(run) = plan.run(index) else { return Ok(()) };
-                let spent = Duration::from_micros(spent_micros.load(Ordering::Relaxed));
-                let repeat = index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR;
-                let judged = if repeat { runner.run_and_repeat(&run) } else { runner.run(&run) }?;
+                let judged = repeats.run(&mut runner, index, &run)?;
                 runner.print_run(&judged.trace)?;
-                spent_micros.fetch_add(judged.verdict.cpu.as_micros() as u64, Ordering::Relaxed);
                 if self.stops_at(&judged) {
                     next.store(plan.len(), Ordering::Relaxed);
                 }

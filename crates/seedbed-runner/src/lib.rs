@@ -25,6 +25,7 @@ mod error;
 mod jobs;
 mod judge;
 mod regressions;
+mod repeats;
 mod replay;
 mod runner;
 mod server;

@@ -8,7 +8,7 @@ use crate::fixture::Project;
 #[test]
 fn a_leak_in_a_run_that_passes_is_a_divergence() {
     let project = Project::new();
-    for seeds in ["--seed 1", "--seeds 5..8", "--seeds 0..30 --fail-fast"] {
+    for seeds in ["--seed 1 --jobs 1", "--seed 1 --jobs 2", "--seeds 5..8", "--seeds 0..30 --fail-fast"] {
         let said = project.run(&format!("leak --set fails=false {seeds}")).exits(107);
         assert_eq!(said.all("verdict")[0]["outcome"], "diverged");
     }

@@ -1,0 +1,95 @@
+//! Executing some of a plan's passes twice, to compare their event logs.
+//!
+//! A pass proves little if its run is not deterministic. A failure needs no such check, since it is always replayed.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use seedbed_format::{Attempt, Choices, End, Ending, Outcome, Run, Verdict};
+
+use crate::divergence::Seen;
+use crate::runner::On;
+use crate::{Error, Judged, Runner, Tries};
+
+/// The first run, and one in this many after it, is repeated whatever that costs.
+const EVERY: u64 = 20;
+
+/// Every run is repeated until the plan has used this much processor time, which covers most tests in full.
+const ALL_FOR: Duration = Duration::from_millis(500);
+
+/// Chooses which of a plan's passes to repeat. The threads that execute the plan share it.
+pub(crate) struct Repeats {
+    spent_micros: AtomicU64,
+    /// Whether a core is free to repeat the first run while it executes, so that one long run takes no longer.
+    has_spare_core: bool,
+}
+
+impl Repeats {
+    pub(crate) fn new(has_spare_core: bool) -> Self {
+        Self { spent_micros: AtomicU64::new(0), has_spare_core }
+    }
+
+    /// Executes the run at `index` to a verdict, and repeats it if it passes and is chosen.
+    pub(crate) fn run(&self, runner: &mut Runner, index: u64, run: &Run) -> Result<Judged, Error> {
+        let (judged, repeat) = if index == 0 && self.has_spare_core {
+            runner.run_beside_repeat(run)?
+        } else {
+            (runner.run(run)?, None)
+        };
+        let micros = judged.verdict.cpu.as_micros() as u64;
+        let spent = Duration::from_micros(self.spent_micros.fetch_add(micros, Ordering::Relaxed) + micros);
+        if index.is_multiple_of(EVERY) || spent < ALL_FOR {
+            runner.check_pass(judged, repeat)
+        } else {
+            Ok(judged)
+        }
+    }
+}
+
+impl Runner {
+    /// Executes `run` to a verdict, and once more at the same time. The repeat is `None` if it did not finish.
+    fn run_beside_repeat(&mut self, run: &Run) -> Result<(Judged, Option<Ending>), Error> {
+        let mut other = Runner::start(&self.build, self.options.clone())?;
+        thread::scope(|scope| {
+            let repeat = scope.spawn(|| other.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop));
+            let judged = self.run(run)?;
+            match repeat.join().expect("an attempt does not panic") {
+                Ok(ending) => Ok((judged, Some(ending))),
+                Err(Error::Unfinished(_)) => Ok((judged, None)),
+                Err(error) => Err(error),
+            }
+        })
+    }
+
+    /// Compares a pass with a repeat of its run, which is executed now unless it is given. The verdict becomes
+    /// `diverged` if their logs differ, and `inconclusive` if no repeat finishes. Any other verdict is left as it is.
+    pub(crate) fn check_pass(&mut self, judged: Judged, mut repeat: Option<Ending>) -> Result<Judged, Error> {
+        let Some(log) = judged.trace.log().filter(|_| judged.verdict.outcome == Outcome::Pass) else {
+            return Ok(judged);
+        };
+        let attempt = Attempt::new(judged.trace.run.clone(), Choices::Strategy);
+        let mut tries = Tries::default();
+        while repeat.is_none() && !tries.exhausted() {
+            match self.attempt_on(On::Second, &attempt, &mut drop) {
+                Ok(ending) => repeat = Some(ending),
+                Err(Error::Unfinished(why)) => {
+                    tries.reasons.push(format!("it passed, but its repeat did not finish: {why}"))
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let unfinished = [&judged.unfinished[..], &tries.reasons].concat();
+        let first = Seen::new("the run", &attempt, log.clone());
+        let end = match repeat {
+            Some(repeat) => match self.compare(&first, &Seen::new("its repeat", &attempt, &repeat))? {
+                Some(divergence) => End::Diverged(divergence),
+                None => return Ok(Judged { unfinished, ..judged }),
+            },
+            None => tries.end(),
+        };
+        let changed = Judged::from(self.trace(&attempt.run, end));
+        let Verdict { cpu, memory, coverage, .. } = judged.verdict;
+        Ok(Judged { verdict: Verdict { cpu, memory, coverage, ..changed.verdict }, unfinished, ..changed })
+    }
+}

@@ -14,6 +14,7 @@ mod init;
 mod keep;
 mod list;
 mod log;
+mod out;
 mod replay;
 mod run;
 mod view;

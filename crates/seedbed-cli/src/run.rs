@@ -1,16 +1,22 @@
 //! `seedbed run`.
 
 use std::num::NonZeroUsize;
-use std::path::{Path, PathBuf};
+use std::panic::resume_unwind;
+use std::path::PathBuf;
+use std::pin::pin;
 use std::process::ExitCode;
 use std::thread;
 
+use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use seedbed_format::{Outcome, Plan, Seeds, Series, Strategy};
 use seedbed_report::{Output, Reporter, Saved, Tally};
-use seedbed_runner::{Jobs, Judged};
+use seedbed_runner::{Build, Error, Jobs, Judged, Options};
+use tokio::sync::mpsc;
 
-use crate::args::{BuildArgs, LimitArgs, OUT_DEFAULT, SetArgs};
+use crate::args::{BuildArgs, LimitArgs, SetArgs};
+use crate::fleet::stop_signal;
+use crate::out::OutFolder;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -59,38 +65,70 @@ fn strategy() -> impl TypedValueParser<Value = Strategy> {
 
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let folder = OutFolder::prepare(self.out.as_deref())?;
         let seeds = self.seed.map_or(self.seeds, Seeds::only);
         let settings = self.set.settings();
         let series = Series { scenario: self.scenario.clone(), seeds, strategy: self.strategy, settings };
         let plan = Plan::new(vec![series.clone()])?;
         let build = self.build.resolve()?;
         self.limits.start(&build)?.check_names(&series.scenario, series.settings.keys())?;
+        folder.remove_other_builds(build.digest())?;
 
-        let directory = self.out.as_deref().unwrap_or(Path::new(OUT_DEFAULT));
         let tally = Tally::new(plan.len());
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
         let tally = if self.seed.is_some() { tally.excusing_sometimes() } else { tally };
-        let mut reporter = Reporter::start(tally, Output { sweep: None, json, folder: self.out.clone() });
         let count = self.jobs.map_or_else(thread::available_parallelism, Ok)?;
-        Jobs { count, fail_fast: self.fail_fast }.execute(
-            &build,
-            &self.limits.options(),
-            &plan,
-            |number, judged| {
-                let Judged { verdict, trace, unfinished, .. } = &judged;
-                unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
-                let wanted = self.traces || verdict.outcome != Outcome::Pass;
-                let file = wanted.then(|| build.save_with(trace, directory)).transpose()?;
-                reporter.verdict(Saved { number, run: &trace.run, verdict, artifact: file.as_deref() })?;
-                if let (Some(file), Outcome::Pass) = (file, verdict.outcome) {
-                    reporter.say(&format!("PASS seed {}: {}", trace.run.seed, file.display()));
-                }
-                anyhow::Ok(())
-            },
-        )?;
+        let jobs = Jobs { count, fail_fast: self.fail_fast };
+        let mut reporter = Reporter::start(tally, Output { sweep: None, json, folder: folder.for_reports() });
+        let ended = execute_until_stopped(jobs, &build, self.limits.options(), plan, |number, judged| {
+            let Judged { verdict, trace, unfinished, .. } = &judged;
+            unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
+            let wanted = self.traces || verdict.outcome != Outcome::Pass;
+            let file = wanted.then(|| folder.save(&judged, &build)).transpose()?;
+            reporter.verdict(Saved { number, run: &trace.run, verdict, artifact: file.as_deref() })?;
+            if let (Some(file), Outcome::Pass) = (file, verdict.outcome) {
+                reporter.say(&format!("PASS seed {}: {}", trace.run.seed, file.display()));
+            }
+            Ok(())
+        })?;
         if self.out.is_none() {
-            build.prune(directory);
+            build.prune(folder.path());
         }
-        Ok(reporter.finish()?.into())
+        let status = reporter.finish()?;
+        ensure!(ended == Ended::Finished, "interrupted");
+        Ok(status.into())
     }
+}
+
+#[derive(PartialEq)]
+enum Ended {
+    Finished,
+    Interrupted,
+}
+
+/// Like [`Jobs::execute`], but also returns on Ctrl-C or SIGTERM. Runs in progress then end with the process.
+#[tokio::main(flavor = "current_thread")]
+async fn execute_until_stopped(
+    jobs: Jobs,
+    build: &Build,
+    options: Options,
+    plan: Plan,
+    mut on_verdict: impl FnMut(u64, Judged) -> anyhow::Result<()>,
+) -> anyhow::Result<Ended> {
+    let mut stop = pin!(stop_signal()?);
+    let (build, (sender, mut verdicts)) = (build.clone(), mpsc::channel(jobs.count.get()));
+    let send = move |number, judged| sender.blocking_send((number, judged)).map_err(|_| Error::Cancelled);
+    let executing = thread::spawn(move || jobs.execute(&build, &options, &plan, send));
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut stop => return Ok(Ended::Interrupted),
+            verdict = verdicts.recv() => match verdict {
+                Some((number, judged)) => on_verdict(number, judged)?,
+                None => break,
+            },
+        }
+    }
+    executing.join().unwrap_or_else(|panic| resume_unwind(panic))?;
+    Ok(Ended::Finished)
 }

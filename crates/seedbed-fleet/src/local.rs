@@ -15,10 +15,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal};
 use serde::Serialize;
+use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::client;
 use crate::config::{self, ClientConfig, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
+use crate::ledger::Ledger;
 use crate::protocol::sweeps::CoordinatorStatus;
 use crate::wire::Endpoint;
 use crate::worker::Capacity;
@@ -26,6 +28,8 @@ use crate::worker::Capacity;
 /// Below the range that Linux gives to outgoing connections, one of which could otherwise take the port of
 /// a coordinator that is being restarted.
 const PORTS: std::ops::Range<u16> = 10_000..32_768;
+
+const TEMPORARY_PREFIX: &str = ".seedbed-cluster-";
 
 const READY_POLL: Duration = Duration::from_millis(10);
 const READY_LIMIT: Duration = Duration::from_secs(120);
@@ -76,6 +80,10 @@ pub struct LocalCluster {
     files: ClusterFiles,
     endpoint: Endpoint,
     processes: Vec<Process>,
+    /// Where the data and the logs are.
+    root: PathBuf,
+    /// Dropped after the processes that write in it.
+    _temporary: Option<TempDir>,
     /// Keeps a second launcher from mistaking this one's processes for its own.
     _lock: File,
 }
@@ -83,6 +91,25 @@ pub struct LocalCluster {
 impl LocalCluster {
     /// Starts the cluster in `directory` from the `seedbed` executable, creating it unless it is there.
     pub fn start(seedbed: &Path, directory: &Path, shape: &Shape) -> Result<Self> {
+        Self::start_with(seedbed, directory, None, shape)
+    }
+
+    /// Starts a cluster that is removed when it is dropped, and waits until it is ready.
+    ///
+    /// Its data goes under `parent`, because the system's temporary directory may be in memory or forbid executing
+    /// builds. Its private keys never do, since `parent` may be published. They are deleted once they have been read.
+    pub async fn start_temporary(seedbed: &Path, parent: &Path, shape: &Shape) -> Result<Self> {
+        let data = fs::create_dir_all(parent)
+            .and_then(|()| tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempdir_in(parent))
+            .with_context(|| format!("cannot write in {}", parent.display()))?;
+        let keys = tempfile::tempdir().context("cannot write in the temporary directory")?;
+        let mut cluster = Self::start_with(seedbed, keys.path(), Some(data), shape)?;
+        cluster.ready().await?;
+        Ok(cluster)
+    }
+
+    fn start_with(seedbed: &Path, directory: &Path, temporary: Option<TempDir>, shape: &Shape) -> Result<Self> {
+        let root = std::path::absolute(temporary.as_ref().map_or(directory, TempDir::path))?;
         let mut files = ClusterFiles(std::path::absolute(directory)?);
         if !files.client().exists() {
             files = config::init(&files.0, &Layout { coordinators: free_addresses(shape.coordinators)? })?;
@@ -93,7 +120,7 @@ impl LocalCluster {
             let problem = format!("its cluster has {existing} coordinators; pass --coordinators {existing}");
             bail!(ConfigError::new(directory, problem));
         }
-        let lock = File::open(directory)?;
+        let lock = File::open(&root)?;
         if lock.try_lock().is_err() {
             bail!(ConfigError::new(directory, "its cluster is already running"));
         }
@@ -101,23 +128,34 @@ impl LocalCluster {
         let mut processes = Vec::new();
         for id in endpoint.coordinators() {
             let (config, _) = CoordinatorConfig::load(&files.coordinator(id))?;
-            processes.push(spawn(seedbed, "coordinator", config.data, vec![files.coordinator(id)])?);
+            let (mut data, mut arguments) = (config.data, vec![files.coordinator(id)]);
+            if temporary.is_some() {
+                data = root.join(format!("coordinator-{id}"));
+                Ledger::init(&data, &config.cluster.identity())?;
+                arguments.extend(["--data".into(), data.clone()]);
+            }
+            processes.push(spawn(seedbed, "coordinator", data, arguments)?);
         }
         let machine = Capacity::of_this_machine()?;
         for index in 0..shape.workers {
-            let data = files.0.join(format!("worker-{}", index + 1));
+            let data = root.join(format!("worker-{}", index + 1));
             let slots = ((machine.slots + index) / shape.workers).max(1);
             let memory_mib = (machine.memory >> 20) / u64::from(shape.workers);
             let limits = [format!("--slots={slots}").into(), format!("--memory-mib={memory_mib}").into()];
             let arguments = [files.worker(), "--data".into(), data.clone()].into_iter().chain(limits);
             processes.push(spawn(seedbed, "worker", data, arguments.collect())?);
         }
-        Ok(Self { files, endpoint, processes, _lock: lock })
+        Ok(Self { files, endpoint, processes, root, _temporary: temporary, _lock: lock })
     }
 
     /// Where its configuration is.
     pub fn files(&self) -> &ClusterFiles {
         &self.files
+    }
+
+    /// A submitter's way to it.
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.endpoint
     }
 
     /// The processes that are not known to have ended.
@@ -138,7 +176,7 @@ impl LocalCluster {
         };
         tokio::select! {
             joined = tokio::time::timeout(READY_LIMIT, joined) => joined.ok().with_context(|| {
-                format!("the cluster is not ready after {READY_LIMIT:?}; see the logs in {}", self.files.0.display())
+                format!("the cluster is not ready after {READY_LIMIT:?}; see the logs in {}", self.root.display())
             }),
             ended = self.next_exit() => {
                 let (process, status) = ended?;
@@ -158,6 +196,20 @@ impl LocalCluster {
                 }
             }
             exits.recv().await;
+        }
+    }
+}
+
+/// Removes the data of the temporary clusters under `parent` whose launchers were killed.
+pub fn remove_abandoned_clusters(parent: &Path) {
+    // What cannot be removed costs only space, and the next command tries again.
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        // A launcher locks its directory before it puts anything there.
+        if entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX)
+            && fs::read_dir(entry.path()).is_ok_and(|mut contents| contents.next().is_some())
+            && File::open(entry.path()).is_ok_and(|directory| directory.try_lock().is_ok())
+        {
+            let _ = fs::remove_dir_all(entry.path());
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::text::printable;
 use crate::{Audits, Saved, Status, Tally, story};
 use seedbed_format::Outcome;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 /// How many runs that did not pass get a line as they arrive. A failure gets one only if its cause is new.
@@ -38,6 +38,11 @@ pub struct Reporter {
 }
 
 impl Reporter {
+    /// Removes the reports and pages that an earlier sweep wrote in `folder`.
+    pub fn remove_reports(folder: &Path) -> io::Result<()> {
+        files::remove_reports(folder)
+    }
+
     /// Starts showing progress.
     pub fn start(tally: Tally, output: Output) -> Self {
         let progress = Progress::start(&tally);

@@ -1,7 +1,7 @@
 //! `seedbed fetch`.
 
 use std::collections::HashMap;
-use std::io::Write;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -101,7 +101,7 @@ impl Args {
                 BadInput(format!("the sweep's runs are 0..{}", sweep.totals.planned))
             );
             let wanted: Vec<_> = verdicts.iter().filter(|saved| runs.contains(&saved.run)).collect();
-            let name = |saved: &SavedVerdict, _| self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION));
+            let name = |saved: &SavedVerdict, _| Ok(self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION)));
             missing -= save_traces(client, sweep.id, &wanted, name).await?.len() as u64;
         }
         let saved = runs.end - runs.start - missing;
@@ -118,13 +118,13 @@ pub async fn save_traces(
     client: &mut Client,
     sweep: SweepId,
     mut verdicts: &[&SavedVerdict],
-    name: impl Fn(&SavedVerdict, Trace) -> PathBuf,
+    name: impl Fn(&SavedVerdict, Trace) -> io::Result<PathBuf>,
 ) -> anyhow::Result<HashMap<u64, PathBuf>> {
     let mut paths = HashMap::new();
     while !verdicts.is_empty() {
         let files = client.traces_of(sweep, verdicts).await?;
         let writes = files.iter().cloned().zip(verdicts).map(async |(file, saved)| {
-            let (run, path) = (saved.run, name(saved, Trace::decode(&file)?));
+            let (run, path) = (saved.run, name(saved, Trace::decode(&file)?)?);
             spawn_blocking(move || write_file(&path, 0o666, &file).map(|()| (run, path))).await?
         });
         paths.extend(stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).try_collect::<Vec<_>>().await?);

@@ -1,19 +1,20 @@
 //! `seedbed wait` and `seedbed verdicts`, and the second half of `seedbed sweep`.
 
 use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
+use anyhow::anyhow;
 use seedbed_fleet::client::{Client, Follower, News, Until};
 use seedbed_fleet::ledger::{Finding, SavedVerdict, Sweep, SweepId, SweepState};
-use seedbed_format::{Outcome, Trace};
+use seedbed_format::{Outcome, Plan, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Tally, say};
 use seedbed_runner::Build;
 
-use super::SweepArgs;
 use super::fetch::{keep_build, save_traces};
-use crate::args::OUT_DEFAULT;
+use super::{SweepArgs, stop_signal};
+use crate::out::OutFolder;
 
 /// How long a sweep may have no worker before the user is told. After a failover it has none for a moment.
 const IDLE_PATIENCE: Duration = Duration::from_secs(5);
@@ -31,8 +32,16 @@ pub struct WaitArgs {
 
 impl WaitArgs {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
-        let files = Files { out: self.out, local_build: None };
-        follow(self.target.cluster.connect()?, self.target.sweep, Until::Ended, Some(files), json).await
+        let folder = OutFolder::prepare(self.out.as_deref())?;
+        let stop = stop_signal()?;
+        let (mut client, id) = (self.target.cluster.connect()?, self.target.sweep);
+        let mut following = Following::new(id, Some(Files { folder: &folder, local_build: None }), json);
+        let ended = tokio::select! {
+            biased;
+            () = stop => Err(anyhow!("interrupted; sweep {id} goes on")),
+            ended = following.follow(&mut client, Until::Ended) => ended,
+        };
+        following.report(ended)
     }
 }
 
@@ -46,74 +55,106 @@ pub struct VerdictsArgs {
 
 impl VerdictsArgs {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
-        follow(self.target.cluster.connect()?, self.target.sweep, Until::CaughtUp, None, json).await
+        let mut following = Following::new(self.target.sweep, None, json);
+        let ended = following.follow(&mut self.target.cluster.connect()?, Until::CaughtUp).await;
+        following.report(ended)
     }
 }
 
 /// Where a followed sweep's artifacts and reports go.
 pub struct Files<'a> {
-    /// `--out`.
-    pub out: Option<PathBuf>,
+    pub folder: &'a OutFolder,
     /// The submitted build, which saves downloading it again.
     pub local_build: Option<&'a Build>,
 }
 
-/// Reports each verdict of a sweep once, and returns the exit status that they add up to.
-pub async fn follow(
-    mut client: Client,
+/// What has been read of a sweep. It outlives [`follow`](Self::follow), so that an interrupted command still reports.
+pub struct Following<'a> {
     id: SweepId,
-    until: Until,
-    files: Option<Files<'_>>,
+    files: Option<Files<'a>>,
     json: bool,
-) -> anyhow::Result<ExitCode> {
-    let (_, plan) = client.open(id).await?;
-    if until == Until::Ended {
-        client.never_give_up(|delay| say(&delay));
+    /// Absent until the number of runs is known.
+    reporter: Option<Reporter>,
+    last: Option<News>,
+}
+
+impl<'a> Following<'a> {
+    pub fn new(id: SweepId, files: Option<Files<'a>>, json: bool) -> Self {
+        Self { id, files, json, reporter: None, last: None }
     }
-    let folder = files.as_ref().and_then(|files| files.out.clone());
-    let mut reporter =
-        Reporter::start(Tally::new(plan.len()), Output { sweep: Some(id.to_string()), json, folder });
-    let mut follower = Follower::new(id, until);
-    let (mut last, mut staffed_at) = (None, Some(Instant::now()));
-    while let Some(news) = follower.next(&mut client).await? {
-        let run_of = |saved: &SavedVerdict| plan.run(saved.run).expect("the ledger saves only planned runs");
-        let mut artifacts = HashMap::new();
-        if let Some(files) = &files {
-            artifacts = files.save_artifacts(&mut client, &news).await?;
+
+    /// Makes sure that there will be a report on `plan`, even if no verdict is ever read.
+    pub fn expect(&mut self, plan: &Plan) {
+        let folder = self.files.as_ref().and_then(|files| files.folder.for_reports());
+        let output = Output { sweep: Some(self.id.to_string()), json: self.json, folder };
+        self.reporter.get_or_insert_with(|| Reporter::start(Tally::new(plan.len()), output));
+    }
+
+    /// Reports each verdict of the sweep once. Dropping the future loses none that it has reported.
+    pub async fn follow(&mut self, client: &mut Client, until: Until) -> anyhow::Result<()> {
+        let (sweep, plan) = client.open(self.id).await?;
+        if until == Until::Ended {
+            client.never_give_up(|delay| say(&delay));
         }
-        news.unfinished.iter().for_each(|attempt| reporter.unfinished(attempt.run, &attempt.reason));
-        for saved in &news.verdicts {
-            let mut verdict = saved.verdict.unpack()?;
-            // An inconclusive verdict counts its attempts itself.
-            if verdict.outcome != Outcome::Inconclusive {
-                verdict.attempts += saved.unfinished_attempts;
+        self.expect(&plan);
+        let reporter = self.reporter.as_mut().expect("it was just started");
+        if let Some(files) = &self.files {
+            files.folder.remove_other_builds(sweep.spec.build)?;
+        }
+        let mut follower = Follower::new(self.id, until);
+        let mut staffed_at = Some(Instant::now());
+        while let Some(news) = follower.next(client).await? {
+            let artifacts = match &self.files {
+                Some(files) => files.save_artifacts(client, &news).await?,
+                None => HashMap::new(),
+            };
+            let news = self.last.insert(news);
+            tell(reporter, &plan, news, &artifacts)?;
+            if news.load.workers > news.load.workers_benched {
+                staffed_at = Some(Instant::now());
+            } else if staffed_at.take_if(|time| time.elapsed() > IDLE_PATIENCE).is_some() {
+                reporter.say(match news.load.workers {
+                    0 => "waiting: the cluster has no workers; start one with `seedbed worker`",
+                    _ => "waiting: every worker keeps failing and is benched; their logs say why",
+                });
             }
-            let artifact = artifacts.get(&saved.run).map(PathBuf::as_path);
-            reporter.verdict(Saved {
-                number: saved.run,
-                run: &run_of(saved),
-                verdict: &verdict,
-                artifact,
-            })?;
         }
-        let totals = news.sweep.totals;
-        reporter.audits(Audits {
-            done: totals.audit_matches + totals.audit_mismatches,
-            pending: totals.audits_pending,
-            abandoned: totals.audits_abandoned,
-        });
-        if news.load.workers > news.load.workers_benched {
-            staffed_at = Some(Instant::now());
-        } else if staffed_at.take_if(|time| time.elapsed() > IDLE_PATIENCE).is_some() {
-            reporter.say(match news.load.workers {
-                0 => "waiting: the cluster has no workers; start one with `seedbed worker`",
-                _ => "waiting: every worker keeps failing and is benched; their logs say why",
-            });
-        }
-        last = Some(news);
+        Ok(())
     }
-    remark_on_end(&mut reporter, &last.expect("a follower gives news at least once"));
-    Ok(reporter.finish()?.into())
+
+    /// Writes the reports however the following `ended`, and returns the exit status or the error.
+    pub fn report(self, ended: anyhow::Result<()>) -> anyhow::Result<ExitCode> {
+        let Some(mut reporter) = self.reporter else {
+            return Err(ended.expect_err("following starts a report before it can end well"));
+        };
+        if let Some(last) = &self.last {
+            remark_on_end(&mut reporter, last);
+        }
+        let status = reporter.finish();
+        ended?;
+        Ok(status?.into())
+    }
+}
+
+fn tell(reporter: &mut Reporter, plan: &Plan, news: &News, artifacts: &HashMap<u64, PathBuf>) -> anyhow::Result<()> {
+    let totals = news.sweep.totals;
+    reporter.audits(Audits {
+        done: totals.audit_matches + totals.audit_mismatches,
+        pending: totals.audits_pending,
+        abandoned: totals.audits_abandoned,
+    });
+    news.unfinished.iter().for_each(|attempt| reporter.unfinished(attempt.run, &attempt.reason));
+    for saved in &news.verdicts {
+        let mut verdict = saved.verdict.unpack()?;
+        // An inconclusive verdict counts its attempts itself.
+        if verdict.outcome != Outcome::Inconclusive {
+            verdict.attempts += saved.unfinished_attempts;
+        }
+        let run = plan.run(saved.run).expect("the ledger saves only planned runs");
+        let artifact = artifacts.get(&saved.run).map(PathBuf::as_path);
+        reporter.verdict(Saved { number: saved.run, run: &run, verdict: &verdict, artifact })?;
+    }
+    Ok(())
 }
 
 fn remark_on_end(reporter: &mut Reporter, News { sweep, mismatches, .. }: &News) {
@@ -137,18 +178,22 @@ impl Files<'_> {
         client: &mut Client,
         news: &News,
     ) -> anyhow::Result<HashMap<u64, PathBuf>> {
-        let directory = self.out.as_deref().unwrap_or(Path::new(OUT_DEFAULT));
+        let directory = self.folder.path();
         let wanted: Vec<_> =
             news.verdicts.iter().filter(|saved| saved.verdict.outcome != Outcome::Pass).collect();
         if !wanted.is_empty() {
-            self.keep_build(client, &news.sweep, directory).await?;
+            self.keep_build(client, &news.sweep).await?;
         }
-        let name =
-            |saved: &SavedVerdict, trace: Trace| directory.join(trace.file_name(saved.verdict.checksum));
+        let name = |saved: &SavedVerdict, trace: Trace| {
+            let file = directory.join(trace.file_name(saved.verdict.checksum));
+            self.folder.will_write(&file).map(|()| file)
+        };
         save_traces(client, news.sweep.id, &wanted, name).await
     }
 
-    async fn keep_build(&self, client: &mut Client, sweep: &Sweep, directory: &Path) -> anyhow::Result<()> {
+    async fn keep_build(&self, client: &mut Client, sweep: &Sweep) -> anyhow::Result<()> {
+        let directory = self.folder.path();
+        self.folder.will_write(&Build::kept_path(directory, sweep.spec.build))?;
         // The local file may have been rebuilt since it was submitted, and then the cluster's copy is needed.
         let submitted = self.local_build.filter(|build| build.digest() == sweep.spec.build);
         if submitted.is_some_and(|build| build.keep_in(directory).is_ok()) {

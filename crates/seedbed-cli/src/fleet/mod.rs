@@ -10,7 +10,7 @@ mod up;
 mod worker;
 
 use std::io::IsTerminal;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use seedbed_fleet::client::{Client, ClientError};
@@ -72,7 +72,7 @@ struct ClusterArg {
 
 impl ClusterArg {
     fn connect(&self) -> Result<Client, ConfigError> {
-        connect(&self.cluster)
+        Ok(Client::new(&ClientConfig::load(&self.cluster)?))
     }
 }
 
@@ -88,10 +88,6 @@ struct SweepArgs {
 
 fn sweep_id(text: &str) -> Result<SweepId, &'static str> {
     text.trim().parse().map_err(|_| "a sweep's id is 16 hexadecimal digits; `seedbed sweeps` lists them")
-}
-
-fn connect(file: &Path) -> Result<Client, ConfigError> {
-    Ok(Client::new(&ClientConfig::load(file)?))
 }
 
 /// Whether a fleet command failed because of what the user typed or supplied.

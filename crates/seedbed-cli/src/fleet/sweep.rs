@@ -3,21 +3,24 @@
 use std::convert::Infallible;
 use std::fs;
 use std::num::NonZeroU64;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use seedbed_fleet::client::Until;
+use seedbed_fleet::client::{Client, Until};
+use seedbed_fleet::config::ClientConfig;
+use seedbed_fleet::wire::Endpoint;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{LocalCluster, Shape};
 use seedbed_format::{Attempt, Choices, Digest, Plan, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Runner};
 
-use super::follow::{Files, follow};
-use crate::args::{BuildArgs, LimitArgs, OUT_DEFAULT};
+use super::follow::{Files, Following};
+use crate::args::{BuildArgs, LimitArgs};
+use crate::out::OutFolder;
 
 /// The most time spent on checking parameters' values before submitting.
 const CHECK_TIME: Duration = Duration::from_secs(1);
@@ -73,32 +76,45 @@ fn id_for_key(key: &str) -> SweepId {
 
 impl Args {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let folder = OutFolder::prepare(self.out.as_deref())?;
         let suite = Suite::read(&self.suite)?;
         // A wrong file is reported before a long compilation rather than after it.
-        self.cluster.as_deref().map(seedbed_fleet::config::ClientConfig::load).transpose()?;
+        let endpoint = self.cluster.as_deref().map(ClientConfig::load).transpose()?;
         let build = self.build.resolve_for_suite(&suite)?;
         suite.check(self.limits.start(&build)?.scenarios())?;
         self.check_values(suite.plan(), &build)?;
-        if let Some(out) = &self.out {
-            fs::create_dir_all(out).with_context(|| format!("cannot create {}", out.display()))?;
-        }
 
-        let id = self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key);
+        let (id, plan) = (self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key), suite.plan());
+        let mut following = Following::new(id, Some(Files { folder: &folder, local_build: Some(&build) }), json);
         let stop = super::stop_signal()?;
-        let Some(cluster) = &self.cluster else {
-            return tokio::select! {
-                status = self.sweep_locally(id, suite.plan(), &build, json) => status,
-                () = stop => bail!("interrupted; the local cluster has been stopped"),
-            };
+        let sweep = async {
+            match endpoint {
+                Some(endpoint) => self.sweep_on(&endpoint, id, plan, &build, &mut following).await,
+                None => self.sweep_locally(&folder, id, plan, &build, &mut following).await,
+            }
         };
-        tokio::select! {
-            status = self.sweep_on(cluster, id, suite.plan(), &build, json) => status,
-            () = stop => bail!(
-                "interrupted; if sweep {id} was submitted it goes on. `seedbed wait {id} --cluster {}` follows it, \
-                 and `seedbed cancel` ends it",
-                shell_word(&cluster.to_string_lossy())
-            ),
+        let ended = tokio::select! {
+            biased;
+            () = stop => None,
+            ended = sweep => Some(ended),
+        };
+        match ended {
+            Some(Ok(())) if self.detach => Ok(ExitCode::SUCCESS),
+            Some(ended) => following.report(ended),
+            None => {
+                following.expect(plan);
+                following.report(Err(self.interruption(id)))
+            }
         }
+    }
+
+    fn interruption(&self, id: SweepId) -> anyhow::Error {
+        let Some(cluster) = &self.cluster else { return anyhow!("interrupted; the local cluster has been stopped") };
+        anyhow!(
+            "interrupted; if sweep {id} was submitted it goes on. `seedbed wait {id} --cluster {}` follows it, and \
+             `seedbed cancel` ends it",
+            shell_word(&cluster.to_string_lossy())
+        )
     }
 
     /// Only a scenario knows which values its parameters take, so this starts each table's first run, and
@@ -133,35 +149,30 @@ impl Args {
 
     async fn sweep_locally(
         &self,
+        folder: &OutFolder,
         id: SweepId,
         plan: &Plan,
         build: &Build,
-        json: bool,
-    ) -> anyhow::Result<ExitCode> {
-        // Not the system's temporary directory, which may be in memory or forbid executing builds.
-        let parent = self.out.as_deref().unwrap_or(Path::new(OUT_DEFAULT));
-        let directory = fs::create_dir_all(parent)
-            .and_then(|()| tempfile::tempdir_in(parent))
-            .with_context(|| format!("cannot write in {}", parent.display()))?;
-        let mut cluster =
-            LocalCluster::start(&std::env::current_exe()?, directory.path(), &Shape::default())?;
-        cluster.ready().await?;
-        let client_file = cluster.files().client();
+        following: &mut Following<'_>,
+    ) -> anyhow::Result<()> {
+        let seedbed = std::env::current_exe()?;
+        let mut cluster = LocalCluster::start_temporary(&seedbed, folder.path(), &Shape::default()).await?;
+        let endpoint = cluster.endpoint().clone();
         tokio::select! {
-        status = self.sweep_on(&client_file, id, plan, build, json) => status,
-        Err(error) = watch_over(&mut cluster) => Err(error),
+            ended = self.sweep_on(&endpoint, id, plan, build, following) => ended,
+            Err(error) = watch_over(&mut cluster) => Err(error),
         }
     }
 
     async fn sweep_on(
         &self,
-        cluster: &Path,
+        endpoint: &Endpoint,
         id: SweepId,
         plan: &Plan,
         build: &Build,
-        json: bool,
-    ) -> anyhow::Result<ExitCode> {
-        let mut client = super::connect(cluster)?;
+        following: &mut Following<'_>,
+    ) -> anyhow::Result<()> {
+        let mut client = Client::new(endpoint);
         let executable =
             fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
         let limits = self.limits.options().terms.limits;
@@ -182,11 +193,10 @@ impl Args {
         say(&format!("submitted sweep {id}: {} runs of build {:.12}", plan.len(), build.digest()));
         if self.detach {
             json::print(&serde_json::json!({ "type": "submitted", "sweep": id.to_string() }))?;
-            return Ok(ExitCode::SUCCESS);
+            return Ok(());
         }
         client.never_give_up(|delay| say(&delay));
-        let files = Files { out: self.out.clone(), local_build: Some(build) };
-        follow(client, id, Until::Ended, Some(files), json).await
+        following.follow(&mut client, Until::Ended).await
     }
 }
 

@@ -34,9 +34,13 @@ impl ListArgs {
             let submitted = UNIX_EPOCH + Duration::from_secs(spec.submitted_at.min(SECONDS_MAX));
             let submitted = humantime::format_rfc3339_seconds(submitted).to_string();
             let (saved, planned, not_passed) = (totals.saved(), totals.planned, totals.saved() - totals.pass);
+            let mismatches = match totals.audit_mismatches {
+                0 => String::new(),
+                count => format!("  {count} diverged in audits"),
+            };
             let name = spec.name.escape_debug();
             say(&format!(
-                "{id}  {submitted}  {state:<9}  {saved:>7}/{planned:<7}  {not_passed:>5} not passed  {name}"
+                "{id}  {submitted}  {state:<9}  {saved:>7}/{planned:<7}  {not_passed:>5} not passed{mismatches}  {name}"
             ));
             if json {
                 json::print(&serde_json::json!({

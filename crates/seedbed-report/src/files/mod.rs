@@ -23,6 +23,26 @@ const MARKDOWN: &str = "summary.md";
 /// How many artifacts are opened, to tell their stories.
 const OPENED_MAX: usize = 50;
 
+/// Removes every file in `folder` that [`Sweep::write`] makes.
+pub(crate) fn remove_reports(folder: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if path.is_file() && ([HTML, JUNIT, MARKDOWN].contains(&&*name) || is_page(&name, &path)) {
+            fs::remove_file(&path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether a file is named like a run's page, and has the policy that every such page declares.
+fn is_page(name: &str, path: &Path) -> bool {
+    const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'";
+    let number = name.strip_prefix("run-").and_then(|rest| rest.strip_suffix(".html"));
+    number.is_some_and(|number| number.parse::<u64>().is_ok())
+        && fs::read_to_string(path).is_ok_and(|page| page.contains(POLICY))
+}
+
 /// The artifact of a group's smallest example, or of a run that diverged.
 pub(crate) struct Smallest<'a> {
     pub number: u64,

@@ -1,0 +1,108 @@
+//! The folder that a command's artifacts and reports go to.
+//!
+//! A folder named by `--out` holds the results of one command. What an earlier one left is removed before anything
+//! can go wrong, so that it is never taken for the new result. Users keep their own files there too, even copies of
+//! artifacts, so artifacts and builds are removed only if the folder's list says that a command wrote them.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Component, Path, PathBuf};
+
+use anyhow::Context;
+use seedbed_fleet::local::remove_abandoned_clusters;
+use seedbed_format::{Digest, Trace};
+use seedbed_report::Reporter;
+use seedbed_runner::{Build, Judged};
+
+use crate::args::OUT_DEFAULT;
+
+/// Names the artifacts and builds that commands wrote, one on each line.
+const LIST: &str = ".seedbed-files";
+
+/// `--out`, or the default folder. The default gets no reports, and is never emptied.
+pub struct OutFolder {
+    path: PathBuf,
+    /// Present for `--out`. Its shared lock tells other commands that the listed files are in use.
+    claimed: Option<File>,
+    /// Whether no other command was using the folder when this one started.
+    is_alone: bool,
+}
+
+impl OutFolder {
+    /// Removes the reports and artifacts of earlier commands from `out`.
+    pub fn prepare(out: Option<&Path>) -> anyhow::Result<Self> {
+        let mut folder = Self { path: out.unwrap_or(Path::new(OUT_DEFAULT)).into(), claimed: None, is_alone: false };
+        remove_abandoned_clusters(&folder.path);
+        if out.is_some() {
+            folder.claim().with_context(|| format!("cannot write in {}", folder.path.display()))?;
+        }
+        Ok(folder)
+    }
+
+    fn claim(&mut self) -> io::Result<()> {
+        fs::create_dir_all(&self.path)?;
+        Reporter::remove_reports(&self.path)?;
+        let directory = File::open(&self.path)?;
+        self.is_alone = directory.try_lock().is_ok();
+        self.remove_listed(is_artifact)?;
+        // Some network file systems cannot lock a directory. Listed files then stay.
+        let _ = directory.lock_shared();
+        self.claimed = Some(directory);
+        Ok(())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Where the reports go, if they are wanted.
+    pub fn for_reports(&self) -> Option<PathBuf> {
+        self.claimed.is_some().then(|| self.path.clone())
+    }
+
+    /// Removes the builds of earlier commands except `current`, unless the user has artifacts here that may need them.
+    pub fn remove_other_builds(&self, current: Digest) -> io::Result<()> {
+        if !self.is_alone || fs::read_dir(&self.path)?.flatten().any(|entry| is_artifact(&entry.path())) {
+            return Ok(());
+        }
+        let current = Build::kept_path(&self.path, current);
+        self.remove_listed(|file| file != current)
+    }
+
+    /// Saves a run's file, with its build beside it, and returns the file's path.
+    pub fn save(&self, judged: &Judged, build: &Build) -> anyhow::Result<PathBuf> {
+        self.will_write(&self.path.join(judged.trace.file_name(judged.verdict.checksum)))?;
+        self.will_write(&Build::kept_path(&self.path, build.digest()))?;
+        Ok(build.save_with(&judged.trace, &self.path)?)
+    }
+
+    /// Lists a file that is about to be written here, unless it exists already.
+    pub fn will_write(&self, file: &Path) -> io::Result<()> {
+        if self.claimed.is_none() || file.exists() {
+            return Ok(());
+        }
+        let name = file.strip_prefix(&self.path).expect("the file is in this folder");
+        let mut list = File::options().create(true).append(true).open(self.path.join(LIST))?;
+        list.write_all(format!("{}\n", name.display()).as_bytes())
+    }
+
+    fn remove_listed(&self, is_stale: impl Fn(&Path) -> bool) -> io::Result<()> {
+        let list = self.path.join(LIST);
+        if !self.is_alone || !list.exists() {
+            return Ok(());
+        }
+        let mut kept = String::new();
+        for name in fs::read_to_string(&list)?.lines() {
+            let file = self.path.join(name);
+            let is_inside = Path::new(name).components().all(|part| matches!(part, Component::Normal(_)));
+            if is_inside && file.is_file() {
+                if is_stale(&file) { fs::remove_file(file)? } else { kept += &format!("{name}\n") }
+            }
+        }
+        if kept.is_empty() { fs::remove_file(list) } else { fs::write(list, kept) }
+    }
+}
+
+fn is_artifact(file: &Path) -> bool {
+    file.extension().is_some_and(|extension| extension == Trace::EXTENSION)
+}

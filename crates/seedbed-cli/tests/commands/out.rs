@@ -1,0 +1,95 @@
+//! What `--out` holds after a command was interrupted, killed or repeated.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+
+use crate::fixture::Project;
+
+const REPORTS: [&str; 3] = ["out/report.html", "out/junit.xml", "out/summary.md"];
+const LONG_SWEEP: &str = "sweep long.toml";
+const LONG_RUN: &str = "run duplicate --seeds 1000000 --set fixed=true --jobs 2";
+
+/// A project whose `out` holds a green report.
+fn after_a_green_night() -> Project {
+    let project = Project::new();
+    let long = "[[runs]]\nscenario = 'duplicate'\nseeds = 1_000_000\nset = { fixed = true }";
+    fs::write(project.path("long.toml"), long).unwrap();
+    project.run("duplicate --seeds 3 --set fixed=true --out out").exits(0);
+    project
+}
+
+/// Calls `interrupt` on a command once it has printed a verdict. Returns its exit status and its last line.
+fn interrupted(project: &Project, arguments: &str, interrupt: impl FnOnce(Pid)) -> (Option<i32>, String) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+    command.args(arguments.split(' ')).args(["--build", "./build", "--out", "out", "--json"]);
+    command.current_dir(project.path("")).process_group(0).stdout(Stdio::piped()).stderr(Stdio::null());
+    let mut child = command.spawn().unwrap();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+    let first = lines.next().expect("it prints a verdict");
+    interrupt(Pid::from_child(&child));
+    let last = lines.last().unwrap_or(first);
+    (child.wait().unwrap().code(), last)
+}
+
+#[test]
+fn an_interrupted_command_reports_what_it_did_and_is_not_green() {
+    let ctrl_c: fn(Pid) = |group| kill_process_group(group, Signal::INT).unwrap();
+    let terminate: fn(Pid) = |process| kill_process(process, Signal::TERM).unwrap();
+    for (arguments, interrupt) in [(LONG_SWEEP, ctrl_c), (LONG_SWEEP, terminate), (LONG_RUN, ctrl_c)] {
+        let project = after_a_green_night();
+
+        let (status, summary) = interrupted(&project, arguments, interrupt);
+
+        let summary: serde_json::Value = serde_json::from_str(&summary).unwrap();
+        assert_eq!(status, Some(1));
+        assert!(summary["pass"].as_u64() > Some(0) && summary["pending"].as_u64() > Some(0), "{summary}");
+        let [html, junit, markdown] = REPORTS.map(|name| fs::read_to_string(project.path(name)).unwrap());
+        assert!(html.contains("<title>INCONCLUSIVE 1,000,000 runs") && markdown.starts_with("## INCONCLUSIVE"));
+        assert!(junit.contains("<error"), "{junit}");
+        assert_eq!(fs::read_dir(project.path("out")).unwrap().count(), REPORTS.len());
+    }
+}
+
+#[test]
+fn a_killed_sweep_leaves_no_report_and_no_key_and_the_next_removes_its_data() {
+    let project = after_a_green_night();
+
+    interrupted(&project, LONG_SWEEP, |sweep| kill_process(sweep, Signal::KILL).unwrap());
+
+    assert!(!REPORTS.iter().any(|name| project.path(name).exists()));
+    assert_eq!(project.sh("grep -rlE -e '-----BEGIN PRIVATE KEY' out").stdout, "");
+    project.run("duplicate --seeds 1 --set fixed=true --out out").exits(0);
+    assert_eq!(project.sh("ls -A out").stdout, "junit.xml\nreport.html\nsummary.md\n");
+}
+
+#[test]
+fn a_command_that_cannot_start_leaves_no_earlier_report() {
+    let commands = ["sweep missing.toml", "run missing --build ./build", "wait 7 --cluster missing.toml"];
+    for command in commands {
+        let project = after_a_green_night();
+        assert_ne!(project.sh(&format!("seedbed {command} --out out")).status, 0);
+        assert_eq!(project.sh("ls -A out").stdout, "", "{command}");
+    }
+}
+
+#[test]
+fn earlier_artifacts_go_and_the_users_own_files_stay() {
+    let project = after_a_green_night();
+    let (_, artifact) = project.catch("--out out");
+    project.sh(&format!("cp {artifact} out/mine.seedbed && echo mine | tee out/run-99999.html out/notes")).exits(0);
+    let run_green = || project.run("duplicate --seeds 1 --set fixed=true --out out").exits(0);
+
+    run_green();
+
+    let left = "builds\njunit.xml\nmine.seedbed\nnotes\nreport.html\nrun-99999.html\nsummary.md\n";
+    assert_eq!(project.sh("LC_ALL=C ls out").stdout, left);
+    project.sh("seedbed replay out/mine.seedbed").exits(100);
+
+    project.sh("rm out/mine.seedbed build && (cat out/builds/*; echo another) > build && chmod +x build").exits(0);
+    run_green();
+    assert_eq!(project.sh("ls -A out/builds").stdout, "");
+}

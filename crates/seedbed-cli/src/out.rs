@@ -31,7 +31,8 @@ pub struct OutFolder {
 impl OutFolder {
     /// Removes the reports and artifacts of earlier commands from `out`.
     pub fn prepare(out: Option<&Path>) -> anyhow::Result<Self> {
-        let mut folder = Self { path: out.unwrap_or(Path::new(OUT_DEFAULT)).into(), claimed: None, is_alone: false };
+        let mut folder =
+            Self { path: out.unwrap_or(Path::new(OUT_DEFAULT)).into(), claimed: None, is_alone: false };
         remove_abandoned_clusters(&folder.path);
         if out.is_some() {
             folder.claim().with_context(|| format!("cannot write in {}", folder.path.display()))?;

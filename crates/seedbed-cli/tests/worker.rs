@@ -149,7 +149,7 @@ impl Leader {
                     let (manifest, source) = (CANARIES.manifest().clone(), Source::Coordinator(1));
                     self.tell(ToWorker::BuildSource { build_file, manifest, source }).await;
                 }
-                Ok(FromWorker::Alarm(job)) => self.alarms.push(job),
+                Ok(FromWorker::Alarm(job, _)) => self.alarms.push(job),
                 Ok(FromWorker::Join(_)) => panic!("the worker joined twice"),
                 Err(_) => self.connection.sender.beat().await.unwrap(),
             }

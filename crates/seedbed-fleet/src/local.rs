@@ -108,7 +108,12 @@ impl LocalCluster {
         Ok(cluster)
     }
 
-    fn start_with(seedbed: &Path, directory: &Path, temporary: Option<TempDir>, shape: &Shape) -> Result<Self> {
+    fn start_with(
+        seedbed: &Path,
+        directory: &Path,
+        temporary: Option<TempDir>,
+        shape: &Shape,
+    ) -> Result<Self> {
         let root = std::path::absolute(temporary.as_ref().map_or(directory, TempDir::path))?;
         let mut files = ClusterFiles(std::path::absolute(directory)?);
         if !files.client().exists() {

@@ -101,7 +101,8 @@ impl Args {
                 BadInput(format!("the sweep's runs are 0..{}", sweep.totals.planned))
             );
             let wanted: Vec<_> = verdicts.iter().filter(|saved| runs.contains(&saved.run)).collect();
-            let name = |saved: &SavedVerdict, _| Ok(self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION)));
+            let name =
+                |saved: &SavedVerdict, _| Ok(self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION)));
             missing -= save_traces(client, sweep.id, &wanted, name).await?.len() as u64;
         }
         let saved = runs.end - runs.start - missing;

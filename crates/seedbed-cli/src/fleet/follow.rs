@@ -136,7 +136,12 @@ impl<'a> Following<'a> {
     }
 }
 
-fn tell(reporter: &mut Reporter, plan: &Plan, news: &News, artifacts: &HashMap<u64, PathBuf>) -> anyhow::Result<()> {
+fn tell(
+    reporter: &mut Reporter,
+    plan: &Plan,
+    news: &News,
+    artifacts: &HashMap<u64, PathBuf>,
+) -> anyhow::Result<()> {
     let totals = news.sweep.totals;
     reporter.audits(Audits {
         done: totals.audit_matches + totals.audit_mismatches,

@@ -11,9 +11,9 @@ use anyhow::{Context, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
 use seedbed_fleet::client::{Client, Until};
 use seedbed_fleet::config::ClientConfig;
-use seedbed_fleet::wire::Endpoint;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{LocalCluster, Shape};
+use seedbed_fleet::wire::Endpoint;
 use seedbed_format::{Attempt, Choices, Digest, Plan, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Runner};
@@ -84,8 +84,10 @@ impl Args {
         suite.check(self.limits.start(&build)?.scenarios())?;
         self.check_values(suite.plan(), &build)?;
 
-        let (id, plan) = (self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key), suite.plan());
-        let mut following = Following::new(id, Some(Files { folder: &folder, local_build: Some(&build) }), json);
+        let (id, plan) =
+            (self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key), suite.plan());
+        let mut following =
+            Following::new(id, Some(Files { folder: &folder, local_build: Some(&build) }), json);
         let stop = super::stop_signal()?;
         let sweep = async {
             match endpoint {
@@ -109,7 +111,9 @@ impl Args {
     }
 
     fn interruption(&self, id: SweepId) -> anyhow::Error {
-        let Some(cluster) = &self.cluster else { return anyhow!("interrupted; the local cluster has been stopped") };
+        let Some(cluster) = &self.cluster else {
+            return anyhow!("interrupted; the local cluster has been stopped");
+        };
         anyhow!(
             "interrupted; if sweep {id} was submitted it goes on. `seedbed wait {id} --cluster {}` follows it, and \
              `seedbed cancel` ends it",

@@ -8,6 +8,7 @@ mod harness;
 mod init;
 mod log;
 mod mistakes;
+mod out;
 mod planted;
 mod repeats;
 mod replay;

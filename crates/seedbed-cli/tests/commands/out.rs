@@ -48,7 +48,9 @@ fn an_interrupted_command_reports_what_it_did_and_is_not_green() {
         assert_eq!(status, Some(1));
         assert!(summary["pass"].as_u64() > Some(0) && summary["pending"].as_u64() > Some(0), "{summary}");
         let [html, junit, markdown] = REPORTS.map(|name| fs::read_to_string(project.path(name)).unwrap());
-        assert!(html.contains("<title>INCONCLUSIVE 1,000,000 runs") && markdown.starts_with("## INCONCLUSIVE"));
+        assert!(
+            html.contains("<title>INCONCLUSIVE 1,000,000 runs") && markdown.starts_with("## INCONCLUSIVE")
+        );
         assert!(junit.contains("<error"), "{junit}");
         assert_eq!(fs::read_dir(project.path("out")).unwrap().count(), REPORTS.len());
     }
@@ -80,7 +82,9 @@ fn a_command_that_cannot_start_leaves_no_earlier_report() {
 fn earlier_artifacts_go_and_the_users_own_files_stay() {
     let project = after_a_green_night();
     let (_, artifact) = project.catch("--out out");
-    project.sh(&format!("cp {artifact} out/mine.seedbed && echo mine | tee out/run-99999.html out/notes")).exits(0);
+    project
+        .sh(&format!("cp {artifact} out/mine.seedbed && echo mine | tee out/run-99999.html out/notes"))
+        .exits(0);
     let run_green = || project.run("duplicate --seeds 1 --set fixed=true --out out").exits(0);
 
     run_green();
@@ -89,7 +93,9 @@ fn earlier_artifacts_go_and_the_users_own_files_stay() {
     assert_eq!(project.sh("LC_ALL=C ls out").stdout, left);
     project.sh("seedbed replay out/mine.seedbed").exits(100);
 
-    project.sh("rm out/mine.seedbed build && (cat out/builds/*; echo another) > build && chmod +x build").exits(0);
+    project
+        .sh("rm out/mine.seedbed build && (cat out/builds/*; echo another) > build && chmod +x build")
+        .exits(0);
     run_green();
     assert_eq!(project.sh("ls -A out/builds").stdout, "");
 }

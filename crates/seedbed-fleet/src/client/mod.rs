@@ -71,7 +71,7 @@ impl Client {
     }
 
     /// Stores a build, unless the cluster has it, and creates the sweep `id`, unless it exists.
-    /// The build's digests in `spec` are filled in here.
+    /// The build's digests in `spec` are filled in here, and so are the runs that are always audited.
     pub async fn submit(
         &mut self,
         id: SweepId,
@@ -82,7 +82,8 @@ impl Client {
         let pack = Pack::new(executable)?;
         let packed = Bytes::from(pack.bytes());
         let file = Digest::of(&packed);
-        let spec = SweepSpec { build: pack.manifest().digest, build_file: file, ..spec };
+        let always_audited = if spec.audits_per_thousand > 0 { first_runs(&plan) } else { Vec::new() };
+        let spec = SweepSpec { build: pack.manifest().digest, build_file: file, always_audited, ..spec };
         let submit = Request::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, plan };
         // Asking first finds out whether the build is needed, and costs nothing if it is not.
         match self.call(submit.clone()).await {
@@ -188,6 +189,14 @@ impl Client {
         }
         Ok(replies.into_iter().collect::<Result<_, _>>()?)
     }
+}
+
+/// The first runs of each table of the suite. A share of the runs could miss a small table, or a whole small sweep.
+fn first_runs(plan: &Plan) -> Vec<u64> {
+    const RUNS: usize = 2;
+    const TABLES_MAX: usize = 100;
+    let tables = plan.series().take(TABLES_MAX);
+    tables.flat_map(|(runs, _)| runs.take(RUNS)).collect()
 }
 
 /// What each coordinator says of itself, or why it says nothing.

@@ -4,29 +4,28 @@
 //! The worker hears only when a quorum has synced it. Until then it keeps the report, so a leader that dies
 //! at any point here loses nothing.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
 use metrics::counter;
-use seedbed_format::{Digest, End, Outcome, Trace, Verdict};
-use seedbed_runner::{Dispute, Party};
+use seedbed_format::{Digest, Outcome, Trace, Verdict};
+use seedbed_runner::{Alarm, Dispute, Party, TRIES, Tries};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
-use super::term::{OpenSweep, Term, UNSAVED_BYTES_MAX};
+use super::term::{Submission, Term, UNSAVED_BYTES_MAX};
 use super::workers::Worker;
 use crate::dispatch::{Origin, TICK};
 use crate::ledger::{
-    Answer, Applied, Audit, Command, Finding, INLINE_BYTES_MAX, LedgerError, ReadError, Refusal, SweepId,
-    SweepState, Unfinished, View, is_repeatable,
+    Answer, Applied, Audit, Command, Finding, INLINE_BYTES_MAX, LedgerError, RaisedAlarm, ReadError, Refusal,
+    SweepId, SweepState, Unfinished, View, is_repeatable,
 };
-use crate::protocol::work::{Job, JobResult, Report, ToWorker};
+use crate::protocol::work::{Job, JobResult, Report, ToWorker, VERDICT_BYTES_MAX};
 use crate::wire::{WireError, encoded_size};
 
-/// A run that hangs or dies this often closes as inconclusive, and an audit is abandoned.
-const TRIES: u32 = 3;
-const VERDICT_BYTES_MAX: usize = 1 << 20;
 const REASON_BYTES_MAX: usize = 4 << 10;
 const DIFFERENCE_BYTES_MAX: usize = 8 << 10;
 /// How many of a run's attempts an inconclusive trace gives reasons for.
@@ -37,12 +36,10 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
     discard_overruled(term, worker, &mut reports);
     let bytes = encoded_size(&reports).min(UNSAVED_BYTES_MAX) as u32;
     let room = term.unsaved_bytes.clone().acquire_many_owned(bytes).await.expect("it is never closed");
-    let sweeps: Vec<_> = term.at_desk(|desk, _| {
-        reports.iter().map(|report| desk.sweeps.get(&report.job.sweep).cloned()).collect()
-    });
-    for (report, open) in reports.iter_mut().zip(&sweeps) {
-        if let Some(open) = open {
-            vet(report, open);
+    let sweeps = sweeps_of(term, &reports).await;
+    for (report, submission) in reports.iter_mut().zip(&sweeps) {
+        if let Some(submission) = submission {
+            vet(report, submission);
         }
     }
 
@@ -76,8 +73,32 @@ pub(super) async fn accept(term: &Arc<Term>, worker: &Worker, mut reports: Vec<R
     }
 }
 
-/// A report, and its sweep if that is open.
-type Vetted = (Report, Option<Arc<OpenSweep>>);
+/// The sweep of each report, unless it was deleted. One that has ended is read from the ledger, since a late
+/// report may contradict a verdict.
+async fn sweeps_of(term: &Term, reports: &[Report]) -> Vec<Option<Arc<Submission>>> {
+    let mut sweeps = HashMap::new();
+    for id in reports.iter().map(|report| report.job.sweep) {
+        let Entry::Vacant(unknown) = sweeps.entry(id) else { continue };
+        let read = move |view: &View| Ok(Submission { sweep: view.sweep(id)?, plan: view.plan(id)?.into() });
+        unknown.insert(match term.at_desk(|desk, _| desk.sweeps.get(&id).cloned()) {
+            Some(submission) => Some(submission),
+            None => term.ledger.read_local(read).await.ok().map(Arc::new),
+        });
+    }
+    reports.iter().map(|report| sweeps[&report.job.sweep].clone()).collect()
+}
+
+/// Returns once the alarm is durable, so that the worker's next report cannot overtake it.
+pub(super) async fn note_alarm(term: &Term, worker: &Worker, job: Job, mut alarm: Alarm) {
+    term.at_desk(|desk, now| desk.dispatcher.alarm(worker.origin.worker, job, now));
+    alarm.check.iter_mut().for_each(|check| clip(check, REASON_BYTES_MAX));
+    let raised = RaisedAlarm { alarm, worker: worker.name.to_string(), by_audit: job.audit };
+    let _the_sweep_may_have_ended =
+        term.commits.commit(Command::Alarm { sweep: job.sweep, run: job.run, raised }).await;
+}
+
+/// A report, and its sweep unless that was deleted.
+type Vetted = (Report, Option<Arc<Submission>>);
 
 fn record_and_confirm(
     term: &Arc<Term>,
@@ -89,9 +110,9 @@ fn record_and_confirm(
     term.spawn(async move {
         let jobs: Vec<Job> = reports.iter().map(|(report, _)| report.job).collect();
         let (term, worker) = (&*leader, &worker);
-        let records = reports.into_iter().map(|(Report { job, result }, open)| async move {
-            let Some(open) = &open else { return Next::Retire };
-            Recorder { term, worker, open, job }.record(result).await
+        let records = reports.into_iter().map(|(Report { job, result }, submission)| async move {
+            let Some(submission) = &submission else { return Next::Retire };
+            Recorder { term, worker, submission, job }.record(result).await
         });
         let next = join_all(records).await;
         drop(room);
@@ -100,6 +121,7 @@ fn record_and_confirm(
                 match next {
                     Next::Retire => desk.dispatcher.retire(job, now),
                     Next::Requeue => desk.dispatcher.requeue(job),
+                    Next::Reopen => desk.dispatcher.reopen(job),
                     Next::AuditAgain(author) => {
                         desk.dispatcher.audit_again(worker.origin.worker, job, author, now)
                     }
@@ -142,14 +164,14 @@ async fn list(term: &Term, worker: &Worker, job: Job, id: u64, reason: String, u
 }
 
 /// Bounds a report's text, and turns one that is not a true result of its job into an unfinished attempt.
-fn vet(Report { job, result }: &mut Report, open: &OpenSweep) {
+fn vet(Report { job, result }: &mut Report, submission: &Submission) {
     let (objection, uses_try) = match result {
         JobResult::Unfinished { reason, .. } => return clip(reason, REASON_BYTES_MAX),
         JobResult::Audited(Finding::Match) | JobResult::Disputed(_) if job.audit => return,
         JobResult::Verdict { verdict, .. } if encoded_size(verdict) > VERDICT_BYTES_MAX => {
             (format!("its failure message and counts take more than {VERDICT_BYTES_MAX} bytes"), true)
         }
-        JobResult::Verdict { verdict, trace } if is_evidence(trace, verdict, *job, open) => {
+        JobResult::Verdict { verdict, trace } if is_evidence(trace, verdict, *job, submission) => {
             return;
         }
         _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
@@ -162,14 +184,14 @@ fn clip(text: &mut String, bytes: usize) {
 }
 
 /// Whether `file` is a trace of this very run that says what `verdict` says.
-fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, open: &OpenSweep) -> bool {
+fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, submission: &Submission) -> bool {
     // Only the leader knows when the tries are used up.
     verdict.outcome != Outcome::Inconclusive
         && verdict.checksum == Digest::of(file)
         && Trace::decode(file).is_ok_and(|trace| {
-            trace.build == open.sweep.spec.build
+            trace.build == submission.sweep.spec.build
                 && trace.supports(verdict)
-                && Some(trace.run) == open.plan.run(job.run)
+                && Some(trace.run) == submission.plan.run(job.run)
         })
 }
 
@@ -177,6 +199,8 @@ fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, open: &OpenSweep) -> bo
 enum Next {
     Retire,
     Requeue,
+    /// The dispatcher took the job for done, but the ledger refused its verdict.
+    Reopen,
     /// Away from this author.
     AuditAgain(Origin),
     Summon(Origin, Option<Box<Dispute>>),
@@ -202,16 +226,28 @@ impl Parties {
 struct Recorder<'a> {
     term: &'a Term,
     worker: &'a Worker,
-    open: &'a OpenSweep,
+    submission: &'a Submission,
     job: Job,
 }
 
 impl Recorder<'_> {
     async fn record(self, result: JobResult) -> Next {
-        let Self { term, worker, job, .. } = self;
+        let job = self.job;
         let answer = match result {
             JobResult::Verdict { verdict, trace } if job.audit => return self.compare(*verdict, trace).await,
-            JobResult::Verdict { verdict, trace } => self.save(*verdict, trace).await,
+            JobResult::Verdict { verdict, trace } => match self.save(*verdict, trace).await {
+                Err(refusal @ Refusal::PassAfterAlarm(_)) => {
+                    let reason = self.tries().await.ok().and_then(|tries| tries.admit(Outcome::Pass).err());
+                    return match self
+                        .retry(fastrand::u64(..), reason.unwrap_or(refusal.to_string()), true)
+                        .await
+                    {
+                        Next::Requeue => Next::Reopen,
+                        next => next,
+                    };
+                }
+                answer => answer,
+            },
             JobResult::Audited(finding) => self.save_audit(finding).await,
             JobResult::Disputed(dispute) => {
                 let saved = self.save_audit(mismatch(&dispute)).await;
@@ -221,15 +257,32 @@ impl Recorder<'_> {
                 }
             }
             JobResult::Unfinished { .. } if job.audit => return Next::Requeue,
-            JobResult::Unfinished { id, reason, uses_try } => {
-                match list(term, worker, job, id, reason, uses_try).await {
-                    Ok(Applied::Listed { tries: ..TRIES }) => return Next::Requeue,
-                    Ok(Applied::Listed { .. }) => self.close_as_inconclusive().await,
-                    other => other,
-                }
-            }
+            JobResult::Unfinished { id, reason, uses_try } => return self.retry(id, reason, uses_try).await,
         };
         self.conclude(answer)
+    }
+
+    /// Lists an attempt that gave no verdict, and closes the run if that was its last try.
+    async fn retry(&self, id: u64, reason: String, uses_try: bool) -> Next {
+        let answer = match list(self.term, self.worker, self.job, id, reason, uses_try).await {
+            Ok(Applied::Listed { tries: ..TRIES }) => return Next::Requeue,
+            Ok(Applied::Listed { .. }) => self.close_as_inconclusive().await,
+            other => other,
+        };
+        self.conclude(answer)
+    }
+
+    /// What the ledger knows of the run's earlier attempts.
+    async fn tries(&self) -> Result<Tries, Refusal> {
+        let Job { sweep, run, .. } = self.job;
+        let read = self.term.ledger.read_local(move |view| {
+            let attempts = view.unfinished(sweep, run..run + 1, REASONS_MAX)?;
+            Ok(Tries::new(
+                attempts.into_iter().map(|attempt| attempt.reason).collect(),
+                view.alarm(sweep, run)?,
+            ))
+        });
+        read.await.map_err(|_| Refusal::NoSuchRun(run))
     }
 
     fn conclude(&self, answer: Answer) -> Next {
@@ -252,7 +305,7 @@ impl Recorder<'_> {
                 .ledger
                 .read_local(move |view| Ok((view.sweep(sweep)?.state, view.verdict(sweep, run)?)));
             match read.await {
-                Ok((SweepState::Open, Some(first))) if is_repeatable(first.verdict.outcome) => break first,
+                Ok((_, Some(first))) if is_repeatable(first.verdict.outcome) => break first,
                 Ok((SweepState::Open, None)) | Err(LedgerError::NotLeader) => sleep(TICK).await,
                 _ => return Next::Retire,
             }
@@ -289,7 +342,7 @@ impl Recorder<'_> {
         let applied = term.commits.commit(save).await?;
         if applied == Applied::New {
             counter!("seedbed_verdicts_total", "outcome" => outcome.to_string()).increment(1);
-            if self.open.sweep.audits(run) {
+            if self.submission.sweep.audits(run) {
                 term.at_desk(|desk, now| match is_repeatable(outcome) {
                     true => desk.dispatcher.audit(sweep, run, worker.origin),
                     false => desk.dispatcher.retire(Job { sweep, run, audit: true }, now),
@@ -323,15 +376,11 @@ impl Recorder<'_> {
     }
 
     async fn close_as_inconclusive(&self) -> Answer {
-        let Self { term, open, job, .. } = *self;
-
-        let read =
-            term.ledger.read_local(move |view| view.unfinished(job.sweep, job.run..job.run + 1, REASONS_MAX));
-        let attempts = read.await.map_err(|_| Refusal::NoSuchRun(job.run))?;
+        let Self { submission, job, .. } = *self;
         let trace = Trace {
-            build: open.sweep.spec.build,
-            run: open.plan.run(job.run).ok_or(Refusal::NoSuchRun(job.run))?,
-            end: End::Inconclusive(attempts.into_iter().map(|attempt| attempt.reason).collect()),
+            build: submission.sweep.spec.build,
+            run: submission.plan.run(job.run).ok_or(Refusal::NoSuchRun(job.run))?,
+            end: self.tries().await?.end(),
         };
         let (verdict, file) = trace.verdict();
         self.save(verdict, file.into()).await

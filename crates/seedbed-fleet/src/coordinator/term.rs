@@ -49,13 +49,13 @@ pub(super) struct Term {
 /// The state that changes together.
 pub(super) struct Desk {
     pub(super) dispatcher: Dispatcher,
-    pub(super) sweeps: HashMap<SweepId, Arc<OpenSweep>>,
+    pub(super) sweeps: HashMap<SweepId, Arc<Submission>>,
     pub(super) sessions: Sessions,
     pub(super) sources: Sources,
 }
 
 /// What never changes about a sweep.
-pub(super) struct OpenSweep {
+pub(super) struct Submission {
     pub(super) sweep: Sweep,
     pub(super) plan: Arc<Plan>,
 }
@@ -179,7 +179,7 @@ impl Term {
         let ((backlog, plan, audits), _) = read.await?;
         tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());
         self.at_desk(|desk, now| {
-            desk.sweeps.insert(id, Arc::new(OpenSweep { sweep, plan }));
+            desk.sweeps.insert(id, Arc::new(Submission { sweep, plan }));
             desk.dispatcher.open(backlog, now);
             for (run, Parties { author, dissenter }) in audits {
                 match dissenter {

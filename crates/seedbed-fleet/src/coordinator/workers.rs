@@ -13,7 +13,7 @@ use anyhow::{bail, ensure};
 use seedbed_format::Digest;
 use tokio::sync::mpsc;
 
-use super::term::{OpenSweep, Term};
+use super::term::{Submission, Term};
 use super::{BEAT_INTERVAL, results};
 use crate::dispatch::{Order, Origin, WorkerKey};
 use crate::ledger::{LedgerError, Refusal, SweepId, SweepSpec};
@@ -34,7 +34,7 @@ pub(super) struct Worker {
 
 /// A message waiting to be sent. Leases are filled in by the session, outside the desk's lock.
 enum Outgoing {
-    Leases(Vec<(Job, u64, Arc<OpenSweep>)>),
+    Leases(Vec<(Job, u64, Arc<Submission>)>),
     Message(ToWorker),
 }
 
@@ -43,7 +43,7 @@ enum Outgoing {
 pub(super) struct Sessions(HashMap<WorkerKey, mpsc::UnboundedSender<Outgoing>>);
 
 impl Sessions {
-    pub(super) fn order(&self, worker: WorkerKey, order: Order, sweeps: &HashMap<SweepId, Arc<OpenSweep>>) {
+    pub(super) fn order(&self, worker: WorkerKey, order: Order, sweeps: &HashMap<SweepId, Arc<Submission>>) {
         if !order.cancel.is_empty() {
             self.tell(worker, ToWorker::Cancel(order.cancel));
         }
@@ -125,9 +125,7 @@ async fn listen(
                 );
                 term.spawn(answer);
             }
-            FromWorker::Alarm(job) => {
-                term.at_desk(|desk, now| desk.dispatcher.alarm(worker.origin.worker, job, now))
-            }
+            FromWorker::Alarm(job, alarm) => results::note_alarm(term, worker, job, alarm).await,
             FromWorker::Join(_) => tracing::debug!("worker {} introduced itself twice", worker.name),
         }
     }
@@ -171,7 +169,7 @@ async fn speak(
     tokio::try_join!(prepare, sender.forward(&mut messages, BEAT_INTERVAL)).map(drop)
 }
 
-async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<OpenSweep>)>) -> Vec<Lease> {
+async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<Submission>)>) -> Vec<Lease> {
     let mut leases = Vec::with_capacity(grants.len());
     for (job, memory, open) in grants {
         let audited = if job.audit { audited(term, job).await } else { Ok(None) };

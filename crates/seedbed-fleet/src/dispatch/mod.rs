@@ -217,6 +217,12 @@ impl Dispatcher {
         }
     }
 
+    /// Like [`requeue`](Self::requeue), for a job that had [`finished`](Self::finished).
+    pub fn reopen(&mut self, job: Job) {
+        self.backlogs.entry(job.sweep).and_modify(|backlog| _ = backlog.begin(job));
+        self.requeue(job);
+    }
+
     /// Stops trying a job, and cancels any lease on it.
     pub fn retire(&mut self, job: Job, now: Instant) {
         self.unpark(job);

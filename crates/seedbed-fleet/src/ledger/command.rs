@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Audit, PackedVerdict, SweepId, SweepSpec, Unfinished};
+use super::record::{Audit, PackedVerdict, RaisedAlarm, SweepId, SweepSpec, Unfinished};
 
 /// The size of every chunk of a file but its last.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -88,6 +88,17 @@ pub enum Command {
         /// How many ended sweeps are kept.
         keep_sweeps: usize,
     },
+    /// Notes that an attempt failed or diverged. The run can then never pass, and a saved pass gets a mismatch.
+    Alarm {
+        /// The run's sweep.
+        sweep: SweepId,
+        /// The run's place in the plan.
+        run: u64,
+        /// What was seen.
+        raised: RaisedAlarm,
+    },
+    /// Carries out a command only if a sweep is open. That is what `Save` and `Audit` meant in data format 1.
+    WhileOpen(SweepId, Box<Command>),
 }
 
 impl Command {
@@ -146,4 +157,6 @@ pub enum Refusal {
     WrongContents(Digest),
     #[error("{what} is larger than the limit of {limit} bytes")]
     TooLarge { what: String, limit: u64 },
+    #[error("run {0} cannot pass, because an earlier attempt failed or diverged")]
+    PassAfterAlarm(u64),
 }

@@ -11,10 +11,10 @@ use openraft::{LogIdOptionExt, ReadPolicy};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::machine::rows::encode;
 use super::raft::{Proposal, Raft};
 use super::replica::{Life, Replica};
 use super::store::{self, Store};
+use super::stored::Stored;
 use super::{
     Answer, Command, Leadership, Phase, Position, ReadError, Refusal, Status, Stopped, View, WRITE_BYTES_MAX,
     serve,
@@ -133,8 +133,9 @@ impl Ledger {
         } else if any(|command| matches!(command, Command::PutChunk { .. })) {
             require_room(&self.0.config.data, 4)?;
         }
-        let written = propose(&self.0, &life, &commands).await?;
-        if any(|command| matches!(command, Command::Submit { .. } | Command::Delete(_))) {
+        let needs_tidying = any(|command| matches!(command, Command::Submit { .. } | Command::Delete(_)));
+        let written = propose(&self.0, &life, commands).await?;
+        if needs_tidying {
             self.0.untidy.notify_one();
         }
         Ok(written)
@@ -204,9 +205,9 @@ impl Ledger {
 pub(super) async fn propose(
     replica: &Replica,
     life: &Life,
-    commands: &[Command],
+    commands: Vec<Command>,
 ) -> Result<(Vec<Answer>, Position), LedgerError> {
-    let commands = encode(&commands);
+    let commands = commands.encode();
     if commands.len() > WRITE_BYTES_MAX {
         return Err(Refusal::TooLarge { what: "one write".into(), limit: WRITE_BYTES_MAX as u64 }.into());
     }

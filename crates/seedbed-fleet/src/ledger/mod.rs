@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `machine` | What each [`Command`] does, and what a [`View`] shows. No I/O |
 //! | `store` | The log and the state on disk, with checksums |
+//! | `stored` | The bytes of rows and commands, in every data format |
 //! | `rejoin` | Catching up before voting, so that an empty or old disk is harmless |
 //! | `raft` | openraft's storage and network |
 //! | `peers`, `serve`, `snapshot` | Calls between coordinators |
@@ -28,6 +29,7 @@ mod snapshot;
 mod stalls;
 mod status;
 mod store;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -40,7 +42,7 @@ pub use machine::rows::StoreError;
 pub use machine::{ReadError, View};
 pub(crate) use record::is_repeatable;
 pub use record::{
-    Audit, Finding, PackedVerdict, Pending, Position, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState,
-    Totals, Unfinished,
+    Audit, Finding, PackedVerdict, Pending, Position, RaisedAlarm, SavedVerdict, Sweep, SweepId, SweepSpec,
+    SweepState, Totals, Unfinished,
 };
 pub use status::{Leadership, Phase, Status, Stopped};

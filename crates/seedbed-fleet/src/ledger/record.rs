@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Outcome, Verdict};
+use seedbed_runner::Alarm;
 use serde::{Deserialize, Serialize};
 
 use super::machine::rows::StoreError;
@@ -48,6 +49,9 @@ pub struct SweepSpec {
     pub memory_limit: u64,
     /// Seconds since 1970 on the client's clock. Shown to people, and never compared.
     pub submitted_at: u64,
+    /// Runs that are audited besides that share, in order.
+    #[serde(default)]
+    pub always_audited: Vec<u64>,
 }
 
 /// A sweep and how far it has come.
@@ -68,15 +72,16 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    /// Whether `run` is one of the share that is attempted a second time, if it passes or fails.
+    /// Whether `run` is attempted a second time, if it passes or fails.
     pub fn audits(&self, run: u64) -> bool {
         // The golden ratio spreads the chosen runs evenly over any stretch of the plan.
         let fraction = run.wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_add(self.id.0) >> 32;
         (fraction * 1000) >> 32 < u64::from(self.spec.audits_per_thousand)
+            || self.spec.always_audited.binary_search(&run).is_ok()
     }
 }
 
-/// Whether a sweep still takes results. Nothing in a sweep changes once it has left `Open`.
+/// Whether a sweep still takes results. Once it has left `Open`, it takes only audit mismatches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SweepState {
     /// Verdicts or audits are pending.
@@ -138,7 +143,7 @@ pub struct PackedVerdict {
     pub log_hash: Option<Digest>,
     /// As in the verdict.
     pub checksum: Digest,
-    encoded: Bytes,
+    pub(super) encoded: Bytes,
 }
 
 impl PackedVerdict {
@@ -188,6 +193,17 @@ pub struct Unfinished {
     pub reason: String,
     /// True if the run itself hung or died; false if its machine was lost or paused.
     pub uses_try: bool,
+}
+
+/// A worker's word that a run failed or diverged, given before it had the evidence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaisedAlarm {
+    /// What it saw.
+    pub alarm: Alarm,
+    /// The worker.
+    pub worker: String,
+    /// Whether the attempt was an audit. Its alarm then contradicts a pass, but does not prevent one.
+    pub by_audit: bool,
 }
 
 /// The result of a second attempt at a run that has a verdict.

@@ -9,10 +9,10 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::machine::rows::encode;
 use super::raft::{Proposal, Raft};
 use super::replica::{Life, Replica};
 use super::store::Store;
+use super::stored::Stored;
 use super::{Applied, Command, StoreError, handle};
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
@@ -70,7 +70,7 @@ pub async fn tidy(replica: &Replica, life: &Life) -> Infallible {
         let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
         let keep_for = DAY * settings.keep_days;
         let command = Command::Tidy { elapsed, keep_for, keep_sweeps: settings.keep_sweeps.get() };
-        if let Ok((answers, _)) = handle::propose(replica, life, &[command]).await
+        if let Ok((answers, _)) = handle::propose(replica, life, vec![command]).await
             && answers == [Ok(Applied::New)]
         {
             replica.untidy.notify_one();
@@ -90,7 +90,7 @@ pub async fn probe_disk(life: &Life, raft: &Raft) -> Infallible {
             (metrics.last_applied < metrics.local_committed).then_some(metrics.last_applied)
         };
         if std::mem::replace(&mut before, behind_at) == behind_at && behind_at.is_some() {
-            let nothing = Proposal { tenure: life.tenure, commands: encode(&Vec::<Command>::new()) };
+            let nothing = Proposal { tenure: life.tenure, commands: Vec::<Command>::new().encode() };
             // A follower refuses it, and a leader's answer may never come.
             let _ = timeout(PROBE_INTERVAL, raft.client_write(nothing)).await;
         }

@@ -4,18 +4,48 @@
 //! slots and a short queue behind them, and the worker starts them in the order given. A worker keeps each
 //! report until it is confirmed, and sends it again in every new session.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Run, Verdict};
-use seedbed_runner::Dispute;
+use seedbed_format::{Digest, Outcome, Run, Verdict};
+use seedbed_runner::{Alarm, Dispute};
 use serde::{Deserialize, Serialize};
 
 use crate::builds::{Manifest, Source};
 use crate::ledger::{Finding, SweepId};
+use crate::wire::encoded_size;
 
 /// The largest trace or artifact that a worker may report.
 pub const TRACE_BYTES_MAX: usize = 48 << 20;
+
+/// The largest verdict that a worker may report.
+pub const VERDICT_BYTES_MAX: usize = 1 << 20;
+/// Stands in a verdict's coverage for the names that [`cut_to_fit`] removed, and counts them.
+const NAMES_CUT: &str = "names cut from a run's report";
+
+/// Removes names from a verdict's coverage until the verdict is small enough, so that it is not lost for their
+/// sake. A pass keeps its checks and its `sometimes`, since they decide whether its sweep is green.
+pub fn cut_to_fit(verdict: &mut Verdict) {
+    fn halve<T>(names: &mut BTreeMap<String, T>) -> u64 {
+        let middle = names.keys().nth(names.len() / 2).cloned();
+        middle.map_or(0, |middle| names.split_off(&middle).len() as u64)
+    }
+    let mut cut = 0;
+    while encoded_size(verdict) > VERDICT_BYTES_MAX {
+        let coverage = &mut verdict.coverage;
+        coverage.reached.remove(NAMES_CUT);
+        let mut removed = halve(&mut coverage.reached);
+        if verdict.outcome != Outcome::Pass {
+            removed += halve(&mut coverage.exercised) + halve(&mut coverage.sometimes);
+        }
+        if removed == 0 {
+            return;
+        }
+        cut += removed;
+        coverage.reached.insert(NAMES_CUT.into(), cut);
+    }
+}
 
 /// One thing that a worker can be asked to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -42,8 +72,8 @@ pub enum FromWorker {
         /// Whether the source last named for it let this worker down.
         last_source_failed: bool,
     },
-    /// A running job has failed or diverged, and its report will follow. No other copy's pass may end it.
-    Alarm(Job),
+    /// A running job has failed or diverged, and its report will follow. No later attempt may pass it.
+    Alarm(Job, Alarm),
 }
 
 /// A worker's description of itself.

@@ -1,4 +1,6 @@
-//! Messages over a byte stream: a four-byte length, then that many bytes of postcard.
+//! Messages over a byte stream: a four-byte length, then that many bytes in the [`tagged`] encoding.
+//!
+//! A message can gain fields, which an older process skips. It can gain variants, at which an older one hangs up.
 //!
 //! An empty frame is a heartbeat, which receivers skip. Silence is measured between bytes rather than
 //! between messages, so a large message on a slow link is not mistaken for a dead peer.
@@ -6,6 +8,7 @@
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
+use seedbed_format::encoding::tagged;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
@@ -20,13 +23,14 @@ use super::WireError;
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
 
 const LENGTH_BYTES: usize = size_of::<u32>();
+const HEARTBEAT: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
 const READ_BYTES: usize = 4 << 10;
 /// Queued messages share a write up to about this size, and larger buffers are not kept.
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// How many bytes `value` takes in a message.
 pub(crate) fn encoded_size(value: &impl Serialize) -> usize {
-    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("messages encode")
+    tagged::encode(value).len()
 }
 
 /// An authenticated connection. Its halves can be moved to separate tasks.
@@ -77,7 +81,8 @@ impl Sender {
 
     /// Sends a heartbeat.
     pub async fn beat(&mut self) -> Result<(), WireError> {
-        self.send(&()).await
+        self.buffer.extend(HEARTBEAT);
+        self.flush().await
     }
 
     /// Sends what arrives in `outbox` until it closes, and a heartbeat whenever it has been empty for
@@ -91,7 +96,7 @@ impl Sender {
             match timeout(beat_interval, outbox.recv()).await {
                 Ok(Some(message)) => self.append(&message)?,
                 Ok(None) => return Ok(()),
-                Err(_) => self.append(&())?,
+                Err(_) => self.buffer.extend(HEARTBEAT),
             }
             while self.buffer.len() < BUFFER_BYTES
                 && let Ok(message) = outbox.try_recv()
@@ -103,15 +108,12 @@ impl Sender {
     }
 
     fn append<T: Serialize>(&mut self, message: &T) -> Result<(), WireError> {
-        let start = self.buffer.len();
-        self.buffer.extend([0; LENGTH_BYTES]);
-        postcard::to_io(message, &mut self.buffer)?;
-        let length = self.buffer.len() - start - LENGTH_BYTES;
-        if length > FRAME_BYTES_MAX {
-            self.buffer.truncate(start);
-            return Err(WireError::TooLarge(length));
+        let message = tagged::encode(message);
+        if message.len() > FRAME_BYTES_MAX {
+            return Err(WireError::TooLarge(message.len()));
         }
-        self.buffer[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_be_bytes());
+        self.buffer.extend((message.len() as u32).to_be_bytes());
+        self.buffer.extend(message);
         Ok(())
     }
 
@@ -138,12 +140,12 @@ impl Receiver {
         self.silence_max = Some(limit);
     }
 
-    /// The next message, which must not be a zero-sized type. Dropping the future loses nothing.
+    /// The next message. Dropping the future loses nothing.
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
         loop {
             match self.take_frame()? {
                 Some(frame) if frame.is_empty() => {}
-                Some(frame) => return Ok(postcard::from_bytes(&frame)?),
+                Some(frame) => return Ok(tagged::decode(&frame)?),
                 None => self.fill().await?,
             }
         }

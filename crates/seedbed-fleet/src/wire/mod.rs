@@ -35,7 +35,7 @@ pub enum WireError {
     TooLarge(usize),
     /// A frame did not hold the expected message.
     #[error("unreadable message: {0}")]
-    Malformed(#[from] postcard::Error),
+    Malformed(#[from] seedbed_format::encoding::Malformed),
     /// The certificates are unusable, or do not allow what was asked.
     #[error("{0}")]
     Untrusted(String),

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use seedbed_format::Digest;
+use seedbed_runner::Alarm;
 
 use super::Capacity;
 use crate::protocol::work::{Job, JobResult, Lease, Report};
@@ -29,14 +30,14 @@ pub(super) struct Jobs {
     slots: Vec<Option<Running>>,
     reports: BTreeMap<Job, Report>,
     report_bytes: usize,
+    /// Each is kept until its job is cancelled or its report is confirmed.
+    alarms: BTreeMap<Job, Alarm>,
 }
 
 struct Running {
     /// `None` once cancelled. The slot and its memory stay taken until the attempt has really ended.
     job: Option<Job>,
     memory: u64,
-    /// Whether the run is known to fail or diverge.
-    alarmed: bool,
 }
 
 impl Jobs {
@@ -48,6 +49,7 @@ impl Jobs {
             slots: (0..capacity.slots).map(|_| None).collect(),
             reports: BTreeMap::new(),
             report_bytes: 0,
+            alarms: BTreeMap::new(),
         }
     }
 
@@ -63,6 +65,7 @@ impl Jobs {
     /// Drops a job that has no report yet. Returns the slot to interrupt, if it is running.
     pub fn cancel(&mut self, job: Job) -> Option<SlotId> {
         self.under_way.take(&job)?;
+        self.alarms.remove(&job);
         self.queued.retain(|lease| lease.job != job);
         let mut slots = self.slots.iter_mut();
         slots.position(|slot| {
@@ -94,18 +97,20 @@ impl Jobs {
         if !fits || self.report_bytes > REPORT_BYTES_MAX {
             return None;
         }
-        self.slots[slot] = Some(Running { job: Some(job), memory, alarmed: false });
+        self.slots[slot] = Some(Running { job: Some(job), memory });
         self.queued.remove(next)
     }
 
     /// Notes that a job has failed or diverged, if it is still running.
-    pub fn alarm(&mut self, job: Job) {
-        self.slots.iter_mut().flatten().for_each(|running| running.alarmed |= running.job == Some(job));
+    pub fn alarm(&mut self, job: Job, alarm: Alarm) {
+        if self.under_way.contains(&job) {
+            self.alarms.insert(job, alarm);
+        }
     }
 
-    /// The running jobs that have failed or diverged.
-    pub fn alarmed(&self) -> impl Iterator<Item = Job> {
-        self.slots.iter().flatten().filter(|running| running.alarmed).filter_map(|running| running.job)
+    /// The alarms that a new leader may not know of.
+    pub fn alarms(&self) -> impl Iterator<Item = (Job, Alarm)> {
+        self.alarms.iter().map(|(&job, alarm)| (job, alarm.clone()))
     }
 
     /// Frees a slot, and returns the report to send unless the job was cancelled.
@@ -131,6 +136,7 @@ impl Jobs {
 
     /// Forgets a report that the leader no longer needs.
     pub fn confirm(&mut self, job: Job) {
+        self.alarms.remove(&job);
         if let Some(report) = self.reports.remove(&job) {
             self.report_bytes -= size_of_report(&report);
         }

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use seedbed_runner::Alarm;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
@@ -63,7 +64,7 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
     let jobs = Arc::new(Mutex::new(Jobs::new(capacity)));
     let slot = |id| {
         let (alarm, done, gather, jobs) = (alarm.clone(), done.clone(), gather.clone(), jobs.clone());
-        let alarm = move |job| alarm.send(job).unwrap_or_default();
+        let alarm = move |job, seen| alarm.send((job, seen)).unwrap_or_default();
         Slot::new(sandbox.prefix(), alarm, move |lease, result| {
             let mut jobs = lock(&jobs);
             // Waking the worker's loop and being woken by it would take as long as a short run.
@@ -107,7 +108,7 @@ struct Worker {
     jobs: Arc<Mutex<Jobs>>,
     stock: Stock,
     slots: Vec<Slot>,
-    alarms: mpsc::UnboundedReceiver<Job>,
+    alarms: mpsc::UnboundedReceiver<(Job, Alarm)>,
     finished: mpsc::UnboundedReceiver<(SlotId, Lease, JobResult)>,
     /// Verdicts that slots have recorded in `jobs` themselves. One may be sent twice, if a session begins meanwhile.
     gathered: mpsc::UnboundedReceiver<Report>,
@@ -135,10 +136,7 @@ impl Worker {
                     self.send(gathered.drain(..));
                     gather_until = tokio::time::Instant::now() + GATHER_TIME;
                 }
-                Some(job) = self.alarms.recv() => {
-                    self.jobs().alarm(job);
-                    self.link.send(FromWorker::Alarm(job));
-                }
+                Some((job, alarm)) = self.alarms.recv() => self.raise(job, alarm),
                 news = self.stock.next() => self.learn(news),
                 _ = tidy.tick() => self.tidy(),
                 _ = complain.tick(), if !self.link.is_connected() => {
@@ -164,7 +162,7 @@ impl Worker {
                 let held = jobs.held();
                 tracing::info!("joining coordinator {leader}, holding {} jobs", held.len());
                 self.link.send(FromWorker::Join(Join { held, ..self.identity.clone() }));
-                jobs.alarmed().for_each(|job| self.link.send(FromWorker::Alarm(job)));
+                jobs.alarms().for_each(|(job, alarm)| self.link.send(FromWorker::Alarm(job, alarm)));
                 self.send(jobs.unconfirmed().cloned());
                 drop(jobs);
                 self.stock.questions(Duration::ZERO).for_each(|question| self.link.send(question));
@@ -190,7 +188,16 @@ impl Worker {
         }
     }
 
+    fn raise(&self, job: Job, alarm: Alarm) {
+        self.jobs().alarm(job, alarm.clone());
+        self.link.send(FromWorker::Alarm(job, alarm));
+    }
+
     fn finish(&mut self, finished: impl Iterator<Item = (SlotId, Lease, JobResult)>) {
+        // An alarm must reach the leader before the report that lets its run be tried again.
+        while let Ok((job, alarm)) = self.alarms.try_recv() {
+            self.raise(job, alarm);
+        }
         let mut reports = Vec::new();
         for (slot, lease, result) in finished {
             let Some(report) = self.jobs().finish(slot, result) else { continue };

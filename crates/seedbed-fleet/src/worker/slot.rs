@@ -10,12 +10,12 @@ use std::time::Duration;
 
 use seedbed_format::Trace;
 use seedbed_format::protocol::{Limits, Terms};
-use seedbed_runner::{Cancel, Dispute, Error, Options, Runner};
+use seedbed_runner::{Alarm, Cancel, Dispute, Error, Options, Runner};
 
 use super::stock::Executable;
 use super::unfinished;
 use crate::ledger::Finding;
-use crate::protocol::work::{Audited, Job, JobResult, Lease, TRACE_BYTES_MAX};
+use crate::protocol::work::{Audited, Job, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
 
 /// An idle slot stops its build after this long, which lets the cache evict it.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -37,7 +37,7 @@ impl Slot {
     /// which may answer with another lease for the same build. A run that fails or diverges is first passed to `alarm`.
     pub fn new(
         wrapper: Vec<OsString>,
-        alarm: impl Fn(Job) + Send + 'static,
+        alarm: impl Fn(Job, Alarm) + Send + 'static,
         done: impl Fn(Lease, JobResult) -> Option<Lease> + Send + 'static,
     ) -> Self {
         let (tasks, inbox) = mpsc::channel::<Task>();
@@ -46,7 +46,9 @@ impl Slot {
             loop {
                 match inbox.recv_timeout(IDLE_MAX) {
                     Ok(mut task) => loop {
-                        let result = execute(&mut started, &task, &wrapper, || alarm(task.lease.job));
+                        let result = execute(&mut started, &task, &wrapper, |seen| {
+                            alarm(task.lease.job, seen.clone())
+                        });
                         let Some(next) = done(task.lease, result) else { break };
                         task.lease = next;
                     },
@@ -108,7 +110,12 @@ fn limits_of(lease: &Lease) -> Limits {
     Limits { cpu: lease.wall_limit, stuck: lease.wall_limit, memory: lease.memory_limit }
 }
 
-fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString], alarm: impl FnOnce()) -> JobResult {
+fn execute(
+    kept: &mut Option<Started>,
+    task: &Task,
+    wrapper: &[OsString],
+    alarm: impl FnOnce(&Alarm),
+) -> JobResult {
     let attempt = || {
         let mut started = match kept.take().filter(|started| started.suits(task)) {
             Some(started) => started,
@@ -138,8 +145,8 @@ fn execute(kept: &mut Option<Started>, task: &Task, wrapper: &[OsString], alarm:
     }
 }
 
-fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce()) -> Result<JobResult, Error> {
-    let judged = runner.try_run_with_alarm(&lease.run, |_| alarm())?;
+fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce(&Alarm)) -> Result<JobResult, Error> {
+    let mut judged = runner.try_run_with_alarm(&lease.run, alarm)?;
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
         let reason = format!(
@@ -147,6 +154,7 @@ fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce()) -> Result<JobRe
         );
         return Err(Error::Unfinished(reason));
     }
+    cut_to_fit(&mut judged.verdict);
     Ok(JobResult::Verdict { verdict: judged.verdict.into(), trace: judged.file.into() })
 }
 

@@ -10,6 +10,7 @@ use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::protocol::work::{FromWorker, Job, JobResult, Join, Lease, Report, ToWorker};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
 use seedbed_format::{Digest, Divergence, End, LogSummary, Plan, Series, Side, Trace, VirtualTime};
+use seedbed_runner::Alarm;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -195,7 +196,8 @@ impl Worker {
 
     /// Says that a run has failed or diverged, and that its report will follow.
     pub fn raise_alarm(&self, lease: &Lease) {
-        self.link.send(FromWorker::Alarm(lease.job));
+        let alarm = Alarm { check: Some("the-real-bug".into()), log_hash: Digest::of(b"a failing log") };
+        self.link.send(FromWorker::Alarm(lease.job, alarm));
     }
 
     /// Passes the next `count` runs that it is given.
@@ -224,6 +226,12 @@ impl Worker {
 /// A pass whose event log is `log`.
 pub fn passed(lease: &Lease, log: &str) -> JobResult {
     ended(lease, End::Passed(summary(log)))
+}
+
+/// A failure, always with the same event log.
+pub fn failed(lease: &Lease) -> JobResult {
+    let sample = include_bytes!("../../../seedbed-format/tests/samples/fail.seedbed");
+    ended(lease, Trace::decode(sample).unwrap().end)
 }
 
 /// A divergence whose first difference was not found.

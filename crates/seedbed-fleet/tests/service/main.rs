@@ -1,6 +1,7 @@
 //! Real coordinators, sockets and disks, with workers that do exactly what each test tells them.
 
 mod clients;
+mod findings;
 mod fixture;
 mod leaders;
 mod trust;

@@ -3,7 +3,7 @@ use seedbed_fleet::ledger::{Finding, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{Audited, JobResult, Lease};
 use seedbed_format::{Digest, End, Outcome, Trace};
 
-use crate::fixture::{Cluster, Worker, diverged, passed, story, unfinished};
+use crate::fixture::{Cluster, Worker, diverged, failed, passed, story, unfinished};
 
 #[test]
 fn a_lost_workers_attempt_is_listed_and_uses_no_try() {
@@ -227,12 +227,12 @@ fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_
     story(async {
         let cluster = Cluster::start(1);
         let (_, [(author, _), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
-        auditor.send_report(&audit, passed(&audit, "log"));
+        auditor.send_report(&audit, failed(&audit));
         drop(author);
         let run = auditor.lease().await;
         // The alarm withdraws the early audit, so the verdict queues a new one before the two are compared.
         auditor.raise_alarm(&run);
-        auditor.report(&run, passed(&run, "log")).await;
+        auditor.report(&run, failed(&run)).await;
 
         assert!(matches!(auditor.lease().await.audited, Some(Audited::Trace(_))));
     });

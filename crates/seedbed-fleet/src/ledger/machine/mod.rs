@@ -4,6 +4,7 @@
 //! writes holds the same rows, however it batches them. A command checks everything before it changes
 //! anything: a refused one leaves no mark.
 
+mod audits;
 mod files;
 pub(super) mod rows;
 pub(super) mod schema;
@@ -62,6 +63,11 @@ impl<'a> Machine<'a> {
             }
             Command::Unfinished { sweep, attempt } => self.list_unfinished(sweep, &attempt),
             Command::Audit { sweep, audit } => self.audit(sweep, audit),
+            Command::Alarm { sweep, run, raised } => self.alarm(sweep, run, raised),
+            Command::WhileOpen(sweep, command) => {
+                sweeps::require_open(&self.view().sweep(sweep)?)?;
+                self.execute(*command)
+            }
             Command::Cancel(sweep) => self.cancel(sweep),
             Command::Delete(sweep) => self.delete(sweep),
             Command::Tidy { elapsed, keep_for, keep_sweeps } => self.tidy(elapsed, keep_for, keep_sweeps),

@@ -9,8 +9,8 @@ use std::marker::PhantomData;
 use std::ops::Range;
 
 use bytes::Bytes;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+
+use crate::ledger::stored::Stored;
 
 /// Why stored data could not be read or written.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -75,17 +75,17 @@ impl<T> Key<T> {
 
 impl dyn Rows + '_ {
     /// The row at `key`.
-    pub fn row<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<Option<T>, StoreError> {
-        self.get(&key.bytes)?.map(|value| decode(&value)).transpose()
+    pub fn row<T: Stored>(&self, key: &Key<T>) -> Result<Option<T>, StoreError> {
+        self.get(&key.bytes)?.map(|value| T::decode(&value)).transpose()
     }
 
     /// The row at `key`, to which another row refers.
-    pub fn required<T: DeserializeOwned>(&self, key: &Key<T>) -> Result<T, StoreError> {
+    pub fn required<T: Stored>(&self, key: &Key<T>) -> Result<T, StoreError> {
         self.row(key)?.ok_or_else(|| StoreError::Damaged(format!("row {:02x?} is missing", key.bytes)))
     }
 
     /// The rows whose keys continue `prefix` with a number from `start` on, each with that number.
-    pub fn rows_from<T: DeserializeOwned>(
+    pub fn rows_from<T: Stored>(
         &self,
         prefix: Key<T>,
         start: u64,
@@ -94,23 +94,9 @@ impl dyn Rows + '_ {
         self.scan(prefix.at(start).bytes..end).map(move |row| {
             let (key, value) = row?;
             let number = key[offset..].first_chunk().expect("a number follows this prefix");
-            Ok((u64::from_be_bytes(*number), decode(&value)?))
+            Ok((u64::from_be_bytes(*number), T::decode(&value)?))
         })
     }
-}
-
-/// The stored form of `value`.
-pub fn encode<T: Serialize>(value: &T) -> Bytes {
-    let encoded = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
-        .and_then(|size| postcard::to_extend(value, Vec::with_capacity(size)));
-    encoded.expect("the ledger's types all serialise").into()
-}
-
-/// Bytes get here only past their checksum, so a failure is never damage, and must not cause a repair.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, StoreError> {
-    postcard::from_bytes(bytes).map_err(|error| {
-        StoreError::Failed(format!("the data was written by another version of seedbed: {error}"))
-    })
 }
 
 /// Writes that are not stored yet, over the rows that are. Reading it shows both.
@@ -131,8 +117,8 @@ impl<'a> Changes<'a> {
     }
 
     /// Sets a row.
-    pub fn put<T: Serialize>(&mut self, key: Key<T>, value: &T) {
-        self.writes.insert(key.bytes, Some(encode(value)));
+    pub fn put<T: Stored>(&mut self, key: Key<T>, value: &T) {
+        self.writes.insert(key.bytes, Some(value.encode()));
     }
 
     /// Removes a row, if it exists.

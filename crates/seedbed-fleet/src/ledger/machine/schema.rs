@@ -7,7 +7,7 @@ use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::rows::Key;
-use crate::ledger::{Audit, Position, SavedVerdict, Sweep, SweepId, Unfinished};
+use crate::ledger::{Audit, Position, RaisedAlarm, SavedVerdict, Sweep, SweepId, Unfinished};
 
 /// The first byte of a key. Tag 0 belongs to the store.
 pub mod tag {
@@ -40,7 +40,7 @@ pub struct Globals {
     pub submissions: u64,
 }
 
-/// A run that has a verdict or an unfinished attempt. Other runs have no row.
+/// A run that has a verdict, an alarm or an unfinished attempt. Other runs have no row.
 #[derive(Default, Serialize, Deserialize)]
 pub struct RunRow {
     /// Its verdict's place in the sweep's order of saving.
@@ -48,6 +48,9 @@ pub struct RunRow {
     pub unfinished: u32,
     pub tries: u32,
     pub audit_pending: bool,
+    /// The first alarm, while the run has no verdict.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub alarm: Option<RaisedAlarm>,
 }
 
 /// Where a verdict's trace is.

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use seedbed_format::{Digest, Outcome, Plan};
 
-use super::rows::encode;
 use super::schema::{self, TraceRow};
 use super::{Machine, ReadError};
 use crate::ledger::{
-    Applied, Audit, Finding, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId,
-    SweepSpec, SweepState, Totals, Unfinished, is_repeatable,
+    Applied, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState,
+    Totals, Unfinished, is_repeatable,
 };
 
 impl Machine<'_> {
@@ -16,8 +15,7 @@ impl Machine<'_> {
         match self.view().sweep(id) {
             Err(ReadError::Refused(Refusal::NoSuchSweep(_))) => {}
             existing => {
-                let same = existing?.spec.build == spec.build
-                    && self.rows().get(&schema::plan(id).bytes)? == Some(encode(plan));
+                let same = existing?.spec.build == spec.build && self.view().plan(id)? == *plan;
                 return if same { Ok(Applied::Repeat) } else { Err(Refusal::IdTaken(id).into()) };
             }
         }
@@ -41,9 +39,13 @@ impl Machine<'_> {
         let (mut sweep, mut row) = self.view().run(id, run)?;
         let trace_bytes = self.check_trace(run, verdict.checksum, trace.as_deref())?;
         if let Some(cursor) = row.cursor {
-            return self.compare_repeat(&sweep, cursor, &verdict, worker);
+            return self.compare_repeat(id, cursor, &verdict, worker);
         }
         require_open(&sweep)?;
+        let alarm = row.alarm.take();
+        if verdict.outcome == Outcome::Pass && alarm.as_ref().is_some_and(|raised| !raised.by_audit) {
+            return Err(Refusal::PassAfterAlarm(run).into());
+        }
 
         let trace = trace.map_or(TraceRow::File(verdict.checksum), TraceRow::Inline);
         if let TraceRow::File(file) = trace {
@@ -66,6 +68,9 @@ impl Machine<'_> {
         self.changes.put(schema::traces(id).at(cursor), &trace);
         self.changes.put(schema::runs(id).at(run), &row);
         self.update(sweep);
+        if let Some(raised) = alarm.filter(|raised| raised.by_audit) {
+            self.alarm(id, run, raised)?;
+        }
         Ok(Applied::New)
     }
 
@@ -80,28 +85,6 @@ impl Machine<'_> {
             Some(trace) if Digest::of(trace) != checksum => Err(Refusal::WrongChecksum(run).into()),
             Some(trace) => Ok(trace.len() as u64),
         }
-    }
-
-    /// A second verdict changes nothing, but one that disagrees is a free audit that found a mismatch.
-    fn compare_repeat(
-        &mut self,
-        sweep: &Sweep,
-        cursor: u64,
-        second: &PackedVerdict,
-        worker: String,
-    ) -> Result<Applied, ReadError> {
-        let SavedVerdict { run, verdict: first, .. } =
-            self.rows().required(&schema::verdicts(sweep.id).at(cursor))?;
-        if let Some(log_hash) = second.log_hash
-            && is_repeatable(first.outcome)
-            && (second.outcome, second.log_hash) != (first.outcome, first.log_hash)
-            && sweep.state == SweepState::Open
-        {
-            let difference = format!("a second copy of the run ended as `{}`", second.outcome);
-            let finding = Finding::Mismatch { log_hash, difference, provisional: true };
-            self.audit(sweep.id, Audit { run, worker, finding })?;
-        }
-        Ok(Applied::Repeat)
     }
 
     pub(super) fn list_unfinished(
@@ -126,35 +109,6 @@ impl Machine<'_> {
         Ok(Applied::Listed { tries: row.tries })
     }
 
-    /// The first result stands, except that a mismatch replaces any other: it must never be hidden. A
-    /// provisional mismatch is closed by the next other result, and takes its description if it has one.
-    pub(super) fn audit(&mut self, id: SweepId, mut audit: Audit) -> Result<Applied, ReadError> {
-        let (mut sweep, mut row) = self.view().run(id, audit.run)?;
-        if row.cursor.is_none() {
-            return Err(Refusal::NoVerdict(audit.run).into());
-        }
-        if let Some(earlier) = self.view().audit(id, audit.run)? {
-            *count_of(&earlier.finding, &mut sweep.totals) -= 1;
-            audit = match earlier.finding {
-                Finding::Mismatch { log_hash, difference, provisional: true } if !audit.is_provisional() => {
-                    let as_it_was = Finding::Mismatch { log_hash, difference, provisional: false };
-                    Audit { finding: if audit.is_mismatch() { audit.finding } else { as_it_was }, ..earlier }
-                }
-                Finding::Match | Finding::Abandoned { .. } if audit.is_mismatch() => audit,
-                _ => return Ok(Applied::Repeat),
-            };
-        }
-        require_open(&sweep)?;
-        *count_of(&audit.finding, &mut sweep.totals) += 1;
-        sweep.totals.audits_pending -= u64::from(row.audit_pending);
-        row.audit_pending = audit.is_provisional();
-        sweep.totals.audits_pending += u64::from(row.audit_pending);
-        self.changes.put(schema::audits(id).at(audit.run), &audit);
-        self.changes.put(schema::runs(id).at(audit.run), &row);
-        self.update(sweep);
-        Ok(Applied::New)
-    }
-
     pub(super) fn cancel(&mut self, id: SweepId) -> Result<Applied, ReadError> {
         let sweep = self.view().sweep(id)?;
         if sweep.state != SweepState::Open {
@@ -165,7 +119,7 @@ impl Machine<'_> {
     }
 
     /// Stores a sweep that was open, and ends it if its totals say so.
-    fn update(&mut self, mut sweep: Sweep) {
+    pub(super) fn update(&mut self, mut sweep: Sweep) {
         let Totals { fail, diverged, audits_pending, .. } = sweep.totals;
         let limit_reached =
             sweep.spec.stop_after_failures.is_some_and(|limit| fail + diverged >= limit.max(1));
@@ -179,14 +133,6 @@ impl Machine<'_> {
     }
 }
 
-fn require_open(sweep: &Sweep) -> Result<(), Refusal> {
+pub(super) fn require_open(sweep: &Sweep) -> Result<(), Refusal> {
     if sweep.state == SweepState::Open { Ok(()) } else { Err(Refusal::Ended(sweep.id)) }
-}
-
-fn count_of<'a>(finding: &Finding, totals: &'a mut Totals) -> &'a mut u64 {
-    match finding {
-        Finding::Match => &mut totals.audit_matches,
-        Finding::Mismatch { .. } => &mut totals.audit_mismatches,
-        Finding::Abandoned { .. } => &mut totals.audits_abandoned,
-    }
 }

@@ -346,3 +346,34 @@ fn verdicts_only_accumulate_and_batching_changes_nothing() {
         assert_eq!(batched, singly, "seed {seed}");
     }
 }
+
+#[test]
+fn an_audits_alarm_makes_a_later_pass_a_mismatch() {
+    let mut memory = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 1);
+    let alarm = seedbed_runner::Alarm { check: Some("a-check".into()), log_hash: Digest::of(b"other") };
+    let raised = RaisedAlarm { alarm, worker: "auditor".into(), by_audit: true };
+    let audit = Audit { run: 0, worker: "another".into(), finding: Finding::Match };
+
+    memory.apply_all([
+        Command::Alarm { sweep: SWEEP, run: 0, raised },
+        pass(0),
+        Command::Audit { sweep: SWEEP, audit },
+    ]);
+
+    let sweep = View::new(&memory).sweep(SWEEP).unwrap();
+    assert_eq!((sweep.state, sweep.totals.pass, sweep.totals.audit_mismatches), (SweepState::Finished, 1, 1));
+}
+
+#[test]
+fn a_late_mismatch_is_kept_unless_its_command_is_of_format_1() {
+    let mut memory = Memory::with_sweep(spec(), 2);
+    memory.apply_all([pass(0), Command::Cancel(SWEEP)]);
+    let other = || save(SWEEP, 0, Outcome::Pass, trace_of(1));
+    let mut apply = |command| {
+        memory.apply_all([command]);
+        let sweep = View::new(&memory).sweep(SWEEP).unwrap();
+        (sweep.state, sweep.totals.audit_mismatches, sweep.totals.audits_pending)
+    };
+    assert_eq!(apply(Command::WhileOpen(SWEEP, other().into())), (SweepState::Cancelled, 0, 0));
+    assert_eq!(apply(other()), (SweepState::Cancelled, 1, 0));
+}

@@ -9,9 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::files::GRACE;
-use super::rows::{Key, StoreError, decode};
+use super::rows::{Key, StoreError};
 use super::schema::{self, TraceRow, tag};
 use super::{Machine, ReadError};
+use crate::ledger::stored::Stored;
 use crate::ledger::{Applied, Refusal, SweepId};
 
 /// How much one `Tidy` removes, counting each row as [`ROW_COST`] more than its value, and each file as
@@ -66,7 +67,7 @@ impl Machine<'_> {
                 }
                 for (key, value) in self.remove_slice(start.max(resume_at.clone())..end, budget)? {
                     if kind == tag::TRACE
-                        && let TraceRow::File(file) = decode(&value)?
+                        && let TraceRow::File(file) = TraceRow::decode(&value)?
                     {
                         self.release_file(file, Duration::ZERO)?;
                     }

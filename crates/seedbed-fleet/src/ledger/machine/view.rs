@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
+use seedbed_runner::Alarm;
 
 use super::rows::{Rows, StoreError};
 use super::schema::{self, FileRow, RunRow, TraceRow};
@@ -125,6 +126,11 @@ impl<'a> View<'a> {
         self.sweep(id)?;
         let rows = self.rows.rows_from(schema::unfinished(id), runs.start);
         values(rows.take_while(|row| !matches!(row, Ok((run, _)) if *run >= runs.end)).take(limit))
+    }
+
+    /// What keeps a run that has no verdict from passing, if anything does.
+    pub fn alarm(&self, id: SweepId, run: u64) -> Result<Option<Alarm>, ReadError> {
+        Ok(self.run(id, run)?.1.alarm.filter(|raised| !raised.by_audit).map(|raised| raised.alarm))
     }
 
     /// The result of one run's audit, if there is one.

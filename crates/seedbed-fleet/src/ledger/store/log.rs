@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::database::{Database, DatabaseView, Durability, Tree, Values};
-use crate::ledger::machine::rows::{Changes, Key, Rows, StoreError, decode};
+use crate::ledger::machine::rows::{Changes, Key, Rows, StoreError};
 use crate::ledger::raft::{Entry, LogId, Vote};
+use crate::ledger::stored::Stored;
 use crate::wire::ClusterIdentity;
 
 const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];
@@ -33,6 +34,9 @@ pub struct Identity {
     pub format: u32,
     pub cluster: ClusterIdentity,
 }
+
+impl Stored for LogHead {}
+impl Stored for Identity {}
 
 fn identity_key() -> Key<Identity> {
     Key::new(0)
@@ -73,7 +77,7 @@ impl Log {
         let (mut previous, mut bytes) = (view.head.purged, 0);
         for row in view.view.scan(entry_key(0).bytes..entry_key(u64::MAX).bytes) {
             let (_, value) = row?;
-            let id = decode::<Entry>(&value)?.log_id;
+            let id = Entry::decode(&value)?.log_id;
             if id.index != previous.next_index() || Some(id) < previous {
                 return Err(StoreError::Damaged(format!("the log has a gap before entry {}", id.index)));
             }
@@ -196,7 +200,7 @@ impl LogView {
         for index in start..indexes.end.min(self.head.last.next_index()) {
             let stored = self.view.get(&entry_key(index).bytes)?;
             let stored = stored.ok_or_else(|| StoreError::Damaged(format!("the log lacks entry {index}")))?;
-            entries.push(decode(&stored)?);
+            entries.push(Entry::decode(&stored)?);
             bytes += stored.len();
             if bytes > bytes_max {
                 break;

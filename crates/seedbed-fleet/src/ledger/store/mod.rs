@@ -41,8 +41,8 @@ use super::{Position, raft};
 use crate::durable::{create_directory, sync_directory, sync_tree};
 use crate::wire::ClusterIdentity;
 
-/// Changes whenever stored rows or commands change their meaning.
-pub const FORMAT: u32 = 1;
+/// Raised whenever an older release could misread the rows or commands. Every older format still opens.
+pub const FORMAT: u32 = 2;
 
 const LEDGER: &str = "ledger";
 const DAMAGED: &str = "damaged";

@@ -21,9 +21,10 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::database::{Database, DatabaseView, Durability, Tree, Values, checksum};
 use crate::ledger::machine::Machine;
-use crate::ledger::machine::rows::{Key, Rows, Scan, StoreError, decode, encode};
+use crate::ledger::machine::rows::{Key, Rows, Scan, StoreError};
 use crate::ledger::machine::schema::tag;
 use crate::ledger::raft::{Entry, SnapshotMeta, StoredMembership};
+use crate::ledger::stored::Stored;
 use crate::ledger::{Answer, Position};
 
 const TREES: [Tree; 4] = [
@@ -40,6 +41,8 @@ struct StateHead {
     /// The wrapping sum of the checksums of all other rows.
     sum: u64,
 }
+
+impl Stored for StateHead {}
 
 fn head_key() -> Key<StateHead> {
     Key::new(0)
@@ -124,7 +127,7 @@ impl State {
             answers.push(match &entry.payload {
                 EntryPayload::Normal(proposal) => {
                     let position = Position { index: entry.log_id.index, tenure: proposal.tenure };
-                    machine.apply(position, decode(&proposal.commands)?)?
+                    machine.apply(position, Stored::decode(&proposal.commands)?)?
                 }
                 EntryPayload::Membership(members) => {
                     head.meta.last_membership = StoredMembership::new(Some(entry.log_id), members.clone());
@@ -141,7 +144,7 @@ impl State {
                 self.removed_bytes.fetch_add(old.bytes, Ordering::Relaxed);
             }
         }
-        writes.insert(head_key().bytes, Some(encode(&head)));
+        writes.insert(head_key().bytes, Some(head.encode()));
         self.database.write(writes, Durability::Later)?;
         Ok(answers)
     }

@@ -18,9 +18,9 @@ use tokio_util::task::TaskTracker;
 use super::cluster::{Cluster, identity};
 use super::submit;
 use crate::builds::Pack;
-use crate::ledger::machine::rows::encode;
 use crate::ledger::raft::{Ballot, Entry, LogId, Proposal, Vote, founding_entry};
 use crate::ledger::store::{FORMAT, Store};
+use crate::ledger::stored::Stored;
 use crate::ledger::*;
 
 const IN_STATE: SweepId = SweepId(0x10);
@@ -76,7 +76,7 @@ fn write_sample() {
 
     let entries = [(1, IN_STATE), (LAST_WRITE.index, IN_LOG)].map(|(index, id)| Entry {
         log_id: LogId::new(Ballot { term: 3, node_id: 1 }, index),
-        payload: EntryPayload::Normal(Proposal { tenure: LAST_WRITE.tenure, commands: encode(&history(id)) }),
+        payload: EntryPayload::Normal(Proposal { tenure: LAST_WRITE.tenure, commands: history(id).encode() }),
     });
     store.log.save_vote(Vote::new_committed(3, 1)).unwrap();
     store.log.append(&entries).unwrap();
@@ -178,6 +178,7 @@ fn spec(build_file: Digest) -> SweepSpec {
         wall_limit: Duration::from_secs(90),
         memory_limit: 1 << 30,
         submitted_at: 1_700_000_000,
+        always_audited: Vec::new(),
     }
 }
 

@@ -1,0 +1,111 @@
+//! Evidence from a run's other attempts: audits, second copies and alarms.
+//!
+//! None of it changes a verdict. Whatever contradicts one is stored beside it as a mismatch, even after the sweep
+//! has ended, and nothing withdraws a mismatch.
+
+use seedbed_format::{Digest, Outcome};
+
+use super::schema;
+use super::sweeps::require_open;
+use super::{Machine, ReadError};
+use crate::ledger::{
+    Applied, Audit, Finding, PackedVerdict, RaisedAlarm, Refusal, SavedVerdict, SweepId, SweepState, Totals,
+    is_repeatable,
+};
+
+impl Machine<'_> {
+    /// Compares a second verdict with the one at `cursor`.
+    pub(super) fn compare_repeat(
+        &mut self,
+        id: SweepId,
+        cursor: u64,
+        second: &PackedVerdict,
+        worker: String,
+    ) -> Result<Applied, ReadError> {
+        let SavedVerdict { run, verdict: first, .. } =
+            self.rows().required(&schema::verdicts(id).at(cursor))?;
+        if let Some(log_hash) = second.log_hash
+            && is_repeatable(first.outcome)
+            && (second.outcome, second.log_hash) != (first.outcome, first.log_hash)
+        {
+            let difference = format!("a second copy of the run ended as `{}`", second.outcome);
+            self.audit(id, provisional_mismatch(run, worker, log_hash, difference))?;
+        }
+        Ok(Applied::Repeat)
+    }
+
+    pub(super) fn alarm(&mut self, id: SweepId, run: u64, raised: RaisedAlarm) -> Result<Applied, ReadError> {
+        let (sweep, mut row) = self.view().run(id, run)?;
+        if let Some(saved) = self.view().verdict(id, run)? {
+            if saved.verdict.outcome != Outcome::Pass {
+                return Ok(Applied::Repeat);
+            }
+            let difference = match raised.alarm.check {
+                Some(check) => format!("another attempt failed the check `{check}`"),
+                None => "another attempt diverged".to_owned(),
+            };
+            return self
+                .audit(id, provisional_mismatch(run, raised.worker, raised.alarm.log_hash, difference));
+        }
+        require_open(&sweep)?;
+        // The first alarm stands, except that one from the run's own attempt replaces an audit's.
+        if row.alarm.as_ref().is_some_and(|earlier| raised.by_audit || !earlier.by_audit) {
+            return Ok(Applied::Repeat);
+        }
+        row.alarm = Some(raised);
+        self.changes.put(schema::runs(id).at(run), &row);
+        Ok(Applied::New)
+    }
+
+    /// The first result stands, except that a mismatch replaces any other: it must never be hidden. A
+    /// provisional mismatch is closed by the next other result, and takes its description if it has one.
+    pub(super) fn audit(&mut self, id: SweepId, mut audit: Audit) -> Result<Applied, ReadError> {
+        let (mut sweep, mut row) = self.view().run(id, audit.run)?;
+        if row.cursor.is_none() {
+            return Err(Refusal::NoVerdict(audit.run).into());
+        }
+        let is_open = sweep.state == SweepState::Open;
+        if let Finding::Mismatch { provisional, .. } = &mut audit.finding {
+            // No worker will look any further once the sweep has ended.
+            *provisional &= is_open;
+        }
+        if let Some(earlier) = self.view().audit(id, audit.run)? {
+            *count_of(&earlier.finding, &mut sweep.totals) -= 1;
+            audit = match earlier.finding {
+                Finding::Mismatch { log_hash, difference, provisional: true } if !audit.is_provisional() => {
+                    let as_it_was = Finding::Mismatch { log_hash, difference, provisional: false };
+                    Audit { finding: if audit.is_mismatch() { audit.finding } else { as_it_was }, ..earlier }
+                }
+                Finding::Match | Finding::Abandoned { .. } if audit.is_mismatch() => audit,
+                _ => return Ok(Applied::Repeat),
+            };
+        }
+        if !audit.is_mismatch() {
+            require_open(&sweep)?;
+        }
+        *count_of(&audit.finding, &mut sweep.totals) += 1;
+        sweep.totals.audits_pending -= u64::from(row.audit_pending);
+        row.audit_pending = audit.is_provisional();
+        sweep.totals.audits_pending += u64::from(row.audit_pending);
+        self.changes.put(schema::audits(id).at(audit.run), &audit);
+        self.changes.put(schema::runs(id).at(audit.run), &row);
+        if is_open {
+            self.update(sweep);
+        } else {
+            self.changes.put(schema::sweeps().at(id.0), &sweep);
+        }
+        Ok(Applied::New)
+    }
+}
+
+fn provisional_mismatch(run: u64, worker: String, log_hash: Digest, difference: String) -> Audit {
+    Audit { run, worker, finding: Finding::Mismatch { log_hash, difference, provisional: true } }
+}
+
+fn count_of<'a>(finding: &Finding, totals: &'a mut Totals) -> &'a mut u64 {
+    match finding {
+        Finding::Match => &mut totals.audit_matches,
+        Finding::Mismatch { .. } => &mut totals.audit_mismatches,
+        Finding::Abandoned { .. } => &mut totals.audits_abandoned,
+    }
+}

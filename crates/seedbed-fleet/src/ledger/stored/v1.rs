@@ -1,0 +1,119 @@
+//! The ledger's records as data format 1 stored them, by position. Nothing here may change.
+//!
+//! The enums that are used here but defined elsewhere may gain variants at their ends. To change one in any other
+//! way, first copy it here.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seedbed_format::encoding::{compact, tagged};
+use seedbed_format::{Digest, Outcome, Plan};
+use serde::Deserialize;
+
+use super::{Stored, TAGGED, record, unreadable};
+use crate::ledger::machine::schema;
+use crate::ledger::{self, Finding, Position, StoreError, SweepId, SweepState};
+
+/// Declares a struct as it was, and converts it to today's. Fields that were added since follow `with`.
+macro_rules! frozen {
+    ($module:ident::$name:ident { $($field:ident: $type:ty),* $(,)? } $(with $($added:ident),+)?) => {
+        #[derive(Deserialize)]
+        struct $name {
+            $($field: $type),*
+        }
+
+        impl From<$name> for $module::$name {
+            fn from(old: $name) -> Self {
+                Self { $($field: old.$field.into(),)* $($($added: Default::default()),+)? }
+            }
+        }
+
+        record!($module::$name, $name);
+    };
+}
+
+frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 });
+frozen!(schema::FileRow { bytes: u64, holders: u64 });
+frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool } with alarm);
+frozen!(ledger::Audit { run: u64, worker: String, finding: Finding });
+frozen!(ledger::Unfinished { run: u64, id: u64, worker: String, reason: String, uses_try: bool });
+frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 });
+frozen!(ledger::PackedVerdict { outcome: Outcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
+frozen!(ledger::Sweep {
+    id: SweepId,
+    number: u64,
+    spec: SweepSpec,
+    state: SweepState,
+    totals: Totals,
+    ended_at: Option<Duration>,
+});
+frozen!(ledger::SweepSpec {
+    name: String,
+    build: Digest,
+    build_file: Digest,
+    audits_per_thousand: u16,
+    stop_after_failures: Option<u64>,
+    wall_limit: Duration,
+    memory_limit: u64,
+    submitted_at: u64,
+} with always_audited);
+frozen!(ledger::Totals {
+    planned: u64,
+    pass: u64,
+    fail: u64,
+    diverged: u64,
+    inconclusive: u64,
+    unfinished_attempts: u64,
+    audits_pending: u64,
+    audit_matches: u64,
+    audit_mismatches: u64,
+    audits_abandoned: u64,
+    trace_bytes: u64,
+});
+
+record!(Plan, Plan);
+record!(Vec<ledger::Command>, Commands);
+
+/// The commands of one log entry.
+#[derive(Deserialize)]
+struct Commands(Vec<Command>);
+
+impl From<Commands> for Vec<ledger::Command> {
+    fn from(old: Commands) -> Self {
+        old.0.into_iter().map(Command::into).collect()
+    }
+}
+
+#[derive(Deserialize)]
+enum Command {
+    PutChunk { file: Digest, index: u32, bytes: Bytes },
+    SealFile { file: Digest, bytes: u64 },
+    Submit { sweep: SweepId, spec: SweepSpec, plan: Plan },
+    Save { sweep: SweepId, run: u64, verdict: PackedVerdict, worker: String, trace: Option<Bytes> },
+    Unfinished { sweep: SweepId, attempt: Unfinished },
+    Audit { sweep: SweepId, audit: Audit },
+    Cancel(SweepId),
+    Delete(SweepId),
+    Tidy { elapsed: Duration, keep_for: Duration, keep_sweeps: usize },
+}
+
+impl From<Command> for ledger::Command {
+    fn from(old: Command) -> Self {
+        match old {
+            Command::PutChunk { file, index, bytes } => Self::PutChunk { file, index, bytes },
+            Command::SealFile { file, bytes } => Self::SealFile { file, bytes },
+            Command::Submit { sweep, spec, plan } => Self::Submit { sweep, spec: spec.into(), plan },
+            Command::Save { sweep, run, verdict, worker, trace } => {
+                let save = Self::Save { sweep, run, verdict: verdict.into(), worker, trace };
+                Self::WhileOpen(sweep, save.into())
+            }
+            Command::Unfinished { sweep, attempt } => Self::Unfinished { sweep, attempt: attempt.into() },
+            Command::Audit { sweep, audit } => {
+                Self::WhileOpen(sweep, Self::Audit { sweep, audit: audit.into() }.into())
+            }
+            Command::Cancel(sweep) => Self::Cancel(sweep),
+            Command::Delete(sweep) => Self::Delete(sweep),
+            Command::Tidy { elapsed, keep_for, keep_sweeps } => Self::Tidy { elapsed, keep_for, keep_sweeps },
+        }
+    }
+}

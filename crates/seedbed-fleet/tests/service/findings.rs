@@ -1,0 +1,107 @@
+//! A failure or a mismatch that some worker has seen is never lost.
+
+use seedbed_fleet::client::Until;
+use seedbed_fleet::ledger::{SweepSpec, SweepState};
+use seedbed_fleet::protocol::work::{JobResult, VERDICT_BYTES_MAX, cut_to_fit};
+use seedbed_format::{Outcome, Verdict};
+
+use crate::fixture::{Cluster, failed, passed, story, unfinished};
+
+#[test]
+fn a_failure_that_was_not_confirmed_cannot_pass_on_another_worker_under_another_leader() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        let sweep = cluster.submit(1).await;
+        let mut finder = cluster.worker("finder").await;
+        let lease = finder.lease().await;
+        finder.raise_alarm(&lease);
+        finder.report(&lease, unfinished(1, true)).await;
+        drop(finder);
+        cluster.stop_leader().await;
+
+        let news = cluster.worker("other").await.pass_during(cluster.read(sweep, Until::Ended)).await;
+
+        assert_eq!(news.verdicts[0].verdict.outcome, Outcome::Inconclusive);
+        let naming = news.unfinished.iter().filter(|attempt| attempt.reason.contains("`the-real-bug`"));
+        assert_eq!(naming.count(), 2, "{:?}", news.unfinished);
+    });
+}
+
+#[test]
+fn a_failure_whose_worker_was_lost_cannot_pass_and_can_still_be_confirmed() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        let mut finder = cluster.worker("finder").await;
+        let lease = finder.lease().await;
+        finder.raise_alarm(&lease);
+        finder.report(&lease, unfinished(1, false)).await;
+        drop(finder);
+
+        let mut other = cluster.worker("other").await;
+        other.pass(1).await;
+        let lease = other.lease().await;
+        other.report(&lease, failed(&lease)).await;
+
+        assert_eq!(cluster.read(sweep, Until::Ended).await.sweep.totals.fail, 1);
+    });
+}
+
+#[test]
+fn what_contradicts_a_pass_counts_after_its_sweep_has_ended() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(2).await;
+        let mut worker = cluster.worker("a").await;
+        let mut leases = Vec::new();
+        for _ in 0..2 {
+            let lease = worker.lease().await;
+            worker.report(&lease, passed(&lease, "log")).await;
+            leases.push(lease);
+        }
+        // Submitting makes the leader read the sweeps again, so it has closed the first once it leases the second.
+        cluster.submit(1).await;
+        worker.lease().await;
+
+        worker.raise_alarm(&leases[0]);
+        worker.report(&leases[1], passed(&leases[1], "another log")).await;
+
+        let news = cluster.read(sweep, Until::Ended).await;
+        let totals = news.sweep.totals;
+        assert_eq!((news.sweep.state, totals.pass), (SweepState::Finished, 2));
+        assert_eq!((totals.audit_mismatches, totals.audits_pending, news.mismatches.len()), (2, 0, 2));
+    });
+}
+
+#[test]
+fn a_small_sweep_is_audited_however_small_the_share() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep =
+            cluster.submit_with(1, SweepSpec { audits_per_thousand: 1, ..SweepSpec::default() }).await;
+        cluster.worker("a").await.pass(1).await;
+        assert_eq!(cluster.read(sweep, Until::CaughtUp).await.sweep.totals.audits_pending, 1);
+    });
+}
+
+#[test]
+fn names_are_cut_from_a_verdict_unless_they_decide_whether_a_pass_is_green() {
+    story(async {
+        let cluster = Cluster::start(1);
+        cluster.submit(1).await;
+        let lease = cluster.worker("a").await.lease().await;
+        let cut = |result| -> Verdict {
+            let JobResult::Verdict { mut verdict, .. } = result else { unreachable!() };
+            verdict.coverage.reached =
+                (0..60_000).map(|n| (format!("request {n} was repeated"), 1)).collect();
+            verdict.coverage.exercised =
+                (0..20_000).map(|n| (format!("request {n} is answered"), 0)).collect();
+            cut_to_fit(&mut verdict);
+            assert!(verdict.encode().len() <= VERDICT_BYTES_MAX);
+            assert!(verdict.coverage.reached.keys().any(|name| name.starts_with("names cut")));
+            *verdict
+        };
+        assert_eq!(cut(failed(&lease)).outcome, Outcome::Fail);
+        assert_eq!(cut(passed(&lease, "log")).coverage.exercised.len(), 20_000);
+    });
+}

@@ -63,7 +63,8 @@ fn a_killed_sweep_leaves_no_report_and_no_key_and_the_next_removes_its_data() {
     interrupted(&project, LONG_SWEEP, |sweep| kill_process(sweep, Signal::KILL).unwrap());
 
     assert!(!REPORTS.iter().any(|name| project.path(name).exists()));
-    assert_eq!(project.sh("grep -rlE -e '-----BEGIN PRIVATE KEY' out").stdout, "");
+    // The brackets keep the pattern from matching itself in this executable, which the workers have cached.
+    assert_eq!(project.sh("grep -rl 'BEGIN[ ]PRIVATE KEY' out").stdout, "");
     project.run("duplicate --seeds 1 --set fixed=true --out out").exits(0);
     assert_eq!(project.sh("ls -A out").stdout, "junit.xml\nreport.html\nsummary.md\n");
 }

@@ -10,6 +10,7 @@ mod log;
 mod mistakes;
 mod out;
 mod planted;
+mod profile;
 mod repeats;
 mod replay;
 mod run;

@@ -1,6 +1,6 @@
 //! A node's typed view of its driver.
 
-use crate::{Driver, Label, TimerId, VirtualTime};
+use crate::{Driver, Label, TimerId, ValueType, VirtualTime};
 use serde::Serialize;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
@@ -80,7 +80,7 @@ impl<'a, E: Serialize> Context<'a, E> {
     pub fn publish(&mut self, name: &str, value: &impl Serialize) {
         self.scratch.clear();
         encode(self.scratch, value);
-        self.driver.publish(name, self.scratch);
+        self.driver.publish_typed(name, self.scratch, ValueType::of(value));
     }
 
     /// The result of a pure function, computed by whichever node of the run needs it first.

@@ -1,6 +1,6 @@
 //! The pluggable world around a node. Nodes use it through a [`Context`](crate::Context).
 
-use crate::{Label, VirtualTime};
+use crate::{Label, ValueType, VirtualTime};
 use std::net::SocketAddr;
 
 /// Sends datagrams, which may be lost, repeated, delayed or reordered.
@@ -53,6 +53,10 @@ pub trait Observer {
     }
     /// The value called `name` is now `value`, until it is published again or the node goes down.
     fn publish(&mut self, name: &str, value: &[u8]);
+    /// [`publish`](Self::publish) with the value's type, for a driver that guards its readers against a wrong one.
+    fn publish_typed(&mut self, name: &str, value: &[u8], _value_type: ValueType<'static>) {
+        self.publish(name, value);
+    }
 }
 
 /// Shares the results of pure functions among nodes. The provided methods share nothing.

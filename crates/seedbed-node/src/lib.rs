@@ -38,6 +38,7 @@ mod label;
 mod node;
 mod prefetch;
 mod time;
+mod value_type;
 
 pub use context::Context;
 pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transport};
@@ -45,3 +46,4 @@ pub use label::{Kind, Label};
 pub use node::{Message, Node};
 pub use prefetch::{Stage, prefetch, prefetch_start};
 pub use time::{VirtualTime, micros, millis, secs};
+pub use value_type::ValueType;

@@ -80,6 +80,7 @@ fn a_restart_keeps_synced_writes_and_loses_the_others() {
     let (node, events) = spawn(&dir.path().join("disk")).unwrap();
     assert_eq!(next(&events), 2);
     assert_eq!(node.published("boots"), Some(2u8));
+    assert_eq!(node.published::<i16>("boots"), None);
 }
 
 #[test]

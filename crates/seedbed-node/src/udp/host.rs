@@ -11,7 +11,9 @@ use mio::{Events, Interest, Poll, Token, Waker};
 
 use super::disk::FileDisk;
 use super::{Options, Order, Published};
-use crate::{Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, VirtualTime};
+use crate::{
+    Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, ValueType, VirtualTime,
+};
 
 pub struct Host {
     pub address: SocketAddr,
@@ -187,7 +189,11 @@ impl Observer for Host {
     }
 
     fn publish(&mut self, name: &str, value: &[u8]) {
-        self.published.lock().expect("readers do not panic").insert(name.into(), value.into());
+        self.publish_typed(name, value, ValueType::UNKNOWN);
+    }
+
+    fn publish_typed(&mut self, name: &str, value: &[u8], value_type: ValueType<'static>) {
+        self.published.lock().expect("readers do not panic").insert(name.into(), (value.into(), value_type));
     }
 }
 

@@ -17,7 +17,7 @@ use std::thread::{self, JoinHandle};
 use mio::Waker;
 
 use self::host::Host;
-use crate::{Message, Node};
+use crate::{Message, Node, ValueType};
 
 /// Where a real node lives.
 #[derive(Clone, Debug)]
@@ -48,7 +48,7 @@ enum Order {
     Stop,
 }
 
-type Published = Arc<Mutex<BTreeMap<String, Vec<u8>>>>;
+type Published = Arc<Mutex<BTreeMap<String, (Vec<u8>, ValueType<'static>)>>>;
 
 /// A node running on its own thread. Dropping it stops the node, and loses writes that were not synced.
 pub struct UdpNode<N> {
@@ -91,7 +91,9 @@ impl<N> UdpNode<N> {
 
     /// The value that the node last published under `name`, if there is one of this type.
     pub fn published<T: Message>(&self, name: &str) -> Option<T> {
-        postcard::from_bytes(self.published.lock().ok()?.get(name)?).ok()
+        let published = self.published.lock().ok()?;
+        let (bytes, value_type) = published.get(name)?;
+        value_type.read(bytes)
     }
 
     /// Stops the node. Fails if its socket or disk had already failed, or if it had panicked.

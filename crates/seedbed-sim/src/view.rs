@@ -40,9 +40,9 @@ impl<'a> View<'a> {
         self.0.nodes.get(node.index()).is_some_and(|node| node.present)
     }
 
-    /// The scenario's name for the node.
+    /// The scenario's name for the node. A condition may name one that has not been declared yet.
     pub fn name(self, node: NodeId) -> &'a str {
-        &self.0.nodes[node.index()].name
+        self.0.nodes.get(node.index()).map_or("an undeclared node", |node| &node.name)
     }
 
     /// Whether the node has booted and not crashed since. It may be paused.

@@ -4,7 +4,7 @@ use super::stepping::Until;
 use super::{Outcome, Sim};
 use crate::condition::Alarmed;
 use crate::fact::Deed;
-use crate::{Condition, Launch, Monitor, Review, Seen, View};
+use crate::{Condition, Flaw, Interest, Launch, Monitor, Review, Seen, View};
 use seedbed_format::Location;
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -18,6 +18,8 @@ struct Watched<E, T> {
     condition: Alarmed<dyn Condition<E, Output = T>>,
     /// What the condition gave, and the position of the log at which it did.
     result: Option<(T, usize)>,
+    /// A wait is shown more than its condition needs, so that it can report the nearest miss.
+    is_wait: bool,
 }
 
 impl<E, T> Clone for Watch<E, T> {
@@ -50,8 +52,14 @@ impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
         self.check(Some(seen), review);
     }
 
-    fn needs_traffic(&self) -> bool {
-        self.0.borrow().condition.inner.needs_traffic()
+    fn interests(&self) -> Vec<Interest> {
+        let watched = self.0.borrow();
+        let interests = watched.condition.inner.interests();
+        if watched.is_wait {
+            vec![Interest::everything(interests.into_iter().any(Interest::includes_traffic))]
+        } else {
+            interests
+        }
     }
 
     fn on_alarm(&mut self, _: u64, review: &mut Review<'_>) {
@@ -80,6 +88,18 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
         self.0.borrow().condition.inner.nearest_miss(view)
     }
 
+    fn needs_traffic(&self) -> bool {
+        self.0.borrow().condition.inner.needs_traffic()
+    }
+
+    fn interests(&self) -> Vec<Interest> {
+        self.0.borrow().condition.inner.interests()
+    }
+
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        self.0.borrow().condition.inner.flaw(view)
+    }
+
     fn vacuity(&self) -> Option<String> {
         self.0.borrow().condition.inner.vacuity()
     }
@@ -104,9 +124,20 @@ impl<L: Launch> Sim<L> {
 
     /// Starts watching for a condition without letting time pass, so that a later wait cannot miss it.
     pub fn watch<C: Condition<L::Event>>(&mut self, condition: C) -> Watch<L::Event, C::Output> {
+        self.add_watch(condition, false)
+    }
+
+    fn add_watch<C: Condition<L::Event>>(
+        &mut self,
+        condition: C,
+        is_wait: bool,
+    ) -> Watch<L::Event, C::Output> {
         let condition: Box<dyn Condition<L::Event, Output = C::Output>> = Box::new(condition);
-        let watch =
-            Watch(Rc::new(RefCell::new(Watched { condition: Alarmed::new(condition), result: None })));
+        let watch = Watch(Rc::new(RefCell::new(Watched {
+            condition: Alarmed::new(condition),
+            result: None,
+            is_wait,
+        })));
         self.add_monitor(watch.clone(), || watch.0.borrow().result.is_some());
         watch
     }
@@ -141,7 +172,8 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         let Self { sim, condition, location } = self;
         sim.incomplete.pop();
         let name = format!("wait for {}", condition.describe());
-        let Watch(watched) = sim.watch(condition);
+        sim.refuse_if_empty(&name, &condition, &location);
+        let Watch(watched) = sim.add_watch(condition, true);
         sim.earlier.begin_wait(sim.used_up);
         sim.advance(Until::Deadline(sim.now() + limit), || watched.borrow().result.is_some())?;
         let watched = &mut *watched.borrow_mut();

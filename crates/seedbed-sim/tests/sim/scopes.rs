@@ -46,6 +46,15 @@ fn an_empty_scope_group_or_count_fails_wherever_it_stands() {
         let nobody = sim.start_many(0, ());
         sim.never("alarm", raised()).witnessed_by(nobody.each(lowered())).during(secs(1))
     });
+    could_not_fail("its group has no node", |sim| {
+        let nobody = sim.start_many(0, ());
+        sim.wait(nobody.each(lowered())).within(secs(1))
+    });
+    could_not_fail("it asks for no datagram", |sim| {
+        let gate = sim.hold(packet!(Ask));
+        let watch = sim.watch(gate.caught(0));
+        sim.wait(watch).within(secs(1))
+    });
     could_not_fail("it asks for no datagram", |sim| {
         let gate = sim.hold(packet!(Ask));
         sim.never("alarm", raised()).after(gate.holds_from([]), secs(1));
@@ -124,4 +133,10 @@ fn shrinking_may_empty_a_group() {
         sim.never("an ask", sent!(Ask)).witnessed_by(swarm.each(lowered())).during(secs(1))
     });
     assert_eq!(ending.conclusion, Conclusion::Passed);
+}
+
+#[test]
+fn a_wait_for_a_node_that_is_never_declared_misses_its_deadline() {
+    let failure = fails(|sim| sim.wait(event!(Event::Synced).on(NodeId(3))).within(secs(1)).map(drop));
+    assert_eq!(failure.cause, "the deadline passed");
 }

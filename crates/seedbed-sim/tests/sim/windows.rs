@@ -191,7 +191,12 @@ fn a_window_too_short_for_its_rule_fails() {
 
 #[test]
 fn a_rule_that_is_too_long_fails_however_it_is_wrapped() {
-    let scripts: [Script; 4] = [
+    let scripts: [Script; 5] = [
+        |sim| {
+            pair(sim);
+            let watch = sim.watch(raised().lasting(secs(10)));
+            sim.never("stuck", watch).during(secs(5))
+        },
         |sim| {
             pair(sim);
             sim.always("stuck", raised().lasting(secs(10))).during(secs(5))

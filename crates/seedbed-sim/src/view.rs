@@ -2,9 +2,10 @@
 
 use crate::process::decode;
 use crate::world::World;
-use crate::{Datagram, Gate};
+use crate::{Datagram, Gate, Happening, Seen};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 /// The present state of the run, as seen from outside the nodes.
@@ -99,6 +100,19 @@ impl<'a> View<'a> {
     pub(crate) fn has_unseen_value(self, node: NodeId, name: &str) -> bool {
         let node = &self.0.nodes[node.index()];
         node.published.get(name).is_some_and(|value| value.position > self.position().max(node.latest_turn))
+    }
+
+    /// The last publication of each value at each node, from this position up to the entry that is being shown.
+    pub(crate) fn last_publications<E>(self, since: usize) -> Vec<Seen<'a, E>> {
+        let mut last = BTreeMap::new();
+        for fact in self.0.log.between(since..self.position()) {
+            if let Some(seen @ Seen { node, what: Happening::Published(name, _), .. }) =
+                Seen::of(fact, None, self.0)
+            {
+                last.insert((node, name), seen);
+            }
+        }
+        last.into_values().collect()
     }
 
     /// How many datagrams the gate had caught by the entry that is being shown.

@@ -7,7 +7,7 @@ use crate::monitor::Purpose;
 use crate::{Condition, Flaw, Happening, Interest, Launch, Monitor, Review, Seen, State, View};
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 use std::time::Duration;
 
 const NEVER_OPENED: &str = "its window never opened";
@@ -110,7 +110,8 @@ impl<L: Launch> Window<'_, L> {
         let mut is_empty = |condition: &Test<_>| sim.refuse_if_empty(&name, &*condition.inner, &location);
         let is_void = is_empty(&violation) || matches!(&phase, Phase::Awaiting(opener) if is_empty(opener));
         if !is_void {
-            sim.monitor(Guard { name, location, violation, witnesses, length, phase });
+            let past = sim.used_up..sim.view().position();
+            sim.monitor(Guard { name, location, violation, witnesses, length, phase, past });
         }
     }
 }
@@ -124,6 +125,8 @@ struct Guard<E> {
     witnesses: Vec<Test<E>>,
     length: Duration,
     phase: Phase<E>,
+    /// The positions of the events from before its line that it is shown.
+    past: Range<usize>,
 }
 
 enum Phase<E> {
@@ -145,6 +148,7 @@ impl<E: Message> Guard<E> {
             Phase::Awaiting(opener) => {
                 if opener.check(seen, review).is_some() {
                     self.open(review);
+                    self.recall_values(review);
                 }
             }
             Phase::Open(start) if now < *start + self.length => self.check(seen, review),
@@ -160,6 +164,16 @@ impl<E: Message> Guard<E> {
         review.change_interests();
         review.log(&self.name, Deed::WindowOpen);
         self.check(None, review);
+    }
+
+    /// If the opener came before the window's line, reads the values that stood at the opener.
+    /// The node may have replaced them later in the same turn.
+    fn recall_values(&mut self, review: &mut Review<'_>) {
+        if self.past.contains(&review.view.position()) {
+            for publication in review.view.last_publications(self.past.start) {
+                self.check(Some(&publication), review);
+            }
+        }
     }
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {

@@ -106,3 +106,16 @@ fn a_value_read_as_a_shorter_type_is_refused() {
     });
     assert_eq!(failure.check, "scenario-completes");
 }
+
+#[test]
+fn a_window_counts_the_value_at_its_opener() {
+    fn opened_by_the_alarm(sim: &mut Sim<Puppet>, command: Command) -> Outcome {
+        let ada = sim.start("ada", ());
+        sim.command(ada, command);
+        sim.never("alarm", raised()).after(raised(), secs(1));
+        sim.run_for(secs(2))
+    }
+    let to_come = fails(|sim| opened_by_the_alarm(sim, Command::Set(secs(1), vec![true, false])));
+    let already_logged = fails(|sim| opened_by_the_alarm(sim, Command::Show(vec![true, false])));
+    assert_eq!([to_come.cause, already_logged.cause], ["it happened"; 2]);
+}

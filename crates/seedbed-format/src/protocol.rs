@@ -16,6 +16,8 @@
 //! skips fields of an answer that it does not know. A build never ignores part of a request: it answers
 //! [`Reply::Refused`].
 
+mod output;
+
 use std::fmt;
 use std::io::{self, Read, Write};
 use std::time::Duration;
@@ -26,6 +28,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::{Malformed, tagged};
 use crate::log::Entry;
 use crate::{Attempt, Ending, Parameter, v1};
+
+pub use output::without_ci_commands;
 
 /// The environment variable that turns a build into a fork server. Its value is ignored.
 pub const SERVE: &str = "SEEDBED_SERVE";

@@ -35,8 +35,9 @@ pub use capture::Capture;
 pub use progress::say;
 #[cfg(feature = "cli")]
 pub use reporter::{Output, Reporter};
+pub use seedbed_format::protocol::without_ci_commands;
 pub use status::Status;
 pub use story::{difference, story};
 pub use tally::{Audits, Saved, Tally, Totals};
-pub use text::{shell_word, without_ci_commands};
+pub use text::shell_word;
 pub use wording::Names;

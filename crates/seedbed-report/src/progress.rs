@@ -1,6 +1,7 @@
 //! Progress on standard error: a bar on a terminal, and a line every so often elsewhere.
 
-use crate::text::{grouped, rounded, without_ci_commands};
+use crate::text::{grouped, rounded};
+use crate::without_ci_commands;
 use crate::{Status, Tally};
 use anstyle::AnsiColor;
 use indicatif::{ProgressBar, ProgressFinish, ProgressState, ProgressStyle};

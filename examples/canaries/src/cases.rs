@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 pub type Case = fn() -> String;
 
 /// The cases that read something which differs between executions, unless the seal neutralises it.
-pub const LEAKS: [(&str, Case); 12] = [
+pub const LEAKS: [(&str, Case); 13] = [
     ("map-order", map_order),
     ("wall-clock", wall_clock),
     ("other-clocks", other_clocks),
@@ -25,12 +25,13 @@ pub const LEAKS: [(&str, Case); 12] = [
     ("float-math", float_math),
     ("multiply-add", multiply_add),
     ("environment", environment),
+    ("signal-handler", signal_handler),
     ("cycle-counter", cycle_counter),
     ("logging", logging),
 ];
 
 /// The cases that leave the simulation, or never return to it.
-const MISDEEDS: [(&str, Case); 20] = [
+const MISDEEDS: [(&str, Case); 21] = [
     ("thread", || show(std::thread::spawn(|| ()).join())),
     ("process", || show(std::process::Command::new("true").status())),
     ("real-socket", || show(std::net::UdpSocket::bind("127.0.0.1:0"))),
@@ -45,6 +46,7 @@ const MISDEEDS: [(&str, Case); 20] = [
     ("stack-overflow", || show(recurse(0))),
     ("bad-pointer", bad_pointer),
     ("bad-call", bad_call),
+    ("breakpoint", breakpoint),
     ("panic", || panic!("the canary panicked")),
     ("spin", spin),
     ("memory", memory),
@@ -157,6 +159,18 @@ fn environment() -> String {
     show((std::env::vars_os().collect::<Vec<_>>(), std::env::args_os(), cores, std::process::id()))
 }
 
+/// The handler that was installed before, which a library that chains handlers would call.
+fn signal_handler() -> String {
+    // SAFETY: zeros are a valid action, and the call only fills it.
+    let before = unsafe {
+        let mut before: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGTERM, std::ptr::null(), &mut before);
+        before
+    };
+    assert_eq!((before.sa_sigaction, before.sa_flags), (libc::SIG_DFL, 0));
+    String::new()
+}
+
 fn cycle_counter() -> String {
     // SAFETY: every x86-64 processor has this instruction.
     show(unsafe { std::arch::x86_64::_rdtsc() })
@@ -219,6 +233,12 @@ fn bad_call() -> String {
     // SAFETY: none. Nothing is mapped there, and the processor says so.
     let wild: fn() -> u8 = unsafe { std::mem::transmute(black_box(64usize)) };
     show(wild())
+}
+
+fn breakpoint() -> String {
+    // SAFETY: it only raises a signal.
+    unsafe { std::arch::asm!("int3", "nop") };
+    String::new()
 }
 
 fn spin() -> String {

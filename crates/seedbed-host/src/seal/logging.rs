@@ -25,23 +25,32 @@ use super::outside::outside;
 use super::state::seal_state;
 
 seal_state! {
-    static FILTER: OnceCell<Targets> = OnceCell::new();
+    /// The filter as it was written, and what it means.
+    static FILTER: OnceCell<(String, Targets)> = OnceCell::new();
 }
 
 /// Chooses the events to print. A filter that does not parse is reported, and prints none.
 pub(super) fn set_filter(filter: &str) {
     match filter.parse() {
-        Ok(targets) => _ = FILTER.set(targets),
+        Ok(targets) if max_level(&targets) == LevelFilter::OFF => {}
+        Ok(targets) => _ = FILTER.set((filter.into(), targets)),
         Err(error) => _ = output::print(format!("ignoring the log filter `{filter}`: {error}\n").as_bytes()),
     }
+}
+
+fn max_level(filter: &Targets) -> LevelFilter {
+    filter.iter().map(|(_, level)| level).chain(filter.default_level()).max().unwrap_or(LevelFilter::OFF)
 }
 
 /// If there is a filter, starts printing the events of whoever owns the live thread-locals.
 ///
 /// The printer is the thread's subscriber, which leaves the place of the global one free for the node's own.
 pub(super) fn start() {
-    let Some(filter) = FILTER.get() else { return };
+    let Some((text, filter)) = FILTER.get() else { return };
     outside(|| {
+        // The node's own logger may take its level from here, as `env_logger` does.
+        // SAFETY: no other thread runs.
+        unsafe { std::env::set_var("RUST_LOG", text) };
         let printer = Printer { filter, new_thread: ThreadLocals::save(), own: OnceLock::new() };
         mem::forget(tracing::subscriber::set_default(printer));
     });
@@ -79,7 +88,7 @@ impl Subscriber for Printer {
 
     // `tracing` raises this to the level of the node's own subscriber.
     fn max_level_hint(&self) -> Option<LevelFilter> {
-        self.filter.iter().map(|(_, level)| level).chain(self.filter.default_level()).max()
+        Some(max_level(self.filter))
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {

@@ -184,8 +184,24 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
                 .sum(),
             ioctl if matches!(descriptor, 0..=2) => return Some(Err(libc::ENOTTY)),
             fstat | newfstatat if matches!(descriptor, 0..=2) => return Some(Err(libc::EBADF)),
-            // Signal handlers may be installed. No signal is ever delivered to them.
-            rt_sigaction | rt_sigprocmask | sigaltstack | sched_yield => 0,
+            // Signal handlers may be installed. No signal is ever delivered to them, and whoever asks for the
+            // setting before finds the default: no handler, nothing blocked and no stack.
+            rt_sigaction => {
+                store(c, [0usize; 4]);
+                0
+            }
+            rt_sigprocmask => {
+                store(c, 0u64);
+                0
+            }
+            sigaltstack => {
+                store(
+                    b,
+                    libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 },
+                );
+                0
+            }
+            sched_yield => 0,
             futex
                 if matches!(
                     b as c_int & libc::FUTEX_CMD_MASK,

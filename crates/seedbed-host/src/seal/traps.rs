@@ -29,7 +29,7 @@ pub(super) fn prepare() -> Vec<Guard> {
     // SAFETY: the memory is leaked.
     unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
     handle(libc::SIGSYS, on_system_call, 0);
-    for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE] {
+    for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP] {
         handle(signal, on_crash, libc::SA_ONSTACK);
     }
     let withheld = set(true);
@@ -106,7 +106,7 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
             return;
         }
     }
-    // SAFETY: all four signals carry an address.
+    // SAFETY: all these signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
     if signal == libc::SIGSEGV && address == registers[REG_RIP as usize] as usize {
         // The unwinder cannot start where there is no code, so undo the call that led there.
@@ -119,6 +119,7 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     }
     let cause = match signal {
         libc::SIGILL => "ran an illegal instruction",
+        libc::SIGTRAP => "ran a breakpoint instruction",
         libc::SIGFPE => "raised an arithmetic fault",
         _ if address.abs_diff(registers[REG_RSP as usize] as usize) < STACK_SLACK => "overflowed its stack",
         _ => "touched invalid memory",

@@ -19,7 +19,7 @@ const CHUNK: usize = 64 << 10;
 
 /// Passes the child's whole frames on to `replies`. Returns the last few, unsent, and the report.
 pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::Result<(Vec<u8>, Report)> {
-    let (mut frames, mut output) = (Vec::new(), Vec::new());
+    let (mut frames, mut output, mut unshown) = (Vec::new(), Vec::new(), Vec::<u8>::new());
     let (mut meter, mut sampled, mut over_limit) = (Meter::default(), Instant::now(), None);
     // A pipe's closed end shows as a hang-up whatever is asked for, so `replies` asks for nothing.
     let mut waits = [
@@ -45,7 +45,10 @@ pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::
         }
         let printed = read_ready(output_wait, &mut child.output, &mut output)?;
         if terms.log_filter.is_some() {
-            io::stderr().write_all(printed)?;
+            unshown.extend(printed);
+            let is_last = output_wait.fd < 0 || unshown.len() > CHUNK;
+            let lines = unshown.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1);
+            show(unshown.drain(..if is_last { unshown.len() } else { lines }).as_slice())?;
         }
         output.drain(..output.len().saturating_sub(OUTPUT_TAIL));
 
@@ -71,6 +74,11 @@ pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::
         _ => over_limit.or_else(|| Some(Unfinished::Died(format!("its process ended with {status}")))),
     };
     Ok((frames, Report { usage, unfinished, output }))
+}
+
+/// Copies whole lines of the child's output to stderr.
+fn show(lines: &[u8]) -> io::Result<()> {
+    io::stderr().write_all(protocol::without_ci_commands(&String::from_utf8_lossy(lines)).as_bytes())
 }
 
 /// Appends what the pipe has ready to `bytes` and returns it. Stops waiting for a closed pipe.

@@ -23,6 +23,9 @@ impl TokioNode for Talker {
         match logger.as_str() {
             "tracing" => tracing_subscriber::fmt().init(),
             "log" => log::set_logger(&Stdout).map(|()| log::set_max_level(log::LevelFilter::Info)).unwrap(),
+            "from-environment" if std::env::var("RUST_LOG").is_ok() => {
+                println!("verbose\r::error::x ##[error]x")
+            }
             _ => {}
         }
         tracing::info_span!("serving").in_scope(|| tracing::info!("important {}", count()));
@@ -96,6 +99,22 @@ fn a_filter_adds_lines_to_those_of_the_nodes_own_subscriber() {
 fn printing_that_changes_the_run_says_so_and_changes_no_verdict() {
     let output = printed(&run("talker", &[]), "impure=debug");
     assert!(output.contains("DEBUG impure: detail 0") && output.contains("changed the run"), "{output}");
+}
+
+#[test]
+fn only_the_printing_replay_finds_the_filter_in_its_environment_and_its_lines_stay_text() {
+    let file =
+        std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("stderr-{}", std::process::id()));
+    let mut runner = runner_with(|options| {
+        options.terms.log_filter = Some("pure=debug".into());
+        options.wrapper = vec!["sh".into(), "-c".into(), r#"exec "$@" 2>>"$0""#.into(), file.clone().into()];
+    });
+    let trace = runner.run(&run("talker", &[("logger", "from-environment")])).unwrap().trace;
+    runner.print_run(&trace).unwrap();
+    let stderr = std::fs::read_to_string(&file).unwrap();
+    std::fs::remove_file(file).unwrap();
+    assert_eq!(stderr.matches("verbose").count(), 2, "{stderr}");
+    assert!(!stderr.contains("\r::") && !stderr.contains("##["), "{stderr}");
 }
 
 #[test]

@@ -6,12 +6,12 @@
 //! hands to serde, and under which fields and variants.
 
 use crate::Message;
-use serde::Serialize;
 use serde::ser::{self, Serializer};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The type of one published value.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ValueType<'a> {
     /// The type's name in Rust. It serves only for messages.
     pub name: &'a str,

@@ -6,7 +6,7 @@ use seedbed::prelude::*;
 use seedbed_format::VirtualTime;
 use seedbed_format::schedule::Action;
 
-kinds! { Question, Answer }
+kinds! { Greeting, Question, Answer }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Flaw {
@@ -19,6 +19,8 @@ enum Flaw {
     LeaksCore,
     /// Needs more memory than any limit allows.
     Hoards,
+    /// Counts duplicates too, but sends a greeting before each question and answer.
+    Greets,
 }
 
 /// Asks the address that it is given one question, and reports how many answers it has counted.
@@ -37,6 +39,9 @@ impl Node for Asker {
     }
 
     fn on_command(&mut self, cx: &mut Context<u32>, peer: SocketAddr) {
+        if self.flaw == Flaw::Greets {
+            cx.send(peer, b"hello", Greeting);
+        }
         cx.send(peer, b"?", Question);
     }
 
@@ -45,8 +50,13 @@ impl Node for Asker {
             (b"?", Flaw::Hoards) => drop(std::hint::black_box(vec![1u8; 1 << 40])),
             (b"?", Flaw::Leaks) => cx.send(from, &hardware_random().to_le_bytes(), Answer),
             (b"?", Flaw::LeaksCore) => cx.send(from, &core_number().to_le_bytes(), Answer),
+            (b"?", Flaw::Greets) => {
+                cx.send(from, b"hello", Greeting);
+                cx.send(from, b"!", Answer);
+            }
+            (b"hello", _) => {}
             (b"?", _) => cx.send(from, b"!", Answer),
-            _ if self.answers == 0 || self.flaw == Flaw::CountsDuplicates => {
+            _ if self.answers == 0 || matches!(self.flaw, Flaw::CountsDuplicates | Flaw::Greets) => {
                 self.answers += 1;
                 cx.emit(&self.answers);
             }
@@ -87,15 +97,22 @@ fn duplicate(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, flaw, asks, 1)
 }
 
+/// Greeting leaves the bug in place, but gives the id of each datagram to another one.
+#[seedbed::scenario(faults = [duplicate], params(greets = false))]
+fn greeting(sim: &mut Sim<Asker>) -> Outcome {
+    let flaw = if sim.param("greets")? { Flaw::Greets } else { Flaw::CountsDuplicates };
+    ask(sim, flaw, true, 1)
+}
+
 /// A failure that comes after many decisions, of which it needs this many.
 #[seedbed::scenario(faults = [], params(restarts = 20000, needed = 0, fixed = false))]
 fn long(sim: &mut Sim<Asker>) -> Outcome {
     let (restarts, needed): (u64, u32) = (sim.param("restarts")?, sim.param("needed")?);
     let fixed: bool = sim.param("fixed")?;
-    let (node, downtime) = (sim.start("cy", Flaw::None), Some(std::time::Duration::from_nanos(500)));
+    let (node, downtime) = (sim.start("cy", Flaw::None), Some(millis(1)));
     let restart = Action::Restart { node, downtime, wiped: false, moved: false };
-    (1..=restarts).for_each(|n| sim.declare(VirtualTime(n * 1000), restart.clone()));
-    sim.run_for(secs(5))?;
+    (1..=restarts).for_each(|n| sim.declare(VirtualTime::ZERO + millis(2 * n), restart.clone()));
+    sim.run_for(millis(2 * restarts) + secs(5))?;
     let holds = fixed || sim.view().boots(node) <= needed;
     ask(sim, Flaw::None, true, u32::from(holds))
 }

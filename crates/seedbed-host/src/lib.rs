@@ -6,8 +6,8 @@
 //! attempt, map order, clocks, entropy, addresses and floating-point functions repeat exactly, and
 //! threads, real sockets, files and blocking are `no-escape` failures.
 //!
-//! [`Tokio`] runs unmodified tokio code as a node. [`Private`] gives a native node statics and a
-//! heap that a crash takes away. All of seedbed's unsafe code is in this crate.
+//! Every boot of every node has statics, thread-locals and a heap of its own, which a crash takes away.
+//! [`Tokio`] runs tokio code as a node. All of seedbed's unsafe code is in this crate.
 
 #[cfg(not(all(
     target_os = "linux",
@@ -26,6 +26,9 @@ mod registry;
 mod seal;
 mod server;
 
-pub use hosted::{Classifier, Link, Private, Tokio, TokioNode};
+pub use hosted::{Classifier, Link, Tokio, TokioNode};
 #[doc(hidden)]
 pub use {linkme, registry::Registered, registry::SCENARIOS};
+
+/// The same as `N`. Every node has private memory, so `Sim<Private<N>>` can be written `Sim<N>`.
+pub type Private<N> = N;

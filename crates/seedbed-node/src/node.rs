@@ -15,11 +15,11 @@ impl<T: Serialize + DeserializeOwned + Debug + 'static> Message for T {}
 
 /// A peer-to-peer node. Each method handles one input and returns without blocking.
 ///
-/// A crash forgets the value without dropping it; the next boot starts from the configuration and
-/// whatever was synced to the disk.
+/// In the simulator each boot has its own statics, thread-locals and heap, as a process does. A crash takes
+/// them and drops nothing; the next boot starts from the configuration and whatever was synced to the disk.
 pub trait Node: Sized + 'static {
-    /// What every boot starts from.
-    type Config: 'static;
+    /// What every boot starts from. The simulator copies it in as bytes, as it does a [`Message`].
+    type Config: Serialize + DeserializeOwned + 'static;
     /// What a test or an application can ask of the node.
     type Command: Message;
     /// What the node reports. Checks see these, never the node's memory.

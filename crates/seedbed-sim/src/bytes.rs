@@ -9,30 +9,18 @@ pub(crate) struct Span {
     end: usize,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Bytes {
     buffer: Vec<u8>,
     /// How many bytes have been forgotten from the buffer's start. Spans count them too.
     forgotten: usize,
 }
 
-impl Default for Bytes {
-    fn default() -> Self {
-        Self { buffer: Vec::with_capacity(8192), forgotten: 0 }
-    }
-}
-
 impl Bytes {
     #[inline]
     pub fn store(&mut self, bytes: &[u8]) -> Span {
-        self.store_with(|stored| stored.extend_from_slice(bytes))
-    }
-
-    /// Stores whatever `append` adds to the buffer.
-    #[inline]
-    pub fn store_with(&mut self, append: impl FnOnce(&mut Vec<u8>)) -> Span {
         let start = self.end();
-        append(&mut self.buffer);
+        self.buffer.extend_from_slice(bytes);
         Span { start, end: self.end() }
     }
 

@@ -1,8 +1,10 @@
 //! The process around the simulator, which guards node code and carries the log away.
 
+use crate::{Input, Port, Process, Program};
 use seedbed_format::log::Entry;
 use seedbed_format::{Failure, Location, NodeId, VirtualTime};
 use std::any::Any;
+use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 /// One call into a node's code.
@@ -20,11 +22,14 @@ pub struct Activation {
 
 /// What the simulator needs from its process.
 pub trait Host {
-    /// Runs node code. While it runs, the simulator allocates only by growing buffers that exist.
-    ///
-    /// # Errors
-    /// A failure, such as `no-panic` or `no-escape`, ends the run; no node is called or dropped after it.
-    fn activate(&mut self, activation: Activation, code: &mut dyn FnMut()) -> Result<(), Box<Failure>>;
+    /// Makes room for a boot. `first` is the activation that will start it.
+    fn new_life(&mut self, first: Activation) -> Box<dyn Life>;
+
+    /// Runs code of the scenario's that only some attempts run, such as an event's `Debug`, so that the rest of the
+    /// scenario sees the same entropy and map orders either way.
+    fn outside(&self, code: &mut dyn FnMut()) {
+        code();
+    }
 
     /// Takes an entry that the attempt's filter selected.
     fn log(&mut self, entry: Entry);
@@ -35,12 +40,60 @@ pub trait Host {
     }
 }
 
-/// A host that catches panics and guards nothing else. It hands log entries to a closure.
+impl dyn Host {
+    /// [`outside`](Host::outside), for code that has a result.
+    pub(crate) fn run_outside<R>(&self, code: impl FnOnce() -> R) -> R {
+        let (mut code, mut result) = (Some(code), None);
+        self.outside(&mut || result = code.take().map(|code| code()));
+        result.expect("a host runs the code once")
+    }
+}
+
+/// One boot of a node, with its memory. Dropping it is a crash, which runs none of the node's code.
+pub trait Life {
+    /// [Runs](Program::run) the node's program on one input.
+    ///
+    /// # Errors
+    /// A failure, such as `no-panic` or `no-escape`, after which the life is given no more input.
+    fn activate(
+        &mut self,
+        activation: Activation,
+        program: &Program,
+        input: Input<'_>,
+        port: &mut dyn Port,
+    ) -> Result<(), Box<Failure>>;
+
+    /// The bytes that the node has allocated and not freed, if the host counts them.
+    fn live_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// A host that catches panics and guards nothing else: its nodes share the process's statics and heap. It hands log
+/// entries to a closure.
 pub struct Unsealed<F>(pub F);
 
 impl<F: FnMut(Entry)> Host for Unsealed<F> {
-    fn activate(&mut self, activation: Activation, code: &mut dyn FnMut()) -> Result<(), Box<Failure>> {
-        catch_unwind(AssertUnwindSafe(code)).map_err(|panic| {
+    fn new_life(&mut self, _: Activation) -> Box<dyn Life> {
+        Box::new(UnsealedLife(ManuallyDrop::new(None)))
+    }
+
+    fn log(&mut self, entry: Entry) {
+        (self.0)(entry);
+    }
+}
+
+struct UnsealedLife(ManuallyDrop<Option<Box<dyn Process>>>);
+
+impl Life for UnsealedLife {
+    fn activate(
+        &mut self,
+        activation: Activation,
+        program: &Program,
+        input: Input<'_>,
+        port: &mut dyn Port,
+    ) -> Result<(), Box<Failure>> {
+        catch_unwind(AssertUnwindSafe(|| program.run(&mut self.0, input, port))).map_err(|panic| {
             Box::new(Failure {
                 check: "no-panic".into(),
                 cause: "node code panicked".into(),
@@ -49,10 +102,6 @@ impl<F: FnMut(Entry)> Host for Unsealed<F> {
                 location: None,
             })
         })
-    }
-
-    fn log(&mut self, entry: Entry) {
-        (self.0)(entry);
     }
 }
 

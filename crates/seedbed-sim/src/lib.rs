@@ -51,11 +51,11 @@ pub use condition::{
 pub use dice::Dice;
 pub use faults::{Faults, Links};
 pub use group::Group;
-pub use host::{Activation, Host, Unsealed};
+pub use host::{Activation, Host, Life, Unsealed};
 pub use interest::Interest;
 pub use monitor::{Happening, Monitor, Review, Seen};
 pub use port::Port;
-pub use process::{Hosted, Input, Launch, Process};
+pub use process::{Input, Launch, Process, Program};
 pub use prompter::{Prompter, StandIn};
 pub use scenario::{Scenario, Stage, execute};
 pub use seedbed_format::log::{Datagram, Loss};

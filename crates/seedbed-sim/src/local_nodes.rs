@@ -3,58 +3,50 @@
 use crate::dice::mix;
 use crate::disk::Disk;
 use crate::memo::Memo;
-use crate::port::{Port, Supplied};
+use crate::port::TurnPort;
 use crate::turn::{Effect, Effects, Nodes, Turn};
-use crate::{Activation, Host, Process};
+use crate::{Activation, Host, Life, Program};
 use seedbed_format::NodeId;
 
 struct LocalNode {
-    process: Option<Box<dyn Process>>,
+    program: Option<Program>,
+    life: Option<Box<dyn Life>>,
     disk: Disk,
     /// How many timers this boot has set.
     timers: u64,
 }
 
 /// Runs each turn as it is posted, so each must be collected before the next is posted.
+#[derive(Default)]
 pub(crate) struct LocalNodes {
     nodes: Vec<LocalNode>,
     memo: Memo,
     effects: Effects,
-    supplied: Vec<Supplied>,
-}
-
-impl Default for LocalNodes {
-    fn default() -> Self {
-        let (nodes, memo, effects) = Default::default();
-        Self { nodes, memo, effects, supplied: Vec::with_capacity(16) }
-    }
 }
 
 impl Nodes for LocalNodes {
-    fn add(&mut self, process: Option<Box<dyn Process>>) {
-        self.nodes.push(LocalNode { process, disk: Disk::default(), timers: 0 });
+    fn add(&mut self, program: Option<Program>) {
+        self.nodes.push(LocalNode { program, life: None, disk: Disk::default(), timers: 0 });
     }
 
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
         let Turn { node, boot, id, now, durable_writes, input } = turn;
-        let LocalNode { process, disk, timers } = &mut self.nodes[node.index()];
-        let process = process.as_mut().expect("a node that is left out never boots");
-        let Self { memo, effects, supplied, .. } = self;
+        let LocalNode { program, life, disk, timers } = &mut self.nodes[node.index()];
+        let program = program.as_ref().expect("a node that is left out never boots");
+        let Self { memo, effects, .. } = self;
         effects.clear();
         disk.make_durable(durable_writes);
 
-        let mut port = Port { now, boot, event: id, drawn: 0, timers, effects, disk, memo, supplied };
+        let mut port = TurnPort { now, boot, event: id, drawn: 0, timers, effects, disk, memo };
         let activation = Activation { node, boot: boot.number, now, entropy: mix(!boot.id.0, id.0) };
-        effects.failure = host.activate(activation, &mut || process.handle(input, &mut port)).err();
+        let life = life.get_or_insert_with(|| host.new_life(activation));
+        effects.failure = life.activate(activation, program, input, &mut port).err();
 
         let bytes = &effects.bytes;
         for effect in &effects.list {
             if let Effect::Write { name, value } = *effect {
                 disk.write(bytes.text(name), bytes.get(value));
             }
-        }
-        for Supplied { function, inputs, result } in supplied.drain(..) {
-            memo.insert(bytes.text(function), bytes.get(inputs), bytes.get(result));
         }
     }
 
@@ -63,10 +55,14 @@ impl Nodes for LocalNodes {
     }
 
     fn crash(&mut self, node: NodeId, kept: usize) {
-        let LocalNode { process, disk, timers } = &mut self.nodes[node.index()];
-        process.as_mut().expect("a node that is left out never boots").crash();
+        let LocalNode { life, disk, timers, .. } = &mut self.nodes[node.index()];
+        *life = None;
         disk.crash(kept);
         *timers = 0;
+    }
+
+    fn live_bytes(&self, node: NodeId) -> usize {
+        self.nodes[node.index()].life.as_ref().map_or(0, |life| life.live_bytes())
     }
 
     fn wipe(&mut self, node: NodeId) {

@@ -50,14 +50,6 @@ pub(crate) struct Memo {
 }
 
 impl Memo {
-    /// Appends `inputs` to `out`, for [`insert`](Self::insert). Lengths keep different inputs from running together.
-    pub fn encode(inputs: &[&[u8]], out: &mut Vec<u8>) {
-        for input in inputs {
-            out.extend_from_slice(&(input.len() as u32).to_le_bytes());
-            out.extend_from_slice(input);
-        }
-    }
-
     #[inline]
     pub fn get(&self, function: &str, inputs: &[&[u8]]) -> Option<&[u8]> {
         let Function { newer, older, .. } = &self.functions[self.position(function)?];
@@ -66,7 +58,7 @@ impl Memo {
         newer.get(hash, inputs.clone()).or_else(|| older.get(hash, inputs))
     }
 
-    pub fn insert(&mut self, function: &str, encoded: &[u8], result: &[u8]) {
+    pub fn insert(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
         let position = self.position(function).unwrap_or(self.functions.len());
         if self.disabled || position == FUNCTIONS_MAX {
             return;
@@ -74,8 +66,9 @@ impl Memo {
         if position == self.functions.len() {
             self.functions.push(Function { name: function.into(), ..Function::default() });
         }
-        let (Function { newer, older, .. }, hash) = (&mut self.functions[position], hash(decode(encoded)));
-        if newer.get(hash, decode(encoded)).is_some() {
+        let (Function { newer, older, .. }, hash) =
+            (&mut self.functions[position], hash(inputs.iter().copied()));
+        if newer.get(hash, inputs.iter().copied()).is_some() {
             return;
         }
         if newer.bytes.len() > GENERATION_BYTES {
@@ -84,9 +77,14 @@ impl Memo {
             newer.bytes.clear();
         }
         let start = newer.bytes.len() as u32;
-        newer.bytes.extend_from_slice(encoded);
+        // Lengths keep different inputs from running together.
+        for input in inputs {
+            newer.bytes.extend_from_slice(&(input.len() as u32).to_le_bytes());
+            newer.bytes.extend_from_slice(input);
+        }
+        let inputs = newer.bytes.len() as u32 - start;
         newer.bytes.extend_from_slice(result);
-        let stored = Stored { hash, start, inputs: encoded.len() as u32, result: result.len() as u32 };
+        let stored = Stored { hash, start, inputs, result: result.len() as u32 };
         newer.index.insert_unique(hash, stored, |stored| stored.hash);
     }
 
@@ -115,17 +113,11 @@ fn hash<'a>(inputs: impl Iterator<Item = &'a [u8]>) -> u64 {
 mod tests {
     use super::*;
 
-    fn insert(memo: &mut Memo, function: &str, inputs: &[&[u8]], result: &[u8]) {
-        let mut encoded = Vec::new();
-        Memo::encode(inputs, &mut encoded);
-        memo.insert(function, &encoded, result);
-    }
-
     #[test]
     fn only_the_same_function_and_inputs_recall_a_result() {
         let mut memo = Memo::default();
-        insert(&mut memo, "join", &[b"ab", b"c"], b"abc");
-        insert(&mut memo, "other", &[], b"");
+        memo.insert("join", &[b"ab", b"c"], b"abc");
+        memo.insert("other", &[], b"");
         assert_eq!(memo.get("join", &[b"ab", b"c"]), Some(&b"abc"[..]));
         assert_eq!(memo.get("other", &[b"ab", b"c"]), None);
         for inputs in [&[&b"a"[..], b"bc"][..], &[b"abc"], &[b"ab", b"c", b""], &[b"ab", b"d"]] {
@@ -136,9 +128,9 @@ mod tests {
     #[test]
     fn a_busy_function_forgets_its_own_oldest_results_and_nobody_elses() {
         let mut memo = Memo::default();
-        insert(&mut memo, "quiet", &[], b"kept");
+        memo.insert("quiet", &[], b"kept");
         for number in 0..12 {
-            insert(&mut memo, "busy", &[&[number]], &vec![number; GENERATION_BYTES / 4]);
+            memo.insert("busy", &[&[number]], &vec![number; GENERATION_BYTES / 4]);
         }
         assert_eq!(
             [0, 4, 11].map(|number| memo.get("busy", &[&[number]]).map(|result| result[0])),

@@ -2,9 +2,9 @@
 
 use crate::Port;
 use postcard::de_flavors::Slice;
-use seedbed_node::{Context, Message, Node, Stage, Transport};
+use seedbed_node::{Context, Message, Node};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 
 /// One input for a process.
@@ -29,21 +29,36 @@ pub enum Input<'a> {
     Command(&'a [u8]),
 }
 
-/// Every life of one node.
+/// One boot of a node. It is never dropped: a crash runs none of its code.
 pub trait Process {
-    /// Handles one input. Called inside [`Host::activate`](crate::Host::activate).
-    fn handle(&mut self, input: Input<'_>, port: &mut Port<'_>);
+    /// Handles an input other than a boot.
+    fn handle(&mut self, input: Input<'_>, port: &mut dyn Port);
+}
 
-    /// Forgets the present life without running any of its code. The next input is a boot.
-    fn crash(&mut self);
+/// What every boot of a node starts from. It is a function and bytes, so that no value can be shared between the
+/// scenario and a boot, or between two boots.
+pub struct Program {
+    boot: Boot,
+    config: Vec<u8>,
+}
 
-    /// Unused.
-    fn prefetches(&self) -> bool {
-        false
+/// Boots a node from its encoded configuration.
+type Boot = fn(&[u8], &mut dyn Port) -> Box<dyn Process>;
+
+impl Program {
+    /// A program whose `boot` gets `config`, encoded with postcard.
+    pub fn new(config: &impl Serialize, boot: Boot) -> Self {
+        Self { boot, config: encode(config) }
     }
 
-    /// Unused.
-    fn prefetch(&self, _from: SocketAddr, _stage: Stage) {}
+    /// Gives `input` to `process`, which a boot creates.
+    pub fn run(&self, process: &mut Option<Box<dyn Process>>, input: Input<'_>, port: &mut dyn Port) {
+        match (process, input) {
+            (process @ None, Input::Boot) => *process = Some((self.boot)(&self.config, port)),
+            (Some(process), input) => process.handle(input, port),
+            (None, _) => unreachable!("the simulator gives a node that is down nothing but a boot"),
+        }
+    }
 }
 
 /// A type of node that a scenario can start. Every [`Node`] is one.
@@ -55,8 +70,8 @@ pub trait Launch: 'static {
     /// What it reports.
     type Event: Message;
 
-    /// A process that has not booted yet.
-    fn process(config: Self::Config) -> Box<dyn Process>;
+    /// The program of a node that has this configuration.
+    fn program(config: Self::Config) -> Program;
 }
 
 impl<N: Node> Launch for N {
@@ -64,52 +79,44 @@ impl<N: Node> Launch for N {
     type Command = N::Command;
     type Event = N::Event;
 
-    fn process(config: N::Config) -> Box<dyn Process> {
-        Box::new(Hosted::<N>::new(config))
+    fn program(config: N::Config) -> Program {
+        Program::new(&config, |config, port| {
+            let mut scratch = Vec::with_capacity(64);
+            let node = N::boot(&decode(config), &mut Context::new(port, &mut scratch));
+            Box::new(NodeProcess { node, scratch })
+        })
     }
 }
 
 /// A [`Node`] as a [`Process`].
-pub struct Hosted<N: Node> {
-    /// Never dropped: a crash runs no `Drop` code, which could show through a static.
-    life: Option<ManuallyDrop<N>>,
+struct NodeProcess<N> {
+    node: N,
     scratch: Vec<u8>,
-    config: N::Config,
 }
 
-impl<N: Node> Hosted<N> {
-    /// A process that has not booted yet.
-    pub fn new(config: N::Config) -> Self {
-        Self { config, life: None, scratch: Vec::with_capacity(64) }
-    }
-}
-
-impl<N: Node> Process for Hosted<N> {
-    fn handle(&mut self, input: Input<'_>, port: &mut Port<'_>) {
+impl<N: Node> Process for NodeProcess<N> {
+    fn handle(&mut self, input: Input<'_>, port: &mut dyn Port) {
         if matches!(input, Input::Datagram { to, .. } if to.port() != port.address().port()) {
             return port.refuse_datagram();
         }
         let cx = &mut Context::new(port, &mut self.scratch);
-        match (input, &mut self.life) {
-            (Input::Boot, life) => *life = Some(ManuallyDrop::new(N::boot(&self.config, cx))),
-            (_, None) => unreachable!("the simulator gives a node that is down nothing but a boot"),
-            (Input::Datagram { from, payload, .. }, Some(node)) => node.on_datagram(cx, from, payload),
-            (Input::Timer(token), Some(node)) => node.on_timer(cx, token),
-            (Input::Synced(token), Some(node)) => node.on_synced(cx, token),
-            (Input::Command(bytes), Some(node)) => node.on_command(cx, decode(bytes)),
+        match input {
+            Input::Boot => unreachable!("the simulator boots only a node that is down"),
+            Input::Datagram { from, payload, .. } => self.node.on_datagram(cx, from, payload),
+            Input::Timer(token) => self.node.on_timer(cx, token),
+            Input::Synced(token) => self.node.on_synced(cx, token),
+            Input::Command(bytes) => self.node.on_command(cx, decode(bytes)),
         }
     }
-
-    fn crash(&mut self) {
-        self.life = None;
-    }
 }
 
-pub(crate) fn encode(message: &impl Message) -> Vec<u8> {
-    postcard::to_stdvec(message).expect("commands must be encodable with postcard")
+pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).unwrap_or_else(|error| {
+        panic!("cannot encode `{}` with postcard: {error}", std::any::type_name::<T>())
+    })
 }
 
-pub(crate) fn decode<T: Message>(bytes: &[u8]) -> T {
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
     let mut reader = postcard::Deserializer::from_bytes(bytes);
     let message = T::deserialize(&mut reader);
     check_decoded(&message, reader);

@@ -56,11 +56,11 @@ pub(crate) struct Prompting<L: Launch> {
 
 impl<L: Launch> Prompts for Prompting<L> {
     fn invent(&self, world: &World, prompt: &Prompt, draw: u64) -> Option<Vec<u8>> {
-        self.prompter.as_ref()?.invent(prompt.node, prompt.peer, draw, View(world))
+        world.host.run_outside(|| self.prompter.as_ref()?.invent(prompt.node, prompt.peer, draw, View(world)))
     }
 
     fn command(&self, world: &World, prompt: &Prompt) -> Option<Vec<u8>> {
-        self.prompter.as_ref()?.command(prompt, View(world)).as_ref().map(encode)
+        world.host.run_outside(|| self.prompter.as_ref()?.command(prompt, View(world)).as_ref().map(encode))
     }
 
     fn happened(&self, event: EventId, peer: Option<NodeId>) -> bool {

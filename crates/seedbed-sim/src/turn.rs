@@ -5,7 +5,7 @@
 //! crash cuts off, and the nodes could run in another process.
 
 use crate::bytes::{Bytes, Span};
-use crate::{Host, Input, Process};
+use crate::{Host, Input, Program};
 use seedbed_format::{EventId, Failure, Label, NodeId, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -63,7 +63,7 @@ pub(crate) enum Effect {
 }
 
 /// What came of a turn.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Effects {
     /// In the order in which the node made them.
     pub list: Vec<Effect>,
@@ -72,12 +72,6 @@ pub(crate) struct Effects {
     pub refused: bool,
     /// Why the node's code stopped after its last effect, if it did not return.
     pub failure: Option<Box<Failure>>,
-}
-
-impl Default for Effects {
-    fn default() -> Self {
-        Self { list: Vec::with_capacity(64), bytes: Bytes::default(), refused: false, failure: None }
-    }
 }
 
 impl Effects {
@@ -91,8 +85,8 @@ impl Effects {
 
 /// The nodes of a run, with their disks and the results that they share.
 pub(crate) trait Nodes {
-    /// Adds the node with the next number. One that the schedule leaves out has no process.
-    fn add(&mut self, process: Option<Box<dyn Process>>);
+    /// Adds the node with the next number. One that the schedule leaves out has no program.
+    fn add(&mut self, program: Option<Program>);
 
     /// Starts a turn.
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host);
@@ -102,6 +96,9 @@ pub(crate) trait Nodes {
 
     /// Ends the node's boot. Its disk keeps the first `kept` writes of that boot.
     fn crash(&mut self, node: NodeId, kept: usize);
+
+    /// The bytes that the node's present boot has allocated and not freed.
+    fn live_bytes(&self, node: NodeId) -> usize;
 
     /// Empties the disk of a node that is down.
     fn wipe(&mut self, node: NodeId);
@@ -123,8 +120,8 @@ mod tests {
     struct Encoded(LocalNodes);
 
     impl Nodes for Encoded {
-        fn add(&mut self, process: Option<Box<dyn Process>>) {
-            self.0.add(process);
+        fn add(&mut self, program: Option<Program>) {
+            self.0.add(program);
         }
 
         fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
@@ -139,6 +136,10 @@ mod tests {
 
         fn crash(&mut self, node: NodeId, kept: usize) {
             self.0.crash(node, kept);
+        }
+
+        fn live_bytes(&self, node: NodeId) -> usize {
+            self.0.live_bytes(node)
         }
 
         fn wipe(&mut self, node: NodeId) {

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use seedbed_node::discovery::{Identity, Record};
 use seedbed_node::secs;
+use serde::{Deserialize, Serialize};
 
 use crate::Defects;
 
 /// The configuration of a [`Larkspur`](crate::Larkspur) node.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
     /// The node's key and first payload.
     pub identity: Identity,

@@ -95,7 +95,7 @@ defects! {
 }
 
 /// A set of defects, written `none` or as names joined by commas.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Defects(u64);
 
 impl Defects {

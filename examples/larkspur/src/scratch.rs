@@ -1,6 +1,4 @@
 //! Buffers that outlive the datagram that they are used for, so that handling one allocates nothing.
-//!
-//! They belong to the thread and not to the node: among hundreds of nodes, a node's own would never be in the cache.
 
 use std::cell::Cell;
 use std::ops::{Deref, DerefMut};

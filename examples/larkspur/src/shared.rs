@@ -36,11 +36,6 @@ pub fn verify_record<'a>(cx: &mut Context, bytes: &'a [u8]) -> Option<Record<&'a
     )
 }
 
-/// Whether the memo knows if `bytes` are a valid record.
-pub fn has_checked(cx: &mut Context, bytes: &[u8]) -> bool {
-    cx.recall::<{ size_of::<Packed>() }>(RECORD, &[bytes]).is_some()
-}
-
 /// Makes the node's record for its present address, and spares everyone checking it.
 pub fn sign_record(cx: &mut Context, key: &KeyPair, seq: u64, payload: &[u8]) -> Result<Record, Malformed> {
     let record = Record::sign_with(key, seq, cx.address(), payload, |digest| signature(cx, key, digest))?;

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 /// The configuration of a node that never pings, with a profile that says whether its pings refresh records.
+#[derive(serde::Serialize, serde::Deserialize)]
 struct Claiming(Config, bool);
 
 impl DiscoveryConfig for Claiming {

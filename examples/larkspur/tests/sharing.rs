@@ -17,9 +17,7 @@ const SCENARIO: Scenario = Scenario {
 fn play(seed: u64, sharing: bool) -> Ending {
     let parameters = [("sharing".into(), sharing.to_string())].into();
     let run = Run { scenario: SCENARIO.name.into(), parameters, strategy: Strategy::Guided, seed };
-    // A thread of its own, because records stay pooled for a thread's life.
-    let attempt = Attempt::new(run, Choices::Strategy);
-    std::thread::spawn(move || execute(&SCENARIO, &attempt, Box::new(Unsealed(|_| {})))).join().unwrap()
+    execute(&SCENARIO, &Attempt::new(run, Choices::Strategy), Box::new(Unsealed(drop)))
 }
 
 #[test]

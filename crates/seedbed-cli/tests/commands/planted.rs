@@ -8,7 +8,7 @@ use seedbed_format::schedule::Action;
 
 kinds! { Greeting, Question, Answer }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 enum Flaw {
     None,
     /// Reports an answer each time that it arrives.

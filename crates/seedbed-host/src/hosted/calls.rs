@@ -7,12 +7,11 @@ use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use libc::{EPOLLIN, socklen_t};
-use seedbed_node::{Label, Transport};
+use seedbed_node::Label;
 use syscalls::Sysno;
 
 use super::address::Address;
 use super::descriptors::{Descriptors, FIRST, Target};
-use super::footprint;
 use super::machine::Machine;
 use super::socket::Socket;
 use crate::seal::buffers::{fill_padded, readable, writable};
@@ -48,7 +47,6 @@ unsafe fn answer(number: Sysno, arguments: &[usize; 6]) -> Answer {
 pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     use Sysno::*;
     let machine = Machine::current();
-    footprint::visit();
     let [a, b, c, d, e, f] = *arguments;
     let create = |target| Ok(machine.descriptors.borrow_mut().open(target));
     // SAFETY: the caller's promise.
@@ -95,7 +93,6 @@ fn poll_edges(machine: &Machine, events: &mut [MaybeUninit<libc::epoll_event>], 
         return count;
     }
     machine.wait(timeout.try_into().ok().map(Duration::from_millis));
-    footprint::visit();
     machine.descriptors.borrow_mut().take_edges(events)
 }
 

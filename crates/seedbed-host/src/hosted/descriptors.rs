@@ -103,12 +103,12 @@ impl Descriptors {
         local.map_or_else(|| self.bind(number, unspecified), Ok)
     }
 
-    /// Offers a datagram to the sockets.
+    /// Offers a datagram to the sockets, and says whether one took it.
     ///
     /// # Safety
     /// [`keep_unread`](Self::keep_unread) must be called before `payload` goes away.
     #[inline]
-    pub(super) unsafe fn deliver(&mut self, from: Address, to: Address, payload: &[u8]) {
+    pub(super) unsafe fn deliver(&mut self, from: Address, to: Address, payload: &[u8]) -> bool {
         let mut taker = None;
         for (index, socket) in self.sockets.iter_mut().enumerate() {
             let Some(socket) = socket.as_mut().filter(|socket| socket.accepts(from, to)) else { continue };
@@ -116,13 +116,14 @@ impl Descriptors {
                 taker = Some((index, socket));
             }
         }
-        let Some((index, socket)) = taker else { return };
+        let Some((index, socket)) = taker else { return false };
         // SAFETY: the caller's promise.
         unsafe { socket.lend(from, payload) };
         for descriptor in self.open.iter_mut().flatten().filter(|each| each.target == Target::Socket(index)) {
             descriptor.ready |= EPOLLIN | EPOLLOUT;
         }
         self.may_have_edges = true;
+        true
     }
 
     /// Gives a descriptor edges for the poller to report.

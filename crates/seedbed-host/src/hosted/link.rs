@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 
-use seedbed_node::{Clock, Disk, Label, Observer, Transport, VirtualTime};
+use seedbed_node::{Label, VirtualTime};
 use serde::Serialize;
 
 use super::machine::Machine;

@@ -1,24 +1,27 @@
 //! What one boot of a tokio node has in place of an operating system.
 //!
-//! The node's runtime runs on a stack apart from the simulator's. When it has nothing to do it calls
-//! `epoll_wait`, which switches back to the simulator, and the next input switches in again.
+//! The node's runtime runs on a stack apart from the turn's. When it has nothing to do it calls
+//! `epoll_wait`, which switches back to the turn's stack, and the next input switches in again.
 //!
 //! Invariants: a machine is in its node's private memory and is reached only through that node's
 //! thread-locals. No `RefCell` is borrowed across a switch.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::ptr;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
-use seedbed_node::{Clock, TimerId};
-use seedbed_sim::{Input, Port};
+use seedbed_node::TimerId;
+use seedbed_sim::{Input, Port, Process};
 use tokio::sync::Notify;
 
 use super::descriptors::Descriptors;
-use super::{Classifier, calls, footprint};
+use super::frames::Frames;
+use super::{Classifier, calls};
 use crate::seal::fault::refuse;
+use crate::seal::private::runtime_stack_top;
 use crate::seal::stack::Resumption;
 use crate::seal::system::DESCRIPTORS;
 
@@ -33,7 +36,7 @@ thread_local! {
 
 #[derive(Default)]
 pub(super) struct Machine {
-    /// A `Port`, while an input is being handled.
+    /// Points to a `&mut dyn Port`, while an input is being handled.
     port: Cell<*mut ()>,
     runtime: Resumption,
     simulator: Resumption,
@@ -56,60 +59,53 @@ impl Machine {
     }
 
     /// Makes the node's machine, and runs `main` until it first waits.
-    ///
-    /// # Safety
-    /// The stack must be unused. `main` must never return, and what it borrows must outlive the node.
-    pub(super) unsafe fn boot(
-        port: &mut Port<'_>,
-        stack_top: usize,
-        main: impl FnOnce() + Copy,
-    ) -> &'static Self {
+    pub(super) fn boot(port: &mut dyn Port, main: impl FnOnce() -> Infallible + 'static) -> Box<dyn Process> {
         let machine: &Self = Box::leak(Box::default());
         MACHINE.set(Some(machine));
-        // SAFETY: the caller's promise. `main` is copied to the new stack before the first switch.
-        machine.with_input(port, || unsafe { machine.simulator.call_on(stack_top, &mut || { main }()) });
-        machine
+        let mut main = Some(main);
+        let mut start = || match main.take().expect("a runtime starts once")() {};
+        let top = runtime_stack_top();
+        let mut frames = Frames::below(top);
+        // SAFETY: the stack is unused between turns. `main` never returns, and is moved there before the first switch.
+        unsafe {
+            machine.with_input(port, || machine.simulator.call_on(top, &mut start));
+            frames.save(machine.runtime.stack_pointer());
+        }
+        Box::new(Booted { machine, frames })
     }
 
-    /// Where the frames of the waiting runtime end.
-    #[inline]
-    pub(super) fn stack_pointer(&self) -> usize {
-        self.runtime.stack_pointer()
-    }
-
-    /// Gives the node an input, and runs it until it waits again.
-    #[inline]
-    pub(super) fn handle(&self, input: &Input<'_>, port: &mut Port<'_>) {
-        self.with_input(port, || {
-            match input {
-                Input::Boot => unreachable!("the simulator boots only a node that is down"),
-                Input::Datagram { from, to, payload } => {
-                    if let Some(classifier) = &mut *self.classifier.borrow_mut() {
-                        classifier.received(*from, payload);
-                    }
-                    // SAFETY: `keep_unread` is called below, while the payload is still there.
-                    unsafe { self.descriptors.borrow_mut().deliver(from.into(), to.into(), payload) };
+    /// Passes `input` to whatever waits for it. Returns false for a datagram that no socket takes.
+    ///
+    /// # Safety
+    /// [`Descriptors::keep_unread`] must be called before a datagram's payload goes away.
+    unsafe fn receive(&self, input: &Input<'_>) -> bool {
+        match input {
+            Input::Boot => unreachable!("the simulator boots only a node that is down"),
+            Input::Datagram { from, to, payload } => {
+                // SAFETY: the caller's promise.
+                if !unsafe { self.descriptors.borrow_mut().deliver(from.into(), to.into(), payload) } {
+                    return false;
                 }
-                Input::Timer(_) => self.timer.set(None),
-                Input::Synced(token) => {
-                    self.syncs_finished.set(self.syncs_finished.get().max(*token));
-                    self.news.notify_waiters();
-                }
-                Input::Command(bytes) => {
-                    self.commands.borrow_mut().push_back(bytes.to_vec());
-                    self.news.notify_waiters();
+                if let Some(classifier) = &mut *self.classifier.borrow_mut() {
+                    classifier.received(*from, payload);
                 }
             }
-            footprint::visit();
-            // SAFETY: between inputs, the runtime is suspended in `wait`.
-            unsafe { self.simulator.switch_to(&self.runtime) };
-            self.descriptors.borrow_mut().keep_unread();
-        });
+            Input::Timer(_) => self.timer.set(None),
+            Input::Synced(token) => {
+                self.syncs_finished.set(self.syncs_finished.get().max(*token));
+                self.news.notify_waiters();
+            }
+            Input::Command(bytes) => {
+                self.commands.borrow_mut().push_back(bytes.to_vec());
+                self.news.notify_waiters();
+            }
+        }
+        true
     }
 
     #[inline]
-    fn with_input(&self, port: &mut Port<'_>, code: impl FnOnce()) {
-        self.port.set(ptr::from_mut(port).cast());
+    fn with_input(&self, mut port: &mut dyn Port, code: impl FnOnce()) {
+        self.port.set(ptr::from_mut(&mut port).cast());
         self.polls.set(0);
         DESCRIPTORS.set(Some(calls::call));
         code();
@@ -118,9 +114,9 @@ impl Machine {
 
     /// Lends out the port of the input being handled. `code` must run none of the node's code.
     #[inline]
-    pub(super) fn with_port<R>(&self, code: impl FnOnce(&mut Port<'_>) -> R) -> R {
+    pub(super) fn with_port<R>(&self, code: impl FnOnce(&mut dyn Port) -> R) -> R {
         // SAFETY: node code runs only within `with_input`, which does not use the port meanwhile.
-        code(unsafe { &mut *self.port.get().cast() })
+        code(unsafe { &mut **self.port.get().cast::<&mut dyn Port>() })
     }
 
     /// Notes a poll of the runtime's.
@@ -148,5 +144,30 @@ impl Machine {
         });
         // SAFETY: `boot` or `handle` is waiting in `simulator`.
         unsafe { self.runtime.switch_to(&self.simulator) };
+    }
+}
+
+/// A machine whose runtime is waiting for an input.
+struct Booted {
+    machine: &'static Machine,
+    frames: Frames,
+}
+
+impl Process for Booted {
+    /// Gives the node an input, and runs it until it waits again.
+    fn handle(&mut self, input: Input<'_>, port: &mut dyn Port) {
+        let Self { machine, frames } = self;
+        // SAFETY: between turns the stack is unused, and the runtime is suspended in `wait`. Its frames are back
+        // before any of the node's code runs, and `keep_unread` is called while the payload is still there.
+        machine.with_input(port, || unsafe {
+            frames.restore();
+            if machine.receive(&input) {
+                machine.simulator.switch_to(&machine.runtime);
+                machine.descriptors.borrow_mut().keep_unread();
+                frames.save(machine.runtime.stack_pointer());
+            } else {
+                machine.with_port(|port| port.refuse_datagram());
+            }
+        });
     }
 }

@@ -1,4 +1,4 @@
-//! Nodes with private memory: native ones that ask for it, and unmodified tokio code.
+//! Tokio code as a node, on simulated sockets and timers.
 //!
 //! Only bytes enter or leave such a node, its configuration included, because a crash unmaps
 //! everything that it allocated.
@@ -6,11 +6,9 @@
 mod address;
 mod calls;
 mod descriptors;
-mod footprint;
 mod frames;
 mod link;
 mod machine;
-mod private;
 mod socket;
 mod tokio_node;
 
@@ -18,11 +16,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use link::{Classifier, Link};
-pub use private::Private;
 pub use tokio_node::{Tokio, TokioNode};
 
 fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("configurations and events must be encodable with postcard")
+    postcard::to_stdvec(value).expect("events and published values must be encodable with postcard")
 }
 
 fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {

@@ -2,19 +2,16 @@
 
 use std::convert::Infallible;
 use std::marker::PhantomData;
-use std::net::SocketAddr;
 use std::pin::Pin;
 
-use seedbed_node::{Message, Stage, prefetch};
-use seedbed_sim::{Input, Launch, Port, Process};
+use seedbed_node::Message;
+use seedbed_sim::{Launch, Program};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 
-use super::frames::{Frames, STACK_TOP};
 use super::machine::Machine;
-use super::{Link, decode, encode, footprint};
-use crate::seal::PrivateMemory;
+use super::{Link, decode};
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
 ///
@@ -63,91 +60,29 @@ impl<T: TokioNode> Launch for Tokio<T> {
     type Command = T::Command;
     type Event = T::Event;
 
-    fn process(config: T::Config) -> Box<dyn Process> {
-        Box::new(TokioProcess { main: main::<T>, config: encode(&config), life: None })
+    fn program(config: T::Config) -> Program {
+        Program::new(&config, |config, port| {
+            let config = config.to_vec();
+            Machine::boot(port, move || main::<T>(config))
+        })
     }
 }
 
-/// A node's main task. It is boxed so that neither it nor its locals are among the waiting [`Frames`].
-type Main = Pin<Box<dyn Future<Output = Infallible>>>;
-
-fn main<T: TokioNode>(config: &[u8]) -> Main {
-    let config = config.to_vec();
-    Box::pin(async move {
-        T::run(decode(&config), Link::new()).await;
-        std::future::pending().await
-    })
-}
-
-/// It is not inlined, to keep the builder out of the waiting [`Frames`].
-#[inline(never)]
-fn runtime() -> &'static Runtime {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    Box::leak(Box::new(runtime.expect("the seal answers every call that a runtime needs")))
-}
-
-struct TokioProcess {
-    main: fn(&[u8]) -> Main,
-    config: Vec<u8>,
-    life: Option<Life>,
-}
-
-struct Life {
-    memory: PrivateMemory,
-    /// It is in the memory.
-    machine: &'static Machine,
-    frames: Frames,
-}
-
-impl TokioProcess {
-    #[cold]
-    fn boot(&mut self, port: &mut Port<'_>) -> &mut Life {
-        let (mut memory, main, config) = (PrivateMemory::new(), self.main, self.config.as_slice());
-        let run = move || match runtime().block_on(main(config)) {};
-        // SAFETY: the machine is dropped with the memory and hands out only bytes. The stack is unused
-        // between inputs, and `config` outlives the memory.
-        let machine = unsafe { memory.enter(|| Machine::boot(port, STACK_TOP, run)) };
-        self.life.insert(Life { memory, machine, frames: Frames::default() })
+/// What `#[tokio::main]` does, except that it keeps the runtime going after [`TokioNode::run`] returns.
+///
+/// The runtime and the task are boxed, to keep them out of the frames that are copied at each turn.
+fn main<T: TokioNode>(config: Vec<u8>) -> Infallible {
+    #[inline(never)]
+    fn runtime() -> Box<Runtime> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        Box::new(runtime.expect("the seal answers every call that a runtime needs"))
     }
-}
-
-impl Process for TokioProcess {
-    fn handle(&mut self, input: Input<'_>, port: &mut Port<'_>) {
-        let life = match &mut self.life {
-            None => self.boot(port),
-            Some(life) => {
-                // SAFETY: the stack is unused between inputs, and the machine hands out only bytes.
-                unsafe {
-                    life.frames.restore();
-                    footprint::study(&mut life.memory, |memory| {
-                        memory.enter(|| life.machine.handle(&input, port))
-                    });
-                }
-                life
-            }
-        };
-        // SAFETY: the runtime is waiting on the stack.
-        unsafe { life.frames.save(life.machine.stack_pointer()) };
+    #[inline(never)]
+    fn task<T: TokioNode>(config: Vec<u8>) -> Pin<Box<dyn Future<Output = Infallible>>> {
+        Box::pin(async move {
+            T::run(decode(&config), Link::new()).await;
+            std::future::pending().await
+        })
     }
-
-    fn crash(&mut self) {
-        self.life = None;
-    }
-
-    fn prefetches(&self) -> bool {
-        true
-    }
-
-    fn prefetch(&self, _: SocketAddr, stage: Stage) {
-        let Some(life) = &self.life else { return };
-        match stage {
-            Stage::First => {}
-            Stage::Second => {
-                prefetch(life.machine);
-                life.memory.prefetch();
-                life.frames.prefetch();
-            }
-            Stage::Third => footprint::expect(&life.memory),
-        }
-    }
+    runtime().block_on(task::<T>(config))
 }

@@ -12,13 +12,12 @@ use seedbed_format::{Failure, Location};
 use seedbed_sim::Activation;
 
 use super::heap::Heap;
-use super::layout::Region;
 use super::moment::{ENTROPY, NODE, NOW};
+use super::private::PrivateMemory;
 use super::source::{Backtrace, Source};
 use super::stack::Resumption;
 use super::state::{SEALED, seal_state, unsealed};
-use super::statics::{self, Image};
-use super::{map_keys, stop, system};
+use super::{stop, system};
 
 enum Fault {
     Escape { deed: &'static str, detail: String, backtrace: Backtrace },
@@ -32,21 +31,23 @@ seal_state! {
     pub(crate) static SCENARIO_PANIC: Cell<Option<Location>> = Cell::new(None);
 }
 
-/// Runs `code` as the node that `activation` names.
-#[inline]
-pub(crate) fn activate(activation: Activation, mut code: &mut dyn FnMut()) -> Result<(), Box<Failure>> {
+/// Runs `code` as the node that `activation` names, on the stack and in the `memory` of its boot.
+///
+/// # Safety
+/// As for [`PrivateMemory::enter`].
+pub(super) unsafe fn activate(
+    activation: Activation,
+    memory: &mut PrivateMemory,
+    mut code: &mut dyn FnMut(),
+) -> Result<(), Box<Failure>> {
     let Activation { node, boot, now, entropy } = activation;
     NODE.set(Some((node, boot)));
     NOW.set(now);
-    let scenario = (ENTROPY.replace(entropy), map_keys::replace([entropy, !entropy]));
-    Heap::NODES.select();
-    // SAFETY: activations do not nest, so the stack is free, and see the module's invariant.
-    unsafe {
-        SIMULATOR.call_on(Region::NODES.stack().end, &mut || seedbed_node_runs(node.0, now.0, &mut code))
-    };
-    Heap::SIMULATOR.select();
-    ENTROPY.set(scenario.0);
-    map_keys::replace(scenario.1);
+    let (scenario_entropy, stack_top) = (ENTROPY.replace(entropy), memory.stack_top());
+    let mut run = || seedbed_node_runs(node.0, now.0, &mut code);
+    // SAFETY: the caller's promise. The stack is unused between turns, and see the module's invariant.
+    unsafe { memory.enter(|| SIMULATOR.call_on(stack_top, &mut run)) };
+    ENTROPY.set(scenario_entropy);
     NODE.set(None);
     FAULT.take().map_or(Ok(()), |fault| Err(Box::new(Failure { nodes: vec![node], ..fault.explain() })))
 }
@@ -94,11 +95,8 @@ fn seedbed_node_fails(fault: Box<Fault>) -> ! {
     FAULT.set(Some(fault));
     system::DESCRIPTORS.set(None);
     SEALED.set(true);
-    // SAFETY: the node's statics are never used again, and `activate` is waiting in `SIMULATOR`.
-    unsafe {
-        statics::leave(&mut Image::default());
-        Resumption::new().switch_to(&SIMULATOR);
-    }
+    // SAFETY: `activate` is waiting in `SIMULATOR`.
+    unsafe { Resumption::new().switch_to(&SIMULATOR) };
     unreachable!("an abandoned activation is never resumed")
 }
 

@@ -1,8 +1,7 @@
 //! An allocator whose addresses depend only on the order of requests.
 //!
-//! A heap is a bump pointer with a free list for each size class, stored at the start of its own
-//! memory. Each block follows a word that names its heap and class, so freeing or growing a block
-//! keeps it in the heap that it came from, whoever does it.
+//! A heap is a bump pointer with a free list for each size class. Each block follows a word that names
+//! its heap and class, so freeing or growing a block keeps it in the heap that it came from, whoever does it.
 //!
 //! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s books outlives a call.
 
@@ -23,10 +22,6 @@ const ADDRESS_BITS: u32 = 48;
 const INTERIOR: usize = 0xffff;
 /// Free blocks of this size go back to the kernel.
 const LARGE: usize = 4 << 20;
-/// Once a heap holds this much, small blocks are made a slab at a time. Blocks of one size tend to have one use, so
-/// the busy ones then lie on few pages, and in a virtual machine each further page is a slow walk of two page tables.
-const SLABS_FROM: usize = 1 << 20;
-const SLAB: usize = 32 << 10;
 
 seal_state! {
     static CURRENT: Cell<Option<Heap>> = Cell::new(None);
@@ -38,6 +33,10 @@ struct Books {
     unused: Range<usize>,
     /// Where to carry on once a block does not fit.
     reserve: Range<usize>,
+    /// The bytes of the blocks that are in use.
+    live: usize,
+    /// The bytes that count against the attempt's limit. A small block keeps its pages when it is freed, so it
+    /// still counts.
     charged: usize,
     free: [usize; CLASSES],
 }
@@ -48,20 +47,14 @@ pub(crate) struct Heap(ptr::NonNull<Books>);
 
 impl Heap {
     /// The simulator's and the scenario's.
-    pub(crate) const SIMULATOR: Self = Self::of(Region::SIMULATOR);
-    /// The native nodes'.
-    pub(super) const NODES: Self = Self::of(Region::NODES);
-
-    const fn of(region: Region) -> Self {
-        Self::at(region.heap().start)
-    }
+    pub(crate) const SIMULATOR: Self = Self::at(Region::SIMULATOR.heap().start);
 
     const fn at(address: usize) -> Self {
         // SAFETY: no region starts at zero.
         Self(unsafe { ptr::NonNull::new_unchecked(address as _) })
     }
 
-    /// Starts an empty heap that uses `first`, and then `reserve`.
+    /// Starts an empty heap that uses `first`, where it keeps its books, and then `reserve`.
     ///
     /// # Safety
     /// Both must be zero and unused, and stay mapped while the heap or its blocks are in use.
@@ -70,14 +63,8 @@ impl Heap {
         let [unused, reserve] = [first.start + size_of::<Books>()..first.end, reserve]
             .map(|range| range.start.next_multiple_of(ALIGNMENT) + HEADER..range.end);
         // SAFETY: the caller's promise.
-        unsafe { heap.0.write(Books { unused, reserve, charged: 0, free: [0; CLASSES] }) };
+        unsafe { heap.0.write(Books { unused, reserve, live: 0, charged: 0, free: [0; CLASSES] }) };
         heap
-    }
-
-    /// Where its memory begins.
-    #[inline]
-    pub(super) fn start(self) -> usize {
-        self.0.addr().get()
     }
 
     /// The heap that serves `malloc`, if the C library's does not.
@@ -107,6 +94,12 @@ impl Heap {
         unsafe { self.0.as_ref() }.charged
     }
 
+    /// The bytes of the blocks that are in use, with their headers and rounding.
+    pub(super) fn live(self) -> usize {
+        // SAFETY: see the module's invariants.
+        unsafe { self.0.as_ref() }.live
+    }
+
     /// A block of at least `size` bytes, and whether it is known to be zero.
     #[inline]
     pub(super) fn allocate(mut self, size: usize) -> (*mut u8, bool) {
@@ -115,10 +108,11 @@ impl Heap {
         let books = unsafe { self.0.as_mut() };
         match books.free.get(class) {
             None => stop::out_of_memory(),
-            Some(0) => (self.replenish(class), true),
+            Some(0) => (self.carve(class), true),
             Some(&block) => {
                 // SAFETY: a free block starts with the address of the next.
                 books.free[class] = unsafe { *(block as *const usize) };
+                books.live += size_of_class(class);
                 if size_of_class(class) >= LARGE {
                     books.charged += charge(size_of_class(class));
                 }
@@ -129,28 +123,21 @@ impl Heap {
 
     /// An untouched block, for a class that has no free one.
     #[cold]
-    fn replenish(self, class: usize) -> *mut u8 {
-        let spares = if self.charged() < SLABS_FROM { 0 } else { SLAB / size_of_class(class) };
-        for _ in 1..spares {
-            Block { heap: self, class, start: self.carve(class).addr(), capacity: 0 }.free();
-        }
-        self.carve(class)
-    }
-
     fn carve(mut self, class: usize) -> *mut u8 {
-        let header = self.start() | class << ADDRESS_BITS;
+        let header = self.0.addr().get() | class << ADDRESS_BITS;
         // SAFETY: see the module's invariants.
         let books = unsafe { self.0.as_mut() };
         let size = size_of_class(class);
+        books.charged += charge(size);
+        books.live += size;
         if size > books.unused.len() {
             books.unused = mem::take(&mut books.reserve);
         }
         if size > books.unused.len() {
-            stop::die("a heap is full; a node with private memory has about 500 MiB");
+            stop::die("a heap is full; each of the first 512 nodes has 12 GiB, and each later one 370 MiB");
         }
         let start = books.unused.start;
         books.unused.start += size;
-        books.charged += charge(size);
         // SAFETY: `start` is unused memory of this heap.
         unsafe { *(start as *mut usize) = header };
         (start + HEADER) as _
@@ -190,7 +177,8 @@ impl Block {
             let word = unsafe { *((block - HEADER) as *const usize) };
             (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS)
         };
-        layout::ALL.contains(&pointer.addr()).then(|| {
+        // Without the seal's heaps, as in an ordinary test, the C library's memory can be anywhere.
+        (Heap::current().is_some() && layout::ALL.contains(&pointer.addr())).then(|| {
             let (start, (heap, class)) = match header(pointer.addr()) {
                 (outer, INTERIOR) => (outer, header(outer)),
                 plain => (pointer.addr(), plain),
@@ -212,6 +200,7 @@ impl Block {
         // SAFETY: see the module's invariants.
         let books = unsafe { self.heap.0.as_mut() };
         let size = size_of_class(self.class);
+        books.live -= size;
         if size >= LARGE {
             books.charged -= refund(size);
             // SAFETY: the block is dead, and the range excludes both neighbouring headers.

@@ -1,8 +1,10 @@
 //! Where an attempt's stacks and heaps are.
 //!
-//! Every address is a constant or depends on a node's number alone, so none varies with the
-//! machine, the environment or the server's past. The kernel places nothing of its own this low.
+//! The simulator's addresses are constants. A boot's depend on its node's number and on the boot's key, so
+//! they differ as those of real processes do, yet none varies with the machine, the server's past or another
+//! node. The kernel places nothing of its own in [`ALL`], once the server has given itself the usual layout.
 
+use std::ffi::c_int;
 use std::io;
 use std::ops::Range;
 
@@ -10,97 +12,156 @@ use seedbed_format::NodeId;
 
 use super::state::unsealed;
 
-const PAGE: usize = 4096;
-const HUGE_PAGE: usize = 2 << 20;
-/// A heap begins this far short of a huge page's boundary. Faulting in this much costs about as much as
-/// clearing a huge page, and the busy ends of the stack and the heap share a page table.
-const SMALL_PAGES: usize = 320 << 10;
-/// A stack and the page below it.
+pub(super) const PAGE: usize = 4096;
+/// The size of every stack.
 const STACK: usize = 7 << 20;
-const BASE: usize = 0x1000_0000_0000 + 4 * HUGE_PAGE - SMALL_PAGES - STACK;
-const SHARED_SPAN: usize = 64 << 30;
-/// An odd number of pages and of page tables. With a round stride, every node's busiest pages compete
-/// for the same few entries of the processor's address caches.
-const PRIVATE_SPAN: usize = (514 << 20) + 37 * PAGE;
-const PRIVATE_BASE: usize = BASE + 3 * SHARED_SPAN;
-/// The size of the first part of a private heap. It is an odd number of cache lines, to spread the nodes
-/// over the cache's sets.
-pub(crate) const NURSERY: usize = (40 << 10) + 64;
+/// A stack, and the unmapped gap below it that stops an overflow. It is a whole number of huge pages.
+const STACK_ROOM: usize = 8 << 20;
 
-/// The range that holds every heap.
-pub(super) const ALL: Range<usize> = BASE..0x5000_0000_0000;
+/// The range that holds every stack and heap. It ends where the kernel's legacy layout puts libraries.
+pub(super) const ALL: Range<usize> = 0x0100_0000_0000..0x2a00_0000_0000;
 
-/// An unmapped page, a stack that grows down towards it, and a heap above the stack. Either may go unused.
+/// A region's heap has this much in small pages before its first huge page. Faulting them in costs about as
+/// much as clearing a huge page, which the smallest attempts are thus spared.
+const SMALL_PAGES: usize = 320 << 10;
+const REGION_SPAN: usize = 256 << 30;
+
+/// The size of the first part of a boot's heap. It is an odd number of cache lines, to spread the nodes over
+/// the cache's sets.
+const NURSERY: usize = (48 << 10) + 64;
+/// There is not enough address space to give every possible node the large span, so only the first have it.
+const LARGE_NODES: usize = 512;
+const LARGE_SPAN: usize = 16 << 30;
+const SMALL_SPAN: usize = 512 << 20;
+
+/// How far a boot's key can shift its stacks, its nursery and the rest of its memory. The first two are small
+/// because a larger range would not stay in the cache.
+const STACK_SHIFT_MAX: usize = 64 << 10;
+const NURSERY_SHIFT_MAX: usize = 16 << 10;
+const SPAN_SHIFT_MAX: usize = 16 << 20;
+
+/// A stack that grows down from `boundary`, and a heap that grows up from it. Either may go unused.
 #[derive(Clone, Copy)]
 pub(crate) struct Region {
-    start: usize,
-    heap: usize,
+    boundary: usize,
     end: usize,
 }
 
 impl Region {
     /// For the simulator and the scenario.
-    pub(crate) const SIMULATOR: Self = Self::new(BASE, STACK, SHARED_SPAN);
-    /// For all native nodes. It is apart from the simulator's so that searching, replaying and
-    /// logging, which allocate differently, leave the nodes' addresses alone.
-    pub(super) const NODES: Self = Self::new(BASE + SHARED_SPAN, STACK, SHARED_SPAN);
-    /// The nurseries of all private heaps, packed so that hundreds of nodes need only a few huge pages.
-    pub(super) const NURSERIES: Self = Self::new(BASE + 2 * SHARED_SPAN, STACK, SHARED_SPAN);
-    /// The stack on which tokio nodes take turns.
-    pub(crate) const RUNTIMES: Self = Self::new(BASE - STACK, STACK, STACK);
+    pub(crate) const SIMULATOR: Self = Self::numbered(0);
+    /// The stack on which every turn starts, and the nurseries. Those are packed so that hundreds of nodes need
+    /// only a few huge pages: a page table for each node makes a turn several times slower in a virtual machine.
+    pub(super) const NODES: Self = Self::numbered(1);
+    /// The stack on which tokio's runtimes take turns.
+    pub(crate) const RUNTIMES: Self = Self::numbered(2);
+    /// All of them, from the lowest up.
+    pub(super) const SHARED: [Self; 3] = [Self::SIMULATOR, Self::NODES, Self::RUNTIMES];
 
-    const fn new(start: usize, below_heap: usize, length: usize) -> Self {
-        Self { start, heap: start + below_heap, end: start + length }
-    }
-
-    /// Where the heap of a node that has private memory begins.
-    pub(super) fn nursery(node: NodeId) -> Range<usize> {
-        let start = Self::NURSERIES.heap + node.index() * NURSERY;
-        start..start + NURSERY
-    }
-
-    /// The rest of that heap.
-    pub(super) fn private(node: NodeId) -> Self {
-        let start = PRIVATE_BASE + node.index() * PRIVATE_SPAN;
-        assert!(ALL.contains(&start), "node {} is beyond the room for private memory", node.0);
-        Self::new(start, PAGE, PRIVATE_SPAN)
+    const fn numbered(number: usize) -> Self {
+        let start = ALL.start + number * REGION_SPAN;
+        Self { boundary: start + STACK_ROOM - SMALL_PAGES, end: start + REGION_SPAN }
     }
 
     /// The stack's addresses.
     pub(crate) const fn stack(self) -> Range<usize> {
-        self.start + PAGE..self.heap
+        self.boundary - STACK..self.boundary
     }
 
     /// The heap's addresses.
     pub(super) const fn heap(self) -> Range<usize> {
-        self.heap..self.end
+        self.boundary..self.end
     }
 
-    /// Reserves the region, zeroed. Pages cost nothing until they are touched.
+    /// Reserves the region. Its heap gets huge pages, beyond the first [`SMALL_PAGES`].
     pub(super) fn map(self) -> io::Result<()> {
-        let start = self.stack().start;
-        let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
-        let access = libc::PROT_READ | libc::PROT_WRITE;
-        // SAFETY: `MAP_FIXED_NOREPLACE` fails rather than replace another mapping.
-        let at = unsealed(|| unsafe { libc::mmap(start as _, self.end - start, access, flags, -1, 0) });
-        if at.addr() == start { Ok(()) } else { Err(io::Error::last_os_error()) }
+        map(self.stack().start..self.end)?;
+        advise(self.boundary + SMALL_PAGES..self.end, libc::MADV_HUGEPAGE);
+        Ok(())
+    }
+}
+
+/// The addresses of one boot. Its heap starts in its nursery, and goes on in a span of its own, which also has
+/// room for its mappings and its side heap.
+#[derive(Clone, Copy)]
+pub(super) struct AddressSpace {
+    node: NodeId,
+    key: u64,
+}
+
+impl AddressSpace {
+    /// Where the boot of `node` that has this `key` lives.
+    pub(super) fn new(node: NodeId, key: u64) -> Self {
+        let space = Self { node, key };
+        assert!(space.span().end <= ALL.end, "there is no address space left for node {}", node.0);
+        space
     }
 
-    /// Uses huge pages for the heap, beyond its first [`SMALL_PAGES`].
-    pub(super) fn prefer_huge_pages(self) {
-        let start = self.heap.next_multiple_of(HUGE_PAGE);
-        // SAFETY: this advice changes no contents. A kernel that declines it is only slower.
-        unsafe { libc::madvise(start as _, self.end - start, libc::MADV_HUGEPAGE) };
+    /// A distance below `limit` that the key chooses, using its bits from `first_bit` up.
+    fn shift(self, first_bit: u32, limit: usize, step: usize) -> usize {
+        (self.key >> first_bit) as usize % (limit / step) * step
     }
 
-    /// Gives the region back.
+    fn span(self) -> Range<usize> {
+        let (index, large_before) = (self.node.index(), self.node.index().min(LARGE_NODES));
+        let start = Region::RUNTIMES.end + large_before * LARGE_SPAN + (index - large_before) * SMALL_SPAN;
+        let end = start + if index < LARGE_NODES { LARGE_SPAN } else { SMALL_SPAN };
+        start + self.shift(32, SPAN_SHIFT_MAX, PAGE)..end
+    }
+
+    /// Where the boot's frames begin on the stack of `region`.
+    pub(super) fn stack_top(self, region: Region) -> usize {
+        region.stack().end - self.shift(0, STACK_SHIFT_MAX, 16)
+    }
+
+    /// The first part of its heap, which is always mapped.
+    pub(super) fn nursery(self) -> Range<usize> {
+        let start = Region::NODES.heap().start + self.node.index() * NURSERY;
+        start + self.shift(16, NURSERY_SHIFT_MAX, 16)..start + NURSERY
+    }
+
+    /// The rest of its heap, its side heap, and the room for its mappings.
+    pub(super) fn parts(self) -> [Range<usize>; 3] {
+        let Range { start, end } = self.span();
+        let eighth = (end - start) / 8 / PAGE * PAGE;
+        [start..start + 6 * eighth, start + 6 * eighth..start + 7 * eighth, start + 7 * eighth..end]
+    }
+
+    /// Reserves both heaps.
+    pub(super) fn map(self) -> io::Result<()> {
+        let [heap, side_heap, _] = self.parts();
+        map(heap.start..side_heap.end)?;
+        // Some kernels use huge pages unasked, which would cost a boot 2 MiB for its first byte there.
+        advise(heap.start..side_heap.end, libc::MADV_NOHUGEPAGE);
+        Ok(())
+    }
+
+    /// Clears the nursery, and gives back all that is mapped in the span.
     ///
     /// # Safety
-    /// Nothing may refer to its stack or heap again.
-    pub(super) unsafe fn unmap(self) {
+    /// Nothing may refer to any of it again.
+    pub(super) unsafe fn release(self) {
         // SAFETY: the caller's promise.
-        unsealed(|| unsafe { libc::munmap(self.start as _, self.end - self.start) });
+        unsafe {
+            (self.nursery().start as *mut u8).write_bytes(0, self.nursery().len());
+            unsealed(|| libc::munmap(self.span().start as _, self.span().len()));
+        }
     }
+}
+
+/// Reserves `range`, zeroed. Pages cost nothing until they are touched.
+fn map(range: Range<usize>) -> io::Result<()> {
+    let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE | libc::MAP_FIXED_NOREPLACE;
+    let access = libc::PROT_READ | libc::PROT_WRITE;
+    // SAFETY: `MAP_FIXED_NOREPLACE` fails rather than replace another mapping.
+    let at = unsealed(|| unsafe { libc::mmap(range.start as _, range.len(), access, flags, -1, 0) });
+    if at.addr() == range.start { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// Asks for or against huge pages. A kernel that declines is only slower.
+fn advise(range: Range<usize>, advice: c_int) {
+    // SAFETY: neither advice changes any contents.
+    unsealed(|| unsafe { libc::madvise(range.start as _, range.len(), advice) });
 }
 
 /// Returns the whole pages of `range` to the kernel.
@@ -111,4 +172,37 @@ pub(super) unsafe fn discard(range: Range<usize>) {
     let start = range.start.next_multiple_of(PAGE);
     // SAFETY: the pages lie within `range`.
     unsealed(|| unsafe { libc::madvise(start as _, (range.end - start) & !(PAGE - 1), libc::MADV_DONTNEED) });
+}
+
+/// What is left of `range` on each side of `hole`.
+pub(super) fn without(
+    range: Range<usize>,
+    hole: &Range<usize>,
+) -> impl Iterator<Item = Range<usize>> + use<> {
+    [range.start..range.end.min(hole.start), range.start.max(hole.end)..range.end]
+        .into_iter()
+        .filter(|part| !part.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_parts_of_any_nodes_overlap() {
+        for key in [0, 12_345, u64::MAX] {
+            let spaces = (0..1 << 16).map(|node| AddressSpace::new(NodeId(node), key));
+            let parts = [Region::SIMULATOR.stack(), Region::SIMULATOR.heap(), Region::NODES.stack()]
+                .into_iter()
+                .chain(spaces.clone().map(AddressSpace::nursery))
+                .chain([Region::RUNTIMES.stack()])
+                .chain(spaces.flat_map(AddressSpace::parts));
+            let mut previous_end = ALL.start;
+            for part in parts {
+                assert!(previous_end <= part.start && !part.is_empty(), "{part:x?} with key {key}");
+                previous_end = part.end;
+            }
+            assert!(previous_end <= ALL.end);
+        }
+    }
 }

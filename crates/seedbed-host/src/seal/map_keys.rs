@@ -1,59 +1,96 @@
-//! Making a native node's `HashMap` order depend on that node alone.
+//! The counters from which new hash maps get their keys.
 //!
-//! The standard library draws a hash key once for each thread and adds one for each new map. Native
-//! nodes share the thread, so one node's order would depend on how many maps all the others had
-//! made, and removing a bystander would change it. Each activation therefore sets the key.
+//! The standard library and foldhash, which `hashbrown` uses, each keep a counter that every new map advances.
+//! The seal sets them at the start of each turn, so that a map's order depends on the event that made it and not
+//! on how many maps came before: shrinking can then remove an earlier event. It also puts them back after code
+//! that runs in only some attempts. ahash lets us supply its keys, which come from the turn's entropy.
 
 use std::cell::Cell;
 use std::hash::RandomState;
-use std::{ptr, slice};
+use std::hint::black_box;
+use std::ops::Range;
+use std::ptr;
 
-use super::executable::Executable;
-use super::heap::Heap;
+use super::moment;
 use super::state::seal_state;
 
+const HASHERS: usize = 3;
+
+/// For each hasher that has a counter, a function that advances it.
+const NEW_MAP: [fn(); HASHERS] = [
+    || _ = black_box(RandomState::new()),
+    || _ = black_box(foldhash::fast::RandomState::default()),
+    || _ = black_box(foldhash01::fast::RandomState::default()),
+];
+
+/// The value of each counter.
+pub(super) type Keys = [u64; HASHERS];
+
 seal_state! {
-    static KEYS: Cell<*mut [u64; 2]> = Cell::new(ptr::null_mut());
+    /// Null for a counter that was not found. Runs then still repeat, but shrink less well.
+    static COUNTERS: Cell<[*mut u64; HASHERS]> = Cell::new([ptr::null_mut(); HASHERS]);
 }
 
-/// Finds the key as the thread-local that counts up, and leaves the thread-locals as they were.
-/// Should a later standard library keep it elsewhere, runs still repeat but shrink less well.
-pub(super) fn locate(executable: &Executable) {
-    let block = executable.thread_locals();
-    let (start, words) = (block.start as *mut u64, block.len() / size_of::<u64>());
-    // SAFETY: the block is this thread's, and the slice is gone before anything writes to it.
-    let read = || unsafe { slice::from_raw_parts(std::hint::black_box(start), words) }.to_vec();
-    let make_a_map = || {
-        std::hint::black_box(RandomState::new());
-        read()
-    };
-    let (untouched, first, second) = (read(), make_a_map(), make_a_map());
-    if let Some(index) = (0..words - 1).find(|&index| second[index] == first[index].wrapping_add(1)) {
-        KEYS.set(start.wrapping_add(index).cast());
+struct FromEntropy;
+
+impl ahash::random_state::RandomSource for FromEntropy {
+    fn gen_hasher_seed(&self) -> usize {
+        moment::random() as usize
     }
-    // SAFETY: only the key changed, and it has no destructor.
-    unsafe { ptr::copy_nonoverlapping(untouched.as_ptr(), start, words) };
 }
 
-/// Has the common hashers make their global seeds now.
+/// Finds each counter as the word of `statics` that changes when a second map is made, and leaves the statics as
+/// they were.
 ///
-/// The standard library's would otherwise overwrite a node's key. The others mix in a heap address,
-/// so if the scenario used one first, its seed would come from the simulator's heap, and differ
-/// between a search and its replay.
-pub(super) fn initialise() {
-    Heap::NODES.during(|| {
-        std::hint::black_box((
-            RandomState::new(),
-            ahash::RandomState::new(),
-            foldhash::fast::RandomState::default(),
-            foldhash01::fast::RandomState::default(),
-        ));
-    });
+/// # Safety
+/// The ranges must be mapped, and only this thread may use them.
+pub(super) unsafe fn locate(statics: &[Range<usize>]) {
+    let words = statics.iter().flat_map(|range| (range.start / 8 * 8..range.end).step_by(8));
+    let words = words.map(|address| address as *mut u64);
+    // SAFETY: the caller's promise.
+    let read = || Vec::from_iter(words.clone().map(|word| unsafe { word.read_volatile() }));
+    let changes_since = |before: Vec<u64>| {
+        // SAFETY: the caller's promise.
+        words.clone().zip(before).filter(|&(word, before)| unsafe { word.read_volatile() } != before)
+    };
+    let untouched = read();
+    COUNTERS.set(NEW_MAP.map(|new_map| {
+        new_map();
+        let before = read();
+        new_map();
+        changes_since(before).next().map_or(ptr::null_mut(), |(word, _)| word)
+    }));
+    for (word, before) in changes_since(untouched) {
+        // SAFETY: only the hashers' seeds and counters changed, and they own nothing.
+        unsafe { word.write_volatile(before) };
+    }
+    ahash::random_state::set_random_source(FromEntropy).expect("the server has not used ahash");
 }
 
-/// Sets the key for new maps, and returns the one before.
-#[inline]
-pub(super) fn replace(keys: [u64; 2]) -> [u64; 2] {
-    // SAFETY: the pointer is null or names the key, for which any value is valid.
-    unsafe { KEYS.get().as_mut() }.map_or(keys, |place| std::mem::replace(place, keys))
+/// Has each hasher make its global seed now, from the present addresses, time and entropy. Otherwise that would
+/// be left to the first map, which may be made by code that runs in only some attempts.
+pub(super) fn initialise() {
+    NEW_MAP.iter().for_each(|new_map| new_map());
+    black_box(ahash::RandomState::new());
+}
+
+/// The values of the counters.
+pub(super) fn get() -> Keys {
+    // SAFETY: each pointer is null or names a counter.
+    COUNTERS.get().map(|counter| unsafe { counter.as_ref() }.map_or(0, |value| *value))
+}
+
+/// Sets the counters.
+pub(super) fn set(keys: Keys) {
+    for (counter, key) in COUNTERS.get().into_iter().zip(keys) {
+        // SAFETY: the pointer is null or names a counter, for which any value is valid.
+        if let Some(counter) = unsafe { counter.as_mut() } {
+            *counter = key;
+        }
+    }
+}
+
+/// Sets every counter to `key`.
+pub(super) fn reset(key: u64) {
+    set([key; HASHERS]);
 }

@@ -9,11 +9,13 @@
 //! | Threads, sockets, files, blocking | [`hooks`], [`traps`], [`system`], [`fault`], [`source`] |
 //! | Floating-point functions | [`math`] |
 //! | Log level and printing | [`logging`], [`output`] |
-//! | Statics that would survive a crash | [`private`], [`statics`], [`mirror`] |
+//! | State that would outlive a crash, or pass between nodes | [`life`], [`private`], [`statics`], [`mirror`], [`mappings`], [`libc_state`], [`boundary`] |
+//! | Code that runs in only some attempts | [`outside`] |
 //!
 //! Until [`close`] is called every hook passes its call to the C library, so the same executable
 //! runs ordinary tests too.
 
+mod boundary;
 pub(crate) mod buffers;
 pub(crate) mod executable;
 pub(crate) mod fault;
@@ -21,16 +23,19 @@ pub(crate) mod heap;
 pub(crate) mod hooks;
 pub(crate) mod interpose;
 mod layout;
+mod libc_state;
+mod life;
 mod logging;
 mod malloc;
 mod map_keys;
+mod mappings;
 mod math;
 mod mirror;
 mod moment;
 mod output;
 pub(crate) mod outside;
 mod panics;
-mod private;
+pub(crate) mod private;
 mod source;
 pub(crate) mod stack;
 pub(crate) mod startup;
@@ -47,17 +52,12 @@ use seedbed_format::protocol::{Guard, Terms};
 
 use executable::Executable;
 use heap::Heap;
-pub(crate) use layout::{NURSERY, Region};
-pub(crate) use private::PrivateMemory;
+pub(crate) use layout::Region;
+pub(crate) use life::SealedLife;
 
 /// Reserves the memory that is not one node's alone, once for all attempts.
 pub(crate) fn map_memory() -> io::Result<()> {
-    Region::RUNTIMES.map()?;
-    [Region::SIMULATOR, Region::NODES, Region::NURSERIES].into_iter().try_for_each(|region| {
-        region.map()?;
-        region.prefer_huge_pages();
-        Ok(())
-    })
+    Region::SHARED.into_iter().try_for_each(Region::map)
 }
 
 /// Does in the server what its attempts can inherit. Returns the guards that the kernel withholds.
@@ -65,9 +65,14 @@ pub(crate) fn prepare() -> Vec<Guard> {
     panics::install_hook();
     vdso::close();
     let withheld = traps::prepare();
-    let executable = Executable::locate();
-    map_keys::locate(&executable);
-    statics::snapshot(&executable);
+    let mut private = statics::ranges(&Executable::locate());
+    private.extend(libc_state::variables());
+    libc_state::clear_errno();
+    // SAFETY: statics and this thread's thread-locals stay mapped, and the only other thread is waiting.
+    unsafe {
+        map_keys::locate(&private);
+        statics::snapshot(&private);
+    }
     withheld
 }
 
@@ -77,11 +82,8 @@ pub(crate) fn prepare() -> Vec<Guard> {
 /// It must be a fresh fork of a server that has called [`map_memory`] and [`prepare`].
 pub(crate) unsafe fn close(terms: &Terms) {
     heap::allow(terms.limits.memory as usize);
-    // SAFETY: the server mapped both regions and never touches their heaps.
-    unsafe {
-        Heap::create(Region::NODES.heap(), 0..0);
-        Heap::create(Region::SIMULATOR.heap(), 0..0).select();
-    }
+    // SAFETY: the server mapped the region and never touches its heap.
+    unsafe { Heap::create(Region::SIMULATOR.heap(), 0..0) }.select();
     // Another allocator would carry the server's past into attempts, and one node's memory into the next.
     if !layout::ALL.contains(&(&raw const **std::hint::black_box(&Box::new(0u8))).addr()) {
         stop::die(
@@ -90,15 +92,18 @@ pub(crate) unsafe fn close(terms: &Terms) {
     }
     traps::set(true);
     state::SEALED.set(true);
+    // The seeds mix in a heap address, and the heap is the same in every attempt only until one is decoded.
+    map_keys::initialise();
 }
 
 /// Gives the scenario's own code its entropy, and starts its process.
 pub(crate) fn begin(seed: u64, terms: &Terms) {
     moment::SEED.set(seed);
     moment::ENTROPY.set(seed);
-    map_keys::initialise();
+    map_keys::reset(moment::random());
     if let Some(filter) = &terms.log_filter {
         logging::set_filter(filter);
     }
+    libc_state::clear_errno();
     startup::run();
 }

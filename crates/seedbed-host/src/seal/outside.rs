@@ -1,4 +1,4 @@
-//! Running the harness's own code during a node's turn without the node noticing.
+//! Running code during a node's turn, or the scenario's, without their noticing.
 
 use super::heap::Heap;
 use super::map_keys;
@@ -9,9 +9,14 @@ use super::moment::ENTROPY;
 ///
 /// What `code` allocates outlives a crash. The caller's statics and thread-locals stay in place.
 pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
-    let (entropy, keys) = (ENTROPY.get(), map_keys::replace([0; 2]));
-    let result = Heap::SIMULATOR.during(code);
+    outside_on(Heap::SIMULATOR, code)
+}
+
+/// [`outside`], with another heap.
+pub(super) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
+    let (entropy, keys) = (ENTROPY.get(), map_keys::get());
+    let result = heap.during(code);
     ENTROPY.set(entropy);
-    map_keys::replace(keys);
+    map_keys::set(keys);
     result
 }

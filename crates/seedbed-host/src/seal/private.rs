@@ -1,71 +1,109 @@
-//! What a process would have to itself: statics, thread-locals and a heap.
+//! What a process would have to itself: statics, thread-locals, a heap and mappings.
+//!
+//! Invariant: [`RUNNING`] points into a [`PrivateMemory`] only during that memory's [`enter`](PrivateMemory::enter).
+
+use std::cell::{Cell, OnceCell, RefCell};
+use std::ptr::NonNull;
 
 use seedbed_format::NodeId;
 
 use super::heap::{self, Heap};
-use super::layout::{NURSERY, Region};
+use super::layout::{AddressSpace, Region};
+use super::mappings::Mappings;
+use super::outside::outside_on;
+use super::state::seal_state;
 use super::statics::{self, Image};
-use super::{moment, startup, stop};
+use super::stop;
+
+seal_state! {
+    static RUNNING: Cell<Option<NonNull<Allocations>>> = Cell::new(None);
+}
 
 /// The memory of one boot of one node. Dropping it is a crash: nothing in it is dropped.
 pub(crate) struct PrivateMemory {
-    region: Region,
-    heap: Heap,
+    allocations: Allocations,
     image: Image,
 }
 
+/// All of a boot's memory but its statics.
+pub(super) struct Allocations {
+    space: AddressSpace,
+    heap: Heap,
+    /// For code of the node's that must not move the node's addresses. It is made when first needed.
+    side_heap: OnceCell<Heap>,
+    pub(super) mappings: RefCell<Mappings>,
+}
+
 impl PrivateMemory {
-    /// Fresh memory for the node being activated, whose last boot's must have been dropped.
-    pub(crate) fn new() -> Self {
-        let (NodeId(node), _) =
-            moment::NODE.get().expect("private memory needs a `#[seedbed::test]` to run in");
-        let region = Region::private(NodeId(node));
-        if let Err(error) = region.map() {
-            stop::die(&format!("cannot reserve memory for node {node}: {error}"));
+    /// Fresh memory for a boot of `node`, at addresses chosen by `key`. Its last boot's must have been dropped.
+    pub(crate) fn new(node: NodeId, key: u64) -> Self {
+        let space = AddressSpace::new(node, key);
+        if let Err(error) = space.map() {
+            stop::die(&format!("cannot reserve memory for node {}: {error}", node.0));
         }
-        // SAFETY: the last boot left the nursery zero, and the region stays mapped until `self` is dropped.
-        let heap = unsafe { Heap::create(Region::nursery(NodeId(node)), region.heap()) };
-        let mut memory = Self { region, heap, image: Image::default() };
-        // SAFETY: what the constructors make stays in the node's memory.
-        unsafe { memory.enter(startup::run) };
-        memory
+        let [rest_of_heap, _, mappings] = space.parts();
+        // SAFETY: the last boot left the nursery zero, and the rest stays mapped until `self` is dropped.
+        let heap = unsafe { Heap::create(space.nursery(), rest_of_heap) };
+        let (side_heap, mappings) = (OnceCell::new(), RefCell::new(Mappings::new(mappings)));
+        Self { allocations: Allocations { space, heap, side_heap, mappings }, image: Image::default() }
     }
 
-    /// The address of the first [`NURSERY`] bytes of the heap. They are mapped for good.
-    #[inline]
-    pub(crate) fn nursery(&self) -> usize {
-        self.heap.start()
+    /// The bytes that the node has allocated or mapped, and not yet given back.
+    pub(crate) fn live_bytes(&self) -> usize {
+        self.allocations.heap.live() + self.allocations.mappings.borrow().bytes()
     }
 
-    /// Starts bringing into the cache what [`enter`](Self::enter) needs.
-    #[inline]
-    pub(crate) fn prefetch(&self) {
-        self.image.prefetch();
+    /// Where each of the node's turns starts on the stack.
+    pub(super) fn stack_top(&self) -> usize {
+        self.allocations.space.stack_top(Region::NODES)
     }
 
     /// Runs `code` with this memory's statics, thread-locals and heap.
     ///
     /// # Safety
-    /// Nothing that `code` allocates or finds in a static may be used outside calls to this method
-    /// on this memory, and `code` may use no reference into a static that was taken outside them.
+    /// Calls must not nest. Nothing that `code` allocates or finds in a static may be used outside calls to this
+    /// method on this memory, and `code` may use no reference into a static that was taken outside them.
     #[inline]
-    pub(crate) unsafe fn enter<R>(&mut self, code: impl FnOnce() -> R) -> R {
-        // SAFETY: activations do not nest, so the simulator's statics are live.
+    pub(super) unsafe fn enter(&mut self, code: impl FnOnce()) {
+        // SAFETY: calls do not nest, so the simulator's statics are live.
         unsafe { statics::enter(&self.image) };
-        let result = self.heap.during(code);
+        RUNNING.set(Some(NonNull::from(&self.allocations)));
+        self.allocations.heap.during(code);
+        RUNNING.set(None);
         // SAFETY: the caller's promise.
         unsafe { statics::leave(&mut self.image) };
-        result
     }
 }
 
 impl Drop for PrivateMemory {
     fn drop(&mut self) {
-        heap::refund(self.heap.charged());
-        // SAFETY: by the contract of `enter`, nothing outside refers to the heap.
-        unsafe {
-            (self.nursery() as *mut u8).write_bytes(0, NURSERY);
-            self.region.unmap();
-        }
+        let Allocations { space, heap, side_heap, mappings } = &mut self.allocations;
+        heap::refund(
+            heap.charged() + side_heap.get().map_or(0, |heap| heap.charged()) + mappings.get_mut().bytes(),
+        );
+        // SAFETY: by the contract of `enter`, nothing outside refers to the memory.
+        unsafe { space.release() };
     }
+}
+
+/// Lends out the allocations of the node that is running, if one is.
+pub(super) fn with_running<R>(code: impl FnOnce(&Allocations) -> R) -> Option<R> {
+    // SAFETY: see the module's invariant.
+    RUNNING.get().map(|allocations| code(unsafe { allocations.as_ref() }))
+}
+
+/// Runs code of the running node's as [`outside`](super::outside::outside) does, except that what it allocates
+/// goes with the node's crash.
+pub(crate) fn on_the_side(code: impl FnOnce()) {
+    let side_heap = with_running(|running| {
+        let [_, memory, _] = running.space.parts();
+        // SAFETY: nothing else uses that part, and it stays mapped as long as the heap.
+        *running.side_heap.get_or_init(|| unsafe { Heap::create(memory, 0..0) })
+    });
+    outside_on(side_heap.expect("a node is running"), code);
+}
+
+/// Where the running node's frames begin on the stack of [`Region::RUNTIMES`].
+pub(crate) fn runtime_stack_top() -> usize {
+    with_running(|running| running.space.stack_top(Region::RUNTIMES)).expect("a node is running")
 }

@@ -1,4 +1,4 @@
-//! A private copy of the executable's statics and thread-locals for each node that wants one.
+//! A private copy of the executable's statics and thread-locals for each boot.
 //!
 //! Code finds its statics at fixed addresses, so switching owners means swapping contents. Few
 //! cache lines ever change, so an [`Image`] holds only the *tracked* lines: those that anyone has changed
@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use super::executable::Executable;
 use super::heap::Heap;
+use super::layout::without;
 use super::mirror::{Line, Mirror, Words};
 use super::state::{self, seal_state};
 
@@ -20,19 +21,10 @@ use super::state::{self, seal_state};
 #[derive(Default)]
 pub(super) struct Image(Vec<Words>);
 
-impl Image {
-    /// Starts bringing it into the cache.
-    #[inline]
-    pub(super) fn prefetch(&self) {
-        seedbed_node::prefetch(self.0.as_slice());
-    }
-}
-
 struct Statics {
     untracked: Mirror,
     tracked: Vec<Line>,
     simulator: Image,
-    node_is_live: bool,
 }
 
 seal_state! {
@@ -40,12 +32,11 @@ seal_state! {
         untracked: Mirror::empty(),
         tracked: Vec::new(),
         simulator: Image(Vec::new()),
-        node_is_live: false,
     });
 }
 
-/// Takes the present values as those with which every private node boots.
-pub(super) fn snapshot(executable: &Executable) {
+/// The memory of which each boot has a copy: the executable's statics and thread-locals.
+pub(super) fn ranges(executable: &Executable) -> Vec<Range<usize>> {
     let mut ranges: Vec<_> = executable.writable().chain([executable.thread_locals()]).collect();
     let shared = executable.shareable().unwrap_or_default();
     // The list of scenarios is writable only so that the loader can relocate it.
@@ -54,15 +45,17 @@ pub(super) fn snapshot(executable: &Executable) {
     for hole in executable.frozen().chain(shared).chain([scenarios, state::section()]) {
         ranges = ranges.into_iter().flat_map(|range| without(range, &hole)).collect();
     }
-    // SAFETY: rounding a range to cache lines crosses no page, and the only other thread is waiting.
-    let untracked = unsafe { Mirror::of(&ranges) };
-    STATICS.borrow_mut().untracked = untracked;
+    ranges
 }
 
-fn without(range: Range<usize>, hole: &Range<usize>) -> impl Iterator<Item = Range<usize>> + use<> {
-    [range.start..range.end.min(hole.start), range.start.max(hole.end)..range.end]
-        .into_iter()
-        .filter(|part| !part.is_empty())
+/// Takes the present contents of `ranges` as those with which every node boots.
+///
+/// # Safety
+/// The ranges must stay mapped, and only this thread may use them.
+pub(super) unsafe fn snapshot(ranges: &[Range<usize>]) {
+    // SAFETY: the caller's promise. Rounding a range to cache lines crosses no page.
+    let untracked = unsafe { Mirror::of(ranges) };
+    STATICS.borrow_mut().untracked = untracked;
 }
 
 /// Makes a node's statics the live ones.
@@ -75,21 +68,18 @@ pub(super) unsafe fn enter(node: &Image) {
     let mut simulator = std::mem::take(&mut statics.simulator);
     statics.swap(&mut simulator, node);
     statics.simulator = simulator;
-    statics.node_is_live = true;
 }
 
-/// Saves the live statics into `node`, and brings back the simulator's, unless those are live.
+/// Saves the live statics into `node`, and brings back the simulator's.
 ///
 /// # Safety
-/// See the module's invariants.
+/// That node's must be live, and see the module's invariants.
 #[inline(never)]
 pub(super) unsafe fn leave(node: &mut Image) {
     let statics = &mut *STATICS.borrow_mut();
-    if std::mem::take(&mut statics.node_is_live) {
-        let simulator = std::mem::take(&mut statics.simulator);
-        statics.swap(node, &simulator);
-        statics.simulator = simulator;
-    }
+    let simulator = std::mem::take(&mut statics.simulator);
+    statics.swap(node, &simulator);
+    statics.simulator = simulator;
 }
 
 impl Statics {

@@ -7,12 +7,13 @@ use std::rc::Rc;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, Reply, Terms};
-use seedbed_format::{Attempt, Failure, Location};
-use seedbed_sim::{Activation, Host};
+use seedbed_format::{Attempt, Location};
+use seedbed_sim::{Activation, Host, Life};
 
 use crate::registry;
+use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
-use crate::seal::{self, fault, stop};
+use crate::seal::{self, SealedLife, fault, stop};
 
 /// How many log entries share a frame.
 const BATCH: usize = 512;
@@ -101,8 +102,12 @@ impl Replies {
 struct SealedHost(Rc<RefCell<Replies>>);
 
 impl Host for SealedHost {
-    fn activate(&mut self, activation: Activation, code: &mut dyn FnMut()) -> Result<(), Box<Failure>> {
-        fault::activate(activation, code)
+    fn new_life(&mut self, first: Activation) -> Box<dyn Life> {
+        Box::new(SealedLife::new(first))
+    }
+
+    fn outside(&self, code: &mut dyn FnMut()) {
+        outside(code);
     }
 
     fn log(&mut self, entry: Entry) {

@@ -43,7 +43,7 @@ fn serve() -> ! {
         unused
     }
 
-    restart_unrandomised();
+    restart_with_usual_layout();
     if let Err(error) = seal::map_memory() {
         exit(Err(format!("cannot reserve address space for its heaps: {error}").into()));
     }
@@ -104,18 +104,42 @@ fn is_randomised() -> bool {
     personality() == -1 || personality() & libc::ADDR_NO_RANDOMIZE == 0
 }
 
-/// Executes the build again with address randomisation off. Returns if it is off, or must stay on.
-fn restart_unrandomised() {
-    if !is_randomised() {
+/// Executes the build again if that gives it the same address space as on any other machine. Where the kernel
+/// puts libraries depends on randomisation, on the personality's layout and on the limit of the stack.
+fn restart_with_usual_layout() {
+    let was_randomised = is_randomised();
+    if !(set_usual_personality() | set_usual_stack_limit()) {
         return;
     }
-    let (before, path) = (personality(), CString::new(executable::PATH).expect("the path has no zero byte"));
+    let path = CString::new(executable::PATH).expect("the path has no zero byte");
     // SAFETY: the path and the argument list are terminated.
     unsafe {
-        libc::personality((before | libc::ADDR_NO_RANDOMIZE) as _);
-        if !is_randomised() {
-            libc::execv(path.as_ptr(), [PROGRAM.as_ptr(), ptr::null()].as_ptr());
-            libc::personality(before as _);
+        libc::execv(path.as_ptr(), [PROGRAM.as_ptr(), ptr::null()].as_ptr());
+        // The addresses are still those that the process started with, which `is_randomised` must go on saying.
+        if was_randomised {
+            libc::personality((personality() & !libc::ADDR_NO_RANDOMIZE) as _);
         }
+    }
+}
+
+/// Turns off randomisation and the legacy layout. Returns whether that changed anything.
+fn set_usual_personality() -> bool {
+    let before = personality();
+    if before != -1 {
+        // SAFETY: this changes only how later programs are loaded.
+        unsafe { libc::personality((before & !libc::ADDR_COMPAT_LAYOUT | libc::ADDR_NO_RANDOMIZE) as _) };
+    }
+    personality() != before
+}
+
+/// Lowers a stack limit that is above Linux's default. Returns whether it did.
+fn set_usual_stack_limit() -> bool {
+    const USUAL: libc::rlim_t = 8 << 20;
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both pointers are valid. Nothing but this start runs on the stack that is limited.
+    unsafe {
+        libc::getrlimit(libc::RLIMIT_STACK, &mut limit);
+        limit.rlim_cur > USUAL
+            && libc::setrlimit(libc::RLIMIT_STACK, &libc::rlimit { rlim_cur: USUAL, ..limit }) == 0
     }
 }

@@ -40,7 +40,7 @@ impl<L: Launch> Audience<'_, L> {
                 (None, _, Some(command)) => write!(f, "{command:?}"),
                 (_, None, None) => Ok(()),
             });
-            entries.push(fact, &text, world);
+            world.host.run_outside(|| entries.push(fact, &text, world));
         }
         let Some(seen) = Seen::of(fact, event, world) else { return };
         let mut surveyor = self.surveyor.as_mut().filter(|surveyor| surveyor.covers(fact.node));
@@ -52,7 +52,8 @@ impl<L: Launch> Audience<'_, L> {
             let natural = self.prompting.natural.as_mut().filter(|_| !world.is_standing_in());
             if let Happening::Event(event) = seen.what
                 && (surveyor.is_some() || natural.is_some())
-                && let Some(stand_in) = prompter.stand_in(fact.node, event, View(world))
+                && let Some(stand_in) =
+                    world.host.run_outside(|| prompter.stand_in(fact.node, event, View(world)))
             {
                 if let (Some(natural), StandIn::Request(prompt)) = (natural, &stand_in) {
                     natural.insert((fact.id, prompt.peer));

@@ -1,12 +1,13 @@
 //! Starts this executable as a build, and runs canaries on it.
 
+use std::ffi::OsString;
 use std::sync::LazyLock;
 
 use seedbed_format::log::{Filter, What};
 use seedbed_format::{Attempt, Choices, Ending, Run, Strategy};
 use seedbed_runner::{Build, Options, Runner};
 
-pub const HOSTINGS: [&str; 3] = ["native", "private", "tokio"];
+pub const HOSTINGS: [&str; 2] = ["native", "tokio"];
 
 pub fn runner() -> Runner {
     runner_with(|_| {})
@@ -17,6 +18,11 @@ pub fn runner_with(change: impl FnOnce(&mut Options)) -> Runner {
     let mut options = Options::default();
     change(&mut options);
     Runner::start(&BUILD, options).unwrap()
+}
+
+/// A wrapper that starts the build from a shell script.
+pub fn in_shell(script: &str) -> Vec<OsString> {
+    ["sh", "-c", script, "sh"].map(Into::into).into()
 }
 
 pub fn run(scenario: &str, parameters: &[(&str, &str)]) -> Run {

@@ -3,6 +3,8 @@
 mod fixture;
 mod heap;
 mod logging;
+mod memory;
+mod outside;
 mod panics;
 mod seal;
 mod sending;

@@ -1,7 +1,6 @@
 //! What the seal neutralises, refuses, survives and detects.
 
 use std::collections::BTreeSet;
-use std::ffi::OsString;
 
 use canaries::canary::Canary;
 use canaries::cases::{self, LEAKS};
@@ -10,7 +9,7 @@ use seedbed_format::protocol::Guard;
 use seedbed_format::{Attempt, Choices, Conclusion, End, Run, Schedule};
 use seedbed_runner::{Error, Runner};
 
-use crate::fixture::{HOSTINGS, attempt, canary, events, run, runner, runner_with};
+use crate::fixture::{HOSTINGS, attempt, canary, events, in_shell, run, runner, runner_with};
 
 /// Another directory, stack limit, environment and set of cores, and a C library that has been told
 /// that the processor lacks FMA, and that takes more of each thread's stack, as another release would.
@@ -19,10 +18,6 @@ fn runner_elsewhere() -> Runner {
         export GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-AVX2:glibc.rtld.optional_static_tls=5000 &&
         exec taskset -c "$(sed -n 's/^Cpus_allowed_list:\s*\([0-9]*\).*/\1/p' /proc/self/status)" "$@""#;
     runner_with(|options| options.wrapper = in_shell(SCRIPT))
-}
-
-fn in_shell(script: &str) -> Vec<OsString> {
-    ["sh", "-c", script, "sh"].map(Into::into).into()
 }
 
 /// Runs `code` on a thread whose children are denied the guards, as in a strict container.
@@ -132,16 +127,6 @@ fn every_calendar_reads_virtual_time() {
 }
 
 #[test]
-fn a_static_survives_a_crash_only_in_a_plain_node() {
-    let zeroes = |hosting| {
-        let (_, counts) = events(&mut runner(), &canary("process-global", hosting));
-        counts.iter().filter(|count| *count == r#""0""#).count()
-    };
-    // Two nodes, and one restart.
-    assert_eq!(HOSTINGS.map(zeroes), [1, 3, 3]);
-}
-
-#[test]
 fn each_escape_fails_at_its_line_and_replays() {
     let escapes = [
         ("thread", "started a thread", "thread::spawn"),
@@ -162,8 +147,8 @@ fn each_escape_fails_at_its_line_and_replays() {
     let mut runner = runner();
     for (case, deed, code) in escapes {
         // A tokio node's UDP sockets are simulated, the standard library's included.
-        for hosting in ["native", if case == "real-socket" { "private" } else { "tokio" }] {
-            if !is_guarded(&runner, case) {
+        for hosting in HOSTINGS {
+            if (case, hosting) == ("real-socket", "tokio") || !is_guarded(&runner, case) {
                 continue;
             }
             let trace = runner.run(&canary(case, hosting)).unwrap().trace;

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 const SMALL: Network = Network { nodes: 12, duration: secs(10), ..Network::STOCK };
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 enum Flaw {
     NeverStarts,
     NeverComesBack,
@@ -22,6 +22,7 @@ enum Flaw {
     ReadsThreeParts,
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
 struct FlawedConfig(Config, Flaw);
 
 impl DiscoveryConfig for FlawedConfig {

@@ -1,0 +1,95 @@
+//! The port that a node is given, through which only bytes can leave its memory.
+//!
+//! The simulator's port is ordinary safe code, which allocates as it likes and keeps what it allocates. Each call
+//! into it therefore runs on the simulator's heap. Nothing that it keeps is then lost in the node's crash, and
+//! the node's addresses do not depend on what the simulator is doing.
+
+use std::net::SocketAddr;
+
+use seedbed_node::{Clock, Disk, Entropy, Label, Memo, Observer, TimerId, Transport, VirtualTime};
+use seedbed_sim::Port;
+
+use super::heap::Heap;
+use super::private::on_the_side;
+
+/// Wraps the simulator's port.
+pub(super) struct Boundary<'a>(pub(super) &'a mut dyn Port);
+
+/// Implements methods by calling the port's own on the simulator's heap. No argument may be a closure, or own memory.
+macro_rules! forward {
+    ($(fn $name:ident(&mut self $(, $argument:ident: $type:ty)*) $(-> $output:ty)?;)*) => {$(
+        fn $name(&mut self $(, $argument: $type)*) $(-> $output)? {
+            Heap::SIMULATOR.during(|| self.0.$name($($argument),*))
+        }
+    )*};
+}
+
+impl Port for Boundary<'_> {
+    forward! {
+        fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label);
+        fn refuse_datagram(&mut self);
+    }
+}
+
+impl Transport for Boundary<'_> {
+    fn address(&self) -> SocketAddr {
+        Heap::SIMULATOR.during(|| self.0.address())
+    }
+
+    forward! {
+        fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label);
+    }
+}
+
+impl Clock for Boundary<'_> {
+    fn now(&self) -> VirtualTime {
+        Heap::SIMULATOR.during(|| self.0.now())
+    }
+
+    forward! {
+        fn set_timer(&mut self, deadline: VirtualTime, token: u64, peer: Option<SocketAddr>) -> TimerId;
+        fn cancel_timer(&mut self, timer: TimerId);
+    }
+}
+
+impl Entropy for Boundary<'_> {
+    forward! {
+        fn fill_random(&mut self, bytes: &mut [u8]);
+    }
+}
+
+impl Disk for Boundary<'_> {
+    forward! {
+        fn read(&mut self, name: &str) -> Option<&[u8]>;
+        fn write(&mut self, name: &str, value: &[u8]);
+        fn sync(&mut self, token: u64);
+    }
+}
+
+impl Observer for Boundary<'_> {
+    forward! {
+        fn emit(&mut self, event: &[u8]);
+        fn publish(&mut self, name: &str, value: &[u8]);
+    }
+}
+
+impl Memo for Boundary<'_> {
+    forward! {
+        fn recall(&mut self, function: &str, inputs: &[&[u8]], result: &mut [u8]) -> bool;
+        fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]);
+    }
+
+    /// Whether `compute` runs depends on other nodes, and on whether sharing is on, so it must leave no trace.
+    fn share(
+        &mut self,
+        function: &str,
+        inputs: &[&[u8]],
+        result: &mut [u8],
+        compute: &mut dyn FnMut(&mut [u8]),
+    ) {
+        if !self.recall(function, inputs, result) {
+            on_the_side(|| compute(result));
+            self.supply(function, inputs, result);
+        }
+    }
+}

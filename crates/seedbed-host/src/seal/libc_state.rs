@@ -1,0 +1,142 @@
+//! The C library's variables that a process would have to itself: the environment, `errno`, and the state of its
+//! random number generators and of `strtok`.
+//!
+//! The library is loaded once, so its statics are the same for every node. The two variables that it exports are
+//! swapped with a boot's statics. The functions here keep the rest in thread-locals of the executable.
+
+use std::cell::{Cell, UnsafeCell};
+use std::ffi::{CStr, CString, c_char, c_int, c_long, c_uint};
+use std::ops::Range;
+use std::ptr;
+
+use super::interpose::interpose;
+
+unsafe extern "C" {
+    static mut environ: *mut *mut c_char;
+    fn initstate_r(seed: c_uint, table: *mut Table, size: usize, state: *mut Random) -> c_int;
+    fn srandom_r(seed: c_uint, state: *mut Random) -> c_int;
+    fn random_r(state: *mut Random, result: *mut i32) -> c_int;
+    fn srand48_r(seed: c_long, state: *mut Rand48) -> c_int;
+    fn drand48_r(state: *mut Rand48, result: *mut f64) -> c_int;
+    fn lrand48_r(state: *mut Rand48, result: *mut c_long) -> c_int;
+    fn mrand48_r(state: *mut Rand48, result: *mut c_long) -> c_int;
+}
+
+/// Room for the library's `random_data`, the table that it uses by default, and its `drand48_data`. The library
+/// expects each to start as zeros.
+type Random = [u64; 6];
+type Table = [u32; 32];
+type Rand48 = [u64; 3];
+
+thread_local! {
+    static RANDOM: Cell<*mut Random> = const { Cell::new(ptr::null_mut()) };
+    static RAND48: UnsafeCell<Rand48> = const { UnsafeCell::new([0; _]) };
+    static NEXT_TOKEN: Cell<*mut c_char> = const { Cell::new(ptr::null_mut()) };
+}
+
+/// The addresses of `environ` and of this thread's `errno`.
+pub(super) fn variables() -> [Range<usize>; 2] {
+    // SAFETY: no preconditions.
+    let (list, errno) = ((&raw const environ).addr(), unsafe { libc::__errno_location() }.addr());
+    [list..list + size_of::<usize>(), errno..errno + size_of::<c_int>()]
+}
+
+/// Forgets the server's last error, since a process starts with none.
+pub(super) fn clear_errno() {
+    // SAFETY: the location is this thread's.
+    unsafe { *libc::__errno_location() = 0 };
+}
+
+/// The caller's state for `rand` and `random`. It starts with the seed 1, as C requires.
+fn random_state() -> *mut Random {
+    if RANDOM.get().is_null() {
+        let (state, table) = Box::leak(Box::<(Random, Table)>::default());
+        // SAFETY: both are leaked, and the state is zero.
+        unsafe { initstate_r(1, table, size_of::<Table>(), state) };
+        RANDOM.set(state);
+    }
+    RANDOM.get()
+}
+
+/// The result that a reentrant generator writes.
+fn draw<T: Default>(generate: impl FnOnce(&mut T) -> c_int) -> T {
+    let mut result = T::default();
+    generate(&mut result);
+    result
+}
+
+/// Adds `entry` to the environment, in a new list. The library would reuse one list for all nodes.
+///
+/// # Safety
+/// `entry` must be a C string that stays valid, and its name must not be in the environment.
+unsafe fn add_variable(entry: *mut c_char) {
+    // SAFETY: `environ` is null, or a list that ends with null.
+    unsafe {
+        let old = environ;
+        let entries = (0..).map_while(|index| (!old.is_null()).then(|| *old.add(index)));
+        let entries = entries.take_while(|entry| !entry.is_null()).chain([entry, ptr::null_mut()]);
+        environ = Vec::from_iter(entries).leak().as_mut_ptr();
+    }
+}
+
+interpose! {
+    fn setenv(name: *const c_char, value: *const c_char, overwrite: c_int) -> c_int {
+        if overwrite == 0 && !libc::getenv(name).is_null() {
+            return 0;
+        }
+        // This also refuses a name that is empty or has an `=`.
+        if libc::unsetenv(name) != 0 {
+            return -1;
+        }
+        let entry = [CStr::from_ptr(name).to_bytes(), b"=", CStr::from_ptr(value).to_bytes()].concat();
+        add_variable(CString::from_vec_unchecked(entry).into_raw());
+        0
+    }
+
+    fn putenv(entry: *mut c_char) -> c_int {
+        let text = CStr::from_ptr(entry).to_bytes();
+        let Some(equals) = text.iter().position(|&byte| byte == b'=') else { return libc::unsetenv(entry) };
+        let name = CString::from_vec_unchecked(text[..equals].to_vec());
+        if libc::unsetenv(name.as_ptr()) != 0 {
+            return -1;
+        }
+        add_variable(entry);
+        0
+    }
+
+    fn srandom(seed: c_uint) -> () {
+        srandom_r(seed, random_state());
+    }
+
+    fn random() -> c_long {
+        draw(|result| random_r(random_state(), result)).into()
+    }
+
+    fn srand(seed: c_uint) -> () {
+        srandom(seed);
+    }
+
+    fn rand() -> c_int {
+        random() as c_int
+    }
+
+    fn srand48(seed: c_long) -> () {
+        srand48_r(seed, RAND48.with(UnsafeCell::get));
+    }
+
+    fn drand48() -> f64 {
+        draw(|result| drand48_r(RAND48.with(UnsafeCell::get), result))
+    }
+
+    fn lrand48() -> c_long {
+        draw(|result| lrand48_r(RAND48.with(UnsafeCell::get), result))
+    }
+
+    fn mrand48() -> c_long {
+        draw(|result| mrand48_r(RAND48.with(UnsafeCell::get), result))
+    }
+
+    fn strtok(text: *mut c_char, delimiters: *const c_char) -> *mut c_char {
+        libc::strtok_r(text, delimiters, NEXT_TOKEN.with(Cell::as_ptr))
+    }
+}

@@ -1,0 +1,51 @@
+//! One boot of one node, as a fresh process would be.
+//!
+//! Invariant: nothing that the node allocates is used outside its own turns. A [`Program`] is a function and
+//! bytes, its process is reached only here, and the [`Boundary`] lets only bytes out.
+
+use std::mem::ManuallyDrop;
+
+use seedbed_format::Failure;
+use seedbed_sim::{Activation, Input, Life, Port, Process, Program};
+
+use super::boundary::Boundary;
+use super::private::PrivateMemory;
+use super::{fault, map_keys, startup};
+
+/// A process and the memory that it lives in. Dropping it is a crash.
+pub(crate) struct SealedLife {
+    memory: PrivateMemory,
+    process: ManuallyDrop<Option<Box<dyn Process>>>,
+}
+
+impl SealedLife {
+    /// The memory for a boot that starts with this activation.
+    pub(crate) fn new(first: Activation) -> Self {
+        Self { memory: PrivateMemory::new(first.node, first.entropy), process: ManuallyDrop::new(None) }
+    }
+}
+
+impl Life for SealedLife {
+    fn activate(
+        &mut self,
+        activation: Activation,
+        program: &Program,
+        input: Input<'_>,
+        port: &mut dyn Port,
+    ) -> Result<(), Box<Failure>> {
+        let mut turn = || {
+            if self.process.is_none() {
+                startup::run();
+                map_keys::initialise();
+            }
+            map_keys::reset(activation.entropy);
+            program.run(&mut self.process, input, &mut Boundary(port));
+        };
+        // SAFETY: see the module's invariant. A node cannot reach a `Life`, so turns do not nest.
+        unsafe { fault::activate(activation, &mut self.memory, &mut turn) }
+    }
+
+    fn live_bytes(&self) -> usize {
+        self.memory.live_bytes()
+    }
+}

@@ -1,0 +1,123 @@
+//! Code that runs in only some attempts changes no hash.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+use seedbed::{Action, Prompt, Prompter, StandIn, View};
+use seedbed_format::Outcome::Fail;
+use seedbed_format::Run;
+use serde::{Deserialize, Serialize};
+
+use crate::fixture::{attempt, events, run, runner};
+use crate::memory::seeds;
+
+/// Shares a function that makes maps, allocates and draws entropy, and then reports its own of each.
+struct Sharer;
+
+impl Node for Sharer {
+    type Config = ();
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn boot((): &(), cx: &mut Context<Vec<String>>) -> Self {
+        cx.shared("sources", &[], || [seeds().len() as u8]);
+        cx.emit(&seeds());
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Vec<String>>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(sharing = true))]
+fn sharers(sim: &mut Sim<Sharer>) -> Outcome {
+    let sharing = sim.param("sharing")?;
+    sim.set_sharing(sharing);
+    let (_, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.wait(event!(_).on(bob)).within(secs(1)).map(drop)
+}
+
+#[test]
+fn a_shared_function_leaves_no_trace_in_the_node_that_ran_it() {
+    let [on, off] = ["true", "false"].map(|on| events(&mut runner(), &run("sharers", &[("sharing", on)])));
+    assert_eq!((on.1.len(), on.0.log_hash, &on.1), (2, off.0.log_hash, &off.1));
+}
+
+/// An event whose `Debug` makes maps.
+#[derive(Serialize, Deserialize)]
+struct Wordy;
+
+impl fmt::Debug for Wordy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", seeds().len())
+    }
+}
+
+/// Reports each command.
+struct Listener;
+
+impl Node for Listener {
+    type Config = ();
+    type Command = Vec<String>;
+    type Event = Wordy;
+
+    fn boot((): &(), cx: &mut Context<Wordy>) -> Self {
+        cx.emit(&Wordy);
+        Self
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Wordy>, _: Vec<String>) {
+        cx.emit(&Wordy);
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Wordy>, _: SocketAddr, _: &[u8]) {}
+}
+
+/// Makes maps in each method.
+struct Mapper;
+
+impl Prompter<Listener> for Mapper {
+    fn command(&self, _: &Prompt, _: View<'_>) -> Option<Vec<String>> {
+        Some(map_orders())
+    }
+
+    fn invent(&self, _: NodeId, _: Option<NodeId>, _: u64, _: View<'_>) -> Option<Vec<u8>> {
+        Some(vec![seeds().len() as u8])
+    }
+
+    fn stand_in(&self, _: NodeId, _: &Wordy, _: View<'_>) -> Option<StandIn> {
+        seeds();
+        None
+    }
+}
+
+/// The scenario's own addresses do differ between attempts, so it may not use those.
+fn map_orders() -> Vec<String> {
+    seeds().into_iter().filter(|seed| !seed.starts_with("0x")).collect()
+}
+
+#[seedbed::scenario(faults = [prompt])]
+fn maps_in_some_attempts(sim: &mut Sim<Listener>) -> Outcome {
+    sim.prompter(Mapper);
+    let (ada, _) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.declare(sim.now() + secs(1), Action::Pause { node: ada, duration: millis(1) });
+    sim.command(ada, map_orders());
+    sim.run_for(secs(30))?;
+    sim.command(ada, map_orders());
+    sim.run_for(secs(1))?;
+    sim.check("it fails on purpose", false)
+}
+
+#[test]
+fn a_log_and_a_prompter_do_not_move_the_scenarios_map_orders() {
+    let (mut runner, mut prompts) = (runner(), 0);
+    for seed in 0..5 {
+        let run = Run { seed, ..run("maps_in_some_attempts", &[]) };
+        let (logged, events) = events(&mut runner, &run);
+        assert_eq!(logged.log_hash, attempt(&mut runner, &run).log_hash, "seed {seed}");
+        assert_eq!(runner.run(&run).unwrap().verdict.outcome, Fail, "seed {seed}");
+        // Two boots and two commands make the other events.
+        prompts += events.len() - 4;
+    }
+    assert!(prompts > 0);
+}

@@ -5,7 +5,7 @@
 //! crash cuts off, and the nodes could run in another process.
 
 use crate::bytes::{Bytes, Span};
-use crate::{Host, Input, Program};
+use crate::{Host, Input};
 use seedbed_format::{EventId, Failure, Label, NodeId, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -86,7 +86,7 @@ impl Effects {
 /// The nodes of a run, with their disks and the results that they share.
 pub(crate) trait Nodes {
     /// Adds the node with the next number. One that the schedule leaves out has no program.
-    fn add(&mut self, program: Option<Program>);
+    fn add(&mut self, program: Option<Box<dyn crate::Process>>);
 
     /// Starts a turn.
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host);
@@ -120,7 +120,7 @@ mod tests {
     struct Encoded(LocalNodes);
 
     impl Nodes for Encoded {
-        fn add(&mut self, program: Option<Program>) {
+        fn add(&mut self, program: Option<Box<dyn crate::Process>>) {
             self.0.add(program);
         }
 

@@ -44,6 +44,13 @@ fn sometimes_must_hold_for_a_seed_of_the_range_but_not_for_one_chosen_seed() {
 }
 
 #[test]
+fn a_sometimes_that_no_run_reaches_is_unmet() {
+    let project = Project::new();
+    project.test("", "untaken").exits(RED).says("the branch is taken").says("a helper is called");
+    project.run("untaken --seeds 0..3").exits(100).says("the branch is taken");
+}
+
+#[test]
 fn a_bad_variable_is_red_and_a_misspelt_one_draws_a_warning() {
     let project = Project::new();
     project.test("SEEDBED_SEED=twelve", "lucky").exits(RED).says("SEEDBED_SEED: `twelve` is not a seed");

@@ -185,6 +185,16 @@ fn lucky(sim: &mut Sim<Asker>) -> Outcome {
     Ok(())
 }
 
+/// No run reaches the `sometimes` in its own code, or the one that it declares for a function that it calls.
+#[seedbed::test(seeds = 3, sometimes = ["a helper is called"])]
+#[ignore = "red on purpose; `harness` runs it"]
+fn untaken(sim: &mut Sim<Asker>) -> Outcome {
+    if sim.now() > VirtualTime::ZERO {
+        sim.sometimes("the branch is taken", true);
+    }
+    Ok(())
+}
+
 /// Fails at any restart, but has none in its first ten seconds. Then it allows them, or declares one.
 #[seedbed::scenario(params(declares = false))]
 fn truce(sim: &mut Sim<Asker>) -> Outcome {

@@ -12,6 +12,9 @@ rewrite nothing instead. Every record of format 1 begins with a number in postca
 overlong zero. New records have that prefix and then named fields. Old ones are read through frozen types. One kind of row begins with
 a digest, so it could not be told apart in this way, and stays positional.
 
+Names cost something. For a sweep of 10,000 two-node runs on a busy machine, a lone coordinator used 3.43 and 3.39 s of processor time
+before, and 3.96 and 3.77 s with named fields in both its records and its messages.
+
 ## Old commands keep their meaning
 
 Mismatches now count after a sweep has ended. We nearly made that a plain change to `Save` and `Audit`. But one coordinator may have

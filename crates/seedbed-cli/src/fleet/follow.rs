@@ -56,8 +56,9 @@ pub struct VerdictsArgs {
 impl VerdictsArgs {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let mut following = Following::new(self.target.sweep, None, json);
-        let ended = following.follow(&mut self.target.cluster.connect()?, Until::CaughtUp).await;
-        following.report(ended)
+        // A summary of only some of the saved verdicts would say that the others are pending.
+        following.follow(&mut self.target.cluster.connect()?, Until::CaughtUp).await?;
+        following.report(Ok(()))
     }
 }
 

@@ -5,7 +5,9 @@ use std::fs;
 use super::cluster::{Cluster, identity, soon};
 use crate::config::Membership;
 use crate::ledger::peers::{Reply, Request, Stamped};
+use crate::ledger::raft::founding_entry;
 use crate::ledger::rejoin::Survey;
+use crate::ledger::store::Store;
 use crate::ledger::*;
 use crate::wire::{Connection, CoordinatorId, Endpoint, WireError};
 
@@ -72,6 +74,22 @@ async fn a_file_that_lists_one_coordinator_starts_no_history_on_any_disk() {
     cluster.stop(1).await;
     cluster.start(1);
     cluster.assert_saved(1, 10).await;
+}
+
+#[test]
+fn a_partly_copied_history_opens_only_in_its_own_cluster() {
+    let data = tempfile::tempdir().unwrap();
+    let open =
+        |id, size| Store::open(data.path(), &identity(id, size), Default::default(), Default::default());
+    // A disk that has copied nothing yet belongs to nobody.
+    drop(open("other", 3).unwrap());
+    open("test", 5).unwrap().log.append(&[founding_entry(5)]).unwrap();
+
+    for (id, size) in [("other", 5), ("test", 3), ("test", 1)] {
+        let refusal = open(id, size).err().unwrap().to_string();
+        assert!(refusal.contains("belongs to cluster test with 5 coordinators"), "{refusal}");
+    }
+    assert!(open("test", 5).is_ok());
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -30,6 +30,10 @@ That guess was mostly wrong for `echo`. Afterwards 1,000,000 datagrams still too
 three quarters of the profile was outside the host: cache misses on the flights, whose prefetching had been removed at the same time.
 Swapping statics was 11%. The two layouts have not been compared on a quiet core.
 
+The reference node's storm took 63 s of processor time for each attempt and 321 MiB, on a machine with a load of about 30, where the released
+version took 19.5 s and 231 MiB. That one run mixes four changes: private memory, the loss of the node's shared pool of records, the removal of
+prefetching, and debug assertions. `malloc` was 11% of it and swapping statics 3%.
+
 A boot's key shifts its stack by one of 4,096 steps, and its nursery by one of 1,024. That is enough for code that hashes an address to
 differ between boots, and map orders do not rely on it, as the next section says.
 

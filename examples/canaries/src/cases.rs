@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 pub type Case = fn() -> String;
 
 /// The cases that read something which differs between executions, unless the seal neutralises it.
-pub const LEAKS: [(&str, Case); 13] = [
+pub const LEAKS: [(&str, Case); 14] = [
     ("map-order", map_order),
     ("wall-clock", wall_clock),
     ("other-clocks", other_clocks),
@@ -24,6 +24,7 @@ pub const LEAKS: [(&str, Case); 13] = [
     ("heap-address", heap_address),
     ("float-math", float_math),
     ("multiply-add", multiply_add),
+    ("float-mode", float_mode),
     ("environment", environment),
     ("signal-handler", signal_handler),
     ("cycle-counter", cycle_counter),
@@ -151,6 +152,19 @@ fn multiply_add() -> String {
     let (narrow, wide) = black_box((f32::from_bits(0x7fc0_0001), f64::from_bits(0x7ff0_0000_0000_0001)));
     let single = [x.mul_add(y, z), f32::INFINITY.mul_add(black_box(0.0), narrow)].map(f32::to_bits);
     format!("{single:x?} {:x}", f64::from(x).mul_add(y.into(), wide).to_bits())
+}
+
+/// Flushes tiny results to zero from now on, as audio codecs do. Only this boot may be affected.
+fn float_mode() -> String {
+    const FLUSH_TO_ZERO: u32 = 1 << 15;
+    let (is_first, mut mode) = (process_global() == "0", 0u32);
+    // SAFETY: both only access `mode`, and the canary computes nothing tiny.
+    unsafe {
+        std::arch::asm!("stmxcsr [{}]", in(reg) &raw mut mode);
+        std::arch::asm!("ldmxcsr [{}]", in(reg) &(mode | FLUSH_TO_ZERO));
+    }
+    assert_eq!(mode & FLUSH_TO_ZERO == 0, is_first);
+    String::new()
 }
 
 fn environment() -> String {

@@ -15,6 +15,9 @@ use super::state::seal_state;
 use super::statics::{self, Image};
 use super::stop;
 
+/// What MXCSR holds in a new process.
+const DEFAULT_FLOAT_MODE: u32 = 0x1f80;
+
 seal_state! {
     static RUNNING: Cell<Option<NonNull<Allocations>>> = Cell::new(None);
 }
@@ -23,6 +26,8 @@ seal_state! {
 pub(crate) struct PrivateMemory {
     allocations: Allocations,
     image: Image,
+    /// Its MXCSR register, through which C code can change how floating-point results are rounded.
+    float_mode: u32,
 }
 
 /// All of a boot's memory but its statics.
@@ -45,7 +50,11 @@ impl PrivateMemory {
         // SAFETY: the last boot left the nursery zero, and the rest stays mapped until `self` is dropped.
         let heap = unsafe { Heap::create(space.nursery(), rest_of_heap) };
         let (side_heap, mappings) = (OnceCell::new(), RefCell::new(Mappings::new(mappings)));
-        Self { allocations: Allocations { space, heap, side_heap, mappings }, image: Image::default() }
+        Self {
+            allocations: Allocations { space, heap, side_heap, mappings },
+            image: Image::default(),
+            float_mode: DEFAULT_FLOAT_MODE,
+        }
     }
 
     /// The bytes that the node has allocated or mapped, and not yet given back.
@@ -68,7 +77,9 @@ impl PrivateMemory {
         // SAFETY: calls do not nest, so the simulator's statics are live.
         unsafe { statics::enter(&self.image) };
         RUNNING.set(Some(NonNull::from(&self.allocations)));
+        let simulator_mode = replace_float_mode(self.float_mode);
         self.allocations.heap.during(code);
+        self.float_mode = replace_float_mode(simulator_mode);
         RUNNING.set(None);
         // SAFETY: the caller's promise.
         unsafe { statics::leave(&mut self.image) };
@@ -106,4 +117,13 @@ pub(crate) fn on_the_side(code: impl FnOnce()) {
 /// Where the running node's frames begin on the stack of [`Region::RUNTIMES`].
 pub(crate) fn runtime_stack_top() -> usize {
     with_running(|running| running.space.stack_top(Region::RUNTIMES)).expect("a node is running")
+}
+
+fn replace_float_mode(mode: u32) -> u32 {
+    let mut before = 0;
+    // SAFETY: both places are valid, and each mode is in force only for the code that chose it.
+    unsafe {
+        std::arch::asm!("stmxcsr [{}]", "ldmxcsr [{}]", in(reg) &raw mut before, in(reg) &raw const mode)
+    };
+    before
 }

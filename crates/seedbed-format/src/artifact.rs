@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Entry;
 use crate::stored::{clipped, last_that_fit};
-use crate::{Ending, Failure, FailureSummary, LogSummary, Participant, Shrunk, StoredSchedule};
+use crate::{Ending, Failure, FailureSummary, Horizon, LogSummary, Participant, Shrunk, StoredSchedule};
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,12 @@ pub struct Reproduction {
     pub failure: Failure,
     /// The nodes that take part.
     pub participants: Vec<Participant>,
+    /// How far the failing attempt got, if code that gets further needs the rest of the declared steps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub horizon: Option<Horizon>,
+    /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
+    #[serde(default)]
+    pub rules: u32,
 }
 
 impl Reproduction {
@@ -45,7 +51,14 @@ impl Reproduction {
             nodes: nodes.clone(),
             location: location.clone(),
         };
-        Self { schedule, log: ending.into(), failure, participants: ending.participants.clone() }
+        Self {
+            schedule,
+            log: ending.into(),
+            failure,
+            participants: ending.participants.clone(),
+            horizon: ending.horizon(),
+            rules: ending.rules,
+        }
     }
 }
 

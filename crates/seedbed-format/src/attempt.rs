@@ -5,7 +5,7 @@ use crate::log::Filter;
 use crate::schedule::{Decision, Step};
 use crate::{Digest, EventId, Label, NodeId, Run, Schedule, Vec1, VirtualTime};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::time::Duration;
 
@@ -23,13 +23,45 @@ pub struct Attempt {
     pub survey: Option<Vec<NodeId>>,
     /// Gives up, unfinished, once virtual time passes this.
     pub give_up_at: VirtualTime,
+    /// How far the attempt that recorded the schedule got. Declared steps beyond that are taken although the
+    /// schedule cannot list them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub horizon: Option<Horizon>,
+    /// Present if the attempt is one of the shrinker's controls.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub control: Option<Control>,
 }
 
 impl Attempt {
     /// An attempt that runs to its end and returns no log.
     pub fn new(run: Run, choices: Choices) -> Self {
-        Self { run, choices, log: None, survey: None, give_up_at: VirtualTime::NEVER }
+        Self {
+            run,
+            choices,
+            log: None,
+            survey: None,
+            give_up_at: VirtualTime::NEVER,
+            horizon: None,
+            control: None,
+        }
     }
+}
+
+/// How far an attempt got through the steps that its scenario declares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Horizon {
+    /// How many steps had been declared when it ended.
+    pub declarations: u64,
+    /// When it ended.
+    pub time: VirtualTime,
+}
+
+/// An attempt that asks whether a failure has a cause other than its faults. It takes no declared fault.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Control {
+    /// Every datagram that is sent from this time on is lost, as if no node had any peers.
+    pub silent_from: VirtualTime,
 }
 
 /// The source of an attempt's decisions.
@@ -117,7 +149,7 @@ pub struct Ending {
     pub nodes: u32,
     /// The nodes that were not left out. Empty unless the attempt failed or was asked for its log.
     pub participants: Vec<Participant>,
-    /// The decisions that took effect. Present when the attempt failed.
+    /// The decisions that took effect. Present when the attempt failed or was asked for its log.
     #[serde(with = "compact")]
     pub schedule: Option<Schedule>,
     /// How many recorded decisions found no event.
@@ -126,17 +158,36 @@ pub struct Ending {
     pub coverage: Coverage,
     /// Present when the attempt asked for it.
     pub survey: Option<Survey>,
-    /// The steps of `schedule` that were faults which no strategy could have caused at that moment, by id.
-    pub excesses: BTreeMap<EventId, Excess>,
+    /// What the scenario says of its work. Present when the attempt failed, except from a version 1 build.
+    #[serde(default)]
+    pub workload: Option<Workload>,
+    /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
+    #[serde(default)]
+    pub rules: u32,
 }
 
-/// How a restart, pause or partition goes beyond what the scenario allows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Excess {
-    /// Such a fault is allowed, but not for so long.
-    Length,
-    /// The fault is not allowed, or its wipe or move is not.
-    Kind,
+impl Ending {
+    /// What an attempt that goes further than this one needs to know, to take the rest of the declared steps.
+    pub fn horizon(&self) -> Option<Horizon> {
+        match self.workload {
+            Some(Workload::Declared { horizon, .. }) => Some(horizon),
+            Some(Workload::Any) | None => None,
+        }
+    }
+}
+
+/// Whether a scenario's checks may rely on the nodes and steps that it declares.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Workload {
+    /// They do not. They hold with any subset of those, and with any prompt at any time.
+    Any,
+    /// They may.
+    Declared {
+        /// The steps of the schedule that the scenario declared.
+        steps: BTreeSet<EventId>,
+        /// How far the attempt got.
+        horizon: Horizon,
+    },
 }
 
 /// What an attempt found.
@@ -235,6 +286,9 @@ pub struct Coverage {
     pub exercised: BTreeMap<String, u64>,
     /// Whether each `sometimes` held.
     pub sometimes: BTreeMap<String, bool>,
+    /// For each kind of fault that the scenario allowed at some time, whether it occurred.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub faults: BTreeMap<String, bool>,
 }
 
 /// A conversation among a few nodes, described so that it can be had without the others.

@@ -26,8 +26,8 @@ mod verdict;
 
 pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
 pub use attempt::{
-    Attempt, Checkpoint, Choices, Conclusion, Coverage, Ending, Excess, Failure, Location, Participant,
-    Sending, Sketch, Survey,
+    Attempt, Checkpoint, Choices, Conclusion, Control, Coverage, Ending, Failure, Horizon, Location,
+    Participant, Sending, Sketch, Survey, Workload,
 };
 pub use digest::Digest;
 pub use file::{DecodeError, ReadError, write_whole};

@@ -136,6 +136,15 @@ pub enum What {
     CheckHeld(String),
     /// The named check failed, which ends the run.
     CheckFailed(String),
+    /// The crash just before left some unsynced writes on the disk.
+    Kept {
+        /// The names that those writes wrote to, oldest first.
+        kept: Vec<String>,
+        /// The same for the unsynced writes that it lost.
+        lost: Vec<String>,
+    },
+    /// The scenario released this many datagrams in any order, and the schedule chose the order in which they arrive.
+    Order(u32),
 }
 
 impl What {

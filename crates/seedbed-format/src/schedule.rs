@@ -18,7 +18,7 @@ pub struct Schedule {
     pub decisions: Vec<Decision>,
 }
 
-/// One fault or prompted request.
+/// One fault, prompted request or other choice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     /// What becomes of one datagram.
@@ -34,6 +34,29 @@ pub enum Decision {
     },
     /// Something done to nodes.
     Step(Step),
+    /// The unsynced writes that a crash leaves on the disk. Without such a decision it leaves none.
+    Kept {
+        /// The node that crashes.
+        node: NodeId,
+        /// The writes, oldest first.
+        writes: Vec<KeptWrite>,
+    },
+    /// The order of the datagrams that the scenario releases in any order.
+    Order {
+        /// The datagram that was sent first. It identifies the release.
+        oldest: EventId,
+        /// The datagrams that go first, in this order. The others follow in the order in which they were sent.
+        first: Vec<EventId>,
+    },
+}
+
+/// A write that survives a crash although no sync had covered it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptWrite {
+    /// The write.
+    pub id: EventId,
+    /// How many of its bytes survive. A named value is always kept whole.
+    pub length: u64,
 }
 
 /// A departure from delivering a datagram once, after the base latency.

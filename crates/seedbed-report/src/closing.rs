@@ -66,6 +66,9 @@ impl Tally {
         for (scenario, check) in self.unexercised() {
             writeln!(f, "Never exercised: {} in {}", printable(check), printable(scenario))?;
         }
+        for (scenario, fault) in self.unused_faults() {
+            writeln!(f, "Allowed but never occurred: {} in {}", printable(fault), printable(scenario))?;
+        }
         Ok(())
     }
 }

@@ -96,6 +96,7 @@ pub struct SummaryLine<'a> {
     audit_mismatches: u64,
     unmet: Vec<&'a str>,
     unexercised: Vec<&'a str>,
+    unused_faults: Vec<&'a str>,
     inconclusive_attempts: u64,
     reached: BTreeMap<&'a str, u64>,
 }
@@ -118,6 +119,7 @@ impl<'a> SummaryLine<'a> {
             audit_mismatches: tally.mismatch_count,
             unmet: names(tally.unmet()),
             unexercised: names(tally.unexercised()),
+            unused_faults: names(tally.unused_faults()),
             inconclusive_attempts: tally.unfinished_attempts(),
             reached: tally.reached().into_iter().map(|(name, reached)| (name, reached.times)).collect(),
         }

@@ -108,6 +108,17 @@ impl Names {
             What::Publish(name, _) => write!(out, "published {name}"),
             What::Boot(address) => write!(out, "booted at {address}"),
             What::Crash => write!(out, "crashed"),
+            What::Kept { kept, lost } if lost.is_empty() => {
+                write!(out, "kept its unsynced writes to {}", kept.join(", "))
+            }
+            What::Kept { kept, lost } => {
+                write!(
+                    out,
+                    "kept its unsynced writes to {}, and lost those to {}",
+                    kept.join(", "),
+                    lost.join(", ")
+                )
+            }
             What::Wipe => write!(out, "lost its disk"),
             What::Pause => write!(out, "paused"),
             What::Resume => write!(out, "resumed"),
@@ -117,6 +128,7 @@ impl Names {
             What::Partition { from, to, .. } => {
                 write!(out, "partition of {} from {}", self.list(from), self.list(to))
             }
+            What::Order(count) => write!(out, "chose the order in which {count} held datagrams arrive"),
             What::Heal => write!(out, "partition healed"),
             What::WindowOpen(check) => write!(out, "window opened: {check}"),
             What::CheckHeld(check) => write!(out, "check held: {check}"),
@@ -196,10 +208,12 @@ pub(crate) fn kind(entry: &Entry) -> &'static str {
         What::Publish(..) => "publish",
         What::Boot(_) => "boot",
         What::Crash => "crash",
+        What::Kept { .. } => "kept",
         What::Wipe => "wipe",
         What::Pause => "pause",
         What::Resume => "resume",
         What::Partition { .. } => "partition",
+        What::Order(_) => "order",
         What::Heal => "heal",
         What::WindowOpen(_) => "open",
         What::CheckHeld(_) => "held",

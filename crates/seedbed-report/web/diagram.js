@@ -8,7 +8,7 @@ const ROW = 24;
 const TIME_WIDTH = 104;
 const MARKS = new Map([
   ["boot", "▲"], ["crash", "■"], ["pause", "‖"], ["resume", "▶"], ["timer", "◷"], ["command", "◇"],
-  ["event", "◆"], ["drop", "✕"], ["duplicate", "◎"], ["hold", "◫"], ["fail", "✖"],
+  ["event", "◆"], ["drop", "✕"], ["duplicate", "◎"], ["hold", "◫"], ["kept", "◩"], ["fail", "✖"],
 ]);
 
 /**

@@ -10,8 +10,8 @@ use std::time::Duration;
 use seedbed_format::log::Filter;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, End, Ending, Failure, Reproduction, Run, Schedule,
-    StoredSchedule, Trace, Verdict,
+    Artifact, Attempt, Choices, Conclusion, End, Ending, Failure, Reproduction, Run, StoredSchedule, Trace,
+    Verdict,
 };
 
 use crate::divergence::Seen;
@@ -178,7 +178,9 @@ impl Runner {
         let stalled = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
         let schedule = if stalled { recorded.clone() } else { schedule };
         let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
-        let end = match self.twice(run, schedule, "the shrunk schedule") {
+        let end = match self
+            .twice(&Attempt::new(run.clone(), Choices::Recorded(schedule)), "the shrunk schedule")
+        {
             Ok((_, end)) => end,
             // The original has been replayed, so the failure stands without a shrunk schedule.
             Err(Error::Unfinished(_)) => return Ok(End::failed(Artifact::of_one(original, Vec::new()))),
@@ -194,30 +196,31 @@ impl Runner {
             // A leak misled the shrinker. Another try of the run might pass, and hide both the leak
             // and the failure, so the recorded schedule decides.
             _ => {
-                let (ending, end) = self.twice(run, recorded.clone(), "the recorded schedule")?;
+                let (ending, end) =
+                    self.twice(&Attempt { survey: None, ..replay.clone() }, "the recorded schedule")?;
                 let divergence = self.compare(seen, &Seen::new("its replay", &replay, &ending))?;
                 Ok(divergence.map_or(end, End::Diverged))
             }
         }
     }
 
-    /// Executes `schedule` on both servers. If it fails, it is both schedules of the resulting artifact.
+    /// Executes a replay on both servers. If it fails, the decisions that took effect are both schedules of the
+    /// resulting artifact.
     pub(crate) fn twice(
         &mut self,
-        run: &Run,
-        schedule: Schedule,
+        attempt: &Attempt,
         description: &'static str,
     ) -> Result<(Ending, End), Error> {
-        let attempt = Attempt::new(run.clone(), Choices::Recorded(schedule.clone()));
-        let ending = self.attempt(&attempt, drop)?;
+        let ending = self.attempt(attempt, drop)?;
         let mut last_events = Vec::new();
         let logged = Attempt { log: last_events_of(&ending), ..attempt.clone() };
         let again = self.attempt_on(On::Second, &logged, &mut |entry| last_events.push(entry))?;
-        let seen = Seen::new(description, &attempt, &ending);
-        let end = match (self.compare(&seen, &Seen::new("its replay", &attempt, &again))?, &ending.conclusion)
+        let seen = Seen::new(description, attempt, &ending);
+        let end = match (self.compare(&seen, &Seen::new("its replay", attempt, &again))?, &ending.conclusion)
         {
             (Some(divergence), _) => End::Diverged(divergence),
             (None, Conclusion::Failed(failures)) => {
+                let schedule = ending.schedule.clone().expect("a failed attempt reports its schedule");
                 let shrunk = Reproduction::new(StoredSchedule::Whole(schedule), &ending, failures.first());
                 End::failed(Artifact::of_one(shrunk, last_events))
             }

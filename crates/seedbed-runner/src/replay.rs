@@ -8,9 +8,10 @@ mod printing;
 use std::collections::BTreeMap;
 
 use seedbed_format::log::{Entry, Filter};
+use seedbed_format::protocol::Version;
 use seedbed_format::{
-    Attempt, Choices, Divergence, End, Ending, LogSummary, Participant, Reproduction, Schedule,
-    StoredSchedule, Trace, VirtualTime, Which,
+    Attempt, Choices, Conclusion, Divergence, End, Ending, Failure, Horizon, LogSummary, Participant,
+    Reproduction, Schedule, StoredSchedule, Trace, VirtualTime, Which,
 };
 
 use crate::dispute::expect_log;
@@ -34,7 +35,7 @@ pub struct Replay {
 pub enum Adapted {
     /// A check fails, or the two executions differ, as the trace of the changed build shows.
     Fail(Ending, Box<Trace>),
-    /// Every decision took effect, and every check held.
+    /// Every decision took effect, and every check held, or would have with the nodes that were left out.
     Pass(Ending),
     /// Every check held, but [`Ending::unmatched`] decisions found no event, so the race may not have formed.
     Stale(Ending),
@@ -150,14 +151,43 @@ impl Runner {
         let mut run = trace.run.clone();
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
-        let schedule = self.schedule(trace, artifact.get(which))?;
-        let (ending, end) = self.twice(&run, schedule.clone(), "the adapted schedule")?;
-        self.print_attempt(&Attempt::new(run.clone(), Choices::Recorded(schedule)), Some(ending.log_hash))?;
-        Ok(match end {
-            End::Passed(_) if ending.unmatched == 0 => Adapted::Pass(ending),
-            End::Passed(_) => Adapted::Stale(ending),
-            end => Adapted::Fail(ending, Box::new(self.trace(&run, end))),
+        let recorded = artifact.get(which);
+        let choices = Choices::Recorded(self.schedule(trace, recorded)?);
+        let horizon = recorded.horizon.filter(|_| self.version() != Version::First);
+        let attempt = Attempt { horizon, ..Attempt::new(run.clone(), choices) };
+        let (ending, end) = self.twice(&attempt, "the adapted schedule")?;
+        self.print_attempt(&attempt, Some(ending.log_hash))?;
+        let passes = match &end {
+            End::Passed(_) => true,
+            End::Failed(_) => self.fails_for_want_of_nodes(&attempt, &ending, &recorded.failure)?,
+            _ => false,
+        };
+        Ok(match (passes, ending.unmatched) {
+            (true, 0) => Adapted::Pass(ending),
+            (true, _) => Adapted::Stale(ending),
+            (false, _) => Adapted::Fail(ending, Box::new(self.trace(&run, end))),
         })
+    }
+
+    /// Whether an adapted schedule failed another check than its own, and only because it leaves nodes out.
+    ///
+    /// While the bug ended every attempt early, the shrinker could not learn which nodes the later checks need.
+    fn fails_for_want_of_nodes(
+        &mut self,
+        adapted: &Attempt,
+        ending: &Ending,
+        own: &Failure,
+    ) -> Result<bool, Error> {
+        let (Some(schedule), Some(failure)) = (adapted.choices.schedule(), ending.conclusion.failure())
+        else {
+            return Ok(false);
+        };
+        if failure.check == own.check || schedule.absent.is_empty() || adapted.horizon.is_none() {
+            return Ok(false);
+        }
+        let choices = Choices::Recorded(Schedule { absent: Vec::new(), ..schedule.clone() });
+        let whole = Attempt { choices, horizon: Some(Horizon::default()), ..adapted.clone() };
+        Ok(self.attempt(&whole, drop)?.conclusion == Conclusion::Passed)
     }
 
     /// Executes the run of a diverged or inconclusive trace anew, and repeats it if it passes.

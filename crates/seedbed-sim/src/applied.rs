@@ -23,6 +23,8 @@ pub(crate) struct Applied {
     full: Vec<Vec<u8>>,
     last: Vec<u8>,
     len: usize,
+    /// In a replay, how many of them are not in the schedule, or not in that form.
+    pub unlisted: usize,
 }
 
 impl Applied {

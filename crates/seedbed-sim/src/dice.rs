@@ -45,6 +45,7 @@ pub(crate) enum Branch {
     FirstBoot,
     Declared,
     Scripted,
+    Write,
 }
 
 /// A branch's number shares one word with `which` and has four bits there. Branches from this number on take

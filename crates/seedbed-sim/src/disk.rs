@@ -1,7 +1,7 @@
-//! A node's disk: named values, of which a crash keeps only those that a finished sync covered.
+//! A node's disk: named values, of which a crash keeps those that a finished sync covered, and any subset of the rest.
 //!
-//! The values are kept beside the node, in a [`Disk`]. The world only counts the writes, in [`Syncs`], and tells the
-//! node's side how many of them are durable.
+//! The values are kept beside the node, in a [`Disk`]. The world has only a [`DiskLog`] of the operations. It tells
+//! the node's side how many of them are durable and, at a crash, which of the others survive.
 
 use seedbed_format::EventId;
 use std::collections::{BTreeMap, VecDeque};
@@ -34,21 +34,38 @@ impl Disk {
         }
     }
 
-    /// Keeps the first `kept` writes of this boot, and loses the rest.
-    pub fn crash(&mut self, kept: usize) {
-        self.make_durable(kept);
-        self.unsynced.clear();
+    /// Keeps the writes of this boot that survive, and loses the rest.
+    pub fn crash(&mut self, survivors: &Survivors) {
+        self.make_durable(survivors.durable_writes);
+        let unsynced = self.unsynced.drain(..).enumerate();
+        let kept = unsynced.filter(|(place, _)| survivors.unsynced.binary_search(place).is_ok());
+        self.durable.extend(kept.map(|(_, write)| write));
         self.durable_writes = 0;
     }
 }
 
-/// What the world knows of one boot's writes.
-#[derive(Default)]
-pub(crate) struct Syncs {
-    pub writes: usize,
-    /// How many of the writes a finished sync has covered.
+/// The writes of a boot that outlast it.
+pub(crate) struct Survivors {
+    /// How many of the first writes were durable.
     pub durable_writes: usize,
+    /// The places of the others that are kept, counted from the first unsynced write, in ascending order.
+    pub unsynced: Vec<usize>,
+}
+
+/// What the world knows of one boot's operations.
+#[derive(Default)]
+pub(crate) struct DiskLog {
+    /// How many writes a finished sync has covered.
+    pub durable_writes: usize,
+    /// The later writes, oldest first.
+    pub unsynced: Vec<Write>,
     under_way: Vec<Sync>,
+}
+
+pub(crate) struct Write {
+    pub id: EventId,
+    pub name: String,
+    pub length: u64,
 }
 
 struct Sync {
@@ -58,19 +75,19 @@ struct Sync {
     covers: usize,
 }
 
-impl Syncs {
+impl DiskLog {
     pub fn has_unsynced(&self) -> bool {
-        self.writes > self.durable_writes
+        !self.unsynced.is_empty()
     }
 
     pub fn start_sync(&mut self, id: EventId, token: u64) {
-        self.under_way.push(Sync { id, token, covers: self.writes });
+        self.under_way.push(Sync { id, token, covers: self.durable_writes + self.unsynced.len() });
     }
 
     /// Makes the sync's writes durable and returns its token, unless it belongs to an earlier boot.
     pub fn finish_sync(&mut self, id: EventId) -> Option<u64> {
         let sync = self.under_way.remove(self.under_way.iter().position(|sync| sync.id == id)?);
-        self.durable_writes = self.durable_writes.max(sync.covers);
+        self.durable_writes += self.unsynced.drain(..sync.covers.saturating_sub(self.durable_writes)).len();
         Some(sync.token)
     }
 }

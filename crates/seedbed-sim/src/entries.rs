@@ -88,6 +88,12 @@ impl Entries {
             Deed::Publish(name, value) => What::Publish(text(name), world.log.bytes.get(value).into()),
             Deed::Boot(address) => What::Boot(address),
             Deed::Crash => What::Crash,
+            Deed::Kept(names) => {
+                let [kept, lost] =
+                    postcard::from_bytes(world.log.bytes.get(names)).expect("the world encoded them");
+                What::Kept { kept, lost }
+            }
+            Deed::Order(count) => What::Order(count),
             Deed::Wipe => What::Wipe,
             Deed::Pause => What::Pause,
             Deed::Resume => What::Resume,

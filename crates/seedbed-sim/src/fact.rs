@@ -45,6 +45,9 @@ pub(crate) enum Deed {
     WindowOpen(Span),
     CheckHeld(Span),
     CheckFailed(Span),
+    /// The names of the writes that a crash kept and of those that it lost, as two encoded lists.
+    Kept(Span),
+    Order(u32),
 }
 
 /// The names under which a run's coverage counts entries, by tag.
@@ -60,7 +63,7 @@ pub(crate) const COUNTED: [(usize, &str); 8] = [
 ];
 
 pub(crate) const SEND_TAG: usize = 0;
-pub(crate) const TAGS: usize = 21;
+pub(crate) const TAGS: usize = 23;
 
 impl Deed {
     /// Its number in the log hash.
@@ -88,6 +91,8 @@ impl Deed {
             Self::WindowOpen(_) => 18,
             Self::CheckHeld(_) => 19,
             Self::CheckFailed(_) => 20,
+            Self::Kept(_) => 21,
+            Self::Order(_) => 22,
         }
     }
 }

@@ -1,6 +1,5 @@
 //! What a scenario lets the network and the strategy do.
 
-use seedbed_format::Excess;
 use seedbed_format::schedule::{Action, Arrival, Fate};
 use seedbed_node::{millis, secs};
 use std::ops::Range;
@@ -78,21 +77,6 @@ impl Allowance {
             Fate::Duplicate(_) => has(Faults::DUPLICATE).then_some(self.longest),
             Fate::Arrive(Arrival::Behind { .. }) => has(Faults::REORDER).then_some(limit),
             Fate::Arrive(Arrival::After(_) | Arrival::AtTimer { .. }) => Some(limit),
-        }
-    }
-
-    /// How a fault that nothing trims goes beyond what is allowed, if it does.
-    pub fn excess(&self, action: &Action) -> Option<Excess> {
-        let mut trimmed = action.clone();
-        let allowed = self.admit(&mut trimmed);
-        match (action, &trimmed) {
-            (Action::Prompt(_), _) => None,
-            _ if !allowed => Some(Excess::Kind),
-            (Action::Restart { wiped: true, .. }, Action::Restart { wiped: false, .. })
-            | (Action::Restart { moved: true, .. }, Action::Restart { moved: false, .. }) => {
-                Some(Excess::Kind)
-            }
-            _ => (trimmed != *action).then_some(Excess::Length),
         }
     }
 

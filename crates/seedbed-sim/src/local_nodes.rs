@@ -1,7 +1,7 @@
 //! Nodes that run in the simulator's own process and thread.
 
 use crate::dice::mix;
-use crate::disk::Disk;
+use crate::disk::{Disk, Survivors};
 use crate::memo::Memo;
 use crate::port::TurnPort;
 use crate::turn::{Effect, Effects, Nodes, Turn};
@@ -55,10 +55,10 @@ impl Nodes for LocalNodes {
         std::mem::swap(out, &mut self.effects);
     }
 
-    fn crash(&mut self, node: NodeId, kept: usize) {
+    fn crash(&mut self, node: NodeId, survivors: &Survivors) {
         let LocalNode { life, disk, timers, .. } = &mut self.nodes[node.index()];
         *life = None;
-        disk.crash(kept);
+        disk.crash(survivors);
         *timers = 0;
     }
 

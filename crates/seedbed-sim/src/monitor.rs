@@ -101,7 +101,7 @@ impl<'a, E> Seen<'a, E> {
         self.command.map(decode)
     }
 
-    /// The fact as monitors see it; `None` for the entries that checks themselves make.
+    /// The fact as monitors see it; `None` for the entries that checks make, and those that only explain a choice.
     #[inline(always)]
     pub(crate) fn of(fact: &Fact, event: Option<&'a E>, world: &'a World) -> Option<Self> {
         let datagram = |slot| &world.flights[slot].datagram;
@@ -132,6 +132,7 @@ impl<'a, E> Seen<'a, E> {
             Deed::Partition(index) => cut(index, false),
             Deed::Heal(index) => cut(index, true),
             Deed::WindowOpen(_) | Deed::CheckHeld(_) | Deed::CheckFailed(_) => return None,
+            Deed::Kept(_) | Deed::Order(_) => return None,
         };
         let command =
             if let Deed::Command(bytes) = fact.deed { Some(world.log.bytes.get(bytes)) } else { None };

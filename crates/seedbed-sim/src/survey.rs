@@ -76,6 +76,7 @@ impl Surveyor {
     fn timed(&self, decision: &Decision, latest: &mut VirtualTime) -> Option<Decision> {
         let mut decision = decision.clone();
         match &mut decision {
+            Decision::Kept { .. } | Decision::Order { .. } => return None,
             Decision::Datagram { from, to, .. } if !self.covers(*from) || !self.covers(*to) => return None,
             Decision::Datagram {
                 fate: Fate::Drop | Fate::Arrive(Arrival::After(_)) | Fate::Duplicate(Arrival::After(_)),

@@ -5,6 +5,7 @@
 //! crash cuts off, and the nodes could run in another process.
 
 use crate::bytes::{Bytes, Span};
+use crate::disk::Survivors;
 use crate::{Host, Input};
 use seedbed_format::{EventId, Failure, Label, NodeId, VirtualTime};
 use serde::{Deserialize, Serialize};
@@ -94,8 +95,8 @@ pub(crate) trait Nodes {
     /// Replaces `out` with what came of the oldest turn that has not been collected.
     fn collect(&mut self, out: &mut Effects);
 
-    /// Ends the node's boot. Its disk keeps the first `kept` writes of that boot.
-    fn crash(&mut self, node: NodeId, kept: usize);
+    /// Ends the node's boot. Its disk keeps only these writes of that boot.
+    fn crash(&mut self, node: NodeId, survivors: &Survivors);
 
     /// The bytes that the node's present boot has allocated and not freed.
     fn live_bytes(&self, node: NodeId) -> usize;
@@ -134,8 +135,8 @@ mod tests {
             *out = postcard::from_bytes(&postcard::to_stdvec(&effects).unwrap()).unwrap();
         }
 
-        fn crash(&mut self, node: NodeId, kept: usize) {
-            self.0.crash(node, kept);
+        fn crash(&mut self, node: NodeId, survivors: &Survivors) {
+            self.0.crash(node, survivors);
         }
 
         fn live_bytes(&self, node: NodeId) -> usize {

@@ -35,6 +35,8 @@ pub(super) fn render(sweep: &Sweep<'_>) -> String {
     let unfinished = tally.unfinished.iter().map(|(reason, of)| [grouped(of.attempts), code(reason)]);
     text += &table("Inconclusive attempts", ["Attempts", "Reason"], unfinished);
     text += &table("Never exercised", ["Scenario", "Check"], tally.unexercised().into_iter().map(pairs));
+    let unused = tally.unused_faults().into_iter().map(pairs);
+    text += &table("Allowed but never occurred", ["Scenario", "Fault"], unused);
     let reached =
         tally.reached().into_iter().map(|(name, of)| [code(name), grouped(of.times), grouped(of.runs)]);
     text + &table("Reached", ["Situation", "Times", "Runs"], reached)

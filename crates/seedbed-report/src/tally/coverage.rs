@@ -25,6 +25,7 @@ pub(crate) struct Sum {
     pub reached: BTreeMap<String, Reached>,
     exercised: BTreeMap<String, bool>,
     sometimes: BTreeMap<String, bool>,
+    faults: BTreeMap<String, bool>,
 }
 
 impl Sum {
@@ -34,6 +35,7 @@ impl Sum {
         });
         merge(&mut self.exercised, &coverage.exercised, |ever, times| *ever |= times > 0);
         merge(&mut self.sometimes, &coverage.sometimes, |ever, held| *ever |= held);
+        merge(&mut self.faults, &coverage.faults, |ever, occurred| *ever |= occurred);
     }
 
     pub fn unmet(&self) -> Vec<&str> {
@@ -42,6 +44,10 @@ impl Sum {
 
     pub fn unexercised(&self) -> Vec<&str> {
         never(&self.exercised)
+    }
+
+    pub fn unused_faults(&self) -> Vec<&str> {
+        never(&self.faults)
     }
 }
 

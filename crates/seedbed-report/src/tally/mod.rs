@@ -222,6 +222,11 @@ impl Tally {
         self.for_each_scenario(coverage::Sum::unexercised)
     }
 
+    /// The scenario and name of each fault that the scenario allowed, and that occurred in none of its runs.
+    pub fn unused_faults(&self) -> Vec<(&str, &str)> {
+        self.for_each_scenario(coverage::Sum::unused_faults)
+    }
+
     /// How the command should exit if it stopped now.
     pub fn status(&self) -> Status {
         if self.totals.diverged + self.mismatch_count > 0 {

@@ -141,6 +141,8 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
 
     let decision = Decision::Datagram { id: EventId(0), from: BOB, to: ADA, fate: Fate::Drop };
     let reproduction = Reproduction {
+        horizon: None,
+        rules: 1,
         schedule: StoredSchedule::Whole(Schedule {
             decisions: vec![decision; 2 + bystanders as usize],
             ..Schedule::default()

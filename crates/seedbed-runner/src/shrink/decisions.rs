@@ -8,37 +8,55 @@ use seedbed_format::{Schedule, VirtualTime};
 use std::time::Duration;
 
 pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
-    deletion::delete(
-        trials,
-        case,
-        |case| case.schedule.decisions.len(),
-        |case, range| {
-            let mut schedule = case.schedule.clone();
-            schedule.decisions.drain(range);
-            schedule
-        },
-    )
+    let needs = trials.needs.clone();
+    let places = |case: &Case| {
+        let decisions = case.schedule.decisions.iter().enumerate();
+        decisions.filter(|(_, decision)| !needs.decision(case, decision)).map(|(place, _)| place).collect()
+    };
+    deletion::delete(trials, case, places, |case, places: &[usize]| {
+        let Schedule { latency, absent, decisions } = &case.schedule;
+        let kept = decisions.iter().enumerate().filter(|(place, _)| places.binary_search(place).is_err());
+        let decisions = kept.map(|(_, decision)| decision.clone()).collect();
+        Schedule { latency: *latency, absent: absent.clone(), decisions }
+    })
 }
 
-/// Drops the wipes and moves that a failure does not need, then the idle time before its steps.
+/// Replaces each decision by plainer ones for as long as the failure stays.
 pub(super) fn simplify<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
-    for index in 0..case.schedule.decisions.len() {
-        if trials.is_spent() {
-            return Ok(case);
-        }
-        for [keep_wipe, keep_move] in [[false, true], [true, false]] {
-            let Some(mut plainer) = case.schedule.decisions.get(index).cloned() else { break };
-            if let Decision::Step(Step { action: Action::Restart { wiped, moved, .. }, .. }) = &mut plainer {
-                *wiped &= keep_wipe;
-                *moved &= keep_move;
-            }
-            if plainer != case.schedule.decisions[index] {
-                let mut schedule = case.schedule.clone();
-                schedule.decisions[index] = plainer;
-                trials.improve(&mut case, schedule)?;
-            }
+    let (mut index, mut tried) = (0, 0);
+    while index < case.schedule.decisions.len() && !trials.is_spent() {
+        let decision = &case.schedule.decisions[index];
+        let Some(plainer) = plainer(decision, tried).filter(|_| !trials.needs.decision(&case, decision))
+        else {
+            (index, tried) = (index + 1, 0);
+            continue;
+        };
+        let mut schedule = case.schedule.clone();
+        schedule.decisions[index] = plainer.clone();
+        match trials.replay(&case, schedule)? {
+            Some(simpler) if simpler.schedule.decisions.get(index) == Some(&plainer) => case = simpler,
+            _ => tried += 1,
         }
     }
+    Ok(case)
+}
+
+/// The decision without its `nth` optional part: a wipe or move, a kept write, or a datagram that goes first.
+fn plainer(decision: &Decision, nth: usize) -> Option<Decision> {
+    let mut decision = decision.clone();
+    match &mut decision {
+        Decision::Step(Step { action: Action::Restart { wiped, moved, .. }, .. }) => {
+            *[wiped, moved].into_iter().filter(|part| **part).nth(nth)? = false;
+        }
+        Decision::Kept { writes, .. } if nth < writes.len() => _ = writes.remove(nth),
+        Decision::Order { first, .. } if nth < first.len() => _ = first.remove(first.len() - 1 - nth),
+        _ => return None,
+    }
+    Some(decision)
+}
+
+/// Drops the idle time before the steps.
+pub(super) fn hasten<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
     let mut seconds = first_time(&mut case.schedule).map_or(0, |time| time.elapsed().as_secs());
     while seconds > 0 {
         let mut schedule = case.schedule.clone();

@@ -2,32 +2,34 @@
 
 use super::trial::{Case, Trials};
 use seedbed_format::Schedule;
-use std::ops::Range;
 
-/// Deletes items until no single one can go. `count` is the length of a case's list, and `without`
-/// its schedule less a stretch of that list.
+/// Deletes items until no single one can go. `items` lists those of a case that may go, and `without` gives
+/// its schedule less some of them.
 ///
 /// Chunks go from the front, since old history is the likeliest to be irrelevant. One deletion
 /// can take other items with it, so the list is measured afresh each time.
-pub(super) fn delete<E>(
+pub(super) fn delete<T, E>(
     trials: &mut Trials<'_, E>,
     mut case: Case,
-    count: impl Fn(&Case) -> usize,
-    without: impl Fn(&Case, Range<usize>) -> Schedule,
+    items: impl Fn(&Case) -> Vec<T>,
+    without: impl Fn(&Case, &[T]) -> Schedule,
 ) -> Result<Case, E> {
-    let mut chunk = count(&case);
+    let mut list = items(&case);
+    let mut chunk = list.len();
     while chunk > 0 && !trials.is_spent() {
-        let (before, mut start) = (count(&case), 0);
-        while start < count(&case) && !trials.is_spent() {
-            let candidate = without(&case, start..count(&case).min(start + chunk));
-            if !trials.improve(&mut case, candidate)? {
-                start += chunk;
+        let (before, mut start) = (list.len(), 0);
+        while start < list.len() && !trials.is_spent() {
+            let candidate = without(&case, &list[start..list.len().min(start + chunk)]);
+            // Some decisions come back when they are deleted, such as the order of a release.
+            match trials.replay(&case, candidate)?.map(|smaller| (items(&smaller), smaller)) {
+                Some(smaller) if smaller.0.len() < list.len() => (list, case) = smaller,
+                _ => start += chunk,
             }
         }
-        if chunk == 1 && count(&case) == before {
+        if chunk == 1 && list.len() == before {
             break;
         }
-        chunk = chunk.min(count(&case)).div_ceil(2);
+        chunk = chunk.min(list.len()).div_ceil(2);
     }
     Ok(case)
 }

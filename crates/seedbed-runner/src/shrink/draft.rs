@@ -14,6 +14,8 @@ pub(super) struct Draft {
     pub sends: Vec<Sending>,
     pub latency: Option<Duration>,
     absent: Vec<NodeId>,
+    /// The decisions that have no time of their own. Each takes effect if its crash or release still happens.
+    untimed: Vec<Decision>,
 }
 
 impl Draft {
@@ -30,7 +32,10 @@ impl Draft {
         let mut decisions: Vec<_> = survey.timed.iter().cloned().chain(more).filter_map(dated).collect();
         decisions.sort_by_key(|(at, _)| *at);
         let Schedule { latency, absent, .. } = &case.schedule;
-        Self { decisions, sends: survey.sends.clone(), latency: *latency, absent: absent.clone() }
+        let is_untimed =
+            |decision: &&Decision| matches!(decision, Decision::Kept { .. } | Decision::Order { .. });
+        let untimed = case.schedule.decisions.iter().filter(is_untimed).cloned().collect();
+        Self { decisions, sends: survey.sends.clone(), latency: *latency, absent: absent.clone(), untimed }
     }
 
     /// Lets the steps that followed an event at once do so again, which no plain time can express.
@@ -76,7 +81,8 @@ impl Draft {
     }
 
     pub fn sketch(self, slack: Duration) -> Sketch {
-        let decisions = self.decisions.into_iter().map(|(_, decision)| decision).collect();
+        let decisions =
+            self.decisions.into_iter().map(|(_, decision)| decision).chain(self.untimed).collect();
         let schedule = Schedule { latency: self.latency, absent: self.absent, decisions };
         Sketch { schedule, sends: self.sends, slack, keep_arrivals: true, drop_others: false }
     }

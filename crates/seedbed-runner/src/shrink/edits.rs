@@ -45,7 +45,7 @@ impl Editor<'_> {
             let concerned = |(_, decision): &(_, Decision)| match decision {
                 Decision::Datagram { id, .. }
                 | Decision::Step(Step { when: Trigger::After { event: id, .. }, .. }) => Some(*id),
-                Decision::Step(_) => None,
+                _ => None,
             };
             let concerned: BTreeSet<_> = self.draft.decisions.iter().filter_map(concerned).collect();
             self.draft.sends.retain(|send| concerned.contains(&send.id));
@@ -174,7 +174,7 @@ impl Editor<'_> {
                     Fate::Duplicate(arrival) => Fate::Arrive(arrival),
                 }
             }
-            // Faults only get shorter, so that none outlasts what the scenario declared.
+            // Faults only get shorter, and below only earlier, since that makes a story easier to read.
             Decision::Step(Step {
                 action:
                     Action::Restart { downtime: Some(duration), .. }
@@ -182,11 +182,11 @@ impl Editor<'_> {
                     | Action::Partition { duration, .. },
                 ..
             }) if !timing && shorter => *duration = vary(*duration),
-            // They also only get earlier, which keeps their ends out of a calm tail.
             Decision::Step(Step { action, .. }) => {
                 let latest = if matches!(action, Action::Prompt(_)) { VirtualTime::NEVER } else { *at };
                 move_to(latest.min(VirtualTime::ZERO + vary(at.elapsed())), at, decision);
             }
+            Decision::Kept { .. } | Decision::Order { .. } => {}
         }
     }
 }

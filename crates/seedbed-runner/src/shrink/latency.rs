@@ -7,14 +7,24 @@ use seedbed_format::{Schedule, Survey};
 use std::time::Duration;
 
 /// Tries a few constants alone, and failing that, lists every latency and deletes what it can.
-pub(super) fn make_constant<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
+/// `constants` picks them from the latencies of the case, which are sorted and not empty.
+pub(super) fn make_constant<E>(
+    trials: &mut Trials<'_, E>,
+    mut case: Case,
+    constants: fn(&[Duration]) -> Vec<Duration>,
+) -> Result<Case, E> {
     if case.schedule.latency.is_some() || case.is_long() {
         return Ok(case);
     }
     let Some(Survey { latencies: overrides, .. }) = trials.survey(&case, &case.present())? else {
         return Ok(case);
     };
-    let constants = typical(&overrides);
+    let mut seen: Vec<_> = overrides.iter().filter_map(latency_of).collect();
+    seen.sort_unstable();
+    if seen.is_empty() {
+        return Ok(case);
+    }
+    let constants = constants(&seen);
     for latency in constants.iter().copied().map(Some) {
         let schedule = Schedule { latency, ..case.schedule.clone() };
         if trials.improve(&mut case, schedule)? {
@@ -29,15 +39,21 @@ pub(super) fn make_constant<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Re
     Ok(if trials.is_spent() { case } else { listed })
 }
 
-/// The median, least and greatest latency, in whole milliseconds where that stays within their range.
-fn typical(overrides: &[Decision]) -> Vec<Duration> {
-    let latency = |decision: &Decision| match decision {
+fn latency_of(decision: &Decision) -> Option<Duration> {
+    match decision {
         Decision::Datagram { fate: Fate::Arrive(Arrival::After(latency)), .. } => Some(*latency),
         _ => None,
-    };
-    let mut seen: Vec<_> = overrides.iter().filter_map(latency).collect();
-    seen.sort_unstable();
-    let (Some(&least), Some(&most)) = (seen.first(), seen.last()) else { return Vec::new() };
+    }
+}
+
+/// Only the least latency, which makes no datagram later than it was.
+pub(super) fn least(seen: &[Duration]) -> Vec<Duration> {
+    vec![seen[0]]
+}
+
+/// The median, least and greatest latency, in whole milliseconds where that stays within their range.
+pub(super) fn typical(seen: &[Duration]) -> Vec<Duration> {
+    let (least, most) = (seen[0], seen[seen.len() - 1]);
     let round = |latency: Duration| Duration::from_millis(latency.as_millis() as u64).clamp(least, most);
     let mut constants = [seen[seen.len() / 2], least + Duration::from_millis(1), most].map(round).to_vec();
     constants.dedup();

@@ -1,9 +1,12 @@
 //! Makes a failure's schedule smaller while it still fails the same check in the same way.
 //!
+//! First, [`control`] decides what can be removed without removing the bug.
+//!
 //! Every candidate is confirmed by an attempt, and what is kept is the schedule that this attempt
 //! really applied, so decisions that lost their event vanish by themselves. The budget is counted
 //! in simulated events, and random edits follow the run's seed: the result is the same on every machine.
 
+mod control;
 mod decisions;
 mod deletion;
 mod draft;
@@ -15,10 +18,11 @@ mod search;
 mod trial;
 mod wander;
 
+use control::Latitude;
 use fastrand::Rng;
 pub(crate) use nodes::first_survey;
 use search::Search;
-use seedbed_format::{Attempt, Ending, Run, Schedule};
+use seedbed_format::{Attempt, Ending, NodeId, Run, Schedule};
 use trial::{Case, Trials};
 use wander::wander;
 
@@ -43,9 +47,40 @@ pub(crate) fn shrink<E>(
 ) -> Result<Schedule, E> {
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
-    let (search, rng) = (&mut Search::default(), &mut Rng::with_seed(run.seed));
-    let mut best = nodes::narrow(trials, search, original, first_survey(failed))
-        .and_then(|case| polish(trials, case, rng))?;
+    let latitude;
+    (latitude, trials.baseline) = control::examine(trials, &original)?;
+    let best = match latitude {
+        Latitude::Anything => {
+            smallest(trials, original, first_survey(failed), &mut Rng::with_seed(run.seed))?
+        }
+        Latitude::Deletion(needs) => {
+            trials.needs = needs;
+            pruned(trials, original)?
+        }
+    };
+    Ok(best.schedule)
+}
+
+/// The case without the nodes and decisions that it can spare. Nothing is added, and nothing is made slower.
+fn pruned<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
+    case = trials.within(trials.events / 4, |trials| nodes::delete(trials, case))?;
+    case = trials.within(trials.events / 4 * 3, |trials| decisions::delete(trials, case))?;
+    case = trials.within(trials.events / 2, |trials| nodes::delete(trials, case))?;
+    case = trials.within(trials.events / 2, |trials| latency::make_constant(trials, case, latency::least))?;
+    case = decisions::delete(trials, case)?;
+    decisions::simplify(trials, case)
+}
+
+/// The smallest case found that fails in the same way, which need not be a part of the original.
+fn smallest<E>(
+    trials: &mut Trials<'_, E>,
+    original: Case,
+    suspects: Option<Vec<NodeId>>,
+    rng: &mut Rng,
+) -> Result<Case, E> {
+    let search = &mut Search::default();
+    let mut best =
+        nodes::narrow(trials, search, original, suspects).and_then(|case| polish(trials, case, rng))?;
     for _ in 0..SECOND_OPINIONS {
         if is_readable(&best) {
             break;
@@ -57,7 +92,7 @@ pub(crate) fn shrink<E>(
             best = another;
         }
     }
-    Ok(best.schedule)
+    Ok(best)
 }
 
 fn is_readable(case: &Case) -> bool {
@@ -80,9 +115,11 @@ fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut Rng) -> Resul
         let until_readable = |case: &Case| if is_readable(case) { 0 } else { patience(case) / 2 };
         case = trials.within(trials.events / 4 * 3, |trials| wander(trials, case, rng, until_readable))?;
     }
-    case = trials.within(trials.events / 4, |trials| latency::make_constant(trials, case))?;
+    case =
+        trials.within(trials.events / 4, |trials| latency::make_constant(trials, case, latency::typical))?;
     case = trials.within(trials.events / 8 * 7, |trials| wander(trials, case, rng, patience))?;
     case = nodes::delete(trials, case)?;
     case = decisions::delete(trials, case)?;
-    decisions::simplify(trials, case)
+    case = decisions::simplify(trials, case)?;
+    decisions::hasten(trials, case)
 }

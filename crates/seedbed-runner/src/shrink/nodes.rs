@@ -62,16 +62,13 @@ pub(super) fn narrow<E>(
 }
 
 pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
-    deletion::delete(
-        trials,
-        case,
-        |case| case.removable.len(),
-        |case, range| {
-            let mut kept = case.present();
-            kept.drain(case.fixed.len() + range.start..case.fixed.len() + range.end);
-            keeping(case, &kept)
-        },
-    )
+    let needs = trials.needs.clone();
+    let spare = |case: &Case| case.removable.iter().copied().filter(|&node| !needs.node(node)).collect();
+    deletion::delete(trials, case, spare, |case, gone: &[NodeId]| {
+        let mut kept = case.present();
+        kept.retain(|node| gone.binary_search(node).is_err());
+        keeping(case, &kept)
+    })
 }
 
 /// The nodes that are left out once only `kept` remain of the background.
@@ -95,6 +92,8 @@ pub(super) fn confined(mut decision: Decision, absent: &[NodeId]) -> Option<Deci
     let present = |node: &NodeId| absent.binary_search(node).is_err();
     let applies = match &mut decision {
         Decision::Datagram { from, to, .. } => present(from) && present(to),
+        Decision::Kept { node, .. } => present(node),
+        Decision::Order { .. } => true,
         Decision::Step(step) => match &mut step.action {
             Action::Prompt(prompt) => present(&prompt.node) && prompt.peer.as_ref().is_none_or(present),
             Action::Restart { node, .. } | Action::Pause { node, .. } => present(node),

@@ -1,11 +1,11 @@
 //! Trying candidates within the budget.
 
-use seedbed_format::schedule::{Decision, Step, Trigger};
+use super::control::{Baseline, Needs};
+use seedbed_format::schedule::Decision;
 use seedbed_format::{
-    Attempt, Choices, Ending, EventId, Excess, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey,
-    VirtualTime,
+    Attempt, Choices, Conclusion, Control, Ending, Failure, Horizon, NodeId, Run, Schedule, Sketch, Strategy,
+    Survey, VirtualTime, Workload,
 };
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// What starting an attempt costs, in events.
@@ -30,8 +30,8 @@ pub(super) struct Case {
     pub removable: Vec<NodeId>,
     /// The nodes that the scenario always starts.
     pub fixed: Vec<NodeId>,
-    /// The faults that the scenario declared beyond what it allows a strategy, and their moments.
-    excesses: BTreeMap<EventId, (Excess, Trigger)>,
+    pub workload: Option<Workload>,
+    horizon: Option<Horizon>,
 }
 
 impl Case {
@@ -40,16 +40,12 @@ impl Case {
         let ids = |removable| {
             ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
         };
-        let schedule = ending.schedule?;
-        let excess = |decision: &Decision| match decision {
-            Decision::Step(Step { id, when, .. }) => Some((*id, (*ending.excesses.get(id)?, *when))),
-            Decision::Datagram { .. } => None,
-        };
         Some(Self {
-            excesses: schedule.decisions.iter().filter_map(excess).collect(),
+            horizon: ending.horizon(),
             removable: ids(true).collect(),
             fixed: ids(false).collect(),
-            schedule,
+            schedule: ending.schedule?,
+            workload: ending.workload,
             failure,
             time: ending.time,
             events: ending.events,
@@ -57,15 +53,9 @@ impl Case {
         })
     }
 
-    /// Whether each fault is one that the scenario allows at its moment, or declared for that moment.
-    /// One that it declared for longer than a strategy may keeps its length wherever its kind is allowed.
-    fn is_legal_variation_of(&self, parent: &Self) -> bool {
-        self.excesses.iter().all(|(id, (excess, when))| {
-            parent
-                .excesses
-                .get(id)
-                .is_some_and(|declared| *excess == Excess::Length || *declared == (*excess, *when))
-        })
+    /// Whether the decision is a step that the scenario declared, and that its checks may rely on.
+    pub fn declares(&self, decision: &Decision) -> bool {
+        matches!((&self.workload, decision), (Some(Workload::Declared { steps, .. }), Decision::Step(step)) if steps.contains(&step.id))
     }
 
     /// How much there is to read. A node is about as much as four decisions.
@@ -89,6 +79,12 @@ pub(super) struct Trials<'a, E> {
     wanted: Failure,
     /// What is left of the budget.
     pub events: u64,
+    /// What the deleting passes must leave.
+    pub needs: Needs,
+    /// If there is one, a candidate counts only if it passes with nothing but what this baseline keeps.
+    pub baseline: Option<Baseline>,
+    /// The latest control that passed. Most candidates differ only in their faults, and so have the same one.
+    passed: Option<Attempt>,
     attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
 }
 
@@ -100,14 +96,22 @@ impl<'a, E> Trials<'a, E> {
         attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
     ) -> Self {
         let events = budget.saturating_add(ORIGINAL_REPLAYS * original.events);
-        Self { run, wanted: original.failure.clone(), events, attempt }
+        Self {
+            run,
+            wanted: original.failure.clone(),
+            events,
+            needs: Needs::default(),
+            baseline: None,
+            passed: None,
+            attempt,
+        }
     }
 
     pub fn is_spent(&self) -> bool {
         self.events == 0
     }
 
-    /// The case that `schedule`, a variation of `parent`'s, gives if it is legal and fails in the same way.
+    /// The case that `schedule`, a variation of `parent`'s, gives if it fails in the same way.
     pub fn replay(&mut self, parent: &Case, schedule: Schedule) -> Result<Option<Case>, E> {
         self.vary(parent, Choices::Recorded(schedule))
     }
@@ -118,9 +122,8 @@ impl<'a, E> Trials<'a, E> {
     }
 
     fn vary(&mut self, parent: &Case, choices: Choices) -> Result<Option<Case>, E> {
-        let mut attempt = Attempt::new(self.run.clone(), choices);
-        attempt.give_up_at = parent.time + SLACK;
-        Ok(self.judge(&attempt)?.filter(|case| case.is_legal_variation_of(parent)))
+        let attempt = Attempt::new(self.run.clone(), choices);
+        self.judge(&Attempt { give_up_at: parent.time + SLACK, horizon: parent.horizon, ..attempt })
     }
 
     /// Replaces `case` if `schedule` fails in the same way, and says whether it did.
@@ -151,12 +154,56 @@ impl<'a, E> Trials<'a, E> {
         result
     }
 
+    /// How a case ends with only what `baseline` keeps of it, if all datagrams are lost from `silent_from` on.
+    /// This is not charged to the budget, since no shrinking is safe without the answer.
+    pub fn control(
+        &mut self,
+        case: &Case,
+        baseline: Baseline,
+        silent_from: VirtualTime,
+    ) -> Result<Option<Ending>, E> {
+        let attempt = self.control_attempt(case, baseline, silent_from);
+        (self.attempt)(&attempt)
+    }
+
+    fn control_attempt(&self, case: &Case, baseline: Baseline, silent_from: VirtualTime) -> Attempt {
+        let attempt = Attempt::new(self.run.clone(), Choices::Recorded(baseline.of(case)));
+        Attempt { horizon: case.horizon, control: Some(Control { silent_from }), ..attempt }
+    }
+
+    /// Whether the attempt failed the same check as the original, with the same cause and at the same line.
+    pub fn is_same_failure(&self, ending: &Ending) -> bool {
+        let Failure { check, cause, location, .. } = &self.wanted;
+        (ending.conclusion.failure()).is_some_and(|failure| {
+            (&failure.check, &failure.cause, &failure.location) == (check, cause, location)
+        })
+    }
+
     fn judge(&mut self, attempt: &Attempt) -> Result<Option<Case>, E> {
-        Ok(self.execute(attempt)?.and_then(Case::of))
+        let Some(case) = self.execute(attempt)?.and_then(Case::of) else { return Ok(None) };
+        Ok(self.passes_control(&case)?.then_some(case))
+    }
+
+    fn passes_control(&mut self, case: &Case) -> Result<bool, E> {
+        let Some(baseline) = self.baseline else { return Ok(true) };
+        let control = self.control_attempt(case, baseline, VirtualTime::NEVER);
+        if self.passed.as_ref() == Some(&control) {
+            return Ok(true);
+        }
+        let passes = self.spend(&control)?.is_some_and(|ending| ending.conclusion == Conclusion::Passed);
+        if passes {
+            self.passed = Some(control);
+        }
+        Ok(passes)
     }
 
     /// The attempt's ending, if it failed in the same way.
     fn execute(&mut self, attempt: &Attempt) -> Result<Option<Ending>, E> {
+        Ok(self.spend(attempt)?.filter(|ending| self.is_same_failure(ending)))
+    }
+
+    /// Executes an attempt at the budget's expense.
+    fn spend(&mut self, attempt: &Attempt) -> Result<Option<Ending>, E> {
         if self.is_spent() {
             return Ok(None);
         }
@@ -166,12 +213,6 @@ impl<'a, E> Trials<'a, E> {
         // A schedule must be sent and loaded, however soon the attempt ends.
         let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
         self.events = self.events.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / 4);
-        let wanted = (&self.wanted.check, &self.wanted.cause, &self.wanted.location);
-        Ok(ending.filter(|ending| {
-            ending
-                .conclusion
-                .failure()
-                .is_some_and(|failure| (&failure.check, &failure.cause, &failure.location) == wanted)
-        }))
+        Ok(ending)
     }
 }

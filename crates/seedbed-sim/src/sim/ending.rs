@@ -7,6 +7,9 @@ use crate::{Launch, View};
 use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
 use std::time::Duration;
 
+/// The revision of the simulator's rules. Raise it when a change gives old schedules another meaning.
+const RULES: u32 = 1;
+
 impl<L: Launch> Sim<L> {
     /// Runs on for the windows and the pending alarms. Whatever the scenario left undone fails the run.
     pub(crate) fn finish(&mut self) -> Outcome {
@@ -53,6 +56,7 @@ impl<L: Launch> Sim<L> {
         self.finish_log();
         let mut coverage = std::mem::take(&mut self.coverage);
         self.monitors.report(&mut coverage);
+        coverage.faults = self.world.occurrences.by_name();
         for (tag, name) in COUNTED {
             if self.world.log.counts[tag] > 0 {
                 coverage.reached.insert(name.into(), self.world.log.counts[tag]);
@@ -68,8 +72,8 @@ impl<L: Launch> Sim<L> {
         let participants = participants.collect();
         let world = &mut self.world;
         let (log_hash, checkpoints) = world.log.hash.finish();
+        let unmatched = world.unmatched() as u32;
         let applied = std::mem::take(&mut world.applied);
-        let count = applied.len();
         let decisions =
             if is_described || self.surveyor.is_some() { applied.into_list() } else { Vec::new() };
         let survey = self.surveyor.take().map(|surveyor| surveyor.finish(&decisions));
@@ -82,9 +86,7 @@ impl<L: Launch> Sim<L> {
             time: world.now,
             nodes: world.nodes.iter().filter(|node| node.boots > 0).count() as u32,
             participants,
-            unmatched: self
-                .recorded
-                .map_or(0, |recorded| (recorded.saturating_sub(count) + world.network.unmet_holds) as u32),
+            unmatched,
             schedule: is_described.then(|| Schedule {
                 latency: world.network.constant_latency,
                 absent: std::mem::take(&mut self.absent),
@@ -92,7 +94,8 @@ impl<L: Launch> Sim<L> {
             }),
             coverage,
             survey,
-            excesses: world.excesses.drain(..).filter(|_| failed).collect(),
+            workload: failed.then(|| world.workload()),
+            rules: RULES,
         }
     }
 }

@@ -93,10 +93,11 @@ impl<L: Launch> Sim<L> {
         self.deliver(&held);
     }
 
-    /// As [`release`](Self::release), in an order that the seed picks.
+    /// As [`release`](Self::release), in an order that is a decision of the schedule.
     pub fn release_in_any_order(&mut self, gate: Gate) {
         let mut held = self.remove_gate(gate);
-        self.dice("release").fork(gate.0 as u64).shuffle(&mut held);
+        let dice = self.dice("release").fork(gate.0 as u64);
+        self.act(|world| world.choose_order(&mut held, dice));
         self.deliver(&held);
     }
 

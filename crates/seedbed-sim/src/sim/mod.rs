@@ -21,9 +21,9 @@ use crate::fact::Deed;
 use crate::prompter::Prompting;
 use crate::scenario::Stage;
 use crate::survey::Surveyor;
-use crate::world::{Origin, World};
+use crate::world::World;
 use crate::{Dice, Launch, View, strategy};
-use seedbed_format::schedule::{Decision, Trigger};
+use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{
     Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Parameter, Sketch, VirtualTime,
 };
@@ -48,8 +48,6 @@ pub struct Sim<L: Launch> {
     seed: u64,
     parameters: BTreeMap<String, String>,
     absent: Vec<NodeId>,
-    /// How many decisions the schedule holds, when one is being replayed.
-    recorded: Option<usize>,
     give_up_at: VirtualTime,
     monitors: monitors::Monitors<L::Event>,
     /// The position of the log at which the previous wait ended. A new monitor is first shown the entries after it.
@@ -62,7 +60,6 @@ pub struct Sim<L: Launch> {
     incomplete: Vec<Location>,
     coverage: Coverage,
     actions: u64,
-    declarations: u64,
 }
 
 impl<L: Launch> Sim<L> {
@@ -70,13 +67,13 @@ impl<L: Launch> Sim<L> {
         let run = &attempt.run;
         let root = EventId(Dice::new(run.seed, "events").bits());
         let mut world = World::new(root, scenario.faults, strategy::of(run, &attempt.choices), host);
+        world.allow(scenario.faults);
         world.wake_strategy_at(VirtualTime::ZERO);
         let mut sim = Self {
             world,
             seed: run.seed,
             parameters: (scenario.parameters)().into_iter().map(|each| (each.name, each.default)).collect(),
             absent: Vec::new(),
-            recorded: None,
             give_up_at: attempt.give_up_at,
             monitors: monitors::Monitors::default(),
             used_up: 0,
@@ -87,7 +84,6 @@ impl<L: Launch> Sim<L> {
             incomplete: Vec::new(),
             coverage: Coverage::default(),
             actions: 0,
-            declarations: 0,
         };
         if let Choices::Recorded(schedule)
         | Choices::Sketched(Sketch { schedule, .. })
@@ -97,7 +93,11 @@ impl<L: Launch> Sim<L> {
             sim.world.network.constant_latency = schedule.latency;
         }
         if let Some(schedule) = attempt.choices.schedule() {
-            sim.load(&schedule.decisions);
+            sim.world.load(schedule, attempt);
+            let stands_in = |each: &Decision| {
+                matches!(each, Decision::Step(Step { when: Trigger::InPlaceOf { .. }, .. }))
+            };
+            sim.prompting.natural = schedule.decisions.iter().any(stands_in).then(Default::default);
         }
         for (name, value) in &run.parameters {
             if let Some(default) = sim.parameters.get_mut(name) {
@@ -107,20 +107,6 @@ impl<L: Launch> Sim<L> {
             }
         }
         sim
-    }
-
-    fn load(&mut self, decisions: &[Decision]) {
-        self.recorded = Some(decisions.len());
-        for decision in decisions {
-            let Decision::Step(step) = decision else { continue };
-            if matches!(step.when, Trigger::InPlaceOf { .. }) {
-                self.prompting.natural.get_or_insert_default();
-            }
-            // A step that follows an event could drift out of the time in which faults are allowed.
-            let origin =
-                if matches!(step.when, Trigger::After { .. }) { Origin::Chosen } else { Origin::Declared };
-            self.world.add_step(step.clone(), origin);
-        }
     }
 
     /// The virtual time.

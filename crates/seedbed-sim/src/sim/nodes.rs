@@ -76,7 +76,8 @@ impl<L: Launch> Sim<L> {
         self.act_between_turns(|world| world.command(node, id, &encode(&command)));
     }
 
-    /// Takes a node's memory, timers and unsynced writes, and the rest of its turn if a wait has stopped in one.
+    /// Takes a node's memory and timers, and the rest of its turn if a wait has stopped in one. The schedule decides
+    /// which of its unsynced writes survive.
     /// The datagrams that it has sent stay in flight.
     pub fn crash(&mut self, node: NodeId) {
         let id = self.action_id();

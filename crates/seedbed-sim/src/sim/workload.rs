@@ -1,10 +1,8 @@
 //! What the scenario leaves to the schedule: declared steps, and the faults that a strategy may add.
 
 use super::Sim;
-use crate::dice::{Branch, follow};
-use crate::world::Origin;
 use crate::{Faults, Launch, Links, Prompter};
-use seedbed_format::schedule::{Action, Step, Trigger};
+use seedbed_format::schedule::Action;
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::millis;
 use std::ops::Range;
@@ -23,12 +21,7 @@ impl<L: Launch> Sim<L> {
 
     /// Lets the strategy use exactly these faults from now on.
     pub fn allow(&mut self, faults: Faults) {
-        self.world.allowance.faults = faults.with_prerequisites();
-        if !faults.is_empty() {
-            self.world.strategy_is_active = true;
-            // The faults may be allowed for less time than the strategy would have slept.
-            self.world.wake_strategy_at(self.now());
-        }
+        self.world.allow(faults);
     }
 
     /// Allows no new faults. Those under way end within the [longest fault](Self::set_longest_fault).
@@ -47,18 +40,24 @@ impl<L: Launch> Sim<L> {
         self.prompting.prompter = Some(Box::new(prompter));
     }
 
-    /// False in a replay, which takes its workload from the schedule and ignores [`declare`](Self::declare).
+    /// Always true, since a scenario declares its workload in a replay too.
+    #[deprecated = "declare the workload unconditionally"]
     pub fn wants_workload(&self) -> bool {
-        self.recorded.is_none()
+        true
     }
 
-    /// Adds a prompt or a fault to the schedule, from which shrinking may remove it.
+    /// Promises that the checks hold with any subset of the background nodes and declared steps, and with any
+    /// prompt at any time.
+    ///
+    /// Shrinking then needs no controls, and may remove nodes even when a monitor finds that something did not happen.
+    /// Declare the same faults whichever nodes are left out: a replay takes only those that are declared or allowed.
+    pub fn allow_any_workload(&mut self) {
+        self.world.declarations.any_workload = true;
+    }
+
+    /// Adds a prompt or a fault to the schedule, from which shrinking may remove it. It need not be allowed.
     pub fn declare(&mut self, at: VirtualTime, action: Action) {
-        if self.wants_workload() {
-            self.declarations += 1;
-            let id = follow(self.world.root, Branch::Declared, self.declarations);
-            self.world.add_step(Step { id, when: Trigger::At(at), action }, Origin::Declared);
-        }
+        self.world.declare(at, action);
     }
 
     /// Declares restarts for the next `duration`: each node stays up for a time drawn from `uptime`,

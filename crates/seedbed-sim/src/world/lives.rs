@@ -3,7 +3,7 @@
 use super::pauses::Waiting;
 use super::{Cue, World};
 use crate::dice::{Branch, follow};
-use crate::disk::Syncs;
+use crate::disk::{DiskLog, Survivors};
 use crate::fact::Deed;
 use crate::queue::{Due, Task};
 use crate::{Loss, Process, address};
@@ -26,7 +26,7 @@ pub(crate) struct NodeState {
     pub pause: Option<EventId>,
     /// Whether the scenario has paused it. It may be down, and then does not boot.
     pub paused_by_script: bool,
-    pub disk: Syncs,
+    pub disk: DiskLog,
     pub name: String,
     pub removable: bool,
     pub published: BTreeMap<String, Published>,
@@ -63,7 +63,7 @@ impl World {
             address: address::of(node, 0),
             pause: None,
             paused_by_script: false,
-            disk: Syncs::default(),
+            disk: DiskLog::default(),
             name,
             removable,
             published: BTreeMap::new(),
@@ -126,12 +126,14 @@ impl World {
         if !std::mem::take(&mut state.up) {
             return;
         }
-        self.processes.crash(node, std::mem::take(&mut state.disk).durable_writes);
+        let DiskLog { durable_writes, unsynced, .. } = std::mem::take(&mut state.disk);
         state.published.clear();
         (state.earliest_boot, state.latest_turn) = (self.now + RESTART_TIME, self.log.end() + 1);
         let waiting = std::mem::take(&mut state.waiting);
         self.timers.clear(node);
         self.record(id, None, node, decided, Deed::Crash);
+        let unsynced = self.keep_writes(node, id, &unsynced);
+        self.processes.crash(node, &Survivors { durable_writes, unsynced });
         for unfinished in self.interrupt_turn(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {
             match unfinished {
                 Waiting::RestOfTurn(turn) => self.cut_off_turn(&turn),

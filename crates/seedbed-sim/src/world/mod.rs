@@ -3,11 +3,15 @@
 //! Each call of [`World::step`] does one thing, such as starting a turn or applying one of its effects, so that
 //! monitors and the scenario see the world as it is at each entry of the log. `docs/order.md` has the rules.
 
+mod choices;
+mod declarations;
 mod gates;
 mod later;
 mod lives;
 mod network;
+mod occurrences;
 mod pauses;
+mod replay;
 mod steps;
 mod turns;
 
@@ -32,7 +36,7 @@ use crate::timers::Timers;
 use crate::turn::{Effects, Nodes};
 use crate::xxh3::Xxh3;
 use crate::{Host, address};
-use seedbed_format::{Conclusion, EventId, Excess, Failure, NodeId, VirtualTime};
+use seedbed_format::{Conclusion, EventId, Failure, NodeId, VirtualTime};
 use std::cell::RefCell;
 
 /// More events than this at one instant is a livelock.
@@ -58,8 +62,10 @@ pub(crate) struct World {
     pub log: Log,
     /// The decisions that have taken effect.
     pub applied: Applied,
-    /// Those among them that were declared or replayed beyond the allowance.
-    pub excesses: Vec<(EventId, Excess)>,
+    /// Present if the attempt follows a schedule.
+    pub replay: Option<replay::Replay>,
+    pub declarations: declarations::Declarations,
+    pub occurrences: occurrences::Occurrences,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
     pub has_prompter: bool,
@@ -98,7 +104,9 @@ impl World {
             processes: Box::new(LocalNodes::default()),
             log: Log::new(),
             applied: Applied::default(),
-            excesses: Vec::new(),
+            replay: None,
+            declarations: declarations::Declarations::default(),
+            occurrences: occurrences::Occurrences::default(),
             conclusion: None,
             has_prompter: false,
             strategy_is_active: strategy.replays() || !faults.is_empty(),
@@ -204,12 +212,16 @@ impl World {
             Deed::Publish(name, value) => fold(fold(0, of(name)), of(value)),
             Deed::Boot(address) => address::bits(&address),
             Deed::Command(bytes)
+            | Deed::Kept(bytes)
             | Deed::Event(bytes)
             | Deed::WindowOpen(bytes)
             | Deed::CheckHeld(bytes)
             | Deed::CheckFailed(bytes) => fold(0, of(bytes)),
             _ => 0,
         };
+        if !self.occurrences.awaited.is_empty() {
+            self.note_faults(id, decided, deed);
+        }
         let boot = self.nodes.get(node.index()).map_or(0, |node| node.boots);
         self.log.push(Fact { time: self.now, id, cause, node, boot, decided, deed }, detail);
     }

@@ -47,6 +47,9 @@ impl World {
         let flight = &self.flights[slot];
         let (id, from, to) = (flight.id, flight.datagram.from, flight.receiver);
         self.record(id, Some(cause), from, false, Deed::Send(slot));
+        if self.is_silenced() {
+            return self.lose(slot, Loss::Dropped, false);
+        }
         if !self.gates.is_empty() && self.apply_gates(slot) {
             return;
         }
@@ -92,7 +95,9 @@ impl World {
         let nanos = |duration: Duration| duration.as_nanos() as u64;
         let (least, most) = (nanos(self.links.latency.start), nanos(self.links.latency.end));
         let drawn = || least + scale(follow(id, Branch::Latency, 0).0, most.saturating_sub(least));
-        self.network.constant_latency.map_or_else(drawn, nanos)
+        // A schedule's constant holds only as far as the links allow, since the scenario may change them.
+        let constant = |latency| nanos(latency).min(most.saturating_sub(1)).max(least);
+        self.network.constant_latency.map_or_else(drawn, constant)
     }
 
     pub fn base_latency(&self, id: EventId) -> Duration {
@@ -141,8 +146,9 @@ impl World {
         let least = self.links.latency.start;
         let (arrival, latency) = match wanted {
             Arrival::After(latency) => {
-                let latency = latency.min(longest).max(least);
-                (Arrival::After(latency), latency)
+                let allowed = latency.min(longest).max(least);
+                self.applied.unlisted += usize::from(allowed != latency);
+                (Arrival::After(allowed), allowed)
             }
             Arrival::Behind { limit, .. } => {
                 (Arrival::Behind { event: None, limit: limit.min(longest) }, limit.min(longest))

@@ -1,6 +1,7 @@
 //! Steps that wait for their moment, whether declared, chosen by the strategy or replayed.
 
 use super::{Handled, World};
+use crate::Faults;
 use crate::dice::{Branch, follow};
 use crate::queue::Task;
 use crate::strategy::Move;
@@ -22,10 +23,14 @@ pub(crate) trait Prompts {
 pub(crate) enum Origin {
     /// By the scenario, which may do as it likes.
     Declared,
+    /// Likewise, in a replay whose schedule does not have it.
+    Unlisted,
     /// By a strategy, which may do only what is allowed at that moment.
     Chosen,
     /// Likewise, for a prompt whose request the prompter is still to invent from these bits.
     Invented(u64),
+    /// By the schedule that is being replayed. Unless the scenario declares it too, it is limited like a strategy's.
+    Replayed,
 }
 
 #[derive(Default)]
@@ -110,10 +115,41 @@ impl World {
         }
     }
 
+    /// Trims a step to what its origin may do now, and says whether any of it is left.
+    fn admit(&mut self, step: &mut Step, origin: Origin) -> bool {
+        match origin {
+            Origin::Declared | Origin::Unlisted => true,
+            Origin::Replayed
+                if self.replay.as_ref().is_some_and(|replay| replay.declared.contains(&step.id)) =>
+            {
+                false
+            }
+            Origin::Replayed
+                if self.declarations.any_workload && matches!(step.action, Action::Prompt(_)) =>
+            {
+                true
+            }
+            Origin::Chosen | Origin::Invented(_) | Origin::Replayed => self.allowance.admit(&mut step.action),
+        }
+    }
+
+    /// Records a step that takes effect. `wanted` is its action as it was before it was admitted.
+    fn record_step(&mut self, step: Step, origin: Origin, wanted: &Action) {
+        if matches!(origin, Origin::Declared | Origin::Unlisted) && !self.declarations.any_workload {
+            self.declarations.taken.insert(step.id);
+        }
+        if let Some(replay) = &mut self.replay {
+            replay.undeclared.remove(&step.id);
+            self.applied.unlisted += usize::from(origin == Origin::Unlisted || step.action != *wanted);
+        }
+        self.applied.push(Decision::Step(step));
+    }
+
     /// Carries out a step and records it, unless it would do nothing.
     pub(super) fn take_step(&mut self, number: u32, prompts: &dyn Prompts) {
         let (mut step, origin) = *self.steps.waiting.remove(&number).expect("a step is taken once");
-        if origin != Origin::Declared && !self.allowance.admit(&mut step.action) {
+        let wanted = step.action.clone();
+        if !self.admit(&mut step, origin) {
             return;
         }
         // A strategy can hear of a peer from a datagram that was sent before the peer was declared.
@@ -136,7 +172,7 @@ impl World {
                 let Some(command) = prompts.command(self, prompt) else { return };
                 let node = prompt.node;
                 // Recorded first, since the node's sends may add decisions of their own.
-                self.applied.push(Decision::Step(step));
+                self.record_step(step, origin, &wanted);
                 return self.give_command(node, id, cause, &command, true);
             }
             Action::Restart { node, downtime, wiped, moved }
@@ -148,6 +184,7 @@ impl World {
                 }
                 if moved {
                     self.relocate(node);
+                    self.occurrences.awaited -= Faults::MOVE;
                 }
                 if let Some(downtime) = downtime {
                     self.boot_at(self.now + downtime, node, follow(id, Branch::End, 0));
@@ -161,15 +198,14 @@ impl World {
             }
             _ => return,
         }
-        self.excesses.extend(self.allowance.excess(&step.action).map(|excess| (id, excess)));
-        self.applied.push(Decision::Step(step));
+        self.record_step(step, origin, &wanted);
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Faults, Unsealed, strategy};
+    use crate::{Unsealed, strategy};
     use seedbed_format::{Choices, Run};
     use seedbed_node::millis;
 

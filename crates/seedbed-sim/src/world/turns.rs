@@ -4,6 +4,7 @@ use super::World;
 use super::lives::Published;
 use crate::bytes::Span;
 use crate::dice::{Branch, follow};
+use crate::disk::Write;
 use crate::fact::Deed;
 use crate::queue::Task;
 use crate::timers::Timer;
@@ -206,7 +207,12 @@ impl World {
                 self.schedule(deadline, id, Task::Timer(node, number));
             }
             Effect::CancelTimer(number) => self.timers.remove(node, number),
-            Effect::Write { .. } => self.nodes[node.index()].disk.writes += 1,
+            Effect::Write { name, value } => {
+                let id = self.siblings.next(cause, Branch::Write, None);
+                let write =
+                    Write { id, name: bytes.text(name).into(), length: bytes.get(value).len() as u64 };
+                self.nodes[node.index()].disk.unsynced.push(write);
+            }
             Effect::Sync(token) => {
                 let id = self.siblings.next(cause, Branch::Sync, None);
                 self.nodes[node.index()].disk.start_sync(id, token);

@@ -7,7 +7,7 @@ use seedbed_sim::{Action, NodeId, Outcome, Sim, delivered, event, sent};
 use std::time::Duration;
 
 #[test]
-fn a_crash_keeps_only_what_a_finished_sync_covered() {
+fn a_crash_keeps_what_a_finished_sync_covered_and_ends_the_other_syncs() {
     passes(|sim| {
         let ada = sim.start("ada", ());
         sim.command(ada, Command::Store(1, true));
@@ -15,7 +15,7 @@ fn a_crash_keeps_only_what_a_finished_sync_covered() {
         sim.wait(event!(Event::Synced)).within(secs(1))?;
         sim.command(ada, Command::Store(3, true));
         sim.restart(ada);
-        sim.wait(event!(Event::Booted { stored: Some(1), .. })).within(secs(0))?;
+        sim.wait(event!(Event::Booted { stored: Some(1..=3), .. })).within(secs(0))?;
         sim.never("the old boot's sync finishes", event!(Event::Synced)).during(secs(1))?;
         sim.wipe(ada);
         sim.restart(ada);

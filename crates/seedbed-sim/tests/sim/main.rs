@@ -1,5 +1,7 @@
 //! The simulator, driven as a scenario drives it.
 
+mod choices;
+mod confinement;
 mod fixture;
 mod gates;
 mod lives;

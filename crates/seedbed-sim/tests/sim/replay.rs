@@ -114,7 +114,7 @@ fn the_hash_notices_one_missing_decision() {
 fn ids_latencies_entropy_and_the_encoding_are_pinned() {
     let (ending, _) =
         play_attempt(&attempt(7, Strategy::Plain, Choices::Strategy), |sim| chatter(sim, Faults::empty()));
-    assert_eq!(format!("{:.16}", ending.log_hash), "5df83cf7d10fbf0f");
+    assert_eq!(format!("{:.16}", ending.log_hash), "c9df54dfef033fe3");
 }
 
 #[test]

@@ -102,6 +102,27 @@ fn victims(fault: Faults, log: &[Entry]) -> Vec<NodeId> {
     log.iter().flat_map(of_entry).collect()
 }
 
+fn name(fault: Faults) -> String {
+    fault.iter_names().next().unwrap().0.to_lowercase()
+}
+
+#[test]
+fn coverage_names_the_allowed_faults_that_did_not_occur() {
+    let silent = Network { nodes: 30, talkers: 0, has_prompter: false };
+    let busy = Network { nodes: 30, talkers: 30, has_prompter: false };
+    let cases = [
+        (Strategy::Dense, silent, ON_DATAGRAMS | Faults::PAUSE, ON_DATAGRAMS),
+        (Strategy::Dense, busy, Faults::all(), Faults::PROMPT),
+        (Strategy::Plain, busy, ON_DATAGRAMS | Faults::PAUSE, Faults::DELAY | Faults::PAUSE),
+    ];
+    for (strategy, network, allowed, unused) in cases {
+        SETTING.set(Some((network, allowed)));
+        let (ending, _) = play_attempt(&attempt(1, strategy, Choices::Strategy), star);
+        let expected = allowed.iter().map(|fault| (name(fault), !unused.contains(fault)));
+        assert_eq!(ending.coverage.faults, expected.collect(), "{strategy} {network:?}");
+    }
+}
+
 #[test]
 fn each_fault_alone_reaches_every_node() {
     for (nodes, talkers) in [(1, 0), (3, 0), (5, 4)] {
@@ -115,8 +136,13 @@ fn each_fault_alone_reaches_every_node() {
                 // Prompts change how `guided` works, so they are allowed wherever there is a prompter.
                 SETTING.set(Some((network, if has_prompter { fault | Faults::PROMPT } else { fault })));
                 let reached_all = (0..200).any(|seed| {
-                    let (_, log) = play_attempt(&attempt(seed, strategy, Choices::Strategy), star);
-                    victims(fault, &log).iter().for_each(|node| _ = spared.remove(node));
+                    let (ending, log) = play_attempt(&attempt(seed, strategy, Choices::Strategy), star);
+                    let victims = victims(fault, &log);
+                    assert!(
+                        victims.is_empty() || ending.coverage.faults[&name(fault)],
+                        "{strategy} {fault:?}"
+                    );
+                    victims.iter().for_each(|node| _ = spared.remove(node));
                     spared.is_empty()
                 });
                 assert!(reached_all, "{strategy} never caused {fault:?} on {spared:?} of {network:?}");

@@ -33,9 +33,11 @@ impl Network {
         kit.set_sharing(self.sharing);
         kit.set_longest_fault(LONGEST_FAULT);
         kit.allow(self.faults);
+        kit.allow_any_workload();
         kit.faults_end_at(last_fault + LONGEST_FAULT);
 
         let (dice, mut bootnodes, mut nodes) = (kit.dice("joins"), Vec::new(), Vec::new());
+        let mut everyone = Vec::new();
         for (index, node_type) in (0..self.nodes).zip(types.iter().cycle()) {
             let is_bootnode = index < self.bootnodes;
             let wait = if is_bootnode {
@@ -43,6 +45,7 @@ impl Network {
             } else {
                 self.wait_to_join(dice.fork(index.into()), last_fault - begin)
             };
+            everyone.push((kit.next_node(), begin + wait));
             if let Some(node) = node_type.declare(&mut kit, &bootnodes, begin + wait) {
                 bootnodes.extend(is_bootnode.then(|| kit.record(node)));
                 nodes.push((node, begin + wait));
@@ -50,10 +53,12 @@ impl Network {
         }
         let calm = kit.shared.borrow().judge.world.calm();
         let calm = (self.calm > 0).then_some(calm);
-        if kit.wants_workload() {
-            Workload { network: self, nodes: &nodes, begin, last_fault, calm, dice: kit.dice("workload") }
-                .declare(&mut |at, action| kit.declare(at, action));
-        }
+        let workload =
+            Workload { network: self, nodes: &nodes, begin, last_fault, calm, dice: kit.dice("workload") };
+        // The faults do not depend on which nodes a schedule leaves out, so a replay finds them declared.
+        Workload { nodes: &everyone, dice: kit.dice("outages"), ..workload }
+            .declare_faults(&mut |at, action| kit.declare(at, action));
+        workload.declare_prompts(&mut |at, action| kit.declare(at, action));
 
         kit.run_until(last_fault)?;
         kit.calm();

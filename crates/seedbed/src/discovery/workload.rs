@@ -54,16 +54,19 @@ pub(super) struct Workload<'a> {
 }
 
 impl Workload<'_> {
-    pub fn declare(mut self, declare: &mut Declare<'_>) {
-        if self.nodes.is_empty() {
-            return;
-        }
-        self.errands(declare);
-        if self.begin < self.last_fault {
+    pub fn declare_faults(mut self, declare: &mut Declare<'_>) {
+        if !self.nodes.is_empty() && self.begin < self.last_fault {
             self.churn(declare);
             self.rolling_restart(declare);
             (0..self.network.partitions).for_each(|_| self.partition(declare));
         }
+    }
+
+    pub fn declare_prompts(mut self, declare: &mut Declare<'_>) {
+        if self.nodes.is_empty() {
+            return;
+        }
+        self.errands(declare);
         if let Some(calm) = self.calm {
             self.probes(calm, declare);
         }
@@ -185,7 +188,7 @@ mod tests {
         for count in 0..40 {
             let nodes: Vec<_> =
                 (0..count).map(|index| (NodeId(3 * index), begin + millis(200) * index)).collect();
-            let workload = Workload {
+            let workload = || Workload {
                 network,
                 nodes: &nodes,
                 begin,
@@ -193,7 +196,7 @@ mod tests {
                 calm: None,
                 dice: Dice::new(count.into(), "test"),
             };
-            workload.declare(&mut |at, action| {
+            let mut check = |at, action| {
                 let length = match action {
                     Action::Prompt(_) => return assert!(at < begin + network.duration),
                     Action::Restart { downtime, .. } => downtime.unwrap_or_default(),
@@ -201,7 +204,9 @@ mod tests {
                 };
                 assert!(at + length <= last_fault);
                 faults += 1;
-            });
+            };
+            workload().declare_faults(&mut check);
+            workload().declare_prompts(&mut check);
         }
         assert!(faults > 1000);
     }

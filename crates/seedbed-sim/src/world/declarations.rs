@@ -1,0 +1,111 @@
+//! The steps that the scenario declares, and which of them a replay takes.
+//!
+//! A declared step may go beyond the faults that are allowed, so a replay cannot take the schedule's word for it. The
+//! scenario declares its steps in a replay too. The schedule only says which of them are taken.
+
+use super::{Origin, World};
+use crate::dice::{Branch, follow, mix};
+use crate::fact::NOBODY;
+use rustc_hash::FxHashMap;
+use seedbed_format::schedule::{Action, Step, Trigger};
+use seedbed_format::{EventId, Horizon, NodeId, VirtualTime, Workload};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Declarations {
+    /// Whether the scenario's checks hold for any workload.
+    pub any_workload: bool,
+    count: u64,
+    /// How many steps have been declared with each [`subject`].
+    counts: FxHashMap<u64, u64>,
+    /// The declared steps that have taken effect, unless any workload will do.
+    pub(super) taken: BTreeSet<EventId>,
+}
+
+impl World {
+    pub fn declare(&mut self, at: VirtualTime, mut action: Action) {
+        // Steps are numbered separately for each subject, so that they keep their ids when other nodes are left out.
+        let (declarations, subject) = (&mut self.declarations, subject(&action));
+        let number = declarations.counts.entry(subject).or_default();
+        *number += 1;
+        declarations.count += 1;
+        let id = follow(follow(self.root, Branch::Declared, subject), Branch::Declared, *number);
+        if let Action::Partition { from, to, .. } = &mut action {
+            for side in [from, to] {
+                side.retain(|node| self.nodes.get(node.index()).is_none_or(|node| node.present));
+            }
+        }
+        let step = Step { id, when: Trigger::At(at.max(self.now + Duration::from_nanos(1))), action };
+        if let Some((step, origin)) = self.form_to_take(step, at) {
+            self.add_step(step, origin);
+        }
+    }
+
+    /// The form in which a step that has just been declared for `at` is to be taken, if it is.
+    fn form_to_take(&mut self, step: Step, at: VirtualTime) -> Option<(Step, Origin)> {
+        let Some(replay) = &mut self.replay else { return Some((step, Origin::Declared)) };
+        let Some(listed) = replay.take_listed(&step) else {
+            let Horizon { declarations, time } = replay.horizon?;
+            let is_beyond = self.declarations.count > declarations || at >= time;
+            let is_wanted = replay.control.is_none() || matches!(step.action, Action::Prompt(_));
+            return (is_beyond && is_wanted).then_some((step, Origin::Unlisted));
+        };
+        let is_covered = covers(&step.action, &listed.action);
+        // Where any workload will do, the shrinker may move a step. It is then no longer the declared one.
+        if self.declarations.any_workload && !(is_covered && listed.when == step.when) {
+            return None;
+        }
+        replay.declared.insert(listed.id);
+        Some(if is_covered {
+            (Step { when: step.when, ..listed }, Origin::Declared)
+        } else {
+            (step, Origin::Unlisted)
+        })
+    }
+
+    /// What the shrinker needs to know about the steps that have been taken.
+    pub fn workload(&mut self) -> Workload {
+        if self.declarations.any_workload {
+            return Workload::Any;
+        }
+        let horizon = Horizon { declarations: self.declarations.count, time: self.now };
+        Workload::Declared { steps: std::mem::take(&mut self.declarations.taken), horizon }
+    }
+}
+
+/// A hash of the kind of action and the nodes that it concerns.
+fn subject(action: &Action) -> u64 {
+    let (kind, node, peer) = match *action {
+        Action::Prompt(ref prompt) => (0, prompt.node, prompt.peer.unwrap_or(NOBODY)),
+        Action::Restart { node, .. } => (1, node, NOBODY),
+        Action::Pause { node, .. } => (2, node, NOBODY),
+        Action::Partition { .. } => (3, NOBODY, NOBODY),
+    };
+    mix(mix(kind, node.0.into()), peer.0.into())
+}
+
+/// Whether `listed` is the declared action, or a milder form of it such as shrinking leaves.
+pub(super) fn covers(declared: &Action, listed: &Action) -> bool {
+    let includes =
+        |all: &[NodeId], some: &[NodeId]| all == some || some.iter().all(|node| all.contains(node));
+    match (declared, listed) {
+        (
+            Action::Restart { node, downtime, wiped, moved },
+            Action::Restart { node: its_node, downtime: its_downtime, wiped: it_wipes, moved: it_moves },
+        ) => {
+            let is_no_longer = its_downtime.unwrap_or(Duration::MAX) <= downtime.unwrap_or(Duration::MAX);
+            node == its_node && is_no_longer && it_wipes <= wiped && it_moves <= moved
+        }
+        (Action::Pause { node, duration }, Action::Pause { node: its_node, duration: its_duration }) => {
+            node == its_node && its_duration <= duration
+        }
+        (
+            Action::Partition { from, to, one_way, duration },
+            Action::Partition { from: its_from, to: its_to, one_way: its_way, duration: its_duration },
+        ) => {
+            includes(from, its_from) && includes(to, its_to) && one_way == its_way && its_duration <= duration
+        }
+        _ => declared == listed,
+    }
+}

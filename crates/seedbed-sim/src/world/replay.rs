@@ -1,0 +1,79 @@
+//! The parts of a schedule that the world looks up while it replays one. The strategy has the datagrams' fates.
+
+use super::declarations::covers;
+use super::{Origin, World};
+use rustc_hash::{FxHashMap, FxHashSet};
+use seedbed_format::schedule::{Decision, Step, Trigger};
+use seedbed_format::{Attempt, Control, EventId, Horizon, Schedule, VirtualTime};
+
+#[derive(Default)]
+pub(crate) struct Replay {
+    /// How many decisions the schedule has.
+    decisions: usize,
+    pub(super) horizon: Option<Horizon>,
+    pub(super) control: Option<Control>,
+    /// The timed steps that the scenario may yet declare.
+    pub(super) undeclared: FxHashMap<EventId, Step>,
+    /// The ids of all the timed steps.
+    by_time: FxHashMap<VirtualTime, Vec<EventId>>,
+    /// The steps that it has declared. Their declarations take them.
+    pub(super) declared: FxHashSet<EventId>,
+    /// The writes that crashes keep, each with the number that its crash keeps.
+    pub(super) kept: FxHashMap<EventId, usize>,
+    /// For each release, by its oldest datagram, those that go first.
+    pub(super) orders: FxHashMap<EventId, Vec<EventId>>,
+}
+
+impl Replay {
+    /// The schedule's step for one that the scenario has declared. An edit of the scenario can change either a
+    /// step's id or its time, so it is recognised by one or the other.
+    pub(super) fn take_listed(&mut self, declared: &Step) -> Option<Step> {
+        let is_alike = |id: &&EventId| {
+            self.undeclared.get(id).is_some_and(|listed| {
+                listed.when == declared.when && covers(&declared.action, &listed.action)
+            })
+        };
+        let Trigger::At(time) = declared.when else { return None };
+        let simultaneous = self.by_time.get(&time).into_iter().flatten();
+        let id = *std::iter::once(&declared.id).chain(simultaneous).find(is_alike).unwrap_or(&declared.id);
+        self.undeclared.remove(&id)
+    }
+}
+
+impl World {
+    /// Makes this attempt a replay of the schedule.
+    pub fn load(&mut self, schedule: &Schedule, attempt: &Attempt) {
+        let Attempt { horizon, control, .. } = *attempt;
+        let mut replay =
+            Replay { decisions: schedule.decisions.len(), horizon, control, ..Replay::default() };
+        for decision in &schedule.decisions {
+            match decision {
+                Decision::Datagram { .. } => {}
+                Decision::Step(step) => {
+                    if let Trigger::At(time) = step.when {
+                        replay.undeclared.insert(step.id, step.clone());
+                        replay.by_time.entry(time).or_default().push(step.id);
+                    }
+                    self.add_step(step.clone(), Origin::Replayed);
+                }
+                Decision::Kept { writes, .. } => {
+                    replay.kept.extend(writes.iter().map(|write| (write.id, writes.len())))
+                }
+                Decision::Order { oldest, first } => _ = replay.orders.insert(*oldest, first.clone()),
+            }
+        }
+        self.replay = Some(replay);
+    }
+
+    /// How many of the schedule's decisions have not taken effect as they stand.
+    pub fn unmatched(&self) -> usize {
+        let Some(replay) = &self.replay else { return 0 };
+        replay.decisions.saturating_sub(self.applied.len() - self.applied.unlisted) + self.network.unmet_holds
+    }
+
+    /// Whether this is a control in which every datagram is lost by now.
+    #[inline]
+    pub(super) fn is_silenced(&self) -> bool {
+        matches!(&self.replay, Some(Replay { control: Some(control), .. }) if control.silent_from <= self.now)
+    }
+}

@@ -1,0 +1,46 @@
+# Keeping the bug while shrinking
+
+## Problem
+
+The shrinker kept any candidate that failed the same check, and asked users to make every subset of their nodes a legal run. A
+scenario that waited for a quorum of three shrank to no peers and no faults. That schedule fails on correct code too, and was
+reported as verified. Replays also took every timed step on trust, so a shrunk or adapted schedule could restart a node in a calm phase.
+
+To measure it, `crates/seedbed/tests/shrinking` generates scenarios from four protocols, eleven bugs that can be switched off, five ways of
+checking, calm phases, changing links, bystanders and declared steps. They are written to need their servers and prompts. With the old shrinker,
+200 of the first 200 shrunk schedules failed on the fix.
+
+## Options
+
+| Option | Why it is not enough |
+| --- | --- |
+| A control: a candidate must pass without its faults | A client that never turns to its second server passes that control without the second server, and its fix does not. It also says nothing when the bug needs no fault |
+| Keep the nodes when a wait is missed | The same absence can be written as `never(GaveUp)`, as a monitor's alarm, or as a `check` after `run_for` |
+| Remove only the nodes that the failing ones never talked to | The second server above is such a node |
+| Always keep the nodes | A safety violation among 500 nodes would stay unreadable |
+
+These were ruled out by the examples given, not by measurement. We chose to ask the run itself whether its check can fail from
+silence: a control without faults loses every datagram from the earliest moment that the earlier checks survive. If the same check then fails,
+no node goes. The first control still guards every candidate where it passes. [The manual](../docs/shrinking.md#keeping-the-bug) has the table.
+
+The stock scenario's checks were written to hold for any subset, so it says so and pays for no control.
+
+## What we had not foreseen
+
+- **A failure hides the rest of its scenario.** Its schedule cannot list the steps that were declared for later, and fixed code then
+  misses a later wait for want of them. An artifact now stores how far it got, and an adapted replay takes the steps beyond that.
+- **A schedule cannot be trusted to say that a step was declared.** Fixed code may reach the declaration at another time. So the scenario declares in
+  replays too, and the stock scenario's faults no longer depend on which nodes are left out.
+- **Deleting a release's order brings it back,** since the seed then picks one. Deletion now requires the list to get shorter.
+
+## Where it stands
+
+Of 2,000 generated failures, every shrunk schedule failed with its bug and passed without it; none was stale. They went from 20,018 nodes
+and 52,993 decisions in all to 16,651 and 12,503.
+
+```sh
+cargo test --release -p seedbed --test shrinking -- --ignored --nocapture
+```
+
+Two gaps are known. A panic that needs no fault is shrunk freely, so an `assert!` that a node has heard from enough peers can lose them.
+A safety violation that needs no fault and is local to one node looks like a failure from silence, and keeps its bystanders.

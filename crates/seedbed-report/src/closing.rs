@@ -10,15 +10,20 @@ use std::fmt;
 const SHOWN_MAX: usize = 20;
 
 impl Tally {
-    /// The totals in one line. They add up to the number planned.
+    /// The totals in one line. They add up to the number planned, except that a run whose audit gave another hash
+    /// counts as diverged as well as under its verdict.
     pub fn headline(&self) -> String {
         let totals = self.totals;
+        let in_audits = match self.mismatch_count {
+            0 => String::new(),
+            count => format!(" ({} in audits)", grouped(count)),
+        };
         format!(
-            "{}: {} passed, {} failed, {} diverged, {} inconclusive, {} pending",
+            "{}: {} passed, {} failed, {} diverged{in_audits}, {} inconclusive, {} pending",
             counted(self.planned, "run"),
             grouped(totals.pass),
             grouped(totals.fail),
-            grouped(totals.diverged),
+            grouped(self.diverged()),
             grouped(totals.inconclusive),
             grouped(self.pending()),
         )

@@ -4,7 +4,7 @@ use super::Sweep;
 use super::plots::Plot;
 use crate::tally::Example;
 use crate::text::{counted, grouped, rounded};
-use crate::{Status, Tally, story};
+use crate::{Status, Tally, Totals, story};
 use askama::Template;
 
 #[derive(Template)]
@@ -32,7 +32,8 @@ struct Finding {
 
 pub(super) fn render(sweep: &Sweep<'_>) -> String {
     let tally = sweep.tally;
-    let totals = tally.totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
+    let totals = Totals { diverged: tally.diverged(), ..tally.totals };
+    let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
     let finding = |example: &Example, title, subtitle| {
         let smallest = sweep.smallest_of(example.number);
         Finding {

@@ -203,6 +203,11 @@ impl Tally {
         self.totals
     }
 
+    /// Runs whose verdict is `diverged`, or whose audit gave another hash.
+    pub(crate) fn diverged(&self) -> u64 {
+        self.totals.diverged + self.mismatch_count
+    }
+
     /// Runs that have no verdict yet.
     pub fn pending(&self) -> u64 {
         self.planned - self.totals.done()
@@ -229,7 +234,7 @@ impl Tally {
 
     /// How the command should exit if it stopped now.
     pub fn status(&self) -> Status {
-        if self.totals.diverged + self.mismatch_count > 0 {
+        if self.diverged() > 0 {
             Status::Diverged
         } else if self.totals.fail > 0 || !self.unmet().is_empty() {
             Status::Failed

@@ -52,11 +52,9 @@ fn hostile_text_leaves_the_markdown_structure_alone() {
     let (plain, hostile) = (written("summary.md", "reply-whole"), written("summary.md", HOSTILE));
 
     assert_eq!(structure(&hostile), structure(&plain));
-    assert!(
-        plain.starts_with(
-            "## DIVERGED 100 runs: 94 passed, 3 failed, 1 diverged, 1 inconclusive, 1 pending\n"
-        )
-    );
+    assert!(plain.starts_with(
+        "## DIVERGED 100 runs: 94 passed, 3 failed, 4 diverged (3 in audits), 1 inconclusive, 1 pending\n"
+    ));
     let tables = Parser::new_ext(&plain, Options::ENABLE_TABLES)
         .filter(|event| matches!(event, Event::Start(Tag::Table(_))));
     assert_eq!(tables.count(), 6);

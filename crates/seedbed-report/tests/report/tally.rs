@@ -62,6 +62,7 @@ fn passes_are_not_green_until_every_run_and_audit_agrees() {
 
     tally.audits(Audits { done: 1, ..Audits::default() });
     tally.mismatch(1, "event 7 differs");
+    assert!(tally.headline().contains(", 1 diverged (1 in audits), "), "{}", tally.headline());
     assert_eq!(tally.status(), Status::Diverged);
 }
 

@@ -85,7 +85,7 @@ impl Entries {
             Deed::Synced(_) => What::Synced,
             Deed::Command(_) => What::Command(format!("{message:?}")),
             Deed::Event(_) => What::Event(format!("{message:?}")),
-            Deed::Publish(name, value) => What::Publish(text(name), world.log.bytes.get(value).into()),
+            Deed::Publish(name, value, _) => What::Publish(text(name), world.log.bytes.get(value).into()),
             Deed::Boot(address) => What::Boot(address),
             Deed::Crash => What::Crash,
             Deed::Kept(names) => {

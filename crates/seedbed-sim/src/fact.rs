@@ -34,7 +34,8 @@ pub(crate) enum Deed {
     Synced(u64),
     Command(Span),
     Event(Span),
-    Publish(Span, Span),
+    /// The name, the value and its type. The type is no part of the log or its hash.
+    Publish(Span, Span, Span),
     Boot(SocketAddr),
     Crash,
     Wipe,

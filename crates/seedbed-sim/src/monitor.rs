@@ -26,7 +26,8 @@ pub struct Seen<'a, E> {
     pub boot: u32,
     /// What happened.
     pub what: Happening<'a, E>,
-    command: Option<&'a [u8]>,
+    /// The encoding of a command, or of a published value's type. It is empty for other events.
+    pub(crate) detail: &'a [u8],
 }
 
 /// The kinds of event.
@@ -98,7 +99,7 @@ impl<'a, E> Seen<'a, E> {
     /// # Panics
     /// If `C` is not the nodes' type of command.
     pub fn command<C: Message>(&self) -> Option<C> {
-        self.command.map(decode)
+        matches!(self.what, Happening::Commanded).then(|| decode(self.detail))
     }
 
     /// The fact as monitors see it; `None` for the entries that checks make, and those that only explain a choice.
@@ -121,7 +122,7 @@ impl<'a, E> Seen<'a, E> {
             Deed::Synced(_) => Happening::Synced,
             Deed::Command(_) => Happening::Commanded,
             Deed::Event(_) => Happening::Event(event?),
-            Deed::Publish(name, value) => {
+            Deed::Publish(name, value, _) => {
                 Happening::Published(world.log.bytes.text(name), world.log.bytes.get(value))
             }
             Deed::Boot(address) => Happening::Booted(address),
@@ -134,14 +135,16 @@ impl<'a, E> Seen<'a, E> {
             Deed::WindowOpen(_) | Deed::CheckHeld(_) | Deed::CheckFailed(_) => return None,
             Deed::Kept(_) | Deed::Order(_) => return None,
         };
-        let command =
-            if let Deed::Command(bytes) = fact.deed { Some(world.log.bytes.get(bytes)) } else { None };
-        Some(Self { command, ..Self::new(fact, what) })
+        let detail = match fact.deed {
+            Deed::Command(detail) | Deed::Publish(_, _, detail) => world.log.bytes.get(detail),
+            _ => &[],
+        };
+        Some(Self { detail, ..Self::new(fact, what) })
     }
 
     #[inline]
     pub(crate) fn new(&Fact { time, id, cause, node, boot, .. }: &Fact, what: Happening<'a, E>) -> Self {
-        Self { time, id, cause, node, boot, what, command: None }
+        Self { time, id, cause, node, boot, what, detail: &[] }
     }
 }
 

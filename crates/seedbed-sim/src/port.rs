@@ -5,7 +5,7 @@ use crate::dice::mix;
 use crate::memo::Memo;
 use crate::turn::{Boot, Effect, Effects};
 use seedbed_format::{EventId, Label, VirtualTime};
-use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport};
+use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport, ValueType};
 use std::net::SocketAddr;
 
 /// The [`Driver`] that a [`Process`](crate::Process) gets for one input. Only plain data passes through it.
@@ -108,8 +108,17 @@ impl Observer for TurnPort<'_> {
     }
 
     fn publish(&mut self, name: &str, value: &[u8]) {
+        self.publish_typed(name, value, ValueType::UNKNOWN);
+    }
+
+    fn publish_typed(&mut self, name: &str, value: &[u8], value_type: ValueType<'static>) {
         let Effects { list, bytes, .. } = self.effects;
-        list.push(Effect::Publish { name: bytes.store(name.as_bytes()), value: bytes.store(value) });
+        let value_type = bytes.store(&postcard::to_stdvec(&value_type).expect("it is plain data"));
+        list.push(Effect::Publish {
+            name: bytes.store(name.as_bytes()),
+            value: bytes.store(value),
+            value_type,
+        });
     }
 }
 

@@ -60,6 +60,8 @@ pub(crate) enum Effect {
     Publish {
         name: Span,
         value: Span,
+        /// An encoded [`ValueType`](seedbed_node::ValueType).
+        value_type: Span,
     },
 }
 

@@ -1,10 +1,9 @@
 //! What checks and prompters may know about the run besides its events.
 
-use crate::process::decode;
 use crate::world::World;
 use crate::{Datagram, Gate, Happening, Seen};
 use seedbed_format::{NodeId, VirtualTime};
-use seedbed_node::Message;
+use seedbed_node::{Message, ValueType};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
@@ -128,8 +127,21 @@ impl<'a> View<'a> {
     /// The value that this boot of the node last published under `name`.
     ///
     /// # Panics
-    /// If it is not a `T`.
+    /// If it was published as a type that a `T` does not rightly read.
+    #[track_caller]
     pub fn published<T: Message>(self, node: NodeId, name: &str) -> Option<T> {
-        self.0.nodes[node.index()].published.get(name).map(|value| decode(&value.bytes))
+        let value = self.0.nodes[node.index()].published.get(name)?;
+        Some(self.read(node, name, &value.bytes, &value.value_type))
+    }
+
+    /// Decodes a value that a node published, given the encoding of its type.
+    #[track_caller]
+    pub(crate) fn read<T: Message>(self, node: NodeId, name: &str, value: &[u8], value_type: &[u8]) -> T {
+        let value_type: ValueType<'_> = postcard::from_bytes(value_type).expect("the node's port encoded it");
+        let Some(value) = value_type.read(value) else {
+            let (node, published, read) = (self.name(node), value_type.name, std::any::type_name::<T>());
+            panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
+        };
+        value
     }
 }

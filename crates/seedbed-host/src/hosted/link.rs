@@ -3,7 +3,7 @@
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 
-use seedbed_node::{Label, VirtualTime};
+use seedbed_node::{Label, ValueType, VirtualTime};
 use serde::Serialize;
 
 use super::machine::Machine;
@@ -49,8 +49,8 @@ impl<T: TokioNode> Link<T> {
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
     pub fn publish(self, name: &str, value: &impl Serialize) {
-        let value = encode(value);
-        Machine::current().with_port(|port| port.publish(name, &value));
+        let (value_type, value) = (ValueType::of(value), encode(value));
+        Machine::current().with_port(|port| port.publish_typed(name, &value, value_type));
     }
 
     /// The value last written to the simulated disk under `name`.

@@ -6,7 +6,7 @@
 
 use std::net::SocketAddr;
 
-use seedbed_node::{Clock, Disk, Entropy, Label, Memo, Observer, TimerId, Transport, VirtualTime};
+use seedbed_node::{Clock, Disk, Entropy, Label, Memo, Observer, TimerId, Transport, ValueType, VirtualTime};
 use seedbed_sim::Port;
 
 use super::heap::Heap;
@@ -70,6 +70,7 @@ impl Observer for Boundary<'_> {
     forward! {
         fn emit(&mut self, event: &[u8]);
         fn publish(&mut self, name: &str, value: &[u8]);
+        fn publish_typed(&mut self, name: &str, value: &[u8], value_type: ValueType<'static>);
     }
 }
 

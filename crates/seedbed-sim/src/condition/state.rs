@@ -1,7 +1,6 @@
 //! Conditions on the values that nodes publish.
 
 use super::scope::Scope;
-use crate::process::decode;
 use crate::{Condition, Flaw, Happening, Interest, PerNode, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
@@ -152,7 +151,7 @@ impl<E, T: Message> Condition<E> for State<T> {
                 Happening::Published(name, value)
                     if name == self.name && !view.has_unseen_turn(seen.node) =>
                 {
-                    self.update(seen.node, decode(value));
+                    self.update(seen.node, view.read(seen.node, name, value, seen.detail));
                 }
                 Happening::Crashed if !view.has_unseen_turn(seen.node) => {
                     self.withdraw(seen.node, Standing::Unmet)

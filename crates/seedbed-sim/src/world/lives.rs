@@ -44,6 +44,7 @@ pub(crate) struct NodeState {
 /// The value that a node last published under some name.
 pub(crate) struct Published {
     pub bytes: Vec<u8>,
+    pub value_type: Vec<u8>,
     /// The log's position after the publication.
     pub position: usize,
 }

@@ -209,7 +209,7 @@ impl World {
             Deed::Lose(_, loss) => loss as u64,
             Deed::Delay(_, latency) => latency.as_nanos() as u64,
             Deed::Timer(token, _) | Deed::Synced(token) => token,
-            Deed::Publish(name, value) => fold(fold(0, of(name)), of(value)),
+            Deed::Publish(name, value, _) => fold(fold(0, of(name)), of(value)),
             Deed::Boot(address) => address::bits(&address),
             Deed::Command(bytes)
             | Deed::Kept(bytes)

@@ -222,11 +222,16 @@ impl World {
                 let event = self.log.bytes.store(bytes.get(event));
                 self.record(cause, Some(cause), node, false, Deed::Event(event));
             }
-            Effect::Publish { name, value } => {
-                let published = Published { bytes: bytes.get(value).into(), position: self.log.end() + 1 };
+            Effect::Publish { name, value, value_type } => {
+                let published = Published {
+                    bytes: bytes.get(value).into(),
+                    value_type: bytes.get(value_type).into(),
+                    position: self.log.end() + 1,
+                };
                 self.nodes[node.index()].published.insert(bytes.text(name).into(), published);
-                let [name, value] = [name, value].map(|span| self.log.bytes.store(bytes.get(span)));
-                self.record(cause, Some(cause), node, false, Deed::Publish(name, value));
+                let [name, value, value_type] =
+                    [name, value, value_type].map(|span| self.log.bytes.store(bytes.get(span)));
+                self.record(cause, Some(cause), node, false, Deed::Publish(name, value, value_type));
             }
         }
     }

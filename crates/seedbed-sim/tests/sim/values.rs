@@ -119,3 +119,27 @@ fn a_window_counts_the_value_at_its_opener() {
     let already_logged = fails(|sim| opened_by_the_alarm(sim, Command::Show(vec![true, false])));
     assert_eq!([to_come.cause, already_logged.cause], ["it happened"; 2]);
 }
+
+#[test]
+fn a_value_read_as_a_type_with_the_same_bytes_is_refused() {
+    let scripts: [Script; 3] = [
+        |sim| {
+            alarmed(sim);
+            sim.run_for(secs(1))?;
+            sim.always("on entry", published("alarm", |count: &u8| *count <= 1)).during(secs(1))
+        },
+        |sim| {
+            sim.always("on publication", published("alarm", |count: &u8| *count <= 1)).over(..secs(1));
+            alarmed(sim);
+            Ok(())
+        },
+        |sim| {
+            let ada = alarmed(sim);
+            sim.check_eq("in a view", sim.view().published::<u8>(ada, "alarm"), Some(1))
+        },
+    ];
+    for failure in scripts.map(fails) {
+        let expected = "ada published `alarm` as `bool`, but the scenario reads it as `u8`";
+        assert!(failure.message.contains(expected), "{}", failure.message);
+    }
+}

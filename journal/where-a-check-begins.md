@@ -23,7 +23,7 @@ windows changed values from timers, and the stock checks are monitors of their o
 | --- | --- |
 | Show every buffered publication | The wrong answers above |
 | Start from the present value and show none | `command` and then `never` misses a value that the command sets and clears, although it would catch an event there |
-| Show only what each node's latest boot or command published | Chosen. Both cases come out as their author means them |
+| Show only what each node's latest boot or command published | Chosen. Both cases come out as their author means them. Since [a release or a restart can run any turn](one-order.md), it is now the latest turn of any kind |
 
 A node with such a publication still to come is also left out of the state on entry. Otherwise a wait could end on the final
 value, and the window after it would begin with the values before that one.

@@ -73,7 +73,9 @@ impl<'a, E: Serialize> Context<'a, E> {
 
     /// Reports an event.
     pub fn emit(&mut self, event: &E) {
-        self.driver.emit_with(self.scratch, &|buffer| encode(buffer, event));
+        self.scratch.clear();
+        encode(self.scratch, event);
+        self.driver.emit(self.scratch);
     }
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.

@@ -45,12 +45,6 @@ pub trait Disk {
 pub trait Observer {
     /// Something happened.
     fn emit(&mut self, event: &[u8]);
-    /// [`emit`](Self::emit) for an event that `encode` appends to a buffer. A driver may offer its own in place of `scratch`.
-    fn emit_with(&mut self, scratch: &mut Vec<u8>, encode: &dyn Fn(&mut Vec<u8>)) {
-        scratch.clear();
-        encode(scratch);
-        self.emit(scratch);
-    }
     /// The value called `name` is now `value`, until it is published again or the node goes down.
     fn publish(&mut self, name: &str, value: &[u8]);
     /// [`publish`](Self::publish) with the value's type, for a driver that guards its readers against a wrong one.

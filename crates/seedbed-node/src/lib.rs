@@ -36,7 +36,6 @@ mod context;
 mod driver;
 mod label;
 mod node;
-mod prefetch;
 mod time;
 mod value_type;
 
@@ -44,6 +43,5 @@ pub use context::Context;
 pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transport};
 pub use label::{Kind, Label};
 pub use node::{Message, Node};
-pub use prefetch::{Stage, prefetch, prefetch_start};
 pub use time::{VirtualTime, micros, millis, secs};
 pub use value_type::ValueType;

@@ -1,6 +1,6 @@
 //! The state machine that a user writes.
 
-use crate::{Context, Stage};
+use crate::Context;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fmt::Debug;
@@ -25,9 +25,6 @@ pub trait Node: Sized + 'static {
     /// What the node reports. Checks see these, never the node's memory.
     type Event: Message;
 
-    /// Whether the simulator should call [`prefetch`](Self::prefetch).
-    const PREFETCHES: bool = false;
-
     /// Starts the node, for the first time or after a crash.
     fn boot(config: &Self::Config, cx: &mut Context<Self::Event>) -> Self;
 
@@ -42,11 +39,4 @@ pub trait Node: Sized + 'static {
 
     /// A command arrived.
     fn on_command(&mut self, _cx: &mut Context<Self::Event>, _command: Self::Command) {}
-
-    /// A datagram from this address will probably arrive within a few events, so the node may pass what it will
-    /// read to [`prefetch`](crate::prefetch()). This is optional, and pays only with hundreds of large nodes.
-    ///
-    /// It runs outside the node's turn, and not for every datagram, so it must never panic, and must change
-    /// nothing that the node's behaviour depends on.
-    fn prefetch(&self, _from: SocketAddr, _stage: Stage) {}
 }

@@ -21,32 +21,38 @@ pub(crate) struct Flight {
 #[derive(Default)]
 pub(crate) struct Flights {
     slots: Vec<Flight>,
-    free: Vec<u32>,
+    /// Unused slots, by whether their last payload was long, so that a short one does not take a long buffer.
+    free: [Vec<u32>; 2],
     /// Flights that have ended, but that the log may still refer to: since the latest recycling, and before it.
     landed: Vec<u32>,
     landed_earlier: Vec<u32>,
+}
+
+fn size_class(payload: &[u8]) -> usize {
+    usize::from(payload.len() > 256)
 }
 
 impl Flights {
     /// Starts a flight, and returns its slot.
     #[inline]
     pub fn add(&mut self, id: EventId, datagram: Datagram, payload: &[u8]) -> u32 {
-        let flight = |payload| Flight {
+        let flight = Flight {
             id,
             datagram,
-            payload,
+            payload: Vec::new(),
             receiver: address::owner(datagram.destination),
             earliest: datagram.sent,
             base_arrival: None,
             arrival: VirtualTime::NEVER,
         };
-        let Some(slot) = self.free.pop() else {
-            self.slots.push(flight(payload.into()));
-            return self.slots.len() as u32 - 1;
+        let slot = if let Some(slot) = self.free[size_class(payload)].pop() {
+            self[slot] = Flight { payload: std::mem::take(&mut self[slot].payload), ..flight };
+            slot
+        } else {
+            self.slots.push(flight);
+            self.slots.len() as u32 - 1
         };
-        let mut buffer = std::mem::take(&mut self[slot].payload);
-        payload.clone_into(&mut buffer);
-        self[slot] = flight(buffer);
+        payload.clone_into(&mut self[slot].payload);
         slot
     }
 
@@ -58,7 +64,9 @@ impl Flights {
 
     /// Frees the slots of the flights that ended before the previous call.
     pub fn recycle(&mut self) {
-        self.free.append(&mut self.landed_earlier);
+        for slot in self.landed_earlier.drain(..) {
+            self.free[size_class(&self.slots[slot as usize].payload)].push(slot);
+        }
         std::mem::swap(&mut self.landed, &mut self.landed_earlier);
     }
 }

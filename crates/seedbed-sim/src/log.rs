@@ -11,6 +11,9 @@ use std::ops::Range;
 
 /// At least this many of the latest entries are kept.
 const KEPT: usize = 1024;
+/// The datagrams of at least this many are kept. With many more, a flight's slot would have left the processor's cache
+/// by the time that it was used again.
+const KEPT_WITH_DATAGRAMS: usize = 64;
 
 pub(crate) struct Log {
     /// The names and messages that the kept entries refer to.
@@ -26,12 +29,23 @@ pub(crate) struct Log {
     start: usize,
     /// Where the log and its bytes ended when entries were last forgotten. Those before it are forgotten next.
     mark: (usize, usize),
+    /// Where the log ended at the last two calls of [`forget_older`](Self::forget_older), the earlier first.
+    tidied_at: [usize; 2],
 }
 
 impl Log {
     pub fn new() -> Self {
         let (bytes, shown, kept, mark) = Default::default();
-        Self { bytes, counts: [0; TAGS], hash: LogHash::new(), shown, kept, start: 0, mark }
+        Self {
+            bytes,
+            counts: [0; TAGS],
+            hash: LogHash::new(),
+            shown,
+            kept,
+            start: 0,
+            mark,
+            tidied_at: [0; 2],
+        }
     }
 
     /// Adds an entry. `detail` is the last of its four words in the hash.
@@ -73,12 +87,21 @@ impl Log {
     /// Whether it is time to forget the older entries, given that those before `used_up` are no longer needed.
     #[inline]
     pub fn can_forget(&self, used_up: usize) -> bool {
-        used_up >= self.mark.0 + KEPT
+        used_up >= self.tidied_at[1] + KEPT_WITH_DATAGRAMS
     }
 
-    /// Forgets the entries from before the previous call.
+    /// The position before which an entry's flight may have been recycled.
+    pub fn start_of_datagrams(&self) -> usize {
+        self.tidied_at[0]
+    }
+
+    /// Notes that the flights which ended before the previous call are gone, and now and then forgets old entries.
     pub fn forget_older(&mut self) {
+        self.tidied_at = [self.tidied_at[1], self.end()];
         let (position, bytes) = self.mark;
+        if self.end() < position + KEPT {
+            return;
+        }
         self.kept.drain(..position - self.start);
         self.bytes.forget_before(bytes);
         self.start = position;

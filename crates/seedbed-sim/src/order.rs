@@ -1,4 +1,4 @@
-//! The last arrival on each link, so that links can keep order.
+//! When each link is next free for an arrival, so that links can keep order.
 //!
 //! This is a hash table with linear probing. Unlike a `HashMap`, it finds an entry with one load.
 //! Only links with something in flight matter, and the rest are forgotten whenever it fills.
@@ -8,10 +8,10 @@ use seedbed_format::{NodeId, VirtualTime};
 /// A sender and a receiver.
 pub(crate) type Link = (NodeId, NodeId);
 
-/// An entry whose time is zero is free.
+/// An entry whose time is zero is unused.
 type Entry = (Link, VirtualTime);
 
-const FREE: Entry = ((NodeId(0), NodeId(0)), VirtualTime::ZERO);
+const UNUSED: Entry = ((NodeId(0), NodeId(0)), VirtualTime::ZERO);
 const ENTRIES_MIN: usize = 256;
 
 pub(crate) struct Order {
@@ -21,7 +21,7 @@ pub(crate) struct Order {
 
 impl Default for Order {
     fn default() -> Self {
-        Self { entries: vec![FREE; ENTRIES_MIN], used: 0 }
+        Self { entries: vec![UNUSED; ENTRIES_MIN], used: 0 }
     }
 }
 
@@ -32,9 +32,10 @@ impl Order {
         if self.used > self.entries.len() / 2 {
             self.forget_before(now);
         }
-        let last = self.entry(link);
-        *last = wanted.max(VirtualTime(last.0.saturating_add(1)));
-        *last
+        let free = self.entry(link);
+        let time = wanted.max(*free);
+        *free = VirtualTime(time.0.saturating_add(1));
+        time
     }
 
     #[inline]
@@ -43,16 +44,16 @@ impl Order {
         crate::dice::scale(bits, self.entries.len() as u64) as usize
     }
 
-    /// The latest time that has been taken on the link, unless that has passed and been forgotten.
-    pub fn last(&self, link: Link) -> Option<VirtualTime> {
-        Some(self.entries[self.index(link)].1).filter(|&last| last != FREE.1)
+    /// As [`next`](Self::next), without taking the time.
+    pub fn peek(&self, link: Link, wanted: VirtualTime) -> VirtualTime {
+        wanted.max(self.entries[self.index(link)].1)
     }
 
     /// Where the link's entry is, or else where it would go.
     #[inline]
     fn index(&self, link: Link) -> usize {
         let mut index = self.home(link);
-        while self.entries[index].1 != FREE.1 && self.entries[index].0 != link {
+        while self.entries[index].1 != UNUSED.1 && self.entries[index].0 != link {
             index = if index + 1 == self.entries.len() { 0 } else { index + 1 };
         }
         index
@@ -62,20 +63,19 @@ impl Order {
     #[inline]
     fn entry(&mut self, link: Link) -> &mut VirtualTime {
         let index = self.index(link);
-        let (owner, last) = &mut self.entries[index];
-        self.used += usize::from(*last == FREE.1);
+        let (owner, time) = &mut self.entries[index];
+        self.used += usize::from(*time == UNUSED.1);
         *owner = link;
-        last
+        time
     }
 
     #[cold]
     fn forget_before(&mut self, now: VirtualTime) {
-        let live: Vec<_> =
-            self.entries.drain(..).filter(|&(_, last)| last >= now && last != FREE.1).collect();
-        self.entries.resize(ENTRIES_MIN.max(8 * live.len()), FREE);
+        let live: Vec<_> = self.entries.drain(..).filter(|&(_, free)| free > now).collect();
+        self.entries.resize(ENTRIES_MIN.max(8 * live.len()), UNUSED);
         self.used = 0;
-        for (link, last) in live {
-            *self.entry(link) = last;
+        for (link, free) in live {
+            *self.entry(link) = free;
         }
     }
 }
@@ -95,9 +95,10 @@ mod tests {
                 now += u64::from(sent > 500 && dice.chance(1, 1 + seed));
                 let [from, to] = [(); 2].map(|()| NodeId(dice.below(20 + 3 * seed) as u32));
                 let wanted = now + dice.below(1 + 10 * seed);
-                let last = map.entry((from, to)).or_insert(0);
-                *last = wanted.max(*last + 1);
-                assert_eq!(order.next((from, to), VirtualTime(now), VirtualTime(wanted)).0, *last);
+                let expected = map.get(&(from, to)).map_or(wanted, |last| wanted.max(last + 1));
+                map.insert((from, to), expected);
+                assert_eq!(order.peek((from, to), VirtualTime(wanted)).0, expected);
+                assert_eq!(order.next((from, to), VirtualTime(now), VirtualTime(wanted)).0, expected);
             }
         }
     }

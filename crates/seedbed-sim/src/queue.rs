@@ -12,6 +12,8 @@ use std::collections::BinaryHeap;
 const BUCKET_SHIFT: u32 = 18;
 const BUCKETS: usize = 4096;
 const WORDS: usize = BUCKETS / 64;
+/// How many entries [`Queue::upcoming`] can see ahead when events are dense.
+pub(crate) const LOOKAHEAD: usize = 6;
 /// The most entries that are sorted by counting.
 const FEW: usize = 32;
 
@@ -112,15 +114,25 @@ impl Queue {
     pub fn pop_before(&mut self, limit: VirtualTime) -> Option<Due> {
         if self.sorted.is_empty() {
             self.reach_next_bucket(limit);
+        } else if self.sorted.len() <= LOOKAHEAD && self.buckets[(self.reached + 1) as usize % BUCKETS] != 0 {
+            self.unpack(self.reached + 1);
         }
-        let other = self.others.peek().map(|first| &first.0);
-        let first = match self.sorted.last() {
-            Some(due) if other.is_none_or(|other| due < other) => self.sorted.pop_if(|due| due.time < limit),
-            _ if other?.time < limit => self.others.pop().map(|first| first.0),
-            _ => None,
-        };
-        self.len -= usize::from(first.is_some());
-        first
+        let (sorted, other) = (self.sorted.last(), self.others.peek().map(|first| &first.0));
+        let is_sorted_first = sorted.is_some_and(|sorted| other.is_none_or(|other| sorted < other));
+        let first = *if is_sorted_first { sorted } else { other }.filter(|first| first.time < limit)?;
+        if is_sorted_first {
+            self.sorted.pop();
+        } else {
+            self.others.pop();
+        }
+        self.len -= 1;
+        Some(first)
+    }
+
+    /// The entry that will probably be taken after `count` others, if that is known cheaply.
+    #[inline]
+    pub fn upcoming(&self, count: usize) -> Option<&Due> {
+        self.sorted.iter().rev().nth(count)
     }
 
     /// Moves on to the first bucket that holds anything, but not past the heap's first entry or `limit`.
@@ -145,6 +157,7 @@ impl Queue {
         let list = std::mem::take(&mut self.buckets[bucket]);
         let entries = &mut self.lists[usize::from(list)];
         sort(entries);
+        entries.append(&mut self.sorted);
         std::mem::swap(entries, &mut self.sorted);
         self.spare.push(list);
     }

@@ -5,7 +5,7 @@
 //! those two read only the first three.
 
 use arrayvec::ArrayVec;
-use seedbed_node::{VirtualTime, prefetch_start};
+use seedbed_node::VirtualTime;
 
 use crate::id::Id;
 use crate::known::Known;
@@ -59,11 +59,6 @@ impl Bucket {
     /// The live entries.
     pub fn live(&self) -> impl Iterator<Item = &Known> {
         self.records.iter().zip(&self.health).filter(|(_, health)| health.live).map(|(record, _)| record)
-    }
-
-    /// Fetches what [`position`](Self::position) and [`live`](Self::live) read.
-    pub fn prefetch(&self) {
-        prefetch_start(self, std::mem::offset_of!(Bucket, checked_at));
     }
 
     /// Adds an entry that is not yet live, and returns its position. There must be room.

@@ -4,10 +4,9 @@
 //! failed have all answered.
 
 use std::cmp::Ordering;
-use std::net::SocketAddr;
 
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{LookupId, RecordTag};
-use seedbed_node::{VirtualTime, prefetch};
 
 use crate::id::Id;
 use crate::known::Known;
@@ -86,11 +85,6 @@ impl Lookup {
         Some(next.record.clone())
     }
 
-    /// Where the next request would go, as things stand.
-    pub fn next_address(&self) -> Option<SocketAddr> {
-        self.candidates[self.next_position()?].record.addr
-    }
-
     /// The distances to ask `peer` for: the target's, then its neighbours.
     pub fn distances(&self, peer: &Id) -> Vec<u16> {
         let exact = peer.log_distance(&self.target).max(1);
@@ -113,11 +107,6 @@ impl Lookup {
                 false => Progress::Unasked,
             };
         }
-    }
-
-    pub fn prefetch(&self) {
-        prefetch(self.distances.as_slice());
-        prefetch(self.candidates.as_slice());
     }
 
     /// Whether no request is outstanding. With nobody left to ask, that is the end.

@@ -2,8 +2,6 @@
 //!
 //! Parts carry a total and no index, so a repeated part can be told only by its records.
 
-use std::cell::Cell;
-
 use seedbed_node::discovery::Digest;
 use smallvec::SmallVec;
 
@@ -19,7 +17,6 @@ use crate::{Defect, Defects};
 pub const ANSWER_RECORDS_MAX: usize = 16;
 /// Four to a part makes a full answer four parts, whatever the size of ordinary records.
 const PART_RECORDS_MAX: usize = 4;
-const PARTS_USUAL: u64 = (ANSWER_RECORDS_MAX / PART_RECORDS_MAX) as u64;
 /// go-ethereum reads no more parts than this.
 const PARTS_SENT_MAX: usize = 5;
 /// Sixteen records, one to a part.
@@ -62,8 +59,6 @@ pub struct Part<'a> {
 #[derive(Default)]
 pub struct Assembly {
     total: u64,
-    /// How many parts [`foresee`](Self::foresee) has heard of. It misses some, so only prefetching may read this.
-    foreseen: Cell<u64>,
     key: Key,
     seen: SmallVec<[u64; PART_RECORDS_MAX]>,
     records: SmallVec<[Known; ANSWER_RECORDS_MAX]>,
@@ -95,13 +90,6 @@ impl Assembly {
                 .for_each(|record| self.records.push(record));
         }
         self.seen.len() as u64 == self.parts_expected(defects)
-    }
-
-    /// Counts a part that is about to arrive, and guesses whether it is the last. Parts often arrive back to back,
-    /// so those handled so far are no guide.
-    pub fn foresee(&self) -> bool {
-        self.foreseen.set(self.foreseen.get() + 1);
-        self.foreseen.get() == if self.total == 0 { PARTS_USUAL } else { self.total }
     }
 
     /// Whether any part has arrived.

@@ -1,12 +1,12 @@
 //! All of a node's sessions: a list, and an index of it by address.
 //!
-//! It is no `HashMap` because a map cannot say where an entry lies without waiting for memory, and is half empty.
+//! It is no `HashMap` because a map of such large entries is half empty.
 
 use std::hash::BuildHasher;
 use std::net::{SocketAddr, SocketAddrV4, SocketAddrV6};
 
 use foldhash::fast::RandomState;
-use seedbed_node::{VirtualTime, prefetch};
+use seedbed_node::VirtualTime;
 
 use crate::id::Id;
 use crate::session::{Peer, Session, address_bits};
@@ -90,14 +90,6 @@ impl Sessions {
     pub fn get_or_begin(&mut self, peer: Peer, now: VirtualTime) -> &mut Session {
         let position = self.position(&peer).unwrap_or_else(|| self.begin(peer, now));
         self.touch(position, now)
-    }
-
-    pub fn prefetch_slot(&self, addr: SocketAddr) {
-        prefetch(&self.slots[usize::from(self.hash(addr)) & (self.slots.len() - 1)]);
-    }
-
-    pub fn prefetch_session(&self, addr: SocketAddr) {
-        self.candidates(addr).take(1).for_each(|position| prefetch(&self.entries[position]));
     }
 
     fn touch(&mut self, position: usize, now: VirtualTime) -> &mut Session {

@@ -36,7 +36,6 @@ impl Table {
 
     /// The `count` records closest to `target`, live or not, in any order.
     pub fn closest(&self, target: &Id, count: usize) -> impl Iterator<Item = &Known> {
-        self.buckets.iter().for_each(Bucket::prefetch);
         let mut records = Vec::with_capacity(self.buckets.len() * BUCKET_SIZE);
         for bucket in &self.buckets {
             records.extend(
@@ -129,16 +128,6 @@ impl Table {
             self.places().min_by_key(|&(index, position)| self.buckets[index].checked_at[position])?;
         self.buckets[index].checked_at[position] = now;
         Some(self.buckets[index].records()[position].clone())
-    }
-
-    /// Fetches what is needed to find `id`'s entry. The records that it relays mostly fall in the same bucket.
-    pub fn prefetch_bucket_of(&self, id: &Id) {
-        self.buckets.get(self.index(id)).into_iter().for_each(Bucket::prefetch);
-    }
-
-    /// Fetches the buckets that most lookups ask for: the nearest that are not nearly empty.
-    pub fn prefetch_middle(&self) {
-        self.buckets.iter().skip(self.buckets.len() / 3).take(4).for_each(Bucket::prefetch);
     }
 
     /// For every entry, its bucket's index and its position there.

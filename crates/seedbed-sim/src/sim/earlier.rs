@@ -32,10 +32,11 @@ impl Earlier {
         let Some(position) = self.unsaved.take() else { return };
         self.events.clear();
         self.bytes.clear();
-        for &fact in world.log.between(world.log.start()..position) {
+        let start = world.log.start();
+        for (position, &fact) in (start..).zip(world.log.between(start..position)) {
             let (datagram, bytes) = match fact.deed {
                 Deed::Event(event) => (None, world.log.bytes.get(event)),
-                Deed::Send(slot) | Deed::Deliver(slot) => {
+                Deed::Send(slot) | Deed::Deliver(slot) if position >= world.log.start_of_datagrams() => {
                     (Some(world.flights[slot].datagram), world.flights[slot].payload.as_slice())
                 }
                 _ => continue,

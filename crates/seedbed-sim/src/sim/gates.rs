@@ -12,7 +12,7 @@ use std::time::Duration;
 /// dropped, every matching [`delay`](Sim::delay) and [`duplicate`](Sim::duplicate) applies too, and the copies meet
 /// the other gates in turn.
 ///
-/// A gate that has caught nothing when the scenario returns fails the run: its race never formed.
+/// A gate that has caught nothing when the run ends fails it: its race never formed.
 #[derive(Clone, Copy, Debug)]
 pub struct Gate(pub(crate) usize);
 

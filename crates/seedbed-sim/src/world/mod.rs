@@ -11,6 +11,7 @@ mod lives;
 mod network;
 mod occurrences;
 mod pauses;
+mod prefetch;
 mod replay;
 mod steps;
 mod turns;
@@ -138,6 +139,7 @@ impl World {
             self.take_step(step, prompts);
         } else if !self.take_waiting_input() {
             let Some(due) = self.queue.pop_before(limit) else { return false };
+            self.prefetch_datagrams();
             self.set_time(due.time);
             self.handle(due, prompts);
         }

@@ -126,8 +126,8 @@ impl World {
     /// When a flight that leaves now can arrive, if it takes `latency` and overtakes nothing on a link that keeps
     /// order. Later flights may overtake it.
     pub(super) fn earliest_arrival(&self, slot: u32, latency: Duration) -> VirtualTime {
-        let last = self.network.order.last(self.link(slot)).filter(|_| self.keeps_order());
-        (self.now + latency).max(last.map_or(self.now, |last| last + TICK))
+        let time = self.now + latency;
+        if self.keeps_order() { self.network.order.peek(self.link(slot), time) } else { time }
     }
 
     fn land_at(&mut self, time: VirtualTime, slot: u32) {

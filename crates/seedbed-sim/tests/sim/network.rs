@@ -95,6 +95,16 @@ fn a_datagram_for_a_node_that_starts_later_meets_gates_and_patterns() {
 }
 
 #[test]
+fn a_link_without_latency_takes_no_time_even_at_the_start() {
+    passes(|sim| {
+        sim.set_links(Links { latency: secs(0)..secs(0), ..Links::default() });
+        let (ada, bob) = pair(sim);
+        ask(sim, ada, bob);
+        sim.wait(event!(Event::Got(1))).within(secs(0)).map(drop)
+    });
+}
+
+#[test]
 fn a_datagram_for_another_port_is_lost() {
     let log = log_of(1, Strategy::Guided, |sim| {
         let (ada, bob) = pair(sim);

@@ -64,7 +64,6 @@ fn terms(scalar: Scalar) -> [Term; ROWS] {
         rest >>= WIDTH;
         let is_negative = bits & ROW_LEN == 0 && place < ROWS - 1;
         let entry = &rows[place][(bits ^ usize::from(is_negative).wrapping_neg()) % ROW_LEN];
-        seedbed_node::prefetch(entry);
         Term { entry, is_negated: is_negative != is_even }
     })
 }

@@ -15,9 +15,6 @@ use crate::wire::message::{Body, Distances, Message, encode_nodes};
 use crate::wire::packet::Auth;
 use crate::{Defect, outgoing, parts};
 
-/// How many distances a lookup asks for.
-const DISTANCES_USUAL: usize = 3;
-
 impl Larkspur {
     pub(super) fn answer_ping(&mut self, cx: &mut Context, peer: Peer, request_id: &[u8]) {
         let body = Body::Pong { seq: self.seq_to_state(&peer.id), observed: peer.addr };
@@ -38,7 +35,6 @@ impl Larkspur {
     ) {
         let distances = asked.iter().filter(|&distance| distance <= 256);
         let bucket = |distance: u64| self.table.bucket_at(distance as u16);
-        distances.clone().take(DISTANCES_USUAL).filter_map(bucket).for_each(Bucket::prefetch);
         let mut records = ArrayVec::<&Known, ANSWER_RECORDS_MAX>::new();
         let mut served = [false; 257];
         for distance in distances {

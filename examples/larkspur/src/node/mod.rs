@@ -3,7 +3,6 @@
 //! Each sibling module adds one concern's methods to [`Larkspur`].
 
 mod answers;
-mod foresight;
 mod handshakes;
 mod lookups;
 mod open;
@@ -13,7 +12,7 @@ mod upkeep;
 use std::net::SocketAddr;
 
 use seedbed_node::discovery::{self, Command, DiscoveryConfig, Event, Identity, Origin, Profile, Reports};
-use seedbed_node::{Node, Stage, VirtualTime};
+use seedbed_node::{Node, VirtualTime};
 
 use self::lookups::LOOKUP_DEADLINE;
 use self::open::OpenRequests;
@@ -63,8 +62,6 @@ impl Node for Larkspur {
     type Config = Config;
     type Command = Command;
     type Event = Event;
-
-    const PREFETCHES: bool = true;
 
     fn boot(config: &Config, cx: &mut Context) -> Self {
         let key = shared::node_key(cx, config.identity.secret);
@@ -142,10 +139,6 @@ impl Node for Larkspur {
             Command::Learn(records) => learn(cx, &mut self.table, &records),
             Command::UpdateRecord(payload) => self.record.update(cx, &self.key, &payload),
         }
-    }
-
-    fn prefetch(&self, from: SocketAddr, stage: Stage) {
-        self.prefetch_for(from, stage);
     }
 }
 

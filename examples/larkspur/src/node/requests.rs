@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use seedbed_node::discovery::{Digest, Event, Origin, Query, RecordTags, Reply, RequestId};
-use seedbed_node::{TimerId, VirtualTime, millis, prefetch, secs};
+use seedbed_node::{TimerId, VirtualTime, millis, secs};
 use smallvec::SmallVec;
 
 use super::handshakes::Answered;
@@ -83,15 +83,6 @@ impl Request {
             Query::Talk => Body::TalkRequest { protocol: b"larkspur", request: &[] },
         };
         Message { request_id: &self.wire_id, body }
-    }
-
-    /// Notes that a part is about to arrive, and says whether that is likely to be the last.
-    pub fn foresee_part(&self) -> bool {
-        let is_last = self.parts.foresee();
-        if is_last && let Query::FindNodes(distances) = &self.query {
-            prefetch(distances.as_slice());
-        }
-        is_last
     }
 
     /// When the present attempt ends, if no timer has been late.
@@ -270,15 +261,11 @@ impl Larkspur {
     /// Gives a request's outcome to the table and to whatever made it.
     fn end(&mut self, cx: &mut Context, request: &Request, is_complete: bool) {
         let lookup = self.lookup_of(request);
-        let next = |node: &Self| node.lookups[lookup?].next_address();
-        next(self).into_iter().for_each(|addr| self.sessions.prefetch_slot(addr));
         let records = self.valid_records(cx, request);
         let was_answered = is_complete || request.parts.has_begun();
-        // The lookup hears first, so that its next request's session is on its way while the rest is done.
         if let Some(lookup) = lookup {
             self.inform_lookup(lookup, &request.record, was_answered.then_some(&records));
         }
-        next(self).into_iter().for_each(|addr| self.sessions.prefetch_session(addr));
         let tags: RecordTags = records.iter().map(|record| record.tag()).collect();
         let reply = match (is_complete, was_answered) {
             (true, _) => Reply::Complete(tags),

@@ -40,8 +40,9 @@ impl TokioNode for Talker {
 struct Stdout;
 
 impl log::Log for Stdout {
+    // Only `tracing` asks this, to pass its events on, and only if another package has switched on its `log` feature.
     fn enabled(&self, _: &log::Metadata<'_>) -> bool {
-        true
+        false
     }
 
     fn log(&self, record: &log::Record<'_>) {

@@ -25,8 +25,7 @@ pub(crate) struct LocalNodes {
 }
 
 impl Nodes for LocalNodes {
-    fn add(&mut self, program: Option<Box<dyn crate::Process>>) {
-        let program = program.and_then(crate::Process::into_program);
+    fn add(&mut self, program: Option<Program>) {
         self.nodes.push(LocalNode { program, life: None, disk: Disk::default(), timers: 0 });
     }
 
@@ -72,12 +71,5 @@ impl Nodes for LocalNodes {
 
     fn set_sharing(&mut self, sharing: bool) {
         self.memo.disabled = !sharing;
-    }
-}
-
-impl<L: crate::Launch> crate::Sim<L> {
-    /// The bytes that the node's present boot has allocated and not freed, or 0 if it is down.
-    pub fn live_bytes(&self, node: NodeId) -> usize {
-        self.world.processes.live_bytes(node)
     }
 }

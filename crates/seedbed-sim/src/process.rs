@@ -33,21 +33,6 @@ pub enum Input<'a> {
 pub trait Process {
     /// Handles an input other than a boot.
     fn handle(&mut self, input: Input<'_>, port: &mut dyn Port);
-
-    #[doc(hidden)]
-    fn into_program(self: Box<Self>) -> Option<Program> {
-        None
-    }
-}
-
-impl Process for Program {
-    fn handle(&mut self, _: Input<'_>, _: &mut dyn Port) {
-        unreachable!("a program is only carried as a process")
-    }
-
-    fn into_program(self: Box<Self>) -> Option<Program> {
-        Some(*self)
-    }
 }
 
 /// What every boot of a node starts from. It is a function and bytes, so that no value can be shared between the
@@ -87,11 +72,6 @@ pub trait Launch: 'static {
 
     /// The program of a node that has this configuration.
     fn program(config: Self::Config) -> Program;
-
-    #[doc(hidden)]
-    fn process(config: Self::Config) -> Box<dyn Process> {
-        Box::new(Self::program(config))
-    }
 }
 
 impl<N: Node> Launch for N {

@@ -6,7 +6,7 @@
 
 use crate::bytes::{Bytes, Span};
 use crate::disk::Survivors;
-use crate::{Host, Input};
+use crate::{Host, Input, Program};
 use seedbed_format::{EventId, Failure, Label, NodeId, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
@@ -89,7 +89,7 @@ impl Effects {
 /// The nodes of a run, with their disks and the results that they share.
 pub(crate) trait Nodes {
     /// Adds the node with the next number. One that the schedule leaves out has no program.
-    fn add(&mut self, program: Option<Box<dyn crate::Process>>);
+    fn add(&mut self, program: Option<Program>);
 
     /// Starts a turn.
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host);
@@ -123,7 +123,7 @@ mod tests {
     struct Encoded(LocalNodes);
 
     impl Nodes for Encoded {
-        fn add(&mut self, program: Option<Box<dyn crate::Process>>) {
+        fn add(&mut self, program: Option<Program>) {
             self.0.add(program);
         }
 

@@ -17,7 +17,7 @@ impl<L: Launch> Sim<L> {
     where
         M: Launch<Command = L::Command, Event = L::Event>,
     {
-        let node = self.world.add_node(name.into(), false, Some(M::process(config)));
+        let node = self.world.add_node(name.into(), false, Some(M::program(config)));
         self.action_id();
         self.act_between_turns(|world| world.boot(node, world.nodes[node.index()].boot_id));
         node
@@ -26,6 +26,11 @@ impl<L: Launch> Sim<L> {
     /// The id that the next node will get.
     pub fn next_node(&self) -> NodeId {
         NodeId(self.world.nodes.len() as u32)
+    }
+
+    /// The bytes that the node's present boot has allocated and not freed, or 0 if it is down.
+    pub fn live_bytes(&self, node: NodeId) -> usize {
+        self.world.processes.live_bytes(node)
     }
 
     /// Declares a node that boots at `start` and that shrinking may remove.
@@ -52,7 +57,7 @@ impl<L: Launch> Sim<L> {
         M: Launch<Command = L::Command, Event = L::Event>,
     {
         let present = self.absent.binary_search(&self.next_node()).is_err();
-        let node = self.world.add_node(name.to_string(), true, present.then(|| M::process(config())));
+        let node = self.world.add_node(name.to_string(), true, present.then(|| M::program(config())));
         present.then(|| {
             self.world.boot_at(start, node, self.world.nodes[node.index()].boot_id);
             node

@@ -6,7 +6,7 @@ use crate::dice::{Branch, follow};
 use crate::disk::{DiskLog, Survivors};
 use crate::fact::Deed;
 use crate::queue::{Due, Task};
-use crate::{Loss, Process, address};
+use crate::{Loss, Program, address};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -50,12 +50,12 @@ pub(crate) struct Published {
 }
 
 impl World {
-    pub fn add_node(&mut self, name: String, removable: bool, process: Option<Box<dyn Process>>) -> NodeId {
+    pub fn add_node(&mut self, name: String, removable: bool, program: Option<Program>) -> NodeId {
         assert!(self.nodes.len() < address::NODES_MAX, "a run has room for {} nodes", address::NODES_MAX);
         let node = NodeId(self.nodes.len() as u32);
         self.timers.add_node();
-        let present = process.is_some();
-        self.processes.add(process);
+        let present = program.is_some();
+        self.processes.add(program);
         self.nodes.push(NodeState {
             present,
             up: false,

@@ -46,6 +46,10 @@ pub struct Entry {
     pub node: Option<NodeId>,
     /// Which boot of that node, from 1.
     pub boot: u32,
+    /// For a datagram, the boot of its other end: the one that sent it, or its receiver's latest. It is 0 if there is
+    /// none, and in version 1.
+    #[serde(default)]
+    pub peer_boot: u32,
     /// Whether it is a decision of the schedule, as opposed to the doing of a node or the scenario's code.
     pub decided: bool,
     /// What happened.

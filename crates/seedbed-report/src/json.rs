@@ -154,6 +154,7 @@ pub struct EventLine {
     node: Option<String>,
     boot: u32,
     peer: Option<String>,
+    peer_boot: Option<u32>,
     decision: bool,
     text: String,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -172,6 +173,7 @@ impl EventLine {
             node: entry.node.map(|node| names.of(node)),
             boot: entry.boot,
             peer: peer(entry).map(|node| names.of(node)),
+            peer_boot: Some(entry.peer_boot).filter(|&boot| boot > 0),
             decision: entry.decided,
             text: names.what(entry),
             payload: payloads.then(|| payload(entry)).flatten(),

@@ -59,7 +59,7 @@ impl Names {
         }
     }
 
-    /// Where an entry happened; for a datagram, both ends. `send` tells an arrival which boot sent it.
+    /// Where an entry happened; for a datagram, both ends. `send` tells an arrival of version 1 which boot sent it.
     pub(crate) fn who(&self, entry: &Entry, send: Option<&Entry>) -> String {
         written(|out| self.write_who(out, entry, send))
     }
@@ -68,8 +68,11 @@ impl Names {
         let Some(datagram) = entry.what.datagram() else {
             return entry.node.map_or(Ok(()), |node| write!(out, "{}", self.at_boot(node, entry.boot)));
         };
+        let peer_boot = send
+            .filter(|_| is_arrival(entry) && entry.peer_boot == 0)
+            .map_or(entry.peer_boot, |send| send.boot);
         let (from_boot, to_boot) =
-            if is_arrival(entry) { (send.map_or(0, |send| send.boot), entry.boot) } else { (entry.boot, 0) };
+            if is_arrival(entry) { (peer_boot, entry.boot) } else { (entry.boot, peer_boot) };
         let from = self.at_boot(datagram.from, from_boot);
         match datagram.to {
             Some(to) => write!(out, "{from} -> {}", self.at_boot(to, to_boot)),

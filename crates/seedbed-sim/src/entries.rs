@@ -4,12 +4,15 @@ use crate::Host;
 use crate::fact::{Deed, Fact, NOBODY};
 use crate::world::World;
 use seedbed_format::log::{Entry, Filter, What};
-use std::collections::VecDeque;
+use seedbed_format::{NodeId, VirtualTime};
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 
 pub(crate) struct Entries {
     filter: Filter,
     next_index: u64,
+    /// When each node has booted, in order.
+    boots: BTreeMap<NodeId, Vec<VirtualTime>>,
     /// Selected entries that the host has not been given yet.
     selected: VecDeque<Entry>,
 }
@@ -17,19 +20,23 @@ pub(crate) struct Entries {
 impl Entries {
     pub fn new(mut filter: Filter) -> Self {
         filter.nodes.sort_unstable();
-        Self { filter, next_index: 0, selected: VecDeque::new() }
+        Self { filter, next_index: 0, boots: BTreeMap::new(), selected: VecDeque::new() }
     }
 
     /// Takes in the next fact. `message` is its decoded command or event.
     pub fn push(&mut self, fact: &Fact, message: &dyn Debug, world: &World) {
         let index = self.next_index;
         self.next_index += 1;
+        if let Deed::Boot(_) = fact.deed {
+            self.boots.entry(fact.node).or_default().push(world.now);
+        }
         if !self.filter.indices.contains(&index)
             || !self.filter.time.contains(&fact.time)
             || !self.concerns(fact, world)
         {
             return;
         }
+        let what = self.describe(fact.deed, message, world);
         self.selected.push_back(Entry {
             index,
             time: fact.time,
@@ -37,8 +44,9 @@ impl Entries {
             cause: fact.cause,
             node: (fact.node != NOBODY).then_some(fact.node),
             boot: fact.boot,
+            peer_boot: self.peer_boot(&what, world.now),
             decided: fact.decided,
-            what: self.describe(fact.deed, message, world),
+            what,
         });
         if self.filter.last.is_some_and(|last| self.selected.len() > last as usize) {
             self.selected.pop_front();
@@ -50,6 +58,16 @@ impl Entries {
         if ended || self.filter.last.is_none() {
             self.selected.drain(..).for_each(|entry| host.log(entry));
         }
+    }
+
+    /// See [`Entry::peer_boot`].
+    fn peer_boot(&self, what: &What, now: VirtualTime) -> u32 {
+        let (peer, time) = match what {
+            What::Deliver(datagram) | What::Drop(datagram, _) => (Some(datagram.from), datagram.sent),
+            _ => (what.datagram().and_then(|datagram| datagram.to), now),
+        };
+        let boots = peer.and_then(|peer| self.boots.get(&peer));
+        boots.map_or(0, |boots| boots.partition_point(|&booted| booted <= time) as u32)
     }
 
     fn concerns(&self, fact: &Fact, world: &World) -> bool {

@@ -53,6 +53,7 @@ impl Log {
             self.handling = Some(id);
         }
         self.entries.push(Entry {
+            peer_boot: 0,
             index: index as u64,
             time: self.now,
             id,

@@ -1,7 +1,8 @@
 //! Crashes, disks, pauses, partitions and misbehaving nodes.
 
 use crate::fixture::*;
-use seedbed_format::Conclusion;
+use seedbed_format::log::What;
+use seedbed_format::{Choices, Conclusion, Strategy};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Action, NodeId, Outcome, Sim, delivered, event, sent};
 use std::time::Duration;
@@ -198,4 +199,19 @@ fn a_group_can_be_acted_on_before_time_passes() {
         sim.check("paused", sim.view().is_paused(swarm[1]))?;
         sim.check_eq("boots", sim.view().boots(swarm[1]), 1)
     });
+}
+
+#[test]
+fn a_datagram_is_logged_with_the_boots_of_both_its_ends() {
+    let (_, log) = play_attempt(&attempt(1, Strategy::Guided, Choices::Strategy), |sim| {
+        let (ada, bob) = pair(sim);
+        [ada, bob, bob].into_iter().for_each(|node| sim.restart(node));
+        ask(sim, ada, bob);
+        sim.restart(ada);
+        sim.wait(event!(Event::Got(_)).on(ada)).within(secs(1)).map(drop)
+    });
+    let boots =
+        |is: fn(&What) -> bool| log.iter().find(|entry| is(&entry.what)).map(|at| (at.boot, at.peer_boot));
+    assert_eq!(boots(|what| matches!(what, What::Send(..))), Some((2, 3)));
+    assert_eq!(boots(|what| matches!(what, What::Deliver(_))), Some((3, 2)));
 }

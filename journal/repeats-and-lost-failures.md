@@ -28,3 +28,19 @@ Local runs and coordinators share that policy, in `Tries`.
 We considered calling the unconfirmed failure a `fail`. That would break the promise that every artifact has been replayed, so it
 stays `inconclusive`. The opposite case was also wrong: when the recorded schedule had been confirmed and only the shrunk one did
 not finish, the failure was dropped too. It is now a `fail` with the recorded schedule.
+
+## Where a long failure's memory went
+
+`network` with 500 nodes for six minutes (seed 1) passed in 869 MB. With `pong-wrong-seq` it fails after 260 s and about five
+million datagrams, and confirming that took 2,518 MB, so it was `inconclusive` under the default limit. By reading, the difference
+was its decisions. A replay held them as a list of about 100 bytes each, again as a map of small lists, and a third time as the list
+that it reported.
+
+| Option | Outcome |
+| --- | --- |
+| Box the large variant of `Decision` | Halves each list, and leaves the copies in the runner |
+| A second, packed type of schedule for attempts | Every test and pass of the shrinker would have to convert |
+| `Decisions`, which stays encoded until something indexes it | Chosen. Clones share their bytes, and a replay reads them in order |
+
+The map became a sorted list. The same command then gave `fail` in 1,696 MB, on a build whose pass took 440 MB (one run each). A
+decision still costs about 240 bytes, mostly in the copies that are made to decode the request and to encode the answer.

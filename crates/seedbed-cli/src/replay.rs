@@ -120,11 +120,10 @@ impl Args {
                 say("PASS every decision of the schedule took effect, and every check held.");
                 ("pass".into(), Status::Passed, ending)
             }
-            Adapted::Stale(ending) => {
+            Adapted::Stale(ending, why) => {
                 say(&format!(
-                    "STALE nothing failed, but {} of the schedule's decisions found no event, so its race may not \
-                     have formed. Run the scenario over many seeds to confirm the fix.",
-                    ending.unmatched
+                    "STALE nothing failed, but the schedule may not have formed its race: {why}. Run the scenario \
+                     over many seeds to confirm the fix."
                 ));
                 ("stale".into(), Status::Inconclusive, ending)
             }

@@ -69,7 +69,15 @@ pub mod compact {
 
     /// The bytes of `value`.
     pub fn encode(value: &impl Serialize) -> Vec<u8> {
-        postcard::to_stdvec(value).expect("seedbed's own types can be encoded")
+        // A list that doubles needs three times its memory for a moment, and a schedule can take 100 MB.
+        let mut bytes = Vec::with_capacity(size(value));
+        append(value, &mut bytes);
+        bytes
+    }
+
+    /// Adds the bytes of `value` to the end of `bytes`.
+    pub fn append(value: &impl Serialize, bytes: &mut Vec<u8>) {
+        postcard::to_io(value, bytes).expect("seedbed's own types can be encoded");
     }
 
     /// How many bytes [`encode`] would return.

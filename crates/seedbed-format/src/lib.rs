@@ -8,6 +8,7 @@
 
 mod artifact;
 mod attempt;
+mod decisions;
 mod digest;
 pub mod encoding;
 mod file;

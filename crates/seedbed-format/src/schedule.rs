@@ -3,6 +3,7 @@
 //! Each decision is keyed by its cause, so deleting one leaves the others in place. Each fault
 //! carries its own end, so no deletion can leave a node down or a link cut by accident.
 
+pub use crate::decisions::Decisions;
 use crate::{EventId, NodeId, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -15,7 +16,7 @@ pub struct Schedule {
     /// Background nodes that never start, in ascending order.
     pub absent: Vec<NodeId>,
     /// Faults and prompted requests, in the order in which they took effect.
-    pub decisions: Vec<Decision>,
+    pub decisions: Decisions,
 }
 
 /// One fault, prompted request or other choice.

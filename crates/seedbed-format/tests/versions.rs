@@ -8,8 +8,10 @@ use std::time::Duration;
 use seedbed_format::encoding::{compact, tagged};
 use seedbed_format::log::{Filter, What};
 use seedbed_format::protocol::{self, ProtocolError, Terms, Version};
+use seedbed_format::schedule::Decision;
 use seedbed_format::{
-    Attempt, Choices, Coverage, End, Ending, Outcome, Seeds, Series, Strategy, Trace, Verdict,
+    Attempt, Choices, Coverage, End, Ending, EventId, Horizon, Outcome, Schedule, Seeds, Series, Strategy,
+    Trace, Verdict,
 };
 use serde::Serialize;
 
@@ -63,6 +65,21 @@ fn a_version_1_build_is_asked_in_the_bytes_that_it_expects() {
         protocol::send_attempt(&mut sent, Version::First, &Terms::default(), &attempt).unwrap();
     }
     assert_eq!(sent, REQUESTS);
+}
+
+#[test]
+fn what_version_1_cannot_express_is_refused_before_anything_is_sent() {
+    let order = Decision::Order { oldest: EventId(1), first: Vec::new() };
+    let new_decision =
+        attempt(Choices::Recorded(Schedule { decisions: vec![order].into(), ..Schedule::default() }));
+    let new_field = Attempt { horizon: Some(Horizon::default()), ..attempt(Choices::Strategy) };
+    for (attempt, cause) in [(new_decision, "newer kind of decision"), (new_field, "`horizon`")] {
+        let mut sent = Vec::new();
+        let error =
+            protocol::send_attempt(&mut sent, Version::First, &Terms::default(), &attempt).unwrap_err();
+        assert!(matches!(&error, ProtocolError::Refused(why) if why.contains(cause)), "{error}");
+        assert!(sent.is_empty());
+    }
 }
 
 #[test]

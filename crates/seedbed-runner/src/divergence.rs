@@ -50,17 +50,6 @@ impl Seen {
 }
 
 impl Runner {
-    /// Executes `attempt` on the second server, where it should have the event log of `first`.
-    pub(crate) fn repeat(
-        &mut self,
-        first: &Seen,
-        description: &'static str,
-        attempt: &Attempt,
-    ) -> Result<Option<Box<Divergence>>, Error> {
-        let ending = self.attempt_on(On::Second, attempt, &mut drop)?;
-        self.compare(first, &Seen::new(description, attempt, &ending))
-    }
-
     /// Describes how the logs of two attempts differ, if they do.
     pub(crate) fn compare(&mut self, first: &Seen, second: &Seen) -> Result<Option<Box<Divergence>>, Error> {
         let Some(mut divergence) = first.divergence_from(second) else { return Ok(None) };

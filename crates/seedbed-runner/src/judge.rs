@@ -45,29 +45,13 @@ impl From<Trace> for Judged {
     }
 }
 
-/// Whether a pass is executed again. It always is if the kernel withholds a guard.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Passes {
-    Trusted,
-    Repeated,
-}
-
 impl Runner {
     /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`](crate::TRIES) tries finishes.
     pub fn run(&mut self, run: &Run) -> Result<Judged, Error> {
-        self.run_with(run, Passes::Trusted)
-    }
-
-    /// Like [`run`](Self::run), and repeats the run if it passes. Another event log makes the verdict `diverged`.
-    pub fn run_and_repeat(&mut self, run: &Run) -> Result<Judged, Error> {
-        self.run_with(run, Passes::Repeated)
-    }
-
-    fn run_with(&mut self, run: &Run, passes: Passes) -> Result<Judged, Error> {
         let mut tries = Tries::default();
         let mut cpu = Duration::ZERO;
         while !tries.exhausted() {
-            let tried = self.try_once(run, passes, |alarm| {
+            let tried = self.try_run_with_alarm(run, |alarm| {
                 tries.alarm.get_or_insert_with(|| alarm.clone());
             });
             let admitted = tried.and_then(|judged| {
@@ -97,15 +81,6 @@ impl Runner {
     /// Like [`try_run`](Self::try_run), and calls `on_alarm` as soon as the verdict cannot be a pass. That is
     /// before replaying, shrinking or locating a divergence, which take far longer than the run.
     pub fn try_run_with_alarm(&mut self, run: &Run, on_alarm: impl FnOnce(&Alarm)) -> Result<Judged, Error> {
-        self.try_once(run, Passes::Trusted, on_alarm)
-    }
-
-    fn try_once(
-        &mut self,
-        run: &Run,
-        passes: Passes,
-        on_alarm: impl FnOnce(&Alarm),
-    ) -> Result<Judged, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         self.usage = Usage::default();
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
@@ -114,7 +89,7 @@ impl Runner {
 
         let seen = Seen::new("the run", &attempt, &ending);
         let end = match ending.conclusion.failure() {
-            None if passes == Passes::Trusted && self.withheld().is_empty() => End::Passed(seen.log),
+            None if self.withheld().is_empty() => End::Passed(seen.log),
             None => {
                 let again = self.attempt_on(On::Second, &attempt, &mut drop)?;
                 if again.log_hash != ending.log_hash {

@@ -39,7 +39,7 @@ pub use error::Error;
 pub use jobs::Jobs;
 pub use judge::Judged;
 pub use regressions::Regressions;
-pub use replay::{Adapted, Replay};
+pub use replay::{Adapted, Replay, Staleness};
 pub use runner::{Options, Runner};
 pub use server::Cancel;
 pub use tries::{Alarm, TRIES, Tries};

@@ -4,6 +4,7 @@
 //! digest is first regenerated from the run's strategy, and then replayed like any other.
 
 mod printing;
+mod stale;
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use seedbed_format::{
     Reproduction, Schedule, StoredSchedule, Trace, VirtualTime, Which,
 };
 
+pub use self::stale::Staleness;
 use crate::dispute::expect_log;
 use crate::divergence::Seen;
 use crate::runner::On;
@@ -37,8 +39,8 @@ pub enum Adapted {
     Fail(Ending, Box<Trace>),
     /// Every decision took effect, and every check held, or would have with the nodes that were left out.
     Pass(Ending),
-    /// Every check held, but [`Ending::unmatched`] decisions found no event, so the race may not have formed.
-    Stale(Ending),
+    /// Every check held, but the race may not have formed.
+    Stale(Ending, Staleness),
 }
 
 impl Runner {
@@ -162,10 +164,12 @@ impl Runner {
             End::Failed(_) => self.fails_for_want_of_nodes(&attempt, &ending, &recorded.failure)?,
             _ => false,
         };
-        Ok(match (passes, ending.unmatched) {
-            (true, 0) => Adapted::Pass(ending),
-            (true, _) => Adapted::Stale(ending),
-            (false, _) => Adapted::Fail(ending, Box::new(self.trace(&run, end))),
+        if !passes {
+            return Ok(Adapted::Fail(ending, Box::new(self.trace(&run, end))));
+        }
+        Ok(match self.staleness(artifact, which, &attempt, &ending)? {
+            Some(why) => Adapted::Stale(ending, why),
+            None => Adapted::Pass(ending),
         })
     }
 
@@ -193,13 +197,8 @@ impl Runner {
     /// Executes the run of a diverged or inconclusive trace anew, and repeats it if it passes.
     pub fn rerun(&mut self, trace: &Trace) -> Result<Judged, Error> {
         self.check_build(trace)?;
-        let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
         let judged = self.run(&trace.run)?;
-        let End::Passed(log) = &judged.trace.end else { return Ok(judged) };
-        Ok(match self.repeat(&Seen::new("the run", &attempt, log.clone()), "its repeat", &attempt)? {
-            Some(divergence) => self.trace(&trace.run, End::Diverged(divergence)).into(),
-            None => judged,
-        })
+        self.check_pass(judged, None)
     }
 
     pub(crate) fn check_build(&self, trace: &Trace) -> Result<(), Error> {

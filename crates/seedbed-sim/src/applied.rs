@@ -4,25 +4,21 @@
 //! list that doubles needs three times its memory for a moment.
 
 use seedbed_format::EventId;
-use seedbed_format::schedule::{Arrival, Decision, Fate};
-use serde::{Deserialize, Serialize};
+use seedbed_format::encoding::compact;
+use seedbed_format::schedule::{Arrival, Decision, Decisions, Fate};
 
 /// Large enough for a piece's memory to be given back when it is freed. It leaves room for the heap's header.
 const PIECE: usize = (4 << 20) - 16;
-/// A piece with less room than this is full. A larger note merely makes its piece grow.
+/// A piece with less room than this is full. A larger decision merely makes its piece grow.
 const ROOM: usize = 16 << 10;
-
-#[derive(Serialize, Deserialize)]
-enum Note {
-    Applied(Decision),
-    Released { decision: usize, by: EventId },
-}
 
 #[derive(Default)]
 pub(crate) struct Applied {
     full: Vec<Vec<u8>>,
     last: Vec<u8>,
     len: usize,
+    /// The index of each hold that was released, and the event that released it.
+    releases: Vec<(usize, EventId)>,
     /// In a replay, how many of them are not in the schedule, or not in that form.
     pub unlisted: usize,
 }
@@ -33,37 +29,41 @@ impl Applied {
     }
 
     pub fn push(&mut self, decision: Decision) {
-        self.note(&Note::Applied(decision));
+        if self.last.len() > PIECE - ROOM {
+            self.full.push(std::mem::replace(&mut self.last, Vec::with_capacity(PIECE)));
+        }
+        compact::append(&decision, &mut self.last);
         self.len += 1;
     }
 
     /// Names the event that released the datagram which the decision with this index held.
     pub fn release(&mut self, decision: usize, by: EventId) {
-        self.note(&Note::Released { decision, by });
+        self.releases.push((decision, by));
     }
 
-    fn note(&mut self, note: &Note) {
-        if self.last.len() > PIECE - ROOM {
-            self.full.push(std::mem::replace(&mut self.last, Vec::with_capacity(PIECE)));
-        }
-        postcard::to_io(note, &mut self.last).expect("a decision encodes");
-    }
-
-    pub fn into_list(self) -> Vec<Decision> {
-        let mut list = Vec::with_capacity(self.len);
-        for piece in self.full.into_iter().chain([self.last]) {
-            let mut unread = piece.as_slice();
-            while !unread.is_empty() {
-                let note;
-                (note, unread) = postcard::take_from_bytes(unread).expect("a piece holds whole notes");
-                match note {
-                    Note::Applied(decision) => list.push(decision),
-                    Note::Released { decision, by } => *releaser(&mut list[decision]) = Some(by),
-                }
+    /// The decisions in order, each hold with the event that released it. Each piece is freed once it has been read.
+    pub fn into_decisions(mut self) -> Decisions {
+        self.releases.sort_unstable();
+        let mut releases = self.releases.into_iter().peekable();
+        let decisions = self.full.into_iter().chain([self.last]).flat_map(decode);
+        let complete = |(index, mut decision)| {
+            if let Some((_, by)) = releases.next_if(|(released, _)| *released == index) {
+                *releaser(&mut decision) = Some(by);
             }
-        }
-        list
+            decision
+        };
+        decisions.enumerate().map(complete).collect()
     }
+}
+
+fn decode(piece: Vec<u8>) -> impl Iterator<Item = Decision> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let unread = Some(&piece[start..]).filter(|unread| !unread.is_empty())?;
+        let (decision, rest) = compact::decode_prefix(unread).expect("a piece holds whole decisions");
+        start = piece.len() - rest.len();
+        Some(decision)
+    })
 }
 
 fn releaser(decision: &mut Decision) -> &mut Option<EventId> {
@@ -103,13 +103,15 @@ mod tests {
                 list.push(if index % 1000 == 999 { prompt(2 * ROOM) } else { hold(&mut dice) });
                 applied.push(list[index].clone());
                 let (earlier, by) = (dice.below(index as u64 + 1) as usize, EventId(dice.bits()));
-                if let held @ Decision::Datagram { .. } = &mut list[earlier] {
+                if let held @ Decision::Datagram { .. } = &mut list[earlier]
+                    && releaser(held).is_none()
+                {
                     *releaser(held) = Some(by);
                     applied.release(earlier, by);
                 }
             }
             assert_eq!((applied.len(), applied.full.len() > 1), (count, count > 1));
-            assert!(applied.into_list() == list);
+            assert!(*applied.into_decisions() == list);
         }
     }
 

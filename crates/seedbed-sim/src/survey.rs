@@ -6,7 +6,7 @@ use crate::flights::Flight;
 use crate::world::World;
 use crate::{Datagram, StandIn};
 use rustc_hash::{FxHashMap, FxHashSet};
-use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Prompt, Step, Trigger};
+use seedbed_format::schedule::{Action, Arrival, Decision, Decisions, Fate, Prompt, Step, Trigger};
 use seedbed_format::{EventId, NodeId, Sending, Survey, VirtualTime};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -105,11 +105,12 @@ impl Surveyor {
         Some(decision)
     }
 
-    pub fn finish(mut self, applied: &[Decision]) -> Survey {
+    pub fn finish(mut self, applied: &Decisions) -> Survey {
         let mut latest = VirtualTime::ZERO;
-        self.survey.timed = applied.iter().filter_map(|decision| self.timed(decision, &mut latest)).collect();
+        self.survey.timed =
+            applied.stream().filter_map(|decision| self.timed(&decision, &mut latest)).collect();
         // A request that was prompted needs nothing to stand in for it.
-        let prompted: FxHashSet<_> = applied.iter().filter_map(request_of).collect();
+        let prompted: FxHashSet<_> = applied.stream().filter_map(|decision| request_of(&decision)).collect();
         let stand_ins = &mut self.survey.stand_ins;
         stand_ins.retain(|step| match (step.when, &step.action) {
             (Trigger::InPlaceOf { event, .. }, Action::Prompt(prompt)) => {

@@ -41,7 +41,7 @@ fn any_subset_of_nodes_decisions_and_stand_ins_passes_the_stock_checks() {
         let whole = play(&Attempt { survey: Some(kept), ..Attempt::new(run.clone(), Choices::Strategy) });
         let (schedule, survey) = (whole.schedule.unwrap(), whole.survey.unwrap());
         let stand_ins = survey.stand_ins.into_iter().map(Decision::Step);
-        let all: Vec<_> = schedule.decisions.into_iter().chain(stand_ins).chain(survey.latencies).collect();
+        let all: Vec<_> = schedule.decisions.stream().chain(stand_ins).chain(survey.latencies).collect();
 
         for share in [1, 4, 16] {
             let decisions = all.iter().filter(|_| dice.chance(1, share)).cloned().collect();

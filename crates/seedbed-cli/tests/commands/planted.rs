@@ -19,7 +19,7 @@ enum Flaw {
     LeaksCore,
     /// Needs more memory than any limit allows.
     Hoards,
-    /// Counts duplicates too, but sends a greeting before each question and answer.
+    /// Counts duplicates too, but exchanges greetings before its question.
     Greets,
 }
 
@@ -50,11 +50,8 @@ impl Node for Asker {
             (b"?", Flaw::Hoards) => drop(std::hint::black_box(vec![1u8; 1 << 40])),
             (b"?", Flaw::Leaks) => cx.send(from, &hardware_random().to_le_bytes(), Answer),
             (b"?", Flaw::LeaksCore) => cx.send(from, &core_number().to_le_bytes(), Answer),
-            (b"?", Flaw::Greets) => {
-                cx.send(from, b"hello", Greeting);
-                cx.send(from, b"!", Answer);
-            }
-            (b"hello", _) => {}
+            (b"hello", _) => cx.send(from, b"hi", Greeting),
+            (b"hi", _) => {}
             (b"?", _) => cx.send(from, b"!", Answer),
             _ if self.answers == 0 || matches!(self.flaw, Flaw::CountsDuplicates | Flaw::Greets) => {
                 self.answers += 1;

@@ -145,7 +145,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
         horizon: None,
         rules: 1,
         schedule: StoredSchedule::Whole(Schedule {
-            decisions: vec![decision; 2 + bystanders as usize],
+            decisions: vec![decision; 2 + bystanders as usize].into(),
             ..Schedule::default()
         }),
         log: log.summary(2 + bystanders),

@@ -39,7 +39,7 @@ impl Baseline {
         Schedule {
             latency: *latency,
             absent: absent.clone(),
-            decisions: decisions.iter().filter_map(kept).collect(),
+            decisions: decisions.stream().filter_map(|decision| kept(&decision)).collect(),
         }
     }
 }
@@ -152,7 +152,7 @@ fn fails_in_silence<E>(trials: &mut Trials<'_, E>, case: &Case, baseline: Baseli
 
 /// The nodes that a declared prompt concerns.
 fn prompted_nodes(case: &Case) -> BTreeSet<NodeId> {
-    let declared = case.schedule.decisions.iter().filter(|decision| case.declares(decision));
+    let declared = case.schedule.decisions.stream().filter(|decision| case.declares(decision));
     let concerned = declared.flat_map(|decision| match decision {
         Decision::Step(Step { action: Action::Prompt(prompt), .. }) => [Some(prompt.node), prompt.peer],
         _ => [None, None],

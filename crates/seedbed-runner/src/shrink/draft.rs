@@ -33,17 +33,17 @@ impl Draft {
         decisions.sort_by_key(|(at, _)| *at);
         let Schedule { latency, absent, .. } = &case.schedule;
         let is_untimed =
-            |decision: &&Decision| matches!(decision, Decision::Kept { .. } | Decision::Order { .. });
-        let untimed = case.schedule.decisions.iter().filter(is_untimed).cloned().collect();
+            |decision: &Decision| matches!(decision, Decision::Kept { .. } | Decision::Order { .. });
+        let untimed = case.schedule.decisions.stream().filter(is_untimed).collect();
         Self { decisions, sends: survey.sends.clone(), latency: *latency, absent: absent.clone(), untimed }
     }
 
     /// Lets the steps that followed an event at once do so again, which no plain time can express.
     pub fn tie(&mut self, case: &Case) {
-        let immediate = case.schedule.decisions.iter().filter_map(|decision| match decision {
+        let immediate = case.schedule.decisions.stream().filter_map(|decision| match decision {
             Decision::Step(Step {
                 id, when: when @ Trigger::After { delay: Duration::ZERO, .. }, ..
-            }) => Some((*id, *when)),
+            }) => Some((id, when)),
             _ => None,
         });
         let immediate: BTreeMap<_, _> = immediate.collect();

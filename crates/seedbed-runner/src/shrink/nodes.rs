@@ -83,7 +83,7 @@ pub(super) fn absent_but(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {
 fn keeping(case: &Case, kept: &[NodeId]) -> Schedule {
     let absent = absent_but(case, kept);
     let decisions =
-        case.schedule.decisions.iter().filter_map(|decision| confined(decision.clone(), &absent)).collect();
+        case.schedule.decisions.stream().filter_map(|decision| confined(decision, &absent)).collect();
     Schedule { latency: case.schedule.latency, absent, decisions }
 }
 

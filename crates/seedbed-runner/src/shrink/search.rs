@@ -34,7 +34,7 @@ impl Search {
             let network = Schedule {
                 latency: case.schedule.latency,
                 absent: absent_but(case, &kept),
-                decisions: Vec::new(),
+                decisions: Vec::new().into(),
             };
             let length = LENGTH_MIN * (1 << self.salt.trailing_zeros());
             if let Some(found) = trials.search(network, self.salt, length)? {

@@ -4,6 +4,7 @@ use super::stepping::Until;
 use super::{Outcome, Sim};
 use crate::fact::{COUNTED, SEND_TAG};
 use crate::{Launch, View};
+use seedbed_format::schedule::Decisions;
 use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
 use std::time::Duration;
 
@@ -74,8 +75,11 @@ impl<L: Launch> Sim<L> {
         let (log_hash, checkpoints) = world.log.hash.finish();
         let unmatched = world.unmatched() as u32;
         let applied = std::mem::take(&mut world.applied);
-        let decisions =
-            if is_described || self.surveyor.is_some() { applied.into_list() } else { Vec::new() };
+        let decisions = if is_described || self.surveyor.is_some() {
+            applied.into_decisions()
+        } else {
+            Decisions::default()
+        };
         let survey = self.surveyor.take().map(|surveyor| surveyor.finish(&decisions));
         Ending {
             conclusion,

@@ -3,27 +3,33 @@
 use super::{Move, Strategy};
 use crate::flights::Flight;
 use crate::world::World;
-use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Decision, Fate};
 use seedbed_format::{EventId, Schedule};
 
-pub(super) struct Recorded(FxHashMap<EventId, Vec<Fate>>);
+/// The fates that have not been given out, sorted by id. A long run has millions, which a map of lists would hold in
+/// several times the room.
+pub(super) struct Recorded(Vec<(EventId, Option<Fate>)>);
 
 impl Recorded {
     pub fn new(schedule: &Schedule) -> Self {
-        let mut fates = FxHashMap::<_, Vec<_>>::default();
-        for decision in &schedule.decisions {
+        let mut fates = Vec::with_capacity(schedule.decisions.len());
+        for decision in schedule.decisions.stream() {
             if let Decision::Datagram { id, fate, .. } = decision {
-                // Nearly all have one fate, and a long run has millions. A first push would make room for four.
-                fates.entry(*id).or_insert_with(|| Vec::with_capacity(1)).push(*fate);
+                fates.push((id, Some(fate)));
             }
         }
+        // The sort is stable, so the fates of one datagram keep their order.
+        fates.sort_by_key(|(id, _)| *id);
         Self(fates)
     }
 
     /// The fates of a datagram, which are given out once.
-    pub fn take(&mut self, id: EventId) -> impl Iterator<Item = Fate> + use<> {
-        self.0.remove(&id).into_iter().flatten()
+    pub fn take(&mut self, id: EventId) -> impl Iterator<Item = Fate> {
+        let first = self.0.partition_point(|(listed, _)| *listed < id);
+        self.0[first..]
+            .iter_mut()
+            .take_while(move |(listed, _)| *listed == id)
+            .filter_map(|(_, fate)| fate.take())
     }
 }
 

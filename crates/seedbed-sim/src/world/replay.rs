@@ -46,7 +46,7 @@ impl World {
         let Attempt { horizon, control, .. } = *attempt;
         let mut replay =
             Replay { decisions: schedule.decisions.len(), horizon, control, ..Replay::default() };
-        for decision in &schedule.decisions {
+        for decision in schedule.decisions.stream() {
             match decision {
                 Decision::Datagram { .. } => {}
                 Decision::Step(step) => {
@@ -54,12 +54,12 @@ impl World {
                         replay.undeclared.insert(step.id, step.clone());
                         replay.by_time.entry(time).or_default().push(step.id);
                     }
-                    self.add_step(step.clone(), Origin::Replayed);
+                    self.add_step(step, Origin::Replayed);
                 }
                 Decision::Kept { writes, .. } => {
                     replay.kept.extend(writes.iter().map(|write| (write.id, writes.len())))
                 }
-                Decision::Order { oldest, first } => _ = replay.orders.insert(*oldest, first.clone()),
+                Decision::Order { oldest, first } => _ = replay.orders.insert(oldest, first),
             }
         }
         self.replay = Some(replay);

@@ -242,6 +242,6 @@ mod tests {
             while world.step(at + millis(1), &Silent) {}
         }
         assert!(world.steps.waiting.capacity() < 100);
-        assert_eq!(world.applied.into_list(), added);
+        assert_eq!(*world.applied.into_decisions(), added);
     }
 }

@@ -13,7 +13,7 @@ fn run(seed: u64, script: Script) -> (Ending, Vec<Entry>) {
 }
 
 fn replay(seed: u64, decisions: Vec<Decision>, script: Script) -> (Ending, Vec<Entry>) {
-    let choices = Choices::Recorded(Schedule { decisions, ..Schedule::default() });
+    let choices = Choices::Recorded(Schedule { decisions: decisions.into(), ..Schedule::default() });
     play_attempt(&attempt(seed, Strategy::Guided, choices), script)
 }
 

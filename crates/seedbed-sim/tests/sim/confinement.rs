@@ -32,7 +32,7 @@ fn prompt() -> Action {
 
 fn one_step(second: u64, action: Action) -> Schedule {
     let step = Step { id: EventId(1), when: Trigger::At(VirtualTime::ZERO + secs(second)), action };
-    Schedule { decisions: vec![Decision::Step(step)], ..Schedule::default() }
+    Schedule { decisions: vec![Decision::Step(step)].into(), ..Schedule::default() }
 }
 
 fn replay(schedule: Schedule, script: Script) -> (Ending, Vec<Entry>) {

@@ -120,7 +120,7 @@ fn ids_latencies_entropy_and_the_encoding_are_pinned() {
 #[test]
 fn a_hold_whose_event_never_comes_is_unmatched() {
     fn unmatched(decisions: Vec<Decision>) -> (u32, Vec<Entry>) {
-        let choices = Choices::Recorded(Schedule { decisions, ..Schedule::default() });
+        let choices = Choices::Recorded(Schedule { decisions: decisions.into(), ..Schedule::default() });
         let (ending, log) = play_attempt(&attempt(1, Strategy::Plain, choices), |sim| {
             sim.allow(Faults::all());
             let (ada, bob) = pair(sim);

@@ -26,7 +26,7 @@ fn sketch() -> Sketch {
     let (id, label) = (EventId(7), Label::new(Answer).part(2, 3));
     let late = Decision::Datagram { id, from: BOB, to: ADA, fate: Fate::Arrive(Arrival::After(millis(100))) };
     Sketch {
-        schedule: Schedule { latency: Some(millis(20)), absent: Vec::new(), decisions: vec![late] },
+        schedule: Schedule { latency: Some(millis(20)), absent: Vec::new(), decisions: vec![late].into() },
         sends: vec![Sending { id, from: BOB, to: ADA, label, at: VirtualTime::ZERO + millis(50) }],
         slack: millis(30),
         keep_arrivals: false,

@@ -89,10 +89,9 @@ impl Test {
             let name = file.display();
             match runner.adapt(trace, Which::Shrunk, &BTreeMap::new()) {
                 Ok(Adapted::Pass(_)) => {}
-                Ok(Adapted::Stale(ending)) => warn(&format!(
-                    "warning: the kept regression {name} is stale: {} of its decisions found no event, so it may \
-                     no longer force its race. Keep a fresh failure in its place, or delete it.",
-                    ending.unmatched
+                Ok(Adapted::Stale(_, why)) => warn(&format!(
+                    "warning: the kept regression {name} is stale: {why}, so it may no longer force its race. Undo \
+                     its fix for a moment and keep a fresh failure in its place, or delete it."
                 )),
                 Ok(Adapted::Fail(_, again))
                     if again

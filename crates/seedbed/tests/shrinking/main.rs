@@ -39,7 +39,7 @@ fn shrink_failures(seeds: impl Iterator<Item = u64>, wanted: usize) -> Tally {
         assert!(matches!(unchanged, Adapted::Fail(..)), "seed {seed} no longer fails with its bug");
         match runner.adapt(&trace, Which::Shrunk, &fix).unwrap() {
             Adapted::Pass(_) => {}
-            Adapted::Stale(_) => tally.stale += 1,
+            Adapted::Stale(..) => tally.stale += 1,
             Adapted::Fail(ending, _) => {
                 tally.wrong.push((seed, ending.conclusion.failure().unwrap().check.clone()));
             }

@@ -42,5 +42,18 @@ and 52,993 decisions in all to 16,651 and 12,503.
 cargo test --release -p seedbed --test shrinking -- --ignored --nocapture
 ```
 
+The stock scenario under `guided` at 500 nodes, with two failures for each of 30 defects, on a busy machine:
+
+| Shrinker | At most 5 nodes and 12 decisions | Fail with the defect off | Median core-seconds | Mean |
+| --- | --- | --- | --- | --- |
+| Before | 59 of 60 | 0 | 0.66 | 2.7 |
+| After | 59 of 60 | 0 | 0.80 | 3.9 |
+
+```sh
+cargo run --release -p catch -- --strategies guided --nodes 500 --trials 2 --cap 20 --first-seed 5000000
+```
+
+The rise in cost is not the shrinker's alone. Between the two rows the order of events, the nodes' private memory and the stock checks changed too, and so did the failures.
+
 Two gaps are known. A panic that needs no fault is shrunk freely, so an `assert!` that a node has heard from enough peers can lose them.
 A safety violation that needs no fault and is local to one node looks like a failure from silence, and keeps its bystanders.

@@ -82,12 +82,13 @@ fn the_closing_report_names_each_cause_and_what_was_never_exercised() {
     let mut pass = verdict(Outcome::Pass);
     pass.coverage.reached.insert("crossed handshakes".into(), 1200);
     pass.coverage.exercised.extend([("idle".into(), 0), ("busy".into(), 5)]);
+    pass.coverage.faults.extend([("prompt".into(), false), ("restart".into(), true)]);
     let report =
         tally_of(5, &[failure("late", 9), failure("late", 2), failure("early", 4), pass]).to_string();
 
     for expected in [
         "1,200 in 1 run\n",
-        "Never exercised: idle in network\n",
+        "Never exercised: idle in network\nAllowed but never occurred: prompt in network\n",
         "FAIL check: late (2 runs)\n  so\n  smallest: run 1: network, seed 1, shrunk to 2 nodes and 1 decision\n",
         "FAIL check: early (1 run)\n",
         "FAIL 5 runs: 1 passed, 3 failed, 0 diverged, 0 inconclusive, 1 pending\n",

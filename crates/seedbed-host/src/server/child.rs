@@ -71,6 +71,8 @@ fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
     seal::begin(attempt.run.seed, terms);
     let replies = Rc::new(RefCell::new(Replies { pipe, entries: Vec::new() }));
     let ending = seedbed_sim::execute(&scenario, &attempt, Box::new(SealedHost(replies.clone())));
+    // A long schedule is freed before the one in the ending is encoded.
+    drop(attempt);
     replies.borrow_mut().flush_entries();
     replies.borrow_mut().send(&Reply::Ending(Box::new(ending)));
     // Closing the pipe is a system call, which the seal would refuse.

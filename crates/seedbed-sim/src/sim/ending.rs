@@ -74,6 +74,7 @@ impl<L: Launch> Sim<L> {
         let world = &mut self.world;
         let (log_hash, checkpoints) = world.log.hash.finish();
         let unmatched = world.unmatched() as u32;
+        world.drop_strategy();
         let applied = std::mem::take(&mut world.applied);
         let decisions = if is_described || self.surveyor.is_some() {
             applied.into_decisions()

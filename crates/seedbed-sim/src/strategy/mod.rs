@@ -66,3 +66,8 @@ pub(crate) fn of(run: &Run, choices: &Choices) -> Box<dyn Strategy> {
         seedbed_format::Strategy::Guided => Box::new(guided::Guided::new(dice)),
     }
 }
+
+/// A strategy that decides nothing.
+pub(crate) fn idle() -> Box<dyn Strategy> {
+    Box::new(recorded::Recorded::new(&seedbed_format::Schedule::default()))
+}

@@ -188,6 +188,11 @@ impl World {
         self.conclusion.get_or_insert(Conclusion::Unfinished(reason));
     }
 
+    /// Frees the strategy once the attempt has ended. That of a long replay holds millions of fates.
+    pub fn drop_strategy(&mut self) {
+        self.strategy = RefCell::new(crate::strategy::idle());
+    }
+
     /// Asks the strategy something, and says whether that left any moves in `self.moves`.
     #[inline]
     fn consult(&self, ask: impl FnOnce(&mut dyn Strategy, &World, &mut Vec<Move>)) -> bool {

@@ -33,6 +33,9 @@ impl<E> Condition<E> for Holds {
 
     fn nearest_miss(&self, view: View<'_>) -> String {
         let gate = &view.0.gates[self.gate.0];
+        if gate.caught == 0 {
+            return gate.why_nothing_was_caught();
+        }
         let held: Vec<_> = view.held(self.gate).take(8).map(|datagram| show(datagram, view)).collect();
         format!("the gate for {} caught {} and holds [{}]", gate.packets, gate.caught, held.join("; "))
     }

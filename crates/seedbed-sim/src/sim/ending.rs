@@ -30,7 +30,7 @@ impl<L: Launch> Sim<L> {
         self.monitors.apply_effects(&mut self.world, &mut self.coverage);
         self.dispatch();
         if let Some(gate) = self.world.gates.iter().find(|gate| gate.caught == 0) {
-            let message = format!("no datagram matched {}, so the race never formed", gate.packets);
+            let message = format!("{}, so the race never formed", gate.why_nothing_was_caught());
             return Err(self.fail("gates-catch", "a gate caught nothing", message, gate.location.clone()));
         }
         if self.checked_nothing() {

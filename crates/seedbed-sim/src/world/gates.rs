@@ -22,6 +22,8 @@ pub(crate) struct GateState {
     /// How many more datagrams it may catch.
     quota: u64,
     pub caught: u64,
+    /// Whether a matching datagram has been held or dropped. If this gate caught nothing, another took it.
+    was_preempted: bool,
     /// The log's position after the send of each of the latest catches.
     catches: VecDeque<usize>,
     /// The slots of the flights that it holds, oldest first, each with the log's position after its send.
@@ -31,7 +33,7 @@ pub(crate) struct GateState {
 impl GateState {
     pub fn new(packets: Packets, treatment: Treatment, location: Location) -> Self {
         let (quota, catches, holding) = (packets.quota, VecDeque::new(), Vec::new());
-        Self { packets, location, treatment, quota, caught: 0, catches, holding }
+        Self { packets, location, treatment, quota, caught: 0, was_preempted: false, catches, holding }
     }
 
     fn matches(&self, datagram: &Datagram) -> bool {
@@ -44,6 +46,18 @@ impl GateState {
         self.caught += 1;
         while self.catches.pop_front_if(|oldest| *oldest <= log_start).is_some() {}
         self.catches.push_back(position);
+    }
+
+    /// Says why a gate that has caught nothing has not.
+    pub fn why_nothing_was_caught(&self) -> String {
+        let packets = &self.packets;
+        if self.was_preempted {
+            format!("another `hold` or `drop` gate took every datagram that matched {packets}")
+        } else if self.quota == 0 && packets.quota > 0 {
+            format!("the gate was released or discarded before any datagram matched {packets}")
+        } else {
+            format!("no datagram matched {packets}")
+        }
     }
 
     /// How many datagrams it had caught by this position of the log.
@@ -104,11 +118,15 @@ impl World {
 
     fn hold_drop_or_delay(&mut self, slot: u32, position: usize) -> Gated {
         let (id, datagram) = (self.flights[slot].id, self.flights[slot].datagram);
-        let takes = |gate: &&mut GateState| {
+        let takes = |gate: &GateState| {
             matches!(gate.treatment, Treatment::Hold | Treatment::Drop) && gate.matches(&datagram)
         };
         let mut is_held = false;
-        if let Some(gate) = self.gates.iter_mut().find(takes) {
+        if let Some(taker) = self.gates.iter().position(takes) {
+            for gate in self.gates.iter_mut().filter(|gate| gate.caught == 0) {
+                gate.was_preempted |= gate.matches(&datagram);
+            }
+            let gate = &mut self.gates[taker];
             gate.catch(position, self.log.start());
             if gate.treatment == Treatment::Drop {
                 self.lose(slot, Loss::Dropped, false);

@@ -83,3 +83,24 @@ fn a_race_that_never_forms_fails_and_says_what_was_caught() {
     });
     assert_eq!(idle.check, "gates-catch");
 }
+
+#[test]
+fn a_gate_that_caught_nothing_says_why() {
+    let preempted = fails(|sim| {
+        let (ada, bob) = pair(sim);
+        sim.drop(packet!(Ask));
+        let gate = sim.hold(packet!(Ask));
+        ask(sim, ada, bob);
+        sim.wait(gate.caught(1)).within(secs(1))
+    });
+    assert!(preempted.message.contains("another `hold` or `drop` gate took"), "{}", preempted.message);
+    let released_too_soon = fails(|sim| {
+        let (ada, bob) = pair(sim);
+        let gate = sim.hold(packet!(Answer));
+        ask(sim, ada, bob);
+        sim.release(gate);
+        sim.run_for(secs(1))
+    });
+    let message = released_too_soon.message;
+    assert!(message.contains("released or discarded before any datagram matched Answer"), "{message}");
+}

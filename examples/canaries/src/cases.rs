@@ -154,9 +154,14 @@ fn multiply_add() -> String {
     format!("{single:x?} {:x}", f64::from(x).mul_add(y.into(), wide).to_bits())
 }
 
-/// Flushes tiny results to zero from now on, as audio codecs do. Only this boot may be affected.
+/// Flushes tiny results to zero from now on, as audio codecs do, and rounds down. Only this boot may be affected.
 fn float_mode() -> String {
     const FLUSH_TO_ZERO: u32 = 1 << 15;
+    const ROUND_DOWN: i32 = 0x400;
+    unsafe extern "C" {
+        safe fn fegetround() -> i32;
+        fn fesetround(mode: i32) -> i32;
+    }
     let (is_first, mut mode) = (process_global() == "0", 0u32);
     // SAFETY: both only access `mode`, and the canary computes nothing tiny.
     unsafe {
@@ -164,6 +169,9 @@ fn float_mode() -> String {
         std::arch::asm!("ldmxcsr [{}]", in(reg) &(mode | FLUSH_TO_ZERO));
     }
     assert_eq!(mode & FLUSH_TO_ZERO == 0, is_first);
+    assert_eq!(fegetround() != ROUND_DOWN, is_first);
+    // SAFETY: the canary computes nothing that needs rounding.
+    unsafe { fesetround(ROUND_DOWN) };
     String::new()
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Invariant: [`RUNNING`] points into a [`PrivateMemory`] only during that memory's [`enter`](PrivateMemory::enter).
 
+use std::arch::asm;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::ptr::NonNull;
 
@@ -15,9 +16,6 @@ use super::state::seal_state;
 use super::statics::{self, Image};
 use super::stop;
 
-/// What MXCSR holds in a new process.
-const DEFAULT_FLOAT_MODE: u32 = 0x1f80;
-
 seal_state! {
     static RUNNING: Cell<Option<NonNull<Allocations>>> = Cell::new(None);
 }
@@ -26,8 +24,7 @@ seal_state! {
 pub(crate) struct PrivateMemory {
     allocations: Allocations,
     image: Image,
-    /// Its MXCSR register, through which C code can change how floating-point results are rounded.
-    float_mode: u32,
+    float_mode: FloatMode,
 }
 
 /// All of a boot's memory but its statics.
@@ -53,7 +50,7 @@ impl PrivateMemory {
         Self {
             allocations: Allocations { space, heap, side_heap, mappings },
             image: Image::default(),
-            float_mode: DEFAULT_FLOAT_MODE,
+            float_mode: FloatMode::DEFAULT,
         }
     }
 
@@ -77,9 +74,9 @@ impl PrivateMemory {
         // SAFETY: calls do not nest, so the simulator's statics are live.
         unsafe { statics::enter(&self.image) };
         RUNNING.set(Some(NonNull::from(&self.allocations)));
-        let simulator_mode = replace_float_mode(self.float_mode);
+        let simulator_mode = self.float_mode.install();
         self.allocations.heap.during(code);
-        self.float_mode = replace_float_mode(simulator_mode);
+        self.float_mode = simulator_mode.install();
         RUNNING.set(None);
         // SAFETY: the caller's promise.
         unsafe { statics::leave(&mut self.image) };
@@ -119,11 +116,25 @@ pub(crate) fn runtime_stack_top() -> usize {
     with_running(|running| running.space.stack_top(Region::RUNTIMES)).expect("a node is running")
 }
 
-fn replace_float_mode(mode: u32) -> u32 {
-    let mut before = 0;
-    // SAFETY: both places are valid, and each mode is in force only for the code that chose it.
-    unsafe {
-        std::arch::asm!("stmxcsr [{}]", "ldmxcsr [{}]", in(reg) &raw mut before, in(reg) &raw const mode)
-    };
-    before
+/// The registers through which C code can change how floating-point results are rounded. `fesetround` sets both.
+#[derive(Clone, Copy)]
+struct FloatMode {
+    mxcsr: u32,
+    x87_control: u16,
+}
+
+impl FloatMode {
+    /// The mode of a new process.
+    const DEFAULT: Self = Self { mxcsr: 0x1f80, x87_control: 0x37f };
+
+    /// Puts this mode in force, and returns the one that it replaces.
+    fn install(self) -> Self {
+        let mut before = Self::DEFAULT;
+        // SAFETY: the places are valid, and each mode is in force only for the code that chose it.
+        unsafe {
+            asm!("stmxcsr [{}]", "ldmxcsr [{}]", in(reg) &raw mut before.mxcsr, in(reg) &self.mxcsr);
+            asm!("fnstcw [{}]", "fldcw [{}]", in(reg) &raw mut before.x87_control, in(reg) &self.x87_control);
+        }
+        before
+    }
 }

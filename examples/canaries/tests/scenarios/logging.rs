@@ -124,7 +124,11 @@ fn log_lines_name_their_node_and_time() {
         return;
     }
     for hosting in HOSTINGS {
-        let output = printed(&canary("logging", hosting), "canaries=debug");
+        let run = canary("logging", hosting);
+        let mut quiet = runner();
+        let trace = quiet.run(&run).unwrap().trace;
+        assert_eq!(quiet.replay(&trace, Which::Original).unwrap().output, "", "without a filter");
+        let output = printed(&run, "canaries=debug");
         let line = output.lines().next().unwrap().trim_start();
         assert!(line.starts_with("0.0"), "{line}");
         assert!(line.ends_with("s node 1#1   DEBUG canaries::cases: the canary sings leaked={}"), "{line}");

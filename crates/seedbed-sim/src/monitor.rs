@@ -2,7 +2,7 @@
 
 use crate::bytes::Span;
 use crate::fact::{Deed, Fact};
-use crate::process::decode;
+use crate::message::decode;
 use crate::world::World;
 use crate::{Datagram, Interest, Loss, View};
 use seedbed_format::{Coverage, EventId, Failure, NodeId, VirtualTime};

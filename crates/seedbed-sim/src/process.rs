@@ -1,9 +1,8 @@
 //! A node as the simulator sees it: bytes in, bytes out.
 
 use crate::Port;
-use postcard::de_flavors::Slice;
+use crate::message::{decode, encode};
 use seedbed_node::{Context, Message, Node};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
@@ -107,39 +106,5 @@ impl<N: Node> Process for NodeProcess<N> {
             Input::Synced(token) => self.node.on_synced(cx, token),
             Input::Command(bytes) => self.node.on_command(cx, decode(bytes)),
         }
-    }
-}
-
-pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).unwrap_or_else(|error| {
-        panic!("cannot encode `{}` with postcard: {error}", std::any::type_name::<T>())
-    })
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
-    let mut reader = postcard::Deserializer::from_bytes(bytes);
-    let message = T::deserialize(&mut reader);
-    check_decoded(&message, reader);
-    message.expect("it was checked")
-}
-
-/// Lends out a decoded message. Moving one that was just written in small pieces would stall the processor.
-#[inline(always)]
-pub(crate) fn with_decoded<T: Message>(bytes: &[u8], visit: impl FnOnce(&T)) {
-    let mut reader = postcard::Deserializer::from_bytes(bytes);
-    let message = T::deserialize(&mut reader);
-    visit(check_decoded(&message, reader));
-}
-
-#[inline(always)]
-fn check_decoded<'a, 'b, T>(
-    message: &'a postcard::Result<T>,
-    reader: postcard::Deserializer<'b, Slice<'b>>,
-) -> &'a T {
-    let name = std::any::type_name::<T>();
-    match message {
-        Ok(message) if matches!(reader.finalize(), Ok([])) => message,
-        Ok(_) => panic!("cannot read these bytes as `{name}`: they hold more than that"),
-        Err(error) => panic!("cannot read these bytes as `{name}`: {error}"),
     }
 }

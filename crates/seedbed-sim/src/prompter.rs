@@ -1,6 +1,6 @@
 //! How a scenario lets schedules, strategies and the shrinker ask things of its nodes.
 
-use crate::process::encode;
+use crate::message::encode;
 use crate::world::{Prompts, World};
 use crate::{Launch, Seen, View};
 use rustc_hash::FxHashSet;

@@ -4,7 +4,7 @@ use super::Sim;
 use super::monitors::Monitors;
 use crate::entries::Entries;
 use crate::fact::{Deed, Fact};
-use crate::process::{decode, with_decoded};
+use crate::message::{decode, with_decoded};
 use crate::prompter::Prompting;
 use crate::survey::Surveyor;
 use crate::world::World;

@@ -2,7 +2,7 @@
 
 use crate::bytes::{Bytes, Span};
 use crate::fact::{Deed, Fact};
-use crate::process::decode;
+use crate::message::decode;
 use crate::world::World;
 use crate::{Datagram, Happening, Seen};
 use seedbed_format::VirtualTime;

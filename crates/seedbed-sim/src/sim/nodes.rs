@@ -1,7 +1,7 @@
 //! Starting nodes, and the scenario's own actions on them. Shrinking never removes these actions.
 
 use super::Sim;
-use crate::process::encode;
+use crate::message::encode;
 use crate::{Group, Launch};
 use seedbed_format::{NodeId, VirtualTime};
 use std::fmt::Display;

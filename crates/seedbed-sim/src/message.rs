@@ -1,0 +1,114 @@
+//! Encoding the values that cross a node's boundary, and refusing any that would be misread.
+
+use postcard::de_flavors::Slice;
+use postcard::ser_flavors::Flavor;
+use seedbed_node::Message;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use std::fmt::Display;
+
+pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).unwrap_or_else(|error| {
+        panic!("cannot encode `{}` with postcard: {error}", std::any::type_name::<T>())
+    })
+}
+
+/// Reads a configuration, a command or an event that has crossed a node's boundary.
+///
+/// # Panics
+/// If the bytes are not exactly those of a `T`.
+pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> T {
+    let mut reader = postcard::Deserializer::from_bytes(bytes);
+    let message = T::deserialize(&mut reader);
+    check_decoded(&message, reader, bytes);
+    message.expect("it was checked")
+}
+
+/// Lends out a decoded message. Moving one that was just written in small pieces would stall the processor.
+#[inline(always)]
+pub(crate) fn with_decoded<T: Message>(bytes: &[u8], visit: impl FnOnce(&T)) {
+    let mut reader = postcard::Deserializer::from_bytes(bytes);
+    let message = T::deserialize(&mut reader);
+    visit(check_decoded(&message, reader, bytes));
+}
+
+#[inline(always)]
+fn check_decoded<'a, 'b, T: Serialize>(
+    message: &'a postcard::Result<T>,
+    reader: postcard::Deserializer<'b, Slice<'b>>,
+    bytes: &[u8],
+) -> &'a T {
+    let problem: &dyn Display = match message {
+        Err(error) => error,
+        Ok(_) if !matches!(reader.finalize(), Ok([])) => &"they hold more than that",
+        Ok(message) if !encodes_as(message, bytes) => {
+            &"they read as another value than was written. If serde skips a variant, put that variant last"
+        }
+        Ok(message) => return message,
+    };
+    panic!("cannot read these bytes as `{}`: {problem}", std::any::type_name::<T>())
+}
+
+/// Whether `message` encodes to `bytes` again. It does not if serde skips an earlier variant, since serde counts that
+/// variant when it writes and not when it reads. Only sums are compared, because a map's items may change their order.
+fn encodes_as(message: &impl Serialize, bytes: &[u8]) -> bool {
+    postcard::serialize_with_flavor(message, ByteSum(0)) == Ok(sum(bytes))
+}
+
+fn sum(bytes: &[u8]) -> u64 {
+    bytes.iter().copied().map(u64::from).sum()
+}
+
+/// An output for postcard that adds up the bytes and keeps none.
+struct ByteSum(u64);
+
+impl Flavor for ByteSum {
+    type Output = u64;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0 += sum(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<u64> {
+        Ok(self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use serde::Deserialize;
+    use std::collections::HashMap;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    enum Health {
+        Starting,
+        #[serde(skip)]
+        _Internal,
+        Broken,
+        Sound,
+    }
+
+    #[test]
+    #[should_panic(expected = "another value than was written")]
+    fn a_variant_after_a_skipped_one_is_not_read_as_its_neighbour() {
+        decode::<Vec<Health>>(&encode(&vec![Health::Starting, Health::Broken]));
+    }
+
+    #[test]
+    #[should_panic(expected = "they hold more than that")]
+    fn a_field_that_is_written_and_not_read_is_refused() {
+        decode::<u8>(&encode(&(1u8, 2u8)));
+    }
+
+    #[test]
+    fn a_map_may_change_its_order() {
+        let map: HashMap<u32, Health> = (0..1000).map(|key| (key, Health::Starting)).collect();
+        assert_eq!(decode::<HashMap<u32, Health>>(&encode(&map)), map);
+    }
+}

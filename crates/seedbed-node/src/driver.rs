@@ -31,7 +31,7 @@ pub trait Entropy {
     fn fill_random(&mut self, bytes: &mut [u8]);
 }
 
-/// Stores named values. A crash loses every write that no finished sync covers.
+/// Stores named values. A crash may lose or keep each write that no finished sync covers.
 pub trait Disk {
     /// The value last written under `name`, synced or not.
     fn read(&mut self, name: &str) -> Option<&[u8]>;

@@ -42,5 +42,9 @@ that it reported.
 | A second, packed type of schedule for attempts | Every test and pass of the shrinker would have to convert |
 | `Decisions`, which stays encoded until something indexes it | Chosen. Clones share their bytes, and a replay reads them in order |
 
-The map became a sorted list. The same command then gave `fail` in 1,696 MB, on a build whose pass took 440 MB (one run each). A
-decision still costs about 240 bytes, mostly in the copies that are made to decode the request and to encode the answer.
+The map became a sorted list. The same command, with 5.2 million decisions about datagrams, then gave `fail` in 1,696 MB, on a build
+whose pass took 440 MB. Freeing the schedule and the sorted list before encoding the answer brought that to 1,449 MB (one run each).
+That is still three times a pass. By reading, the rest is the sorted list and the copies made to decode and encode the schedule.
+
+Processor time was the next limit. On a heavily loaded machine the run took 70 s, and one replay of it was ended at the limit of
+90 s. A run that barely meets the limit could never be confirmed, so its replays may now take twice as long as it did.

@@ -101,7 +101,12 @@ impl Runner {
             Some(failure) => {
                 let alarm = Alarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
                 on_alarm(&alarm);
-                self.confirm(&seen, &ending, failure).map_err(|error| match error {
+                // A replay also has to load its schedule, so a run that barely met the limit needs a longer one.
+                let limit = self.options.terms.limits.cpu;
+                self.options.terms.limits.cpu = limit.max(cpu.saturating_mul(2));
+                let confirmed = self.confirm(&seen, &ending, failure);
+                self.options.terms.limits.cpu = limit;
+                confirmed.map_err(|error| match error {
                     Error::Unfinished(why) => {
                         Error::Unfinished(format!("{alarm}, but its replay did not finish: {why}"))
                     }

@@ -102,7 +102,7 @@ pub enum Event {
     Encrypted {
         /// A digest of the key.
         key: Digest,
-        /// The nonce. Checking is cheapest when each key's nonces rise, read as big-endian numbers.
+        /// The nonce.
         nonce: [u8; 12],
         /// The start of the authentication tag, which stands for the bytes encrypted.
         tag: [u8; 4],
@@ -137,26 +137,4 @@ pub enum Event {
         /// The closest nodes that it found, in any order.
         found: RecordTags,
     },
-}
-
-impl Event {
-    /// The key of an [`Encrypted`](Self::Encrypted) event, read from its encoding without decoding the rest.
-    #[inline]
-    pub fn encrypting_key(encoded: &[u8]) -> Option<Digest> {
-        const VARIANT: u8 = 6;
-        encoded.strip_prefix(&[VARIANT])?.first_chunk().copied().map(Digest)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_an_encryption_has_a_key_in_its_encoding() {
-        let key_of = |event| Event::encrypting_key(&postcard::to_stdvec(&event).unwrap());
-        let key = Digest::of(b"key");
-        assert_eq!(key_of(Event::Encrypted { key, nonce: [1; 12], tag: [2; 4] }), Some(key));
-        assert_eq!(key_of(Event::Stored { peer: PeerTag([6; 6]), seq: 6, content: key }), None);
-    }
 }

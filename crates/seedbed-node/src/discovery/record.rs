@@ -83,7 +83,7 @@ pub struct Record {
     pub addr: SocketAddr,
     /// A digest of its fields, without the signature.
     pub content: Digest,
-    /// The record as it travels. The kit only passes this on.
+    /// The record as it travels. The kit passes this on, and looks in it only for the payload of an update.
     #[serde(with = "serde_bytes")]
     pub bytes: Vec<u8>,
 }
@@ -154,12 +154,6 @@ impl RecordTags {
         self.0.iter().copied().map(RecordTag)
     }
 
-    /// The tags as they are encoded, ten bytes each.
-    #[inline]
-    pub fn as_bytes(&self) -> &[u8] {
-        self.0.as_flattened()
-    }
-
     /// Whether `tag` is in the list.
     #[inline]
     pub fn contains(&self, tag: RecordTag) -> bool {
@@ -181,7 +175,7 @@ impl fmt::Debug for RecordTags {
 
 impl Serialize for RecordTags {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(self.as_bytes())
+        serializer.serialize_bytes(self.0.as_flattened())
     }
 }
 

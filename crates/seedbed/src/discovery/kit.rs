@@ -1,11 +1,11 @@
 //! A simulation with the stock checks in place, and the means to start discovery nodes and talk to them.
 
 use super::checks::CheckSet;
+use super::identities::{self, Identities, Signer};
 use super::judge::Judge;
-use super::observer::Observer;
+use super::monitor::KitMonitor;
 use super::pending::{PendingRequest, Ticketed};
 use super::prompts::Prompts;
-use super::roster::{self, Roster, Signer};
 use super::rules::Rule;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{
@@ -28,7 +28,7 @@ pub(super) struct State {
     pub judge: Judge,
     /// The rules that some run of the test or sweep must exercise.
     pub demanded: Vec<Rule>,
-    roster: Roster,
+    identities: Identities,
 }
 
 pub(super) type Shared = Rc<RefCell<State>>;
@@ -36,13 +36,13 @@ pub(super) type Shared = Rc<RefCell<State>>;
 impl State {
     /// The node's latest record, or the one that it will start with.
     pub fn record(&mut self, node: NodeId) -> Option<Record> {
-        let published = self.judge.world.member(node).and_then(|member| member.record.clone());
+        let published = self.judge.history.member(node).and_then(|member| member.record.clone());
         published.or_else(|| self.first_record(node))
     }
 
     pub fn first_record(&mut self, node: NodeId) -> Option<Record> {
-        let record = self.roster.first_record(node)?;
-        self.judge.world.foretold.insert(record.id.tag(), node);
+        let record = self.identities.first_record(node)?;
+        self.judge.history.declared_tags.insert(record.id.tag(), node);
         Some(record)
     }
 }
@@ -86,9 +86,10 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
 
     /// [`new`](Self::new) with only these checks.
     pub fn with_checks(sim: &'a mut Sim<L>, checks: CheckSet) -> Self {
-        let state = State { judge: Judge::new(checks), demanded: Vec::new(), roster: Roster::new(sim) };
+        let state =
+            State { judge: Judge::new(checks), demanded: Vec::new(), identities: Identities::new(sim) };
         let shared = Rc::new(RefCell::new(state));
-        sim.monitor(Observer::new(Rc::clone(&shared)));
+        sim.monitor(KitMonitor::new(Rc::clone(&shared)));
         sim.prompter(Prompts(Rc::clone(&shared)));
         Kit { sim, shared, tickets: 0, strangers: 0 }
     }
@@ -96,7 +97,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
     /// Says when the last fault will be over. The calm tail begins once nodes have settled after that; without
     /// this call there is none. Call it before starting nodes.
     pub fn faults_end_at(&mut self, time: VirtualTime) {
-        self.shared.borrow_mut().judge.world.faults_end = time;
+        self.shared.borrow_mut().judge.history.faults_end = time;
     }
 
     /// Boots a node now, configured from the identity that the seed gives it, and no bootnodes.
@@ -116,7 +117,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
     ) -> NodeId {
         let config = configured(&self.shared, self.sim.next_node(), name, configure, &[]);
         let node = self.sim.start_as::<M>(name, config);
-        self.seat(node, M::Config::first_record);
+        self.declare_identity(node, M::Config::first_record);
         node
     }
 
@@ -146,12 +147,12 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         let name = format_args!("n{}", node.0);
         let config = || configured(&self.shared, node, &name.to_string(), configure, bootnodes);
         let present = self.sim.background_as::<M>(name, config, start);
-        self.seat(node, M::Config::first_record);
+        self.declare_identity(node, M::Config::first_record);
         present
     }
 
-    fn seat(&mut self, node: NodeId, signer: Signer) {
-        self.shared.borrow_mut().roster.seat(node, self.sim.view().address(node), signer);
+    fn declare_identity(&mut self, node: NodeId, signer: Signer) {
+        self.shared.borrow_mut().identities.declare_identity(node, self.sim.view().address(node), signer);
     }
 
     /// A node's latest record.
@@ -173,7 +174,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         self.strangers = numbers.end;
         let stranger = |number: u16| {
             let [high, low] = number.to_be_bytes();
-            let identity = roster::identity(self.dice("strangers").fork(number.into()));
+            let identity = identities::identity(self.dice("strangers").fork(number.into()));
             L::Config::first_record(&identity, SocketAddr::from(([127, 254, high, low], 9000)))
         };
         numbers.map(stranger).collect()
@@ -221,9 +222,9 @@ fn configured<C: DiscoveryConfig>(
     configure: impl FnOnce(Identity, Vec<Record>) -> C,
     bootnodes: &[Record],
 ) -> C {
-    let identity = shared.borrow().roster.identity(node);
+    let identity = shared.borrow().identities.identity(node);
     let config = configure(identity, bootnodes.into());
-    shared.borrow_mut().judge.world.enrol(node, name.into(), config.profile(), bootnodes.into());
+    shared.borrow_mut().judge.history.add_member(node, name.into(), config.profile(), bootnodes.into());
     config
 }
 

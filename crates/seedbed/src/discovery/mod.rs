@@ -6,26 +6,26 @@
 
 mod checks;
 mod findings;
+#[cfg(test)]
+mod fixture;
+mod history;
+mod identities;
 mod judge;
 mod kit;
+mod monitor;
 mod network;
 mod observation;
-mod observer;
 mod parameters;
 mod pending;
 mod prompts;
 mod races;
-mod roster;
 mod rules;
-#[cfg(test)]
-mod story;
 mod wording;
 mod workload;
-mod world;
 
 pub use checks::{Check, CheckSet};
+pub use identities::identity_of;
 pub use kit::{DiscoveryNode, Kit, NodeType};
 pub use parameters::Network;
 pub use pending::PendingRequest;
-pub use roster::identity_of;
 pub use seedbed_node::discovery::*;

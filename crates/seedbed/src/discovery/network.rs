@@ -24,8 +24,8 @@ impl Network {
     /// If `types` is empty.
     pub fn run<L: DiscoveryNode>(&self, sim: &mut Sim<L>, types: &[NodeType<L>]) -> Outcome {
         assert!(!types.is_empty(), "a network needs at least one type of node");
-        if let Some(objection) = self.objection() {
-            return Err(sim.reject(objection));
+        if let Some(problem) = self.problem() {
+            return Err(sim.reject(problem));
         }
         let begin = sim.now();
         let last_fault = begin + self.duration / 100 * (100 - self.calm);
@@ -51,7 +51,7 @@ impl Network {
                 nodes.push((node, begin + wait));
             }
         }
-        let calm = kit.shared.borrow().judge.world.calm();
+        let calm = kit.shared.borrow().judge.history.calm();
         let calm = (self.calm > 0).then_some(calm);
         let workload =
             Workload { network: self, nodes: &nodes, begin, last_fault, calm, dice: kit.dice("workload") };
@@ -74,7 +74,7 @@ impl Network {
     /// Keeps a test or sweep from being green unless some run exercised each rule that a node's profile claims.
     fn demand_claimed_rules<L: DiscoveryNode>(&self, kit: &mut Kit<'_, L>) {
         let claimed = |&rule: &Rule| {
-            kit.shared.borrow().judge.world.members().any(|member| rule.is_claimed(&member.profile, self))
+            kit.shared.borrow().judge.history.members().any(|member| rule.is_claimed(&member.profile, self))
         };
         let rules = Rule::ALL.into_iter().filter(claimed).collect();
         kit.shared.borrow_mut().demanded = rules;

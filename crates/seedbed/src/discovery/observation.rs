@@ -1,6 +1,6 @@
 //! What the stock checks are shown: the simulator's observations of discovery nodes, and nothing else.
 
-use super::world::{Lookup, Request};
+use super::history::{Lookup, Request};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Event, RecordTags, Reply};
 use seedbed_node::{Label, VirtualTime};
@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 
 /// A datagram between two discovery nodes.
 #[derive(Clone, Copy)]
-pub(super) struct Datagram<'a> {
+pub(super) struct MemberDatagram<'a> {
     pub from: NodeId,
     pub to: NodeId,
     pub label: &'a Label,
@@ -17,7 +17,7 @@ pub(super) struct Datagram<'a> {
 }
 
 /// The end of a request, with what several checks would otherwise each work out.
-pub(super) struct Ending<'a> {
+pub(super) struct EndedRequest<'a> {
     pub node: NodeId,
     pub request: &'a Request,
     pub reply: &'a Reply,
@@ -27,13 +27,13 @@ pub(super) struct Ending<'a> {
     pub undisturbed: bool,
 }
 
-impl Ending<'_> {
+impl EndedRequest<'_> {
     pub fn undisturbed_peer(&self) -> Option<NodeId> {
         self.peer.filter(|_| self.undisturbed)
     }
 }
 
-/// One observation. Checks see it before the [`World`](super::world::World) takes it in.
+/// One observation. Checks see it before the [`History`](super::history::History) takes it in.
 #[derive(Clone, Copy)]
 pub(super) enum Observation<'a> {
     Booted {
@@ -58,10 +58,10 @@ pub(super) enum Observation<'a> {
         node: NodeId,
         bytes: usize,
     },
-    Sent(Datagram<'a>),
+    Sent(MemberDatagram<'a>),
     /// The receiver is about to handle a datagram. `again` marks a duplicate.
     Delivered {
-        datagram: Datagram<'a>,
+        datagram: MemberDatagram<'a>,
         again: bool,
     },
     /// A fault touched a datagram, either as it left or as it arrived. `lost` marks a loss in the network.
@@ -90,7 +90,7 @@ pub(super) enum Observation<'a> {
         event: &'a Event,
     },
     /// Follows the `RequestEnded` of a request that was open.
-    RequestOver(&'a Ending<'a>),
+    RequestOver(&'a EndedRequest<'a>),
     /// Follows the `LookupEnded` of a lookup that was open.
     LookupOver {
         node: NodeId,
@@ -98,7 +98,7 @@ pub(super) enum Observation<'a> {
         found: &'a RecordTags,
     },
     /// A moment that this check asked for with [`Findings::set_alarm`](super::findings::Findings::set_alarm).
-    Woken {
+    AlarmRang {
         node: NodeId,
     },
 }

@@ -123,11 +123,11 @@ impl Network {
             checks: sim.param("checks")?,
             sharing: sim.param("sharing")?,
         };
-        network.objection().map_or(Ok(network), |objection| Err(sim.reject(objection)))
+        network.problem().map_or(Ok(network), |problem| Err(sim.reject(problem)))
     }
 
     /// Why these values cannot be run, if they cannot.
-    pub(super) fn objection(&self) -> Option<String> {
+    pub(super) fn problem(&self) -> Option<String> {
         let percentages = [("calm", self.calm), ("churn", self.churn), ("rolling", self.rolling)];
         let intervals = [self.lookup_interval, self.request_interval, self.update_interval];
         let each =
@@ -196,13 +196,13 @@ mod tests {
 
     #[test]
     fn senseless_values_are_refused_by_name() {
-        let objection = |network: Network| network.objection().unwrap_or_default();
-        assert_eq!([Network::STOCK, Network::STORM].map(objection), ["", ""]);
-        assert!(objection(Network { nodes: 1, ..Network::STOCK }).contains("`nodes`"));
-        assert!(objection(Network { duration: Duration::MAX, ..Network::STOCK }).contains("`duration`"));
-        assert!(objection(Network { churn: 101, ..Network::STOCK }).contains("`churn`"));
+        let problem = |network: Network| network.problem().unwrap_or_default();
+        assert_eq!([Network::STOCK, Network::STORM].map(problem), ["", ""]);
+        assert!(problem(Network { nodes: 1, ..Network::STOCK }).contains("`nodes`"));
+        assert!(problem(Network { duration: Duration::MAX, ..Network::STOCK }).contains("`duration`"));
+        assert!(problem(Network { churn: 101, ..Network::STOCK }).contains("`churn`"));
         assert!(
-            objection(Network { request_interval: Duration::from_nanos(1), ..Network::STOCK })
+            problem(Network { request_interval: Duration::from_nanos(1), ..Network::STOCK })
                 .contains("limit")
         );
     }

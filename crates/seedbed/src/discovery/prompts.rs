@@ -16,7 +16,7 @@ const LEARNT: usize = 24;
 
 /// The request in a prompt. Artifacts store its encoding, so new variants go at the end.
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Errand {
+pub(super) enum Work {
     /// Ask this of the prompt's peer.
     Ask(Query),
     /// Look up the point that this number stands for.
@@ -33,14 +33,14 @@ pub(super) enum Errand {
     Learn(Vec<NodeId>),
 }
 
-impl Errand {
+impl Work {
     pub fn prompt(&self, node: NodeId, peer: Option<NodeId>) -> Prompt {
-        Prompt { node, peer, request: postcard::to_stdvec(self).expect("an errand can be encoded") }
+        Prompt { node, peer, request: postcard::to_stdvec(self).expect("work can be encoded") }
     }
 
     /// A request of any kind: mostly for the far buckets, which are the fullest and give split replies.
-    pub fn any_request(dice: &mut Dice) -> Errand {
-        Errand::Ask(match dice.below(16) {
+    pub fn any_request(dice: &mut Dice) -> Work {
+        Work::Ask(match dice.below(16) {
             0..3 => Query::Ping,
             3 => Query::Talk,
             4 => Query::FindNodes(vec![dice.below(257) as u16]),
@@ -53,9 +53,9 @@ impl Errand {
         })
     }
 
-    pub fn any_update(dice: &mut Dice) -> Errand {
+    pub fn any_update(dice: &mut Dice) -> Work {
         let longest = if dice.chance(1, 4) { PAYLOAD_LIMIT as u64 } else { 4 };
-        Errand::Update { length: 1 + dice.below(longest) as u8, fill: dice.bits() as u8 }
+        Work::Update { length: 1 + dice.below(longest) as u8, fill: dice.bits() as u8 }
     }
 }
 
@@ -66,16 +66,16 @@ impl<L: DiscoveryNode> Prompter<L> for Prompts {
         let state = &mut *self.0.borrow_mut();
         let peer = prompt.peer.filter(|&peer| peer != prompt.node);
         Some(match postcard::from_bytes(&prompt.request).ok()? {
-            Errand::Ask(query) => Command::Request { ticket: PROMPTED, to: state.record(peer?)?, query },
-            Errand::LookUpKey(key) => {
+            Work::Ask(query) => Command::Request { ticket: PROMPTED, to: state.record(peer?)?, query },
+            Work::LookUpKey(key) => {
                 Command::Lookup { ticket: PROMPTED, target: PeerId(Dice::new(key.into(), "key").bytes()) }
             }
-            Errand::LookUpNode(node) => Command::Lookup { ticket: PROMPTED, target: state.record(node)?.id },
-            Errand::Update { length, fill } => {
+            Work::LookUpNode(node) => Command::Lookup { ticket: PROMPTED, target: state.record(node)?.id },
+            Work::Update { length, fill } => {
                 Command::UpdateRecord(vec![fill; PAYLOAD_LIMIT.min(length.into())])
             }
-            Errand::LearnPeer => Command::Learn(vec![state.record(peer?)?]),
-            Errand::Learn(nodes) => {
+            Work::LearnPeer => Command::Learn(vec![state.record(peer?)?]),
+            Work::Learn(nodes) => {
                 Command::Learn(nodes.into_iter().filter_map(|node| state.first_record(node)).collect())
             }
         })
@@ -83,48 +83,48 @@ impl<L: DiscoveryNode> Prompter<L> for Prompts {
 
     fn invent(&self, node: NodeId, peer: Option<NodeId>, draw: u64, view: View<'_>) -> Option<Vec<u8>> {
         let dice = &mut Dice::new(draw, "errand");
-        let errand = match peer {
-            Some(_) => Errand::any_request(dice),
+        let work = match peer {
+            Some(_) => Work::any_request(dice),
             // A lookup costs as much as twenty requests.
-            None if dice.chance(1, 8) => Errand::LookUpKey(dice.bits() as u32),
+            None if dice.chance(1, 8) => Work::LookUpKey(dice.bits() as u32),
             // A fuller table changes the node's answers and splits them, without a handshake for each entry.
             None if dice.chance(1, 2) => {
                 let others = (0..LEARNT).map(|_| NodeId(dice.below(view.declared() as u64) as u32));
-                Errand::Learn(others.filter(|&other| other != node).collect())
+                Work::Learn(others.filter(|&other| other != node).collect())
             }
-            None => Errand::any_update(dice),
+            None => Work::any_update(dice),
         };
-        Some(errand.prompt(node, peer).request)
+        Some(work.prompt(node, peer).request)
     }
 
     fn event_text(&self, event: &Event) -> String {
-        self.0.borrow().judge.world.event_text(event)
+        self.0.borrow().judge.history.event_text(event)
     }
 
     fn command_text(&self, command: &Command) -> String {
-        self.0.borrow().judge.world.command_text(command)
+        self.0.borrow().judge.history.command_text(command)
     }
 
     fn stand_in(&self, node: NodeId, event: &Event, _: View<'_>) -> Option<StandIn> {
         let state = self.0.borrow();
-        let world = &state.judge.world;
+        let history = &state.judge.history;
         match event {
             Event::RequestStarted { peer, query, .. } => {
-                Some(StandIn::Request(Errand::Ask(query.clone()).prompt(node, Some(world.owner(*peer)?))))
+                Some(StandIn::Request(Work::Ask(query.clone()).prompt(node, Some(history.owner(*peer)?))))
             }
             Event::Answered { records, .. } => {
                 let others = records.iter().map(|record| record.peer());
                 let nodes: Vec<_> =
-                    others.filter_map(|peer| world.owner(peer)).filter(|&peer| peer != node).collect();
-                (!nodes.is_empty()).then(|| StandIn::Setup(Errand::Learn(nodes).prompt(node, None)))
+                    others.filter_map(|peer| history.owner(peer)).filter(|&peer| peer != node).collect();
+                (!nodes.is_empty()).then(|| StandIn::Setup(Work::Learn(nodes).prompt(node, None)))
             }
             // What a node hears from the peer itself, their conversation brings back anyway.
             Event::Stored { peer, seq, .. } => {
-                let peer = world
+                let peer = history
                     .node_of(*peer)
-                    .filter(|&peer| world.handled_by(node).is_none_or(|h| h.from != peer))?;
-                (world[peer].record.as_ref()?.seq == *seq)
-                    .then(|| StandIn::Setup(Errand::LearnPeer.prompt(node, Some(peer))))
+                    .filter(|&peer| history.handled_by(node).is_none_or(|h| h.from != peer))?;
+                (history[peer].record.as_ref()?.seq == *seq)
+                    .then(|| StandIn::Setup(Work::LearnPeer.prompt(node, Some(peer))))
             }
             _ => None,
         }

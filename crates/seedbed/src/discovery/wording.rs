@@ -1,9 +1,9 @@
 //! How discovery events and commands read in logs and failures: with nodes' names in place of their ids.
 
-use super::world::World;
+use super::history::History;
 use seedbed_node::discovery::{Command, Event, Origin, PeerTag, Query, Record, RecordTags, Reply};
 
-impl World {
+impl History {
     /// A peer's name, or its tag if it is no node of the run.
     pub fn name_of(&self, peer: PeerTag) -> String {
         match self.owner(peer) {
@@ -100,7 +100,7 @@ pub(super) fn hex(bytes: &[u8]) -> String {
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     #[test]
     fn peers_are_named_unless_they_are_strangers() {
@@ -109,6 +109,6 @@ mod tests {
             wire_id: Digest([0; 8]),
             records: records_of(&[BOB, NodeId(0xab)]),
         };
-        assert_eq!(Story::counting().text(&event), "Answered ada with 2 records: bob#1, ababab#1");
+        assert_eq!(Fixture::counting().text(&event), "Answered ada with 2 records: bob#1, ababab#1");
     }
 }

@@ -3,7 +3,7 @@
 //! This is ordinary life, and aims at no race; aiming is the strategy's job.
 
 use super::parameters::Network;
-use super::prompts::Errand;
+use super::prompts::Work;
 use seedbed_node::{VirtualTime, millis, secs};
 use seedbed_sim::{Action, Dice, NodeId};
 use std::ops::Range;
@@ -66,13 +66,13 @@ impl Workload<'_> {
         if self.nodes.is_empty() {
             return;
         }
-        self.errands(declare);
+        self.commands(declare);
         if let Some(calm) = self.calm {
             self.probes(calm, declare);
         }
         // Only a node that has just booted is sure to lack a record, and to have room for it.
         if let [.., (peer, _), (node, start)] = *self.nodes {
-            declare(start + millis(1), Action::Prompt(Errand::Learn(vec![peer]).prompt(node, None)));
+            declare(start + millis(1), Action::Prompt(Work::Learn(vec![peer]).prompt(node, None)));
         }
     }
 
@@ -82,9 +82,9 @@ impl Workload<'_> {
         let peers = nodes.iter().cycle().skip(1);
         for (&node, &peer) in nodes.iter().zip(peers).take(PROBED) {
             let commands = [
-                (network.request_interval, Errand::any_request(&mut self.dice).prompt(node, Some(peer))),
-                (network.lookup_interval, Errand::LookUpNode(peer).prompt(node, None)),
-                (network.update_interval, Errand::any_update(&mut self.dice).prompt(node, None)),
+                (network.request_interval, Work::any_request(&mut self.dice).prompt(node, Some(peer))),
+                (network.lookup_interval, Work::LookUpNode(peer).prompt(node, None)),
+                (network.update_interval, Work::any_update(&mut self.dice).prompt(node, None)),
             ];
             for (_, prompt) in commands.into_iter().filter(|(interval, _)| !interval.is_zero()) {
                 declare(calm + self.dice.duration(Duration::ZERO..PROBING), Action::Prompt(prompt));
@@ -92,27 +92,27 @@ impl Workload<'_> {
         }
     }
 
-    fn errands(&mut self, declare: &mut Declare<'_>) {
+    fn commands(&mut self, declare: &mut Declare<'_>) {
         let (keys, neighbours) = (Zipf::new(KEYS), Zipf::new(self.nodes.len().div_ceil(2)));
         let (network, count) = (self.network, self.nodes.len());
         for (place, &(node, start)) in self.nodes.iter().enumerate() {
             for at in self.moments(start, network.lookup_interval) {
-                let errand = match self.dice.below(8) {
-                    0 => Errand::LookUpNode(node),
-                    1 => Errand::LookUpNode(self.nodes[self.dice.below(count as u64) as usize].0),
-                    _ => Errand::LookUpKey(keys.draw(&mut self.dice) as u32),
+                let work = match self.dice.below(8) {
+                    0 => Work::LookUpNode(node),
+                    1 => Work::LookUpNode(self.nodes[self.dice.below(count as u64) as usize].0),
+                    _ => Work::LookUpKey(keys.draw(&mut self.dice) as u32),
                 };
-                declare(at, Action::Prompt(errand.prompt(node, None)));
+                declare(at, Action::Prompt(work.prompt(node, None)));
             }
             for at in self.moments(start, network.request_interval) {
                 // Favourites are neighbours on a ring, so that liking is mutual and some links stay busy.
                 let step = 1 + neighbours.draw(&mut self.dice);
                 let peer =
                     self.nodes[(place + if self.dice.chance(1, 2) { step } else { count - step }) % count].0;
-                declare(at, Action::Prompt(Errand::any_request(&mut self.dice).prompt(node, Some(peer))));
+                declare(at, Action::Prompt(Work::any_request(&mut self.dice).prompt(node, Some(peer))));
             }
             for at in self.moments(start, network.update_interval) {
-                declare(at, Action::Prompt(Errand::any_update(&mut self.dice).prompt(node, None)));
+                declare(at, Action::Prompt(Work::any_update(&mut self.dice).prompt(node, None)));
             }
         }
     }

@@ -3,7 +3,7 @@
 //! The other checks excuse a node that is still starting, so without this one a node that never starts would pass.
 
 use super::duties::Duties;
-use super::{Check, Checker, Findings, Observation, Rule, World};
+use super::{Check, Checker, Findings, History, Observation, Rule};
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Event;
 
@@ -21,10 +21,10 @@ impl Default for BootPublishes {
 }
 
 impl Checker for BootPublishes {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Booted { node, .. } => {
-                self.starting.open(node, world.now, world[node].profile.boot_deadline, world, findings);
+                self.starting.open(node, history.now, history[node].profile.boot_deadline, history, findings);
             }
             Observation::Emitted { node, event: Event::Published(_) }
                 if self.starting.close(node, |_| true, findings) =>
@@ -33,8 +33,8 @@ impl Checker for BootPublishes {
             }
             _ => {}
         }
-        if let Some((node, booted)) = self.starting.overdue(seen, world, findings) {
-            let member = &world[node];
+        if let Some((node, booted)) = self.starting.overdue(seen, history, findings) {
+            let member = &history[node];
             let cause = if member.boots == 1 { "a node never started" } else { "a node did not come back" };
             let message = format!(
                 "{} booted at {booted} and has not published its record; the deadline is {:?}",
@@ -47,20 +47,26 @@ impl Checker for BootPublishes {
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     #[test]
     fn a_boot_may_publish_at_its_deadline_and_no_later() {
-        let mut story = Story::of(super::CHECK);
-        story.crash(ADA, false).boot(ADA).wait(BOOT_DEADLINE).publish(ADA, 1, "first").wait(secs(60)).holds();
-        story.crash(ADA, false).boot(ADA).wait(BOOT_DEADLINE).holds();
-        story.wait(micros(1)).fails("a node did not come back");
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture
+            .crash(ADA, false)
+            .boot(ADA)
+            .wait(BOOT_DEADLINE)
+            .publish(ADA, 1, "first")
+            .wait(secs(60))
+            .holds();
+        fixture.crash(ADA, false).boot(ADA).wait(BOOT_DEADLINE).holds();
+        fixture.wait(micros(1)).fails("a node did not come back");
     }
 
     #[test]
     fn a_pause_stops_the_clock_and_a_crash_ends_the_duty() {
-        let mut story = Story::of(super::CHECK);
-        story.crash(ADA, false).boot(ADA).pause(ADA, secs(60)).wait(BOOT_DEADLINE).holds();
-        story.crash(ADA, false).wait(secs(60)).holds();
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.crash(ADA, false).boot(ADA).pause(ADA, secs(60)).wait(BOOT_DEADLINE).holds();
+        fixture.crash(ADA, false).wait(secs(60)).holds();
     }
 }

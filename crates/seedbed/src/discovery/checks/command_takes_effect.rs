@@ -4,8 +4,8 @@
 //! A record given to learn must be stored, unless the table has one as new or its bucket is full.
 
 use super::duties::Duties;
-use super::{Check, Checker, Findings, Observation, Rule, World};
-use crate::discovery::world::Member;
+use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::history::Member;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Event, Origin, PeerTag, Record, Ticket};
 
@@ -31,16 +31,16 @@ impl Default for CommandTakesEffect {
 }
 
 impl Checker for CommandTakesEffect {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
-            Observation::Commanded { node, command } => self.commanded(node, command, world, findings),
-            Observation::Emitted { node, event } => self.emitted(node, event, &world[node], findings),
+            Observation::Commanded { node, command } => self.commanded(node, command, history, findings),
+            Observation::Emitted { node, event } => self.emitted(node, event, &history[node], findings),
             _ => {}
         }
-        match self.awaited.overdue(seen, world, findings) {
+        match self.awaited.overdue(seen, history, findings) {
             // A command can come before the node has told its id, on which the buckets depend.
-            Some((node, Effect::Store { peer, seq })) if !must_store(&world[node], peer, seq) => {}
-            Some((node, effect)) => report(node, &effect, world, findings),
+            Some((node, Effect::Store { peer, seq })) if !must_store(&history[node], peer, seq) => {}
+            Some((node, effect)) => report(node, &effect, history, findings),
             None => {}
         }
     }
@@ -52,13 +52,13 @@ impl CommandTakesEffect {
         !self.awaited.is_empty()
     }
 
-    fn commanded(&mut self, node: NodeId, command: &Command, world: &World, findings: &mut Findings) {
-        let member = &world[node];
+    fn commanded(&mut self, node: NodeId, command: &Command, history: &History, findings: &mut Findings) {
+        let member = &history[node];
         let mut within = member.profile.command_deadline;
         if !member.is_ready() {
             within += member.profile.boot_deadline;
         }
-        let mut expect = |effect| self.awaited.open(node, effect, within, world, findings);
+        let mut expect = |effect| self.awaited.open(node, effect, within, history, findings);
         match *command {
             Command::Request { ticket, ref to, .. } => expect(Effect::Request { ticket, peer: to.id.tag() }),
             Command::Lookup { ticket, target } => expect(Effect::Lookup { ticket, target: target.tag() }),
@@ -123,29 +123,34 @@ fn must_store(member: &Member, peer: PeerTag, seq: u64) -> bool {
     }
 }
 
-fn report(node: NodeId, effect: &Effect, world: &World, findings: &mut Findings) {
+fn report(node: NodeId, effect: &Effect, history: &History, findings: &mut Findings) {
     let (cause, order, peer) = match *effect {
         Effect::Request { peer, .. } => {
-            ("a commanded request never started", format!("ask {}", world.name_of(peer)), Some(peer))
+            ("a commanded request never started", format!("ask {}", history.name_of(peer)), Some(peer))
         }
         Effect::Lookup { target, .. } => {
-            ("a commanded lookup never started", format!("look up {}", world.name_of(target)), None)
+            ("a commanded lookup never started", format!("look up {}", history.name_of(target)), None)
         }
         Effect::Publish { .. } => ("an updated record was never published", "update its record".into(), None),
         Effect::Store { peer, seq } => {
-            let order = format!("learn {}'s record with sequence number {seq}", world.name_of(peer));
+            let order = format!("learn {}'s record with sequence number {seq}", history.name_of(peer));
             ("a record given to learn was never stored", order, None)
         }
     };
-    let Member { name, profile, .. } = &world[node];
+    let Member { name, profile, .. } = &history[node];
     let message =
         format!("{name} was told to {order}, and has not; the deadline is {:?}", profile.command_deadline);
-    findings.fail(CHECK, cause, [node].into_iter().chain(peer.and_then(|peer| world.node_of(peer))), message);
+    findings.fail(
+        CHECK,
+        cause,
+        [node].into_iter().chain(peer.and_then(|peer| history.node_of(peer))),
+        message,
+    );
 }
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     const TICKET: Ticket = Ticket(7);
     const NOT_STORED: &str = "a record given to learn was never stored";
@@ -156,44 +161,44 @@ mod tests {
 
     #[test]
     fn each_commanded_request_must_start_and_go_to_the_peer_named() {
-        let mut story = Story::of(super::CHECK);
-        story.command(ADA, ping(BOB)).wait(COMMAND_DEADLINE).ask_with(TICKET, ADA, BOB);
-        story.wait(secs(60)).holds();
-        story.command(ADA, ping(BOB)).command(ADA, ping(BOB)).ask_with(TICKET, ADA, BOB);
-        story.ask_with(TICKET, ADA, CAL);
-        story.wait(COMMAND_DEADLINE + micros(1)).fails("a commanded request never started");
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.command(ADA, ping(BOB)).wait(COMMAND_DEADLINE).ask_with(TICKET, ADA, BOB);
+        fixture.wait(secs(60)).holds();
+        fixture.command(ADA, ping(BOB)).command(ADA, ping(BOB)).ask_with(TICKET, ADA, BOB);
+        fixture.ask_with(TICKET, ADA, CAL);
+        fixture.wait(COMMAND_DEADLINE + micros(1)).fails("a commanded request never started");
     }
 
     #[test]
     fn a_lookup_that_the_node_began_by_itself_is_not_the_commanded_one() {
-        let mut story = Story::of(super::CHECK);
-        story
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture
             .command(ADA, Command::Lookup { ticket: TICKET, target: record(BOB, 1, "").id })
             .look_up(ADA, BOB);
-        story.wait(secs(60)).fails("a commanded lookup never started");
+        fixture.wait(secs(60)).fails("a commanded lookup never started");
     }
 
     #[test]
     fn an_update_during_a_boot_gets_longer_but_the_first_record_does_not_count() {
-        let mut story = Story::of(super::CHECK);
-        story.crash(ADA, false).boot(ADA).command(ADA, Command::UpdateRecord(vec![1]));
-        story.wait(BOOT_DEADLINE).publish(ADA, 1, "first").wait(COMMAND_DEADLINE).undecided();
-        story.wait(micros(1)).fails("an updated record was never published");
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.crash(ADA, false).boot(ADA).command(ADA, Command::UpdateRecord(vec![1]));
+        fixture.wait(BOOT_DEADLINE).publish(ADA, 1, "first").wait(COMMAND_DEADLINE).undecided();
+        fixture.wait(micros(1)).fails("an updated record was never published");
     }
 
     #[test]
     fn one_record_may_stand_for_two_updates() {
-        let mut story = Story::of(super::CHECK);
-        story.command(ADA, Command::UpdateRecord(vec![1])).command(ADA, Command::UpdateRecord(vec![2]));
-        story.publish(ADA, 2, "both").wait(secs(60)).holds();
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.command(ADA, Command::UpdateRecord(vec![1])).command(ADA, Command::UpdateRecord(vec![2]));
+        fixture.publish(ADA, 2, "both").wait(secs(60)).holds();
     }
 
     #[test]
     fn a_learnt_record_must_be_stored_if_it_is_newer() {
         let learn = |seq| Command::Learn(vec![record(ADA, 1, ""), record(BOB, seq, "")]);
-        let mut story = Story::of(super::CHECK);
-        story.command(ADA, learn(2)).store(ADA, BOB, 2).command(ADA, learn(1)).wait(secs(60)).holds();
-        story.command(ADA, learn(3)).wait(secs(60)).fails(NOT_STORED);
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.command(ADA, learn(2)).store(ADA, BOB, 2).command(ADA, learn(1)).wait(secs(60)).holds();
+        fixture.command(ADA, learn(3)).wait(secs(60)).fails(NOT_STORED);
     }
 
     #[test]
@@ -201,9 +206,9 @@ mod tests {
         // Ada's buckets take one record. Cal and Dee share a bucket, and Bob is in another.
         let learn =
             |peers: &[NodeId]| Command::Learn(peers.iter().map(|&peer| record(peer, 1, "")).collect());
-        let mut story = Story::of(super::CHECK);
-        story.command(ADA, learn(&[CAL, DEE])).store(ADA, CAL, 1).command(ADA, learn(&[DEE]));
-        story.wait(secs(60)).holds();
-        story.command(ADA, learn(&[BOB])).wait(secs(60)).fails(NOT_STORED);
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.command(ADA, learn(&[CAL, DEE])).store(ADA, CAL, 1).command(ADA, learn(&[DEE]));
+        fixture.wait(secs(60)).holds();
+        fixture.command(ADA, learn(&[BOB])).wait(secs(60)).fails(NOT_STORED);
     }
 }

@@ -3,9 +3,9 @@
 //! A deadline is measured on its node's unpaused clock, and a crash releases the node from all its duties. Each open
 //! duty has an alarm, so it is judged as its deadline passes, and a run goes on until every duty is done or overdue.
 
-use super::{Check, Findings, Observation, World};
+use super::{Check, Findings, History, Observation};
 use crate::discovery::findings::Alarm;
-use crate::discovery::world::PerNode;
+use crate::discovery::history::PerNode;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use std::time::Duration;
@@ -35,9 +35,16 @@ impl<T> Duties<T> {
         self.open.values().all(Vec::is_empty)
     }
 
-    pub fn open(&mut self, node: NodeId, what: T, within: Duration, world: &World, findings: &mut Findings) {
-        let due = world[node].unpaused(world.now) + within;
-        let alarm = findings.set_alarm(self.check, node, world.now + within + JUST_AFTER);
+    pub fn open(
+        &mut self,
+        node: NodeId,
+        what: T,
+        within: Duration,
+        history: &History,
+        findings: &mut Findings,
+    ) {
+        let due = history[node].unpaused(history.now) + within;
+        let alarm = findings.set_alarm(self.check, node, history.now + within + JUST_AFTER);
         self.open.get_mut(node).push(Duty { what, due, alarm });
     }
 
@@ -58,21 +65,21 @@ impl<T> Duties<T> {
     pub fn overdue(
         &mut self,
         seen: Observation<'_>,
-        world: &World,
+        history: &History,
         findings: &mut Findings,
     ) -> Option<(NodeId, T)> {
         match seen {
             Observation::Crashed { node } => _ = self.close_all(node, |_| true, findings),
             Observation::Resumed { node } => {
-                let now = world[node].unpaused(world.now);
+                let now = history[node].unpaused(history.now);
                 for duty in self.open.get_mut(node) {
                     findings.cancel_alarm(duty.alarm);
                     duty.alarm =
-                        findings.set_alarm(self.check, node, world.now + (duty.due - now) + JUST_AFTER);
+                        findings.set_alarm(self.check, node, history.now + (duty.due - now) + JUST_AFTER);
                 }
             }
-            Observation::Woken { node } => {
-                let (open, now) = (self.open.get_mut(node), world[node].unpaused(world.now));
+            Observation::AlarmRang { node } => {
+                let (open, now) = (self.open.get_mut(node), history[node].unpaused(history.now));
                 let place = open.iter().position(|duty| duty.due < now)?;
                 return Some((node, open.remove(place).what));
             }

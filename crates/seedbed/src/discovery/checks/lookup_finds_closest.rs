@@ -3,8 +3,8 @@
 //! The closest nodes in the whole network would be too much to ask, since tables need not hold them. A named node that
 //! the lookup asked in vain is excused: its record may be stale, and `recovers` judges the request itself.
 
-use super::{Check, Checker, Findings, Observation, Rule, World};
-use crate::discovery::world::Lookup;
+use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::history::Lookup;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{PeerTag, RecordTags};
 
@@ -14,24 +14,25 @@ const CHECK: Check = Check::LookupFindsClosest;
 pub(super) struct LookupFindsClosest;
 
 impl Checker for LookupFindsClosest {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::LookupOver { node, lookup, found } = seen
+            && lookup.calm
             && !lookup.named.is_empty()
-            && world[node].profile.reports.lookup_requests
+            && history[node].profile.reports.lookup_requests
         {
-            judge(node, lookup, found, world, findings);
+            judge(node, lookup, found, history, findings);
         }
     }
 }
 
-fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, world: &World, findings: &mut Findings) {
-    let member = &world[node];
+fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, findings: &mut Findings) {
+    let member = &history[node];
     // Waiting on dead nodes can use up a lookup's time.
-    if member.unpaused(world.now) >= lookup.due && !lookup.unanswered.is_empty() {
+    if member.unpaused(history.now) >= lookup.due && !lookup.unanswered.is_empty() {
         return;
     }
     findings.exercise(Rule::LookupFindsClosest);
-    let is_live = |peer| world.live(peer, lookup.started).is_some();
+    let is_live = |peer| history.live(peer, lookup.started).is_some();
     let distance = |peer: PeerTag| peer.distance(lookup.target);
     let mut returned: Vec<u64> =
         found.iter().map(|tag| tag.peer()).filter(|&peer| is_live(peer)).map(distance).collect();
@@ -39,37 +40,25 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, world: &World, findi
     returned.dedup();
     let farthest = returned.get(member.profile.lookup_size.saturating_sub(1)).copied().unwrap_or(u64::MAX);
     let is_missed = |&peer: &PeerTag| {
-        !returned.contains(&distance(peer))
+        distance(peer) < farthest
+            && !returned.contains(&distance(peer))
             && Some(peer) != member.tag()
             && !lookup.unanswered.contains(&peer)
             && is_live(peer)
     };
-    // Hundreds are named, and nearly all are far or were returned. This drops them with one well-predicted branch.
-    let mut some_returned = [u64::MAX; 256];
-    returned.iter().for_each(|&distance| some_returned[distance as usize % 256] = distance);
-    let may_be_missed = |&peer: &PeerTag| {
-        (distance(peer) < farthest) & (some_returned[distance(peer) as usize % 256] != distance(peer))
-    };
-    if let Some(missed) = lookup
-        .named
-        .iter()
-        .copied()
-        .filter(may_be_missed)
-        .filter(is_missed)
-        .min_by_key(|&peer| distance(peer))
-    {
+    if let Some(missed) = lookup.named.iter().copied().filter(is_missed).min_by_key(|&peer| distance(peer)) {
         let closer = returned.partition_point(|&other| other < distance(missed));
         let message = format!(
             "{}'s lookup {} left out {}, which is live and was named to it; of the {} nodes returned, {closer} are live and closer",
             member.name,
             lookup.id.0,
-            world.name_of(missed),
+            history.name_of(missed),
             found.len(),
         );
         findings.fail(
             CHECK,
             "a lookup left out a closer node",
-            [node].into_iter().chain(world.node_of(missed)),
+            [node].into_iter().chain(history.node_of(missed)),
             message,
         );
     }
@@ -77,43 +66,43 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, world: &World, findi
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     const LEFT_OUT: &str = "a lookup left out a closer node";
 
     /// Ada looks for Bob, two nodes at a time, and Dee names everyone. The order of distance is Bob, Ada, Dee, Cal.
-    fn lookup_in(story: &mut Story, silent: &[NodeId], found: &[NodeId]) {
-        let lookup = story.look_up(ADA, BOB);
-        let request = story.ask_for(lookup, ADA, DEE);
-        story.end(request, Reply::Complete(records_of(&[ADA, BOB, CAL, DEE])));
+    fn lookup_in(fixture: &mut Fixture, silent: &[NodeId], found: &[NodeId]) {
+        let lookup = fixture.look_up(ADA, BOB);
+        let request = fixture.ask_for(lookup, ADA, DEE);
+        fixture.end(request, Reply::Complete(records_of(&[ADA, BOB, CAL, DEE])));
         for &peer in silent {
-            let request = story.ask_for(lookup, ADA, peer);
-            story.end(request, Reply::Missing);
+            let request = fixture.ask_for(lookup, ADA, peer);
+            fixture.end(request, Reply::Missing);
         }
-        story.emit(ADA, Event::LookupEnded { lookup, found: records_of(found) });
+        fixture.emit(ADA, Event::LookupEnded { lookup, found: records_of(found) });
     }
 
     #[test]
     fn a_farther_node_may_not_take_the_place_of_a_closer_one() {
-        let mut story = Story::of(super::CHECK);
-        lookup_in(story.calm(), &[], &[DEE, BOB]);
-        story.holds();
-        lookup_in(&mut story, &[], &[BOB, CAL]);
-        story.fails(LEFT_OUT);
+        let mut fixture = Fixture::of(super::CHECK);
+        lookup_in(fixture.calm(), &[], &[DEE, BOB]);
+        fixture.holds();
+        lookup_in(&mut fixture, &[], &[BOB, CAL]);
+        fixture.fails(LEFT_OUT);
     }
 
     #[test]
     fn a_short_result_fails() {
-        let mut story = Story::of(super::CHECK);
-        lookup_in(story.calm(), &[], &[BOB]);
-        story.fails(LEFT_OUT);
+        let mut fixture = Fixture::of(super::CHECK);
+        lookup_in(fixture.calm(), &[], &[BOB]);
+        fixture.fails(LEFT_OUT);
     }
 
     #[test]
     fn dead_and_silent_nodes_are_not_owed_and_nothing_is_before_the_calm() {
-        let mut story = Story::of(super::CHECK);
-        lookup_in(&mut story, &[], &[]);
-        lookup_in(story.crash(CAL, false).calm(), &[BOB], &[DEE]);
-        story.holds();
+        let mut fixture = Fixture::of(super::CHECK);
+        lookup_in(&mut fixture, &[], &[]);
+        lookup_in(fixture.crash(CAL, false).calm(), &[BOB], &[DEE]);
+        fixture.holds();
     }
 }

@@ -1,6 +1,6 @@
 //! The stock checks, one to a file.
 //!
-//! A check is shown every observation and the [`World`] as it was just before. It never learns how a node was
+//! A check is shown every observation and the [`History`] as it was just before. It never learns how a node was
 //! configured, beyond the node's own `Profile`. Each holds for a correct node in any subset of a run's nodes,
 //! requests and faults, so shrinking cannot create a failure.
 
@@ -19,15 +19,15 @@ mod undisturbed_request_succeeds;
 mod valid_handshake_accepted;
 
 use super::findings::Findings;
-use super::observation::{Ending, Observation};
+use super::history::History;
+use super::observation::{EndedRequest, Observation};
 use super::rules::Rule;
-use super::world::World;
 use std::fmt;
 use std::str::FromStr;
 
 /// The state and logic of one check.
 trait Checker: Default {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings);
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings);
 }
 
 macro_rules! checks {
@@ -56,9 +56,9 @@ macro_rules! checks {
         }
 
         impl Checks {
-            pub fn see(&mut self, enabled: CheckSet, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+            pub fn see(&mut self, enabled: CheckSet, seen: Observation<'_>, history: &History, findings: &mut Findings) {
                 $(if enabled.contains(Check::$check) {
-                    self.$module.see(seen, world, findings);
+                    self.$module.see(seen, history, findings);
                 })*
             }
         }
@@ -116,7 +116,6 @@ impl CheckSet {
     }
 
     /// Whether `check` is in the set.
-    #[inline]
     pub fn contains(self, check: Check) -> bool {
         self.0 & CheckSet::only(check).0 != 0
     }

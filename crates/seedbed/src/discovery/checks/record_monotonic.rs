@@ -2,7 +2,7 @@
 //!
 //! This binds a node's own record across boots that kept the disk, and a peer's record while it stays in the table.
 
-use super::{Check, Checker, Findings, Observation, Rule, World};
+use super::{Check, Checker, Findings, History, Observation, Rule};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event, PeerTag, Record};
 
@@ -12,13 +12,13 @@ const CHECK: Check = Check::RecordMonotonic;
 pub(super) struct RecordMonotonic;
 
 impl Checker for RecordMonotonic {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Emitted { node, event: Event::Published(record) } => {
-                published(node, record, world, findings)
+                published(node, record, history, findings)
             }
             Observation::Emitted { node, event: &Event::Stored { peer, seq, content } } => {
-                stored(node, peer, (seq, content), world, findings);
+                stored(node, peer, (seq, content), history, findings);
             }
             _ => {}
         }
@@ -35,8 +35,8 @@ fn regression(old: (u64, Digest), new: (u64, Digest)) -> Option<String> {
     }
 }
 
-fn published(node: NodeId, new: &Record, world: &World, findings: &mut Findings) {
-    let member = &world[node];
+fn published(node: NodeId, new: &Record, history: &History, findings: &mut Findings) {
+    let member = &history[node];
     let Some(old) = member.record.as_ref().filter(|_| !member.wiped) else { return };
     findings.exercise(Rule::OwnRecordRises);
     if let Some(regression) = regression((old.seq, old.content), (new.seq, new.content)) {
@@ -45,14 +45,14 @@ fn published(node: NodeId, new: &Record, world: &World, findings: &mut Findings)
     }
 }
 
-fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), world: &World, findings: &mut Findings) {
-    let Some(old) = world[node].table.get(&peer) else { return };
+fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), history: &History, findings: &mut Findings) {
+    let Some(old) = history[node].table.get(&peer) else { return };
     findings.exercise(Rule::StoredRecordRises);
     if let Some(regression) = regression((old.seq, old.content), new) {
-        let source = world.handled_by(node).map(|handling| handling.from);
-        let subject = world.node_of(peer).filter(|&subject| Some(subject) != source);
+        let source = history.handled_by(node).map(|handling| handling.from);
+        let subject = history.node_of(peer).filter(|&subject| Some(subject) != source);
         let message =
-            format!("{} stored {}'s record with {regression}", world[node].name, world.name_of(peer));
+            format!("{} stored {}'s record with {regression}", history[node].name, history.name_of(peer));
         let nodes = [node].into_iter().chain(source).chain(subject);
         findings.fail(CHECK, "a stored sequence number did not rise", nodes, message);
     }
@@ -60,27 +60,27 @@ fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), world: &World, findin
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     const OWN: &str = "a node's own sequence number did not rise";
 
     #[test]
     fn a_restart_may_reset_the_number_only_if_it_lost_the_disk() {
-        let mut story = Story::of(super::CHECK);
-        story.publish(ADA, 2, "new").crash(ADA, true).boot(ADA).publish(ADA, 1, "first").holds();
-        story.publish(ADA, 2, "newer").crash(ADA, false).boot(ADA).publish(ADA, 2, "newer").holds();
-        story.crash(ADA, false).boot(ADA).publish(ADA, 1, "first").fails(OWN);
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.publish(ADA, 2, "new").crash(ADA, true).boot(ADA).publish(ADA, 1, "first").holds();
+        fixture.publish(ADA, 2, "newer").crash(ADA, false).boot(ADA).publish(ADA, 2, "newer").holds();
+        fixture.crash(ADA, false).boot(ADA).publish(ADA, 1, "first").fails(OWN);
     }
 
     #[test]
     fn one_number_for_two_contents_fails() {
-        Story::of(super::CHECK).publish(ADA, 2, "one").publish(ADA, 2, "other").fails(OWN);
+        Fixture::of(super::CHECK).publish(ADA, 2, "one").publish(ADA, 2, "other").fails(OWN);
     }
 
     #[test]
     fn an_older_record_may_be_stored_only_after_an_eviction() {
-        let mut story = Story::of(super::CHECK);
-        story.store(ADA, BOB, 1).store(ADA, BOB, 3).evict(ADA, BOB).store(ADA, BOB, 2).holds();
-        story.store(ADA, BOB, 1).fails("a stored sequence number did not rise");
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.store(ADA, BOB, 1).store(ADA, BOB, 3).evict(ADA, BOB).store(ADA, BOB, 2).holds();
+        fixture.store(ADA, BOB, 1).fails("a stored sequence number did not rise");
     }
 }

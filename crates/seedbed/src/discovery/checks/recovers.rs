@@ -9,8 +9,8 @@
 
 use super::duties::Duties;
 use super::undisturbed_request_succeeds::must_succeed;
-use super::{Check, Checker, Ending, Findings, Observation, Rule, World};
-use crate::discovery::world::{Lookup, Member};
+use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::history::{Lookup, Member};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, Origin, PeerTag, Record, RecordTags};
@@ -41,60 +41,60 @@ impl Default for Recovers {
 }
 
 impl Checker for Recovers {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
-            Observation::RequestOver(ending) if ending.request.started >= world.calm() => {
-                must_succeed(Rule::CalmRequestSucceeds, ending, world, findings);
-                if ending.request.origin == Origin::Liveness && ending.reply.is_complete() {
-                    self.pinged(ending, world, findings);
+            Observation::RequestOver(ended) if ended.request.started >= history.calm() => {
+                must_succeed(Rule::CalmRequestSucceeds, ended, history, findings);
+                if ended.request.origin == Origin::Liveness && ended.reply.is_complete() {
+                    self.pinged(ended, history, findings);
                 }
             }
             Observation::LookupOver { node, lookup, found } if lookup.calm => {
-                must_find_someone(node, lookup, found, world, findings);
+                must_find_someone(node, lookup, found, history, findings);
             }
-            Observation::Booted { node, .. } => self.emptied(node, world, findings),
-            Observation::Emitted { node, event: Event::Evicted { .. } } if world[node].table.len() == 1 => {
-                self.emptied(node, world, findings);
+            Observation::Booted { node, .. } => self.emptied(node, history, findings),
+            Observation::Emitted { node, event: Event::Evicted { .. } } if history[node].table.len() == 1 => {
+                self.emptied(node, history, findings);
             }
             Observation::Emitted { node, event: &Event::Stored { peer, seq, .. } } => {
-                self.stored(node, world.node_of(peer), seq, findings);
+                self.stored(node, history.node_of(peer), seq, findings);
             }
             _ => {}
         }
-        match self.duties.overdue(seen, world, findings) {
-            Some((node, Duty::Rejoin)) => still_alone(node, world, findings),
-            Some((node, Duty::Refresh(refresh))) => refresh_is_due(node, &refresh, world, findings),
+        match self.duties.overdue(seen, history, findings) {
+            Some((node, Duty::Rejoin)) => still_alone(node, history, findings),
+            Some((node, Duty::Refresh(refresh))) => refresh_is_due(node, &refresh, history, findings),
             None => {}
         }
     }
 }
 
 impl Recovers {
-    fn emptied(&mut self, node: NodeId, world: &World, findings: &mut Findings) {
-        let Member { profile, bootnodes, .. } = &world[node];
+    fn emptied(&mut self, node: NodeId, history: &History, findings: &mut Findings) {
+        let Member { profile, bootnodes, .. } = &history[node];
         if let Some(wait) = profile
             .rejoins_within
-            .filter(|_| profile.reports.table && !bootnodes.is_empty() && world.calm() < VirtualTime::NEVER)
+            .filter(|_| profile.reports.table && !bootnodes.is_empty() && history.calm() < VirtualTime::NEVER)
         {
-            let until_calm = world.now.max(world.calm()) - world.now;
+            let until_calm = history.now.max(history.calm()) - history.now;
             // An attempt under way may have to fail first, and the bootnode may be pinged before it is stored.
             let within = until_calm + wait + 3 * profile.request_deadline;
-            self.duties.open(node, Duty::Rejoin, within, world, findings);
+            self.duties.open(node, Duty::Rejoin, within, history, findings);
         }
     }
 
-    fn pinged(&mut self, ending: &Ending<'_>, world: &World, findings: &mut Findings) {
-        let &Ending { node, request, .. } = ending;
-        let Member { profile, table, .. } = &world[node];
-        let Some(peer) = ending.undisturbed_peer().filter(|_| profile.refreshes_records) else {
+    fn pinged(&mut self, ended: &EndedRequest<'_>, history: &History, findings: &mut Findings) {
+        let &EndedRequest { node, request, .. } = ended;
+        let Member { profile, table, .. } = &history[node];
+        let Some(peer) = ended.undisturbed_peer().filter(|_| profile.refreshes_records) else {
             return;
         };
-        let Some(&Record { seq, .. }) = world[peer].record.as_ref() else { return };
-        if world[peer].published_at < request.started
+        let Some(&Record { seq, .. }) = history[peer].record.as_ref() else { return };
+        if history[peer].published_at < request.started
             && table.get(&request.peer).is_some_and(|held| held.seq < seq)
         {
             let refresh = Duty::Refresh(Refresh { peer, seq, pinged_at: request.started });
-            self.duties.open(node, refresh, 2 * profile.request_deadline, world, findings);
+            self.duties.open(node, refresh, 2 * profile.request_deadline, history, findings);
         }
     }
 
@@ -113,21 +113,21 @@ fn must_find_someone(
     node: NodeId,
     lookup: &Lookup,
     found: &RecordTags,
-    world: &World,
+    history: &History,
     findings: &mut Findings,
 ) {
-    let member = &world[node];
+    let member = &history[node];
     if !member.profile.reports.lookup_requests {
         return;
     }
     let held_before = member.table.iter().filter(|(_, entry)| entry.since < lookup.started);
-    let mut live = held_before.filter_map(|(&peer, _)| world.live(peer, lookup.started));
+    let mut live = held_before.filter_map(|(&peer, _)| history.live(peer, lookup.started));
     if !found.is_empty() {
         if live.next().is_some() {
             findings.exercise(Rule::LookupFindsSomeone);
         }
     } else if let Some(peer) = live.min().filter(|_| lookup.unanswered.is_empty()) {
-        let (name, peer_name) = (&member.name, &world[peer].name);
+        let (name, peer_name) = (&member.name, &history[peer].name);
         let message = format!(
             "{name}'s lookup {} found nobody, though {peer_name} is live and in its table",
             lookup.id.0
@@ -136,29 +136,29 @@ fn must_find_someone(
     }
 }
 
-fn still_alone(node: NodeId, world: &World, findings: &mut Findings) {
-    let calm = world.calm();
+fn still_alone(node: NodeId, history: &History, findings: &mut Findings) {
+    let calm = history.calm();
     let reachable = |record: &Record| {
-        let bootnode = world.node_of(record.id.tag())?;
-        (world[bootnode].addr == Some(record.addr) && world.undisturbed(node, bootnode, calm))
+        let bootnode = history.node_of(record.id.tag())?;
+        (history[bootnode].addr == Some(record.addr) && history.undisturbed(node, bootnode, calm))
             .then_some(bootnode)
     };
-    if let Some(bootnode) = world[node].bootnodes.iter().find_map(reachable) {
-        let (name, bootnode_name) = (&world[node].name, &world[bootnode].name);
+    if let Some(bootnode) = history[node].bootnodes.iter().find_map(reachable) {
+        let (name, bootnode_name) = (&history[node].name, &history[bootnode].name);
         let message = format!("{name}'s table is still empty, though its bootnode {bootnode_name} is live");
         findings.fail(CHECK, "a node did not rejoin", [node, bootnode], message);
     }
 }
 
-fn refresh_is_due(node: NodeId, refresh: &Refresh, world: &World, findings: &mut Findings) {
+fn refresh_is_due(node: NodeId, refresh: &Refresh, history: &History, findings: &mut Findings) {
     let &Refresh { peer, seq, pinged_at } = refresh;
-    let held = world[peer].tag().and_then(|tag: PeerTag| world[node].table.get(&tag));
+    let held = history[peer].tag().and_then(|tag: PeerTag| history[node].table.get(&tag));
     if let Some(held) = held.filter(|held| held.seq < seq && held.since <= pinged_at)
-        && world.undisturbed(node, peer, pinged_at)
+        && history.undisturbed(node, peer, pinged_at)
     {
         let message = format!(
             "{} pinged {} at {pinged_at} and still holds its record {}, though {seq} is out",
-            world[node].name, world[peer].name, held.seq,
+            history[node].name, history[peer].name, held.seq,
         );
         findings.fail(CHECK, "a newer record was not fetched", [node, peer], message);
     }
@@ -166,37 +166,37 @@ fn refresh_is_due(node: NodeId, refresh: &Refresh, world: &World, findings: &mut
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     #[test]
     fn a_request_must_succeed_once_the_calm_has_come() {
-        let mut story = Story::of(super::CHECK);
-        let early = story.ask(ADA, BOB);
-        let late = story.end(early, Reply::Missing).calm().ask(ADA, BOB);
-        story.undecided();
-        story.end(late, Reply::Missing).fails("a request to a live peer failed");
+        let mut fixture = Fixture::of(super::CHECK);
+        let early = fixture.ask(ADA, BOB);
+        let late = fixture.end(early, Reply::Missing).calm().ask(ADA, BOB);
+        fixture.undecided();
+        fixture.end(late, Reply::Missing).fails("a request to a live peer failed");
     }
 
     #[test]
     fn a_lookup_may_find_nobody_only_if_the_table_held_nobody_live() {
-        let mut story = Story::of(super::CHECK);
-        story.store(ADA, BOB, 1).store(CAL, DEE, 1).crash(BOB, false).calm();
-        let lookup = story.look_up(ADA, ADA);
-        story.emit(ADA, Event::LookupEnded { lookup, found: records([]) }).undecided();
-        let lookup = story.look_up(CAL, CAL);
-        story.emit(CAL, Event::LookupEnded { lookup, found: records([]) }).fails("a lookup found nobody");
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.store(ADA, BOB, 1).store(CAL, DEE, 1).crash(BOB, false).calm();
+        let lookup = fixture.look_up(ADA, ADA);
+        fixture.emit(ADA, Event::LookupEnded { lookup, found: records([]) }).undecided();
+        let lookup = fixture.look_up(CAL, CAL);
+        fixture.emit(CAL, Event::LookupEnded { lookup, found: records([]) }).fails("a lookup found nobody");
     }
 
     #[test]
     fn an_empty_table_fails_only_while_the_bootnode_is_live() {
         let lonely = |bootnode_dies: bool| {
-            let mut story = Story::of(super::CHECK);
-            story.calm().store(ADA, CAL, 1).evict(ADA, CAL).wait(REJOINS_WITHIN).undecided();
+            let mut fixture = Fixture::of(super::CHECK);
+            fixture.calm().store(ADA, CAL, 1).evict(ADA, CAL).wait(REJOINS_WITHIN).undecided();
             if bootnode_dies {
-                story.crash(ADAS_BOOTNODE, false);
+                fixture.crash(ADAS_BOOTNODE, false);
             }
-            story.wait(secs(60));
-            story
+            fixture.wait(secs(60));
+            fixture
         };
         lonely(true).undecided();
         lonely(false).fails("a node did not rejoin");
@@ -204,8 +204,8 @@ mod tests {
 
     #[test]
     fn a_ping_obliges_a_node_to_fetch_a_newer_record() {
-        let mut story = Story::of(super::CHECK);
-        story
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture
             .store(ADA, BOB, 1)
             .publish(BOB, 2, "new")
             .calm()
@@ -213,7 +213,7 @@ mod tests {
             .store(ADA, BOB, 2)
             .wait(secs(60))
             .holds();
-        story.publish(BOB, 3, "newer").wait(secs(60)).holds();
-        story.ping(ADA, BOB).wait(secs(60)).fails("a newer record was not fetched");
+        fixture.publish(BOB, 3, "newer").wait(secs(60)).holds();
+        fixture.ping(ADA, BOB).wait(secs(60)).fails("a newer record was not fetched");
     }
 }

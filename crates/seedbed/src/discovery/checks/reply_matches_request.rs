@@ -3,7 +3,7 @@
 //! The peer must have answered this very request before the datagram that ended it left, and every record in the reply
 //! must come from such an answer. A stray reply that says just what the true one has already said cannot be told from it.
 
-use super::{Check, Checker, Ending, Findings, Observation, Rule, World};
+use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
 use seedbed_node::discovery::RecordTags;
 
 const CHECK: Check = Check::ReplyMatchesRequest;
@@ -12,24 +12,24 @@ const CHECK: Check = Check::ReplyMatchesRequest;
 pub(super) struct ReplyMatchesRequest;
 
 impl Checker for ReplyMatchesRequest {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
-        if let Observation::RequestOver(ending) = seen
-            && let Some(records) = ending.reply.records()
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        if let Observation::RequestOver(ended) = seen
+            && let Some(records) = ended.reply.records()
         {
-            judge(ending, records, world, findings);
+            judge(ended, records, history, findings);
         }
     }
 }
 
-fn judge(ending: &Ending<'_>, records: &RecordTags, world: &World, findings: &mut Findings) {
-    let &Ending { node, request, peer: Some(peer), .. } = ending else { return };
-    if request.wire_id.is_none() || !world[peer].profile.reports.answers {
+fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, findings: &mut Findings) {
+    let &EndedRequest { node, request, peer: Some(peer), .. } = ended else { return };
+    if request.wire_id.is_none() || !history[peer].profile.reports.answers {
         return;
     }
     findings.exercise(Rule::ReplyMatchesRequest);
-    let (name, id, peer_name) = (&world[node].name, request.id.0, &world[peer].name);
+    let (name, id, peer_name) = (&history[node].name, request.id.0, &history[peer].name);
     let sent_at =
-        world.handled_by(node).filter(|handling| handling.from == peer).map_or(world.now, |h| h.sent_at);
+        history.handled_by(node).filter(|handling| handling.from == peer).map_or(history.now, |h| h.sent_at);
     if request.answers.first().is_none_or(|first| first.at > sent_at) {
         let message =
             format!("{name}'s request {id} ended with a reply that {peer_name} gave to another request");
@@ -38,7 +38,7 @@ fn judge(ending: &Ending<'_>, records: &RecordTags, world: &World, findings: &mu
         let answered = |record| request.answers.iter().any(|answer| answer.records.contains(record));
         let strays: RecordTags = records.iter().filter(|&record| !answered(record)).collect();
         if !strays.is_empty() {
-            let strays = world.list(&strays);
+            let strays = history.list(&strays);
             let message =
                 format!("the reply to {name}'s request {id} holds {strays}, which {peer_name} never gave it");
             findings.fail(CHECK, "a request took another's reply", [node, peer], message);
@@ -48,15 +48,15 @@ fn judge(ending: &Ending<'_>, records: &RecordTags, world: &World, findings: &mu
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     const STRAY: &str = "a request took another's reply";
 
     #[test]
     fn a_reply_drawn_from_the_answers_holds() {
-        let mut story = Story::of(super::CHECK);
-        let request = story.ask(ADA, BOB);
-        story
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture
             .answer(request, [1, 2])
             .answer(request, [3])
             .end(request, Reply::Partial(records([3, 1])))
@@ -65,24 +65,24 @@ mod tests {
 
     #[test]
     fn a_record_that_no_answer_held_fails() {
-        let mut story = Story::of(super::CHECK);
-        let request = story.ask(ADA, BOB);
-        story.answer(request, [1, 2]).end(request, complete([1, 2, 3])).fails(STRAY);
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture.answer(request, [1, 2]).end(request, complete([1, 2, 3])).fails(STRAY);
     }
 
     #[test]
     fn the_answer_to_an_earlier_boots_request_with_the_same_id_fails() {
-        let mut story = Story::of(super::CHECK);
-        let old = story.ask(ADA, BOB);
-        let new = story.wait(millis(1)).restart(ADA).ask_again(old);
-        story.answer(old, []).end(new, complete([])).fails(STRAY);
+        let mut fixture = Fixture::of(super::CHECK);
+        let old = fixture.ask(ADA, BOB);
+        let new = fixture.wait(millis(1)).restart(ADA).ask_again(old);
+        fixture.answer(old, []).end(new, complete([])).fails(STRAY);
     }
 
     #[test]
     fn a_reply_that_left_before_the_true_answer_fails() {
-        let mut story = Story::of(super::CHECK);
-        let stray = story.send(BOB, ADA, kind::Pong, vec![]);
-        let request = story.wait(millis(1)).ask(ADA, BOB);
-        story.answer(request, []).deliver(&stray).end(request, complete([])).fails(STRAY);
+        let mut fixture = Fixture::of(super::CHECK);
+        let stray = fixture.send(BOB, ADA, kind::Pong, vec![]);
+        let request = fixture.wait(millis(1)).ask(ADA, BOB);
+        fixture.answer(request, []).deliver(&stray).end(request, complete([])).fails(STRAY);
     }
 }

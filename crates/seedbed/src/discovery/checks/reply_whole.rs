@@ -4,8 +4,8 @@
 //! case is excused. Answers from different boots come under different keys, and must not be mixed. A reply with
 //! more parts than the node's profile says that it reads is excused too.
 
-use super::{Check, Checker, Ending, Findings, Observation, Rule, World};
-use crate::discovery::world::{Answer, Request};
+use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::history::{Answer, Request};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{RecordTags, Reply};
 
@@ -15,16 +15,18 @@ const CHECK: Check = Check::ReplyWhole;
 pub(super) struct ReplyWhole;
 
 impl Checker for ReplyWhole {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
-        if let Observation::RequestOver(&Ending { node, request, reply: Reply::Complete(records), .. }) = seen
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        if let Observation::RequestOver(&EndedRequest {
+            node, request, reply: Reply::Complete(records), ..
+        }) = seen
             && !request.over_parts_limit
         {
-            judge(node, request, records, world, findings);
+            judge(node, request, records, history, findings);
         }
     }
 }
 
-fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, findings: &mut Findings) {
+fn judge(node: NodeId, request: &Request, records: &RecordTags, history: &History, findings: &mut Findings) {
     let answers = &request.answers[..];
     let changed_its_mind = |[one, next]: &[Answer; 2]| one.boot == next.boot && one.records != next.records;
     if answers.iter().all(|answer| answer.records.is_empty()) || answers.array_windows().any(changed_its_mind)
@@ -40,7 +42,7 @@ fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, f
         answer
             .records
             .iter()
-            .filter(|&tag| !records.contains(tag) && Some(tag.peer()) != world[node].tag())
+            .filter(|&tag| !records.contains(tag) && Some(tag.peer()) != history[node].tag())
             .collect()
     };
     let nearest =
@@ -53,27 +55,27 @@ fn judge(node: NodeId, request: &Request, records: &RecordTags, world: &World, f
     };
     let message = format!(
         "{}'s request {} to {} is reported complete, but lacks {} of the answer's {} records: {}",
-        world[node].name,
+        history[node].name,
         request.id.0,
-        world.name_of(request.peer),
+        history.name_of(request.peer),
         missing.len(),
         answer.records.len(),
-        world.list(&missing),
+        history.list(&missing),
     );
-    findings.fail(CHECK, cause, [node].into_iter().chain(world.node_of(request.peer)), message);
+    findings.fail(CHECK, cause, [node].into_iter().chain(history.node_of(request.peer)), message);
 }
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     #[test]
     fn order_does_not_matter_but_a_missing_record_fails() {
-        let mut story = Story::of(super::CHECK);
-        let [whole, partial, short] = [(); 3].map(|()| story.ask(ADA, BOB));
-        story.answer(whole, [1, 2, 3]).end(whole, complete([3, 1, 2])).holds();
-        story.answer(partial, [1, 2, 3]).end(partial, Reply::Partial(records([1]))).holds();
-        story
+        let mut fixture = Fixture::of(super::CHECK);
+        let [whole, partial, short] = [(); 3].map(|()| fixture.ask(ADA, BOB));
+        fixture.answer(whole, [1, 2, 3]).end(whole, complete([3, 1, 2])).holds();
+        fixture.answer(partial, [1, 2, 3]).end(partial, Reply::Partial(records([1]))).holds();
+        fixture
             .answer(short, [1, 2, 3])
             .end(short, complete([1, 1, 2]))
             .fails("a complete reply lacks records");
@@ -82,11 +84,11 @@ mod tests {
     #[test]
     fn a_declared_limit_excuses_only_replies_that_exceed_it() {
         let three_parts = |parts_limit| {
-            let mut story = Story::with(super::CHECK, Profile { parts_limit, ..PROFILE });
-            let request = story.ask(ADA, BOB);
-            story.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
-            story.end(request, complete([1, 2]));
-            story
+            let mut fixture = Fixture::with(super::CHECK, Profile { parts_limit, ..PROFILE });
+            let request = fixture.ask(ADA, BOB);
+            fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+            fixture.end(request, complete([1, 2]));
+            fixture
         };
         three_parts(Some(2)).undecided();
         three_parts(Some(3)).fails("a complete reply lacks records");
@@ -95,16 +97,16 @@ mod tests {
 
     #[test]
     fn two_answers_from_one_boot_may_be_mixed() {
-        let mut story = Story::of(super::CHECK);
-        let request = story.ask(ADA, BOB);
-        story.answer(request, [1, 2]).answer(request, [2, 1]).end(request, complete([1, 1])).undecided();
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture.answer(request, [1, 2]).answer(request, [2, 1]).end(request, complete([1, 1])).undecided();
     }
 
     #[test]
     fn answers_from_two_boots_may_not() {
-        let mut story = Story::of(super::CHECK);
-        let request = story.ask(ADA, BOB);
-        story.answer(request, [1, 2]).restart(BOB).answer(request, [3, 4]).end(request, complete([1, 4]));
-        story.fails("a complete reply lacks records after its sender restarted");
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture.answer(request, [1, 2]).restart(BOB).answer(request, [3, 4]).end(request, complete([1, 4]));
+        fixture.fails("a complete reply lacks records after its sender restarted");
     }
 }

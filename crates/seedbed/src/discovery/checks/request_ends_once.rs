@@ -3,8 +3,8 @@
 //! A lookup is held to the same rule. Deadlines are checked as they pass, because a later restart would erase a hang.
 
 use super::duties::Duties;
-use super::{Check, Checker, Findings, Observation, Rule, World};
-use crate::discovery::world::Member;
+use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::history::Member;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, LookupId, PeerTag, RequestId};
@@ -28,30 +28,30 @@ impl Default for RequestEndsOnce {
 }
 
 impl Checker for RequestEndsOnce {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::Emitted { node, event } = seen {
-            self.emitted(node, event, world, findings);
+            self.emitted(node, event, history, findings);
         }
-        if let Some((node, open)) = self.open.overdue(seen, world, findings) {
-            report_overdue(node, &open, world, findings);
+        if let Some((node, open)) = self.open.overdue(seen, history, findings) {
+            report_overdue(node, &open, history, findings);
         }
     }
 }
 
 impl RequestEndsOnce {
-    fn emitted(&mut self, node: NodeId, event: &Event, world: &World, findings: &mut Findings) {
-        let (profile, started) = (&world[node].profile, world.now);
+    fn emitted(&mut self, node: NodeId, event: &Event, history: &History, findings: &mut Findings) {
+        let (profile, started) = (&history[node].profile, history.now);
         let (rule, was_open) = match *event {
             Event::RequestStarted { request: id, peer, .. } => {
                 let request = Open::Request { id, peer, started };
-                return self.open.open(node, request, profile.request_deadline, world, findings);
+                return self.open.open(node, request, profile.request_deadline, history, findings);
             }
             Event::LookupStarted { lookup: id, .. } => {
                 return self.open.open(
                     node,
                     Open::Lookup { id, started },
                     profile.lookup_deadline,
-                    world,
+                    history,
                     findings,
                 );
             }
@@ -67,25 +67,25 @@ impl RequestEndsOnce {
         };
         findings.exercise(rule);
         if !was_open {
-            let peer = world.handled_by(node).map(|handling| handling.from);
+            let peer = history.handled_by(node).map(|handling| handling.from);
             let message =
-                format!("{} ended what was not open: {}", world[node].name, world.event_text(event));
+                format!("{} ended what was not open: {}", history[node].name, history.event_text(event));
             findings.fail(CHECK, "a request ended twice", [node].into_iter().chain(peer), message);
         }
     }
 }
 
-fn report_overdue(node: NodeId, open: &Open, world: &World, findings: &mut Findings) {
-    let Member { name, profile, .. } = &world[node];
+fn report_overdue(node: NodeId, open: &Open, history: &History, findings: &mut Findings) {
+    let Member { name, profile, .. } = &history[node];
     match *open {
         Open::Request { id, peer, started } => {
             let message = format!(
                 "{name}'s request {} to {}, begun at {started}, is still open; the deadline is {:?}",
                 id.0,
-                world.name_of(peer),
+                history.name_of(peer),
                 profile.request_deadline,
             );
-            let nodes = [node].into_iter().chain(world.node_of(peer));
+            let nodes = [node].into_iter().chain(history.node_of(peer));
             findings.fail(CHECK, "a request outlived its deadline", nodes, message);
         }
         Open::Lookup { id, started } => {
@@ -100,39 +100,39 @@ fn report_overdue(node: NodeId, open: &Open, world: &World, findings: &mut Findi
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     #[test]
     fn a_second_end_fails() {
-        let mut story = Story::of(super::CHECK);
-        let request = story.ask(ADA, BOB);
-        story.end(request, Reply::Missing).holds();
-        story.end(request, complete([])).fails("a request ended twice");
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture.end(request, Reply::Missing).holds();
+        fixture.end(request, complete([])).fails("a request ended twice");
     }
 
     #[test]
     fn a_request_may_end_at_its_deadline_and_no_later() {
-        let mut story = Story::of(super::CHECK);
-        let punctual = story.ask(ADA, BOB);
-        story.wait(millis(700)).ask(ADA, BOB);
-        story.wait(REQUEST_DEADLINE - millis(700)).end(punctual, Reply::Missing).wait(millis(700)).holds();
-        story.wait(micros(1)).fails("a request outlived its deadline");
+        let mut fixture = Fixture::of(super::CHECK);
+        let punctual = fixture.ask(ADA, BOB);
+        fixture.wait(millis(700)).ask(ADA, BOB);
+        fixture.wait(REQUEST_DEADLINE - millis(700)).end(punctual, Reply::Missing).wait(millis(700)).holds();
+        fixture.wait(micros(1)).fails("a request outlived its deadline");
     }
 
     #[test]
     fn a_pause_stops_the_clock() {
-        let mut story = Story::of(super::CHECK);
-        story.ask(ADA, BOB);
-        story.wait(millis(100)).pause(ADA, secs(10)).wait(REQUEST_DEADLINE - millis(100)).undecided();
-        story.wait(micros(1)).fails("a request outlived its deadline");
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.ask(ADA, BOB);
+        fixture.wait(millis(100)).pause(ADA, secs(10)).wait(REQUEST_DEADLINE - millis(100)).undecided();
+        fixture.wait(micros(1)).fails("a request outlived its deadline");
     }
 
     #[test]
     fn a_crash_closes_requests_but_the_next_boot_is_watched() {
-        let mut story = Story::of(super::CHECK);
-        story.ask(ADA, BOB);
-        story.restart(ADA).wait(secs(60)).look_up(ADA, BOB);
-        story.wait(LOOKUP_DEADLINE).undecided();
-        story.wait(micros(1)).fails("a lookup outlived its deadline");
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.ask(ADA, BOB);
+        fixture.restart(ADA).wait(secs(60)).look_up(ADA, BOB);
+        fixture.wait(LOOKUP_DEADLINE).undecided();
+        fixture.wait(micros(1)).fails("a lookup outlived its deadline");
     }
 }

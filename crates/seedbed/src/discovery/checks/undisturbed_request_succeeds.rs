@@ -5,39 +5,39 @@
 //! to judge: a restart counts only if the link was busy at the time, and one lost datagram does not count between
 //! nodes that promise to survive it.
 
-use super::{Checker, Ending, Findings, Observation, Rule, World};
+use super::{Checker, EndedRequest, Findings, History, Observation, Rule};
 
 #[derive(Default)]
 pub(super) struct UndisturbedRequestSucceeds;
 
 impl Checker for UndisturbedRequestSucceeds {
-    fn see(&mut self, seen: Observation<'_>, world: &World, findings: &mut Findings) {
-        if let Observation::RequestOver(ending) = seen {
-            must_succeed(Rule::UndisturbedRequestSucceeds, ending, world, findings);
+    fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        if let Observation::RequestOver(ended) = seen {
+            must_succeed(Rule::UndisturbedRequestSucceeds, ended, history, findings);
         }
     }
 }
 
 /// Fails the rule's check if the request failed with no excuse.
-pub(super) fn must_succeed(rule: Rule, ending: &Ending<'_>, world: &World, findings: &mut Findings) {
-    let (&Ending { node, request, reply, .. }, Some(peer)) = (ending, ending.undisturbed_peer()) else {
+pub(super) fn must_succeed(rule: Rule, ended: &EndedRequest<'_>, history: &History, findings: &mut Findings) {
+    let (&EndedRequest { node, request, reply, .. }, Some(peer)) = (ended, ended.undisturbed_peer()) else {
         return;
     };
     findings.exercise(rule);
     let cut_short = request.over_parts_limit && reply.records().is_some();
     if !reply.is_complete() && !cut_short {
-        let losses = if world.lost_since(node, peer, request.started) {
+        let losses = if history.lost_since(node, peer, request.started) {
             "only one datagram was lost"
         } else {
             "nothing disturbed them"
         };
         let message = format!(
             "{}'s request {} to {}, begun at {}, failed though {losses}; it ended {}",
-            world[node].name,
+            history[node].name,
             request.id.0,
-            world[peer].name,
+            history[peer].name,
             request.started,
-            world.reply_text(reply),
+            history.reply_text(reply),
         );
         findings.fail(rule.check(), "a request to a live peer failed", [node, peer], message);
     }
@@ -45,68 +45,68 @@ pub(super) fn must_succeed(rule: Rule, ending: &Ending<'_>, world: &World, findi
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::story::*;
+    use crate::discovery::fixture::*;
 
     const FAILED: &str = "a request to a live peer failed";
 
     /// Ada asks Bob in vain, between two other things.
     fn failure_between(
-        before: impl Fn(&mut Story) -> &mut Story,
-        during: impl Fn(&mut Story) -> &mut Story,
-    ) -> Story {
-        let mut story = Story::of(Check::UndisturbedRequestSucceeds);
-        let request = before(story.wait(secs(60))).ask(ADA, BOB);
-        during(story.wait(millis(10))).end(request, Reply::Missing);
-        story
+        before: impl Fn(&mut Fixture) -> &mut Fixture,
+        during: impl Fn(&mut Fixture) -> &mut Fixture,
+    ) -> Fixture {
+        let mut fixture = Fixture::of(Check::UndisturbedRequestSucceeds);
+        let request = before(fixture.wait(secs(60))).ask(ADA, BOB);
+        during(fixture.wait(millis(10))).end(request, Reply::Missing);
+        fixture
     }
 
-    fn nothing(story: &mut Story) -> &mut Story {
-        story
+    fn nothing(fixture: &mut Fixture) -> &mut Fixture {
+        fixture
     }
 
     #[test]
     fn a_failure_with_no_excuse_fails() {
         failure_between(nothing, nothing).fails(FAILED);
-        failure_between(nothing, |story| story.delay(ADA, CAL).restart(CAL)).fails(FAILED);
+        failure_between(nothing, |fixture| fixture.delay(ADA, CAL).restart(CAL)).fails(FAILED);
     }
 
     #[test]
     fn a_fault_on_the_link_excuses_it_until_the_nodes_have_settled() {
-        failure_between(nothing, |story| story.delay(BOB, ADA)).undecided();
-        failure_between(|story| story.delay(ADA, BOB).wait(SETTLING), nothing).undecided();
-        failure_between(|story| story.delay(ADA, BOB).wait(SETTLING + micros(1)), nothing).fails(FAILED);
+        failure_between(nothing, |fixture| fixture.delay(BOB, ADA)).undecided();
+        failure_between(|fixture| fixture.delay(ADA, BOB).wait(SETTLING), nothing).undecided();
+        failure_between(|fixture| fixture.delay(ADA, BOB).wait(SETTLING + micros(1)), nothing).fails(FAILED);
     }
 
     #[test]
     fn a_hold_excuses_it_only_while_it_lasts() {
-        failure_between(|story| story.hold(ADA, BOB).hold(BOB, ADA), |story| story.release(ADA, BOB))
+        failure_between(|fixture| fixture.hold(ADA, BOB).hold(BOB, ADA), |fixture| fixture.release(ADA, BOB))
             .undecided();
-        failure_between(|story| story.hold(ADA, BOB), |story| story.release(ADA, BOB)).fails(FAILED);
+        failure_between(|fixture| fixture.hold(ADA, BOB), |fixture| fixture.release(ADA, BOB)).fails(FAILED);
     }
 
     #[test]
     fn one_loss_is_no_excuse_but_two_are() {
-        failure_between(nothing, |story| story.lose(BOB, ADA)).fails(FAILED);
-        failure_between(|story| story.lose(ADA, BOB), |story| story.lose(BOB, ADA)).undecided();
+        failure_between(nothing, |fixture| fixture.lose(BOB, ADA)).fails(FAILED);
+        failure_between(|fixture| fixture.lose(ADA, BOB), |fixture| fixture.lose(BOB, ADA)).undecided();
     }
 
     #[test]
     fn an_earlier_restart_excuses_it_only_if_the_link_was_busy() {
-        failure_between(|story| story.chat(ADA, BOB).restart(ADA), nothing).undecided();
-        failure_between(|story| story.chat(ADA, BOB).wait(secs(9)).restart(BOB), nothing).fails(FAILED);
-        failure_between(nothing, |story| story.restart(BOB)).undecided();
+        failure_between(|fixture| fixture.chat(ADA, BOB).restart(ADA), nothing).undecided();
+        failure_between(|fixture| fixture.chat(ADA, BOB).wait(secs(9)).restart(BOB), nothing).fails(FAILED);
+        failure_between(nothing, |fixture| fixture.restart(BOB)).undecided();
     }
 
     #[test]
     fn an_overtaken_handshake_excuses_it_only_if_the_profile_allows() {
         let failure = |survives_overtaken_handshake, overtaken| {
             let profile = Profile { survives_overtaken_handshake, ..PROFILE };
-            let mut story = Story::with(Check::UndisturbedRequestSucceeds, profile);
-            let request = story.ask(ADA, BOB);
-            let mut packets = [story.handshake(ADA, BOB), story.send(ADA, BOB, kind::Ping, vec![])];
+            let mut fixture = Fixture::with(Check::UndisturbedRequestSucceeds, profile);
+            let request = fixture.ask(ADA, BOB);
+            let mut packets = [fixture.handshake(ADA, BOB), fixture.send(ADA, BOB, kind::Ping, vec![])];
             packets.rotate_left(usize::from(overtaken));
-            story.deliver(&packets[0]).deliver(&packets[1]).end(request, Reply::Missing);
-            story
+            fixture.deliver(&packets[0]).deliver(&packets[1]).end(request, Reply::Missing);
+            fixture
         };
         failure(false, true).undecided();
         failure(false, false).fails(FAILED);
@@ -116,12 +116,12 @@ mod tests {
     #[test]
     fn a_reply_may_be_partial_only_if_it_has_more_parts_than_the_node_reads() {
         let three_parts = |parts_limit, reply| {
-            let mut story =
-                Story::with(Check::UndisturbedRequestSucceeds, Profile { parts_limit, ..PROFILE });
-            let request = story.ask(ADA, BOB);
-            story.split_reply(BOB, ADA);
-            story.end(request, reply);
-            story
+            let mut fixture =
+                Fixture::with(Check::UndisturbedRequestSucceeds, Profile { parts_limit, ..PROFILE });
+            let request = fixture.ask(ADA, BOB);
+            fixture.split_reply(BOB, ADA);
+            fixture.end(request, reply);
+            fixture
         };
         three_parts(Some(2), Reply::Partial(records([1]))).holds();
         three_parts(Some(2), Reply::Missing).fails(FAILED);
@@ -130,8 +130,8 @@ mod tests {
 
     #[test]
     fn a_pause_or_a_stale_address_excuses_it() {
-        failure_between(nothing, |story| story.pause(BOB, secs(1))).undecided();
-        failure_between(|story| story.pause(ADA, secs(1)), nothing).undecided();
-        failure_between(|story| story.relocate(BOB).wait(secs(60)), nothing).undecided();
+        failure_between(nothing, |fixture| fixture.pause(BOB, secs(1))).undecided();
+        failure_between(|fixture| fixture.pause(ADA, secs(1)), nothing).undecided();
+        failure_between(|fixture| fixture.relocate(BOB).wait(secs(60)), nothing).undecided();
     }
 }

@@ -1,34 +1,23 @@
 //! What has been observed so far: the state that several checks need, kept once.
-//!
-//! Taking in an observation costs constant time, apart from short scans of one node's open requests.
 
-mod answers;
 mod challenges;
 mod links;
 mod member;
 mod requests;
-mod sends;
 
 pub(super) use challenges::Challenges;
 pub(super) use member::{Member, PerNode};
-pub(super) use requests::{Answer, Lookup, Request, Requests};
+pub(super) use requests::{Answer, Lookup, Request};
 
-use super::observation::{Datagram, Observation};
-use answers::Unfiled;
-use links::Links;
-use member::Entry;
+use super::observation::{MemberDatagram, Observation};
+use links::LinkFaults;
+use member::TableEntry;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RequestId, kind};
-use sends::Sends;
-use smallvec::SmallVec;
+use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RecordTags, kind};
 use std::ops::{Index, IndexMut};
-use std::rc::Rc;
 use std::time::Duration;
-
-/// Bounds the search when every node has its own.
-const SHARED_PROFILES_MAX: usize = 16;
 
 /// The datagram that a node is handling.
 #[derive(Clone, Copy)]
@@ -48,7 +37,7 @@ struct Handshake {
 }
 
 /// The discovery nodes of a run and what has passed between them.
-pub(super) struct World {
+pub(super) struct History {
     pub now: VirtualTime,
     /// When the last fault is over. The calm tail begins once nodes have settled after it.
     pub faults_end: VirtualTime,
@@ -57,71 +46,56 @@ pub(super) struct World {
     /// `None` while a node handles anything but a datagram.
     pub handling: Option<Handling>,
     pub challenges: Challenges,
-    /// The owners of the records that the kit has made itself.
-    pub foretold: FxHashMap<PeerTag, NodeId>,
-    members: PerNode<Option<Box<Member>>>,
-    /// Keyed by the tag's bits, which hash faster than its bytes.
-    by_tag: FxHashMap<u64, NodeId>,
-    /// The different profiles that members have, or the first few of them.
-    profiles: Vec<Rc<Profile>>,
-    links: Links,
-    sends: Sends,
+    /// The owners of the records that the kit has made for nodes, which need not have booted.
+    pub declared_tags: FxHashMap<PeerTag, NodeId>,
+    members: PerNode<Option<Member>>,
+    /// The owners of the records that nodes have published.
+    by_tag: FxHashMap<PeerTag, NodeId>,
+    links: LinkFaults,
     /// The last handshake from one node to another, if either says that overtaking it can lose a request.
     handshakes: FxHashMap<(NodeId, NodeId), Handshake>,
-    unfiled: Vec<Unfiled>,
 }
 
-impl World {
-    pub fn new() -> World {
-        World {
+impl History {
+    pub fn new() -> History {
+        History {
             now: VirtualTime::ZERO,
             faults_end: VirtualTime::NEVER,
             settling: Duration::ZERO,
             handling: None,
             challenges: Challenges::default(),
             members: PerNode::default(),
-            foretold: FxHashMap::default(),
+            declared_tags: FxHashMap::default(),
             by_tag: FxHashMap::default(),
-            profiles: Vec::new(),
-            links: Links::default(),
-            sends: Sends::default(),
+            links: LinkFaults::default(),
             handshakes: FxHashMap::default(),
-            unfiled: Vec::new(),
         }
     }
 
     /// Adds a node that has not booted yet.
-    pub fn enrol(&mut self, node: NodeId, name: String, profile: Profile, bootnodes: Vec<Record>) {
-        if profile.settling > self.settling {
-            // A longer memory does not bring back what was already too old.
-            self.sends.forget_old(self.settling);
-            self.settling = profile.settling;
-        }
-        let known = self.profiles.iter().find(|known| ***known == profile).cloned();
-        let profile = known.unwrap_or_else(|| Rc::clone(self.profiles.push_mut(Rc::new(profile))));
-        self.profiles.truncate(SHARED_PROFILES_MAX);
-        *self.members.get_mut(node) = Some(Box::new(Member::new(name, profile, bootnodes)));
+    pub fn add_member(&mut self, node: NodeId, name: String, profile: Profile, bootnodes: Vec<Record>) {
+        self.settling = self.settling.max(profile.settling);
+        *self.members.get_mut(node) = Some(Member::new(name, profile, bootnodes));
     }
 
     /// The node, if it is a discovery node that takes part in this run.
-    #[inline]
     pub fn member(&self, node: NodeId) -> Option<&Member> {
-        self.members.get(node)?.as_deref()
+        self.members.get(node)?.as_ref()
     }
 
     /// The discovery nodes that take part in this run.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
-        self.members.values().filter_map(Option::as_deref)
+        self.members.values().filter_map(Option::as_ref)
     }
 
     /// The node that has published a record with this id.
     pub fn node_of(&self, peer: PeerTag) -> Option<NodeId> {
-        self.by_tag.get(&peer.bits()).copied()
+        self.by_tag.get(&peer).copied()
     }
 
     /// The node that has this id, even if it has yet to boot or is left out of the run.
     pub fn owner(&self, peer: PeerTag) -> Option<NodeId> {
-        self.node_of(peer).or_else(|| self.foretold.get(&peer).copied())
+        self.node_of(peer).or_else(|| self.declared_tags.get(&peer).copied())
     }
 
     /// The peer's node, if it has been up and unpaused from `since` until now.
@@ -148,25 +122,19 @@ impl World {
     pub fn undisturbed(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
         let ends = [&self[one], &self[other]];
         let window = start - ends[0].profile.settling.max(ends[1].profile.settling);
-        let losses_survived = ends.iter().all(|end| end.profile.survives_one_loss).into();
+        let ignore_one_loss = ends.iter().all(|end| end.profile.survives_one_loss);
         ends.iter().all(|end| end.is_steady_since(start) && end.resumed_at < Some(window))
             && !self.links.is_holding(one, other)
-            && !self.links.faulted_since(one, other, window, losses_survived)
+            && !self.links.faulted_since(one, other, window, ignore_one_loss)
     }
 
     /// Whether a datagram between two nodes has been lost since shortly before `start`.
     pub fn lost_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
-        self.links.faulted_since(one, other, start - self.settling, 0)
-    }
-
-    /// Closes a request, if it is open, and gives it with all of its answers.
-    pub fn close_request(&mut self, node: NodeId, request: RequestId) -> Option<Box<Request>> {
-        self.up_to_date(node).requests.close(request)
+        self.links.faulted_since(one, other, start - self.settling, false)
     }
 
     /// Takes in an observation that the checks have seen.
-    #[inline(always)]
-    pub fn take_in(&mut self, seen: Observation<'_>) {
+    pub fn record(&mut self, seen: Observation<'_>) {
         let now = self.now;
         match seen {
             Observation::Booted { node, addr } => self[node].boot(addr, now),
@@ -180,35 +148,39 @@ impl World {
             Observation::Held { from, to } => self.links.hold(from, to),
             Observation::Released { from, to } => self.links.release(from, to),
             Observation::Emitted { node, event } => self.emitted(node, event),
-            Observation::RequestOver(ending) => self[ending.node].credit_lookup(ending.request, ending.reply),
+            Observation::RequestOver(ended) => self[ended.node].credit_lookup(ended.request, ended.reply),
             Observation::Transmitted { .. }
             | Observation::Commanded { .. }
             | Observation::LookupOver { .. }
-            | Observation::Woken { .. } => {}
+            | Observation::AlarmRang { .. } => {}
         }
     }
 
-    /// A crash disturbs only the links that were busy. On a quiet one it leaves just a lost session, as a crash
-    /// long ago would.
+    /// A crash disturbs only the links on which the node has sent lately. On a quiet link it leaves just a lost
+    /// session, as a crash long ago would.
     fn crashed(&mut self, node: NodeId) {
-        for peer in self.sends.take(node, self.now, self.settling) {
-            self.links.disturb(node, peer, false, self.now);
+        for (peer, sent_at) in std::mem::take(&mut self[node].last_sent) {
+            if sent_at + self.settling >= self.now {
+                self.links.disturb(node, peer, false, self.now);
+            }
         }
-        self.up_to_date(node).crash();
+        self[node].crash();
         self.challenges.forget(node);
     }
 
-    #[inline(always)]
-    fn sent(&mut self, datagram: Datagram<'_>) {
-        let Datagram { from, to, label, payload, .. } = datagram;
+    fn sent(&mut self, datagram: MemberDatagram<'_>) {
+        let MemberDatagram { from, to, label, payload, .. } = datagram;
         if label.part > 1 {
-            return; // The first part has said all that there is to say.
+            return; // A later part of a reply tells nothing that its first did not.
         }
-        self.sends.note(from, to, self.now, self.settling);
+        let now = self.now;
+        self[from].last_sent.insert(to, now);
         if self[to].profile.parts_limit.is_some_and(|limit| label.parts > limit)
             && let Some(sender) = self[from].tag()
         {
-            self[to].requests.to(sender).for_each(|request| request.over_parts_limit = true);
+            for request in self[to].requests.iter_mut().filter(|request| request.peer == sender) {
+                request.over_parts_limit = true;
+            }
         }
         if label.kind == kind::Handshake
             && [from, to].iter().any(|&end| !self[end].profile.survives_overtaken_handshake)
@@ -216,7 +188,7 @@ impl World {
             self.handshakes.insert((from, to), Handshake { sent_at: self.now, overtaken: false });
         }
         if label.kind == kind::Challenge {
-            let challenger = self.members.get(from).and_then(Option::as_deref).expect("senders are members");
+            let challenger = self.members.get(from).and_then(Option::as_ref).expect("senders are members");
             self.challenges.issue(from, challenger, to, Digest::of(payload), self.now);
         } else if label.kind == kind::Handshake
             && let Some(Handling { from: challenger, challenge: Some(challenge), .. }) = self.handled_by(from)
@@ -226,8 +198,7 @@ impl World {
         }
     }
 
-    #[inline(always)]
-    fn delivered(&mut self, Datagram { from, to, label, payload, sent_at }: Datagram<'_>) {
+    fn delivered(&mut self, MemberDatagram { from, to, label, payload, sent_at }: MemberDatagram<'_>) {
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
         self.handling = Some(Handling { from, to, sent_at, challenge });
         if !self[to].is_ready() {
@@ -243,24 +214,31 @@ impl World {
         }
     }
 
-    #[inline(always)]
     fn emitted(&mut self, node: NodeId, event: &Event) {
         let (now, calm) = (self.now, self.calm());
         match *event {
             Event::Published(ref record) => {
-                self.by_tag.insert(record.id.tag().bits(), node);
+                self.by_tag.insert(record.id.tag(), node);
                 self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
-                let answers = SmallVec::new();
+                let answers = Vec::new();
                 let request =
                     Request { id, origin, peer, to, wire_id, started: now, answers, over_parts_limit: false };
-                self.up_to_date(node).requests.open(request);
+                self[node].requests.push(request);
             }
             Event::LookupStarted { lookup: id, target, .. } => {
                 let member = &mut self[node];
                 let due = member.unpaused(now) + member.profile.lookup_deadline;
-                member.lookups.push(Lookup::new(id, target, now, due, now >= calm));
+                member.lookups.push(Lookup {
+                    id,
+                    target,
+                    started: now,
+                    due,
+                    calm: now >= calm,
+                    named: Vec::new(),
+                    unanswered: Vec::new(),
+                });
             }
             Event::Answered { peer, wire_id, ref records } => self.answered(node, peer, wire_id, records),
             Event::HandshakeAccepted { peer } => {
@@ -269,8 +247,9 @@ impl World {
                 }
             }
             Event::Stored { peer, seq, content } => {
-                let entry = self[node].table.entry(peer).or_insert(Entry { seq, content, since: now });
-                (entry.seq, entry.content) = (seq, content);
+                let entry = self[node].table.entry(peer).or_insert(TableEntry { seq, content, since: now });
+                entry.seq = seq;
+                entry.content = content;
             }
             Event::Evicted { peer } => {
                 self[node].table.remove(&peer);
@@ -281,20 +260,34 @@ impl World {
             | Event::Bootstrapped => {}
         }
     }
+
+    /// Adds an answer to the open request that caused it.
+    ///
+    /// The id on the wire is not enough to find that request, since a node may use one twice. The datagram being
+    /// answered must also have left after the request began.
+    fn answered(&mut self, node: NodeId, asker: PeerTag, wire_id: Digest, records: &RecordTags) {
+        let (Some(asker), Some(responder)) = (self.node_of(asker), self[node].tag()) else { return };
+        let asked_at = self.handled_by(node).map_or(self.now, |handling| handling.sent_at);
+        let answer = Answer { at: self.now, boot: self[node].boots, records: records.clone() };
+        let is_cause = |request: &&mut Request| {
+            request.peer == responder && request.wire_id == Some(wire_id) && request.started <= asked_at
+        };
+        if let Some(request) = self[asker].requests.iter_mut().find(is_cause) {
+            request.answers.push(answer);
+        }
+    }
 }
 
-impl Index<NodeId> for World {
+impl Index<NodeId> for History {
     type Output = Member;
 
-    #[inline]
     fn index(&self, node: NodeId) -> &Member {
         self.member(node).expect("only members are observed")
     }
 }
 
-impl IndexMut<NodeId> for World {
-    #[inline]
+impl IndexMut<NodeId> for History {
     fn index_mut(&mut self, node: NodeId) -> &mut Member {
-        self.members.get_mut(node).as_deref_mut().expect("only members are observed")
+        self.members.get_mut(node).as_mut().expect("only members are observed")
     }
 }

@@ -7,7 +7,7 @@ use super::checks::Check;
 use super::findings::{Alarm, Violation};
 use super::judge::Judge;
 use super::kit::{Shared, State};
-use super::observation::{Datagram, Observation};
+use super::observation::{MemberDatagram, Observation};
 use super::rules::Rule;
 use rustc_hash::FxHashMap;
 use seedbed_format::Failure;
@@ -27,23 +27,23 @@ enum Mark {
     Held,
 }
 
-pub(super) struct Observer {
+pub(super) struct KitMonitor {
     shared: Shared,
     marks: FxHashMap<EventId, Mark>,
 }
 
-impl Observer {
-    pub fn new(shared: Shared) -> Observer {
-        Observer { shared, marks: FxHashMap::default() }
+impl KitMonitor {
+    pub fn new(shared: Shared) -> KitMonitor {
+        KitMonitor { shared, marks: FxHashMap::default() }
     }
 }
 
-impl Monitor<Event> for Observer {
+impl Monitor<Event> for KitMonitor {
     fn observe(&mut self, seen: &Seen<'_, Event>, review: &mut Review<'_>) {
         let judge = &mut self.shared.borrow_mut().judge;
         let (node, now) = (seen.node, seen.time);
         let is_slow = |latency| latency > review.view.links().latency.end + QUEUEING;
-        judge.world.now = now;
+        judge.history.now = now;
         match seen.what {
             Happening::Lost(datagram, loss) => {
                 land(judge, datagram, self.marks.remove(&seen.id));
@@ -52,8 +52,8 @@ impl Monitor<Event> for Observer {
                     disturb(judge, datagram, loss != Loss::Down);
                 }
             }
-            _ if judge.world.member(node).is_none() => {}
-            Happening::Event(event) => judge.hear(node, event),
+            _ if judge.history.member(node).is_none() => {}
+            Happening::Event(event) => judge.see_event(node, event),
             Happening::Sent(datagram, payload) => {
                 judge.see(Observation::Transmitted { node, bytes: payload.len() });
                 if let Some(datagram) = between_members(judge, datagram, payload) {
@@ -61,13 +61,13 @@ impl Monitor<Event> for Observer {
                 }
             }
             Happening::Delivered(datagram, payload) => {
-                let mark = if self.marks.is_empty() { None } else { self.marks.remove(&seen.id) };
+                let mark = self.marks.remove(&seen.id);
                 land(judge, datagram, mark);
                 let again = mark == Some(Mark::Copy);
                 if again || is_slow(now - datagram.sent) {
                     disturb(judge, datagram, false);
                 }
-                judge.world.handling = None;
+                judge.history.handling = None;
                 if let Some(datagram) = between_members(judge, datagram, payload) {
                     judge.see(Observation::Delivered { datagram, again });
                 }
@@ -75,21 +75,21 @@ impl Monitor<Event> for Observer {
             Happening::Duplicated(_) => _ = self.marks.insert(seen.id, Mark::Copy),
             Happening::Held(datagram) => {
                 if let Entry::Vacant(unmarked) = self.marks.entry(seen.id)
-                    && let Some(Datagram { from, to, .. }) = between_members(judge, datagram, &[])
+                    && let Some(MemberDatagram { from, to, .. }) = between_members(judge, datagram, &[])
                 {
                     unmarked.insert(Mark::Held);
                     judge.see(Observation::Held { from, to });
                 }
             }
             Happening::Delayed(datagram, latency) if is_slow(latency) => disturb(judge, datagram, false),
-            Happening::Timer(_) | Happening::Synced => judge.world.handling = None,
+            Happening::Timer(_) | Happening::Synced => judge.history.handling = None,
             Happening::Commanded => {
-                judge.world.handling = None;
+                judge.history.handling = None;
                 let command = &seen.command().expect("a discovery node takes the kit's commands");
                 judge.see(Observation::Commanded { node, command });
             }
             Happening::Booted(addr) => {
-                judge.world.handling = None;
+                judge.history.handling = None;
                 judge.see(Observation::Booted { node, addr });
             }
             Happening::Crashed => judge.see(Observation::Crashed { node }),
@@ -103,9 +103,9 @@ impl Monitor<Event> for Observer {
 
     fn on_alarm(&mut self, token: u64, review: &mut Review<'_>) {
         let judge = &mut self.shared.borrow_mut().judge;
-        judge.world.now = review.view.now();
+        judge.history.now = review.view.now();
         let (check, node) = from_token(token);
-        judge.wake(check, node);
+        judge.ring_alarm(check, node);
         pass_on(judge, review);
     }
 
@@ -119,22 +119,20 @@ impl Monitor<Event> for Observer {
             *coverage.exercised.entry(rule.check().name().into()).or_default() +=
                 judge.findings.exercised(rule);
         }
-        coverage.reached.extend(judge.races.counts(&judge.world).map(|(race, count)| (race.into(), count)));
+        coverage.reached.extend(judge.races.counts().map(|(race, count)| (race.into(), count)));
     }
 }
 
-#[inline]
 fn between_members<'a>(
     judge: &Judge,
     datagram: &'a seedbed_sim::Datagram,
     payload: &'a [u8],
-) -> Option<Datagram<'a>> {
+) -> Option<MemberDatagram<'a>> {
     let (from, to, label) = (datagram.from, datagram.to?, &datagram.label);
-    judge.world.member(from).and(judge.world.member(to))?;
-    Some(Datagram { from, to, label, payload, sent_at: datagram.sent })
+    judge.history.member(from).and(judge.history.member(to))?;
+    Some(MemberDatagram { from, to, label, payload, sent_at: datagram.sent })
 }
 
-#[inline(always)]
 fn land(judge: &mut Judge, datagram: &seedbed_sim::Datagram, mark: Option<Mark>) {
     if let (Some(Mark::Held), Some(to)) = (mark, datagram.to) {
         judge.see(Observation::Released { from: datagram.from, to });
@@ -142,7 +140,7 @@ fn land(judge: &mut Judge, datagram: &seedbed_sim::Datagram, mark: Option<Mark>)
 }
 
 fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, lost: bool) {
-    if let Some(Datagram { from, to, .. }) = between_members(judge, datagram, &[]) {
+    if let Some(MemberDatagram { from, to, .. }) = between_members(judge, datagram, &[]) {
         judge.see(Observation::Disturbed { from, to, lost });
     }
 }

@@ -3,7 +3,7 @@
 //! An identity depends only on the seed and the node's id, so it survives shrinking. Keys and records cost real
 //! cryptography, and are made only when something asks for them.
 
-use super::world::PerNode;
+use super::history::PerNode;
 use seedbed_node::discovery::{Identity, PAYLOAD_LIMIT, Record};
 use seedbed_sim::{Dice, Launch, NodeId, Sim};
 use std::net::SocketAddr;
@@ -11,15 +11,15 @@ use std::net::SocketAddr;
 /// Makes a node's first record; see `DiscoveryConfig::first_record`.
 pub(super) type Signer = fn(&Identity, SocketAddr) -> Record;
 
-struct Seat {
+struct Declared {
     signer: Signer,
     first_addr: SocketAddr,
     first_record: Option<Record>,
 }
 
-pub(super) struct Roster {
+pub(super) struct Identities {
     dice: Dice,
-    seats: PerNode<Option<Seat>>,
+    declared: PerNode<Option<Declared>>,
 }
 
 /// A random identity. One in four has a padded record, so that replies split in different places.
@@ -33,16 +33,16 @@ pub(super) fn identity(mut dice: Dice) -> Identity {
 ///
 /// A classifier that holds both ends' secrets can derive their session keys, and read their messages.
 pub fn identity_of<L: Launch>(sim: &Sim<L>, node: NodeId) -> Identity {
-    Roster::new(sim).identity(node)
+    Identities::new(sim).identity(node)
 }
 
-impl Roster {
-    pub fn new<L: Launch>(sim: &Sim<L>) -> Roster {
-        Roster { dice: sim.dice("identities"), seats: PerNode::default() }
+impl Identities {
+    pub fn new<L: Launch>(sim: &Sim<L>) -> Identities {
+        Identities { dice: sim.dice("identities"), declared: PerNode::default() }
     }
 
-    pub fn seat(&mut self, node: NodeId, first_addr: SocketAddr, signer: Signer) {
-        *self.seats.get_mut(node) = Some(Seat { signer, first_addr, first_record: None });
+    pub fn declare_identity(&mut self, node: NodeId, first_addr: SocketAddr, signer: Signer) {
+        *self.declared.get_mut(node) = Some(Declared { signer, first_addr, first_record: None });
     }
 
     pub fn identity(&self, node: NodeId) -> Identity {
@@ -51,10 +51,11 @@ impl Roster {
 
     /// The oldest record that the node can have, or `None` if it is not a discovery node.
     pub fn first_record(&mut self, node: NodeId) -> Option<Record> {
-        self.seats.get(node)?.as_ref()?;
+        self.declared.get(node)?.as_ref()?;
         let identity = self.identity(node);
-        let seat = self.seats.get_mut(node).as_mut()?;
-        let record = seat.first_record.get_or_insert_with(|| (seat.signer)(&identity, seat.first_addr));
+        let declared = self.declared.get_mut(node).as_mut()?;
+        let record =
+            declared.first_record.get_or_insert_with(|| (declared.signer)(&identity, declared.first_addr));
         Some(record.clone())
     }
 }

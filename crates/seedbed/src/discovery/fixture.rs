@@ -3,9 +3,8 @@
 pub(super) use super::checks::Check;
 use super::checks::CheckSet;
 use super::judge::Judge;
-use super::observation::{Datagram, Observation};
+use super::observation::{MemberDatagram, Observation};
 use super::rules::Rule;
-use super::world::World;
 pub(super) use seedbed_format::NodeId;
 pub(super) use seedbed_node::discovery::*;
 use seedbed_node::{Label, VirtualTime};
@@ -80,8 +79,8 @@ pub(super) struct Packet {
 }
 
 impl Packet {
-    fn seen(&self) -> Datagram<'_> {
-        Datagram {
+    fn seen(&self) -> MemberDatagram<'_> {
+        MemberDatagram {
             from: self.from,
             to: self.to,
             label: &self.label,
@@ -106,33 +105,34 @@ impl Asked {
     }
 }
 
-pub(super) struct Story {
+pub(super) struct Fixture {
     judge: Judge,
     serial: u32,
 }
 
-impl Story {
+impl Fixture {
     /// Four ready nodes, watched by one check.
-    pub fn of(check: Check) -> Story {
-        Story::with(check, PROFILE)
+    pub fn of(check: Check) -> Fixture {
+        Fixture::with(check, PROFILE)
     }
 
-    pub fn with(check: Check, profile: Profile) -> Story {
-        let mut story = Story { judge: Judge::new(CheckSet::only(check)), serial: 0 };
+    pub fn with(check: Check, profile: Profile) -> Fixture {
+        let mut fixture = Fixture { judge: Judge::new(CheckSet::only(check)), serial: 0 };
         for (node, name) in [(ADA, "ada"), (BOB, "bob"), (CAL, "cal"), (DEE, "dee")] {
             let bootnodes = (node == ADA).then(|| record(ADAS_BOOTNODE, 1, "first"));
-            story.judge.world.enrol(node, name.into(), profile.clone(), bootnodes.into_iter().collect());
-            story.boot(node).publish(node, 1, "first");
+            fixture.judge.history.add_member(
+                node,
+                name.into(),
+                profile.clone(),
+                bootnodes.into_iter().collect(),
+            );
+            fixture.boot(node).publish(node, 1, "first");
         }
-        story
+        fixture
     }
 
-    pub fn counting() -> Story {
-        Story::of(Check::DatagramFits)
-    }
-
-    pub fn world(&mut self) -> &mut World {
-        &mut self.judge.world
+    pub fn counting() -> Fixture {
+        Fixture::of(Check::DatagramFits)
     }
 
     fn serial(&mut self) -> u32 {
@@ -140,112 +140,112 @@ impl Story {
         self.serial
     }
 
-    fn see(&mut self, seen: Observation<'_>) -> &mut Story {
+    fn see(&mut self, seen: Observation<'_>) -> &mut Fixture {
         self.judge.see(seen);
         self
     }
 
-    pub fn emit(&mut self, node: NodeId, event: Event) -> &mut Story {
-        self.judge.hear(node, &event);
+    pub fn emit(&mut self, node: NodeId, event: Event) -> &mut Fixture {
+        self.judge.see_event(node, &event);
         self
     }
 
-    pub fn command(&mut self, node: NodeId, command: Command) -> &mut Story {
+    pub fn command(&mut self, node: NodeId, command: Command) -> &mut Fixture {
         self.see(Observation::Commanded { node, command: &command })
     }
 
     /// Lets time pass, and wakes the check whenever it asked to be.
-    pub fn wait(&mut self, time: Duration) -> &mut Story {
-        let until = self.judge.world.now + time;
-        self.judge.world.handling = None;
+    pub fn wait(&mut self, time: Duration) -> &mut Fixture {
+        let until = self.judge.history.now + time;
+        self.judge.history.handling = None;
         loop {
             let findings = &mut self.judge.findings;
             let cancelled = std::mem::take(&mut findings.alarms_cancelled);
             findings.alarms_set.retain(|alarm| !cancelled.contains(alarm));
             findings.alarms_set.sort_by_key(|alarm| std::cmp::Reverse(alarm.at));
             let Some(alarm) = findings.alarms_set.pop_if(|alarm| alarm.at <= until) else { break };
-            self.judge.world.now = alarm.at;
-            self.judge.wake(alarm.check, alarm.node);
+            self.judge.history.now = alarm.at;
+            self.judge.ring_alarm(alarm.check, alarm.node);
         }
-        self.judge.world.now = until;
+        self.judge.history.now = until;
         self
     }
 
     /// Ends the faults and waits for the calm tail.
-    pub fn calm(&mut self) -> &mut Story {
-        self.judge.world.faults_end = self.judge.world.now + secs(1);
+    pub fn calm(&mut self) -> &mut Fixture {
+        self.judge.history.faults_end = self.judge.history.now + secs(1);
         self.wait(secs(1) + SETTLING)
     }
 
-    pub fn boot(&mut self, node: NodeId) -> &mut Story {
+    pub fn boot(&mut self, node: NodeId) -> &mut Fixture {
         self.see(Observation::Booted { node, addr: addr(node) })
     }
 
-    pub fn crash(&mut self, node: NodeId, wiped: bool) -> &mut Story {
+    pub fn crash(&mut self, node: NodeId, wiped: bool) -> &mut Fixture {
         self.see(Observation::Crashed { node });
         if wiped { self.see(Observation::Wiped { node }) } else { self }
     }
 
-    pub fn restart(&mut self, node: NodeId) -> &mut Story {
+    pub fn restart(&mut self, node: NodeId) -> &mut Fixture {
         self.crash(node, false).boot(node).publish(node, 1, "first")
     }
 
     /// Restarts a node at an address that its peers do not know.
-    pub fn relocate(&mut self, node: NodeId) -> &mut Story {
+    pub fn relocate(&mut self, node: NodeId) -> &mut Fixture {
         self.crash(node, false)
             .see(Observation::Booted { node, addr: addr(NodeId(99)) })
             .publish(node, 2, "moved")
     }
 
-    pub fn pause(&mut self, node: NodeId, time: Duration) -> &mut Story {
+    pub fn pause(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
         self.see(Observation::Paused { node }).wait(time).see(Observation::Resumed { node })
     }
 
-    pub fn publish(&mut self, node: NodeId, seq: u64, content: &str) -> &mut Story {
+    pub fn publish(&mut self, node: NodeId, seq: u64, content: &str) -> &mut Fixture {
         self.emit(node, Event::Published(record(node, seq, content)))
     }
 
-    pub fn store(&mut self, node: NodeId, peer: NodeId, seq: u64) -> &mut Story {
+    pub fn store(&mut self, node: NodeId, peer: NodeId, seq: u64) -> &mut Fixture {
         self.emit(node, Event::Stored { peer: tag(peer), seq, content: Digest::of(&seq.to_be_bytes()) })
     }
 
-    pub fn evict(&mut self, node: NodeId, peer: NodeId) -> &mut Story {
+    pub fn evict(&mut self, node: NodeId, peer: NodeId) -> &mut Fixture {
         self.emit(node, Event::Evicted { peer: tag(peer) })
     }
 
     pub fn send(&mut self, from: NodeId, to: NodeId, label: impl Into<Label>, payload: Vec<u8>) -> Packet {
-        let packet = Packet { from, to, label: label.into(), payload, sent_at: self.judge.world.now };
+        let packet = Packet { from, to, label: label.into(), payload, sent_at: self.judge.history.now };
         self.see(Observation::Transmitted { node: from, bytes: packet.payload.len() })
             .see(Observation::Sent(packet.seen()));
         packet
     }
 
-    pub fn deliver(&mut self, packet: &Packet) -> &mut Story {
+    pub fn deliver(&mut self, packet: &Packet) -> &mut Fixture {
         self.see(Observation::Delivered { datagram: packet.seen(), again: false })
     }
 
-    pub fn duplicate(&mut self, packet: &Packet) -> &mut Story {
+    pub fn duplicate(&mut self, packet: &Packet) -> &mut Fixture {
         self.see(Observation::Delivered { datagram: packet.seen(), again: true })
     }
 
-    pub fn chat(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+    pub fn chat(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
         self.send(from, to, kind::Message, Vec::new());
         self
     }
 
-    pub fn lose(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+    pub fn lose(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
         self.chat(from, to).see(Observation::Disturbed { from, to, lost: true })
     }
 
-    pub fn delay(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+    pub fn delay(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
         self.chat(from, to).see(Observation::Disturbed { from, to, lost: false })
     }
 
-    pub fn hold(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+    pub fn hold(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
         self.chat(from, to).see(Observation::Held { from, to })
     }
 
-    pub fn release(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+    pub fn release(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
         self.see(Observation::Released { from, to })
     }
 
@@ -262,7 +262,7 @@ impl Story {
     }
 
     fn start(&mut self, from: NodeId, to: NodeId, id: RequestId, origin: Origin) -> Asked {
-        let asked = Asked { from, to, id, at: self.judge.world.now };
+        let asked = Asked { from, to, id, at: self.judge.history.now };
         let (peer, wire_id) = (tag(to), Some(asked.wire_id()));
         self.emit(
             from,
@@ -293,14 +293,14 @@ impl Story {
     }
 
     /// A liveness ping that is answered.
-    pub fn ping(&mut self, from: NodeId, to: NodeId) -> &mut Story {
+    pub fn ping(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
         let id = RequestId(self.serial());
         let asked = self.start(from, to, id, Origin::Liveness);
         self.end(asked, complete([]))
     }
 
     /// A copy of the request reaches its peer, which answers.
-    pub fn answer<const N: usize>(&mut self, asked: Asked, numbers: [u32; N]) -> &mut Story {
+    pub fn answer<const N: usize>(&mut self, asked: Asked, numbers: [u32; N]) -> &mut Fixture {
         let Asked { from, to, at: sent_at, .. } = asked;
         self.deliver(&Packet { from, to, label: kind::FindNodes.into(), payload: Vec::new(), sent_at });
         self.emit(
@@ -309,7 +309,7 @@ impl Story {
         )
     }
 
-    pub fn end(&mut self, asked: Asked, reply: Reply) -> &mut Story {
+    pub fn end(&mut self, asked: Asked, reply: Reply) -> &mut Fixture {
         self.emit(asked.from, Event::RequestEnded { request: asked.id, reply })
     }
 
@@ -320,11 +320,11 @@ impl Story {
     }
 
     pub fn text(&self, event: &Event) -> String {
-        self.judge.world.event_text(event)
+        self.judge.history.event_text(event)
     }
 
     pub fn reached(&mut self, race: &str) -> u64 {
-        self.judge.races.counts(&self.judge.world).find(|&(name, _)| name == race).expect("a known race").1
+        self.judge.races.counts().find(|&(name, _)| name == race).expect("a known race").1
     }
 
     #[track_caller]

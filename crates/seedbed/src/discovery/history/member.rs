@@ -1,12 +1,11 @@
 //! What has been observed of one node.
 
-use super::{Lookup, Request, Requests};
+use super::{Lookup, Request};
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply};
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply, RequestId};
 use std::net::SocketAddr;
-use std::rc::Rc;
 use std::time::Duration;
 
 /// A value for each node, made when it is first needed.
@@ -23,16 +22,10 @@ impl<T: Default> PerNode<T> {
         self.0.iter()
     }
 
-    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.0.iter_mut()
-    }
-
-    #[inline]
     pub fn get(&self, node: NodeId) -> Option<&T> {
         self.0.get(node.index())
     }
 
-    #[inline]
     pub fn get_mut(&mut self, node: NodeId) -> &mut T {
         if node.index() >= self.0.len() {
             self.0.resize_with(node.index() + 1, T::default);
@@ -42,7 +35,7 @@ impl<T: Default> PerNode<T> {
 }
 
 /// A peer's record in a node's table.
-pub(crate) struct Entry {
+pub(crate) struct TableEntry {
     pub seq: u64,
     pub content: Digest,
     /// When the peer entered the table.
@@ -50,71 +43,70 @@ pub(crate) struct Entry {
 }
 
 /// A discovery node that takes part in the run.
-///
-/// The fields are in this order so that a datagram reads few cache lines: first what the other end of an exchange
-/// needs to know, then the node's own exchanges, then the rest.
-#[repr(C, align(64))]
 pub(crate) struct Member {
-    /// Shared with the nodes that have the same one.
-    pub profile: Rc<Profile>,
-    /// When this boot published its first record; never, until it has.
-    pub ready_at: VirtualTime,
-    pub(super) resumed_at: Option<VirtualTime>,
-    paused_at: Option<VirtualTime>,
+    pub name: String,
+    pub profile: Profile,
+    pub bootnodes: Vec<Record>,
+
     pub boots: u32,
-    tag: Option<PeerTag>,
     /// Its address, while it is up.
     pub addr: Option<SocketAddr>,
-
+    /// When this boot published its first record.
+    ready_at: Option<VirtualTime>,
+    /// When the present pause began, when the last one ended, and how long all the earlier ones took.
+    paused_at: Option<VirtualTime>,
+    pub(super) resumed_at: Option<VirtualTime>,
     paused_for: Duration,
-    /// The open lookups, oldest first.
-    pub lookups: Vec<Lookup>,
-    pub requests: Requests,
 
-    pub table: FxHashMap<PeerTag, Entry>,
-    pub name: String,
-    pub bootnodes: Vec<Record>,
     /// Its latest record, from this boot or an earlier one.
     pub record: Option<Record>,
     pub published_at: VirtualTime,
     /// Whether its disk has been lost since it published that record.
     pub wiped: bool,
+
+    pub table: FxHashMap<PeerTag, TableEntry>,
+    /// The open requests and lookups, oldest first.
+    pub(super) requests: Vec<Request>,
+    pub(super) lookups: Vec<Lookup>,
+    /// When this boot last sent to each peer.
+    pub(super) last_sent: FxHashMap<NodeId, VirtualTime>,
 }
 
 impl Member {
-    pub(super) fn new(name: String, profile: Rc<Profile>, bootnodes: Vec<Record>) -> Member {
+    pub(super) fn new(name: String, profile: Profile, bootnodes: Vec<Record>) -> Member {
         Member {
             name,
             profile,
             bootnodes,
-            addr: None,
             boots: 0,
-            tag: None,
+            addr: None,
+            ready_at: None,
+            paused_at: None,
+            resumed_at: None,
+            paused_for: Duration::ZERO,
             record: None,
             published_at: VirtualTime::NEVER,
             wiped: false,
-            ready_at: VirtualTime::NEVER,
-            resumed_at: None,
-            paused_at: None,
-            paused_for: Duration::ZERO,
-            requests: Requests::default(),
-            lookups: Vec::new(),
             table: FxHashMap::default(),
+            requests: Vec::new(),
+            lookups: Vec::new(),
+            last_sent: FxHashMap::default(),
         }
     }
 
+    /// How events name it, once it has published a record.
     pub fn tag(&self) -> Option<PeerTag> {
-        self.tag
+        self.record.as_ref().map(|record| record.id.tag())
     }
 
     /// Whether this boot has published a record.
     pub fn is_ready(&self) -> bool {
-        self.ready_at != VirtualTime::NEVER
+        self.ready_at.is_some()
     }
 
     /// Whether two peers are at the same logarithmic distance from this node.
     pub fn same_bucket(&self, one: PeerTag, other: PeerTag) -> bool {
-        self.tag.is_some_and(|own| own.distance(one).leading_zeros() == own.distance(other).leading_zeros())
+        self.tag().is_some_and(|own| own.distance(one).leading_zeros() == own.distance(other).leading_zeros())
     }
 
     /// How many places are free in the bucket that a peer belongs in.
@@ -129,7 +121,9 @@ impl Member {
 
     /// Whether it has been ready and unpaused from `start` until now.
     pub fn is_steady_since(&self, start: VirtualTime) -> bool {
-        self.ready_at <= start && !self.is_paused() && self.resumed_at.is_none_or(|resumed| resumed <= start)
+        self.ready_at.is_some_and(|ready| ready <= start)
+            && !self.is_paused()
+            && self.resumed_at.is_none_or(|resumed| resumed <= start)
     }
 
     /// The time on a clock that stops while this node is paused.
@@ -142,23 +136,23 @@ impl Member {
         Some(self.lookups.remove(place))
     }
 
+    pub fn close_request(&mut self, id: RequestId) -> Option<Request> {
+        let place = self.requests.iter().position(|request| request.id == id)?;
+        Some(self.requests.remove(place))
+    }
+
     /// Tells the lookup that made a request, if one did, how it ended.
     pub(super) fn credit_lookup(&mut self, request: &Request, reply: &Reply) {
-        if let Some(place) = self.lookup_behind(request) {
-            self.lookups[place].hear(request.peer, reply);
+        if let Some(lookup) =
+            self.lookups.iter_mut().find(|lookup| request.origin == Origin::Lookup(lookup.id))
+        {
+            lookup.note_reply(request.peer, reply);
         }
     }
 
-    /// The place of the lookup that made a request.
-    pub(super) fn lookup_behind(&self, request: &Request) -> Option<usize> {
-        let Origin::Lookup(id) = request.origin else { return None };
-        self.lookups.iter().position(|lookup| lookup.id == id)
-    }
-
     pub(super) fn publish(&mut self, record: &Record, now: VirtualTime) {
-        self.ready_at = self.ready_at.min(now);
+        self.ready_at.get_or_insert(now);
         self.record = Some(record.clone());
-        self.tag = Some(record.id.tag());
         self.published_at = now;
         self.wiped = false;
     }
@@ -171,8 +165,8 @@ impl Member {
 
     pub(super) fn crash(&mut self) {
         self.addr = None;
-        self.ready_at = VirtualTime::NEVER;
-        self.requests = Requests::default();
+        self.ready_at = None;
+        self.requests.clear();
         self.lookups.clear();
         self.table.clear();
     }

@@ -1,0 +1,52 @@
+//! Open requests and lookups, with the evidence on which their ends are judged.
+
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, RecordTags, Reply, RequestId};
+use std::net::SocketAddr;
+
+/// A request that has started and not ended.
+pub(crate) struct Request {
+    pub id: RequestId,
+    pub origin: Origin,
+    pub peer: PeerTag,
+    pub to: SocketAddr,
+    pub wire_id: Option<Digest>,
+    pub started: VirtualTime,
+    /// Whether the peer has since sent a reply of more parts than the asker reads.
+    pub over_parts_limit: bool,
+    /// What the peer said each time that a copy of this request reached it, in order.
+    pub answers: Vec<Answer>,
+}
+
+/// All the parts that a peer sent for one copy of a request.
+pub(crate) struct Answer {
+    pub at: VirtualTime,
+    /// Which boot of the peer gave it.
+    pub boot: u32,
+    pub records: RecordTags,
+}
+
+/// A lookup that has started and not ended.
+pub(crate) struct Lookup {
+    pub id: LookupId,
+    pub target: PeerTag,
+    pub started: VirtualTime,
+    /// Its deadline, on its node's unpaused clock.
+    pub due: VirtualTime,
+    /// Whether it began in the calm tail.
+    pub calm: bool,
+    /// The peers that its replies named, with repeats.
+    pub named: Vec<PeerTag>,
+    /// The peers that it asked without getting a whole reply.
+    pub unanswered: Vec<PeerTag>,
+}
+
+impl Lookup {
+    /// Notes how one of its requests ended.
+    pub(super) fn note_reply(&mut self, peer: PeerTag, reply: &Reply) {
+        match reply {
+            Reply::Complete(records) => self.named.extend(records.iter().map(|record| record.peer())),
+            Reply::Partial(_) | Reply::Missing => self.unanswered.push(peer),
+        }
+    }
+}

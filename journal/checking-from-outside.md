@@ -59,3 +59,17 @@ killed, and for 1.01 to 1.65 s after it was paused (15 times each; both medians 
 
 One process for each fetch cost 16 ms of processor time, or nearly an hour for 200,000 traces. That is why `fetch` takes a
 range. With it, reading back 200,000 traces took 96 s on the same four cores.
+
+## Recordings on thirty machines
+
+On 30 machines with five coordinators, 18 histories of commit bbb4f77 hold 4,119,733 verdicts, 14,112 of them failures, and show no
+violation. Ten of them met about 55 faults in all: power cuts, three of them of the whole fleet, kills, pauses of 11 to 14 s, partitions,
+hung, slow and full disks, 32 old, empty or damaged ones, a lossy network and clock jumps of 40 days. Every trace was fetched.
+
+| Fault | The longest time without a verdict |
+| --- | --- |
+| Crashes, pauses and partitions | 12.4 s, during a pause of everything for 12 s |
+| Four bad disks, the only copy down for 12 s, and a power cut while they copied | 37 s |
+| Two more disks spoilt while the last two replacements still lagged | 19 s |
+| The coordinators' links cut to 10 Mbit/s | 14 s, with one election after another |
+| A coordinator left down while two others restarted | 125 s. They waited for it, and said so |

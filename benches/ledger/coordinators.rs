@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use seedbed_fleet::client;
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout};
-use seedbed_fleet::ledger::{Phase, Status};
+use seedbed_fleet::ledger::{LedgerPhase, LedgerStatus};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint};
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
@@ -40,8 +40,8 @@ impl Coordinators {
         Ok(cluster)
     }
 
-    pub async fn leader(&self) -> Status {
-        self.until(|status| matches!(status.phase, Phase::Leading { .. })).await
+    pub async fn leader(&self) -> LedgerStatus {
+        self.until(|status| matches!(status.phase, LedgerPhase::Leading { .. })).await
     }
 
     pub fn signal(&self, id: CoordinatorId, signal: Signal) -> Result<()> {
@@ -86,7 +86,7 @@ impl Coordinators {
         figures.collect::<Vec<_>>().join(", ")
     }
 
-    async fn until(&self, wanted: impl Fn(&Status) -> bool) -> Status {
+    async fn until(&self, wanted: impl Fn(&LedgerStatus) -> bool) -> LedgerStatus {
         loop {
             let answers = client::status(&self.endpoint).await.into_iter();
             if let Some(status) = answers.filter_map(|(_, answer)| Some(answer.ok()?.ledger)).find(&wanted) {

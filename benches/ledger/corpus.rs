@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use bytes::Bytes;
+use seedbed_format::encoding::compact;
 use seedbed_format::{Digest, Outcome, Plan, Verdict};
 use seedbed_runner::{Build, Jobs, Options};
 
@@ -18,16 +19,16 @@ pub struct Corpus(Vec<(Bytes, Bytes)>);
 impl Corpus {
     /// Reads the results from `directory`, or else makes them and keeps them there.
     pub fn load_or_make(build: &Build, plan: &Plan, directory: &Path) -> Result<Corpus> {
-        let name = Digest::of(&postcard::to_stdvec(&(build.digest(), plan))?);
+        let name = Digest::of(&compact::encode(&(build.digest(), plan)));
         let path = directory.join(format!("ledger-corpus-{name:.12}"));
         if !path.exists() {
             let unfinished = path.with_extension("part");
             fs::create_dir_all(directory)?;
-            fs::write(&unfinished, postcard::to_stdvec(&execute(build, plan)?)?)?;
+            fs::write(&unfinished, compact::encode(&execute(build, plan)?))?;
             fs::File::open(&unfinished)?.sync_all()?;
             fs::rename(unfinished, &path)?;
         }
-        Ok(Corpus(postcard::from_bytes(&fs::read(path)?)?))
+        Ok(Corpus(compact::decode(&fs::read(path)?)?))
     }
 
     pub fn len(&self) -> u64 {
@@ -35,7 +36,7 @@ impl Corpus {
     }
 
     pub fn verdict(&self, run: u64) -> Verdict {
-        postcard::from_bytes(&self.0[run as usize].0).expect("a verdict was encoded")
+        compact::decode(&self.0[run as usize].0).expect("a verdict was encoded")
     }
 
     pub fn trace(&self, run: u64) -> &Bytes {
@@ -60,7 +61,7 @@ fn execute(build: &Build, plan: &Plan) -> Result<Vec<(Bytes, Bytes)>> {
     let (mut results, start) = (vec![Default::default(); plan.len() as usize], Instant::now());
     let jobs = Jobs { count: available_parallelism()?, fail_fast: false };
     jobs.execute(build, &Options::default(), plan, |run, judged| {
-        results[run as usize] = (postcard::to_stdvec(&judged.verdict)?.into(), judged.file.into());
+        results[run as usize] = (compact::encode(&judged.verdict).into(), judged.file.into());
         anyhow::Ok(())
     })?;
     println!("executing the {} runs: {:.1?}", plan.len(), start.elapsed());

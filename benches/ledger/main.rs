@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use clap::{Parser, ValueEnum};
 use rustix::process::Signal;
-use seedbed_fleet::client::{Client, Follower, Until};
+use seedbed_fleet::client::{Client, Follower, ReadUntil};
 use seedbed_fleet::config::{ClientConfig, WorkerConfig};
 use seedbed_fleet::coordinator::Allocator;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
@@ -153,11 +153,11 @@ fn latencies<'a>(confirmations: impl Iterator<Item = &'a Confirmation>) -> Strin
 }
 
 async fn read_back(client: &mut Client, corpus: &Corpus) -> Result<()> {
-    let (mut follower, start) = (Follower::new(SWEEP, Until::CaughtUp), Instant::now());
+    let (mut follower, start) = (Follower::new(SWEEP, ReadUntil::CaughtUp), Instant::now());
     let mut count = 0;
     // A follower fails on a run's second verdict, so the count shows that none is missing.
-    while let Some(news) = follower.next(client).await? {
-        let mut unchecked = &news.verdicts[..];
+    while let Some(update) = follower.next(client).await? {
+        let mut unchecked = &update.verdicts[..];
         while !unchecked.is_empty() {
             let traces = client.traces(SWEEP, unchecked.iter().map(|saved| saved.run).collect()).await?;
             for (trace, saved) in traces.iter().zip(unchecked) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use seedbed_fleet::protocol::work::{FromWorker, Job, JobResult, Join, Lease, Report, ToWorker};
+use seedbed_fleet::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use seedbed_fleet::wire::{Endpoint, LeaderEvent, LeaderLink, Service};
 use tokio::sync::watch;
 
@@ -96,7 +96,7 @@ pub async fn work(
     }
 }
 
-fn report(job: Job, corpus: &Corpus) -> Report {
+fn report(job: Job, corpus: &Corpus) -> JobReport {
     let (verdict, trace) = (Box::new(corpus.verdict(job.run)), corpus.trace(job.run).clone());
-    Report { job, result: JobResult::Verdict { verdict, trace } }
+    JobReport { job, result: JobResult::Verdict { verdict, trace } }
 }

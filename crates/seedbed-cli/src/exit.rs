@@ -3,6 +3,9 @@
 use std::io;
 use std::process::ExitCode;
 
+use seedbed_fleet::client::ClientError;
+use seedbed_fleet::config::ConfigError;
+use seedbed_fleet::protocol::sweeps::Rejection;
 use seedbed_format::{DecodeError, ReadError, SettingError, SuiteError, TooManyRuns};
 use seedbed_report::{Status, say};
 use seedbed_runner::Error;
@@ -43,11 +46,20 @@ fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
         });
     }
     let bad_input = cause.is::<BadInput>()
-        || crate::fleet::is_bad_input(cause)
+        || is_bad_fleet_input(cause)
         || cause.is::<SuiteError>()
         || cause.is::<SettingError>()
         || cause.is::<TooManyRuns>()
         || cause.is::<ReadError>()
         || cause.is::<DecodeError>();
     bad_input.then_some(BAD_INPUT)
+}
+
+/// Whether a fleet command failed because of what the user typed or supplied.
+fn is_bad_fleet_input(cause: &(dyn std::error::Error + 'static)) -> bool {
+    let refused = matches!(
+        cause.downcast_ref(),
+        Some(ClientError::Rejected(Rejection::Refused(_) | Rejection::BadBuild(_)) | ClientError::Pack(_))
+    );
+    refused || cause.is::<ConfigError>()
 }

@@ -6,11 +6,11 @@ use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use seedbed_fleet::builds::{Pack, Source, serve_pack};
+use seedbed_fleet::builds::{BuildSource, Pack, serve_pack};
 use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
-use seedbed_fleet::ledger::{Finding, SweepId};
-use seedbed_fleet::protocol::work::{Audited, FromWorker, Job, JobResult, Lease, Report, ToWorker};
-use seedbed_fleet::wire::{Connection, Service, Standing};
+use seedbed_fleet::ledger::{AuditFinding, SweepId};
+use seedbed_fleet::protocol::work::{AuditStage, FromWorker, Job, JobReport, JobResult, Lease, ToWorker};
+use seedbed_fleet::wire::{Connection, LeaderStatus, Service};
 use seedbed_format::{Digest, End, Outcome, Seeds, Series, Trace};
 use seedbed_runner::{Build, Options, Runner, Target};
 use tokio::process::{Child, Command};
@@ -24,7 +24,7 @@ static CANARIES: LazyLock<Arc<Pack>> =
     LazyLock::new(|| Pack::new(&fs::read(BUILD.path()).unwrap()).unwrap().into());
 
 fn job(run: u64) -> Job {
-    Job { sweep: SweepId(1), run, audit: false }
+    Job::run(SweepId(1), run)
 }
 
 /// A lease for one canary. `map-order` passes, `spin` never ends and `memory` never stops allocating.
@@ -100,7 +100,7 @@ impl Fleet {
             let mut connection = call.await.unwrap().unwrap();
             connection.receiver.limit_silence(PATIENCE);
             // The worker hangs up on a coordinator that has long been silent, and calls again.
-            if connection.send(&Standing::Leading { term: self.term }).await.is_ok()
+            if connection.send(&LeaderStatus::Leading { term: self.term }).await.is_ok()
                 && let Ok(FromWorker::Join(join)) = connection.recv().await
             {
                 return Leader {
@@ -123,7 +123,7 @@ struct Leader {
     connection: Connection,
     /// What the worker said that it held when it joined.
     held: Vec<Job>,
-    reports: Vec<Report>,
+    reports: Vec<JobReport>,
     alarms: Vec<Job>,
     downloads: u32,
 }
@@ -134,7 +134,7 @@ impl Leader {
     }
 
     /// The next report. Meanwhile it sends heartbeats and answers questions about the build.
-    async fn report(&mut self) -> Report {
+    async fn report(&mut self) -> JobReport {
         for _ in 0..PATIENCE.as_secs() {
             if !self.reports.is_empty() {
                 break;
@@ -146,7 +146,7 @@ impl Leader {
                 Ok(FromWorker::Reports(reports)) => self.reports = reports,
                 Ok(FromWorker::WantBuild { build_file, last_source_failed }) => {
                     self.downloads += u32::from(!last_source_failed);
-                    let (manifest, source) = (CANARIES.manifest().clone(), Source::Coordinator(1));
+                    let (manifest, source) = (CANARIES.manifest().clone(), BuildSource::Coordinator(1));
                     self.tell(ToWorker::BuildSource { build_file, manifest, source }).await;
                 }
                 Ok(FromWorker::Alarm(job, _)) => self.alarms.push(job),
@@ -229,11 +229,11 @@ async fn an_audit_tells_a_true_trace_from_a_false_one() {
     let mut leader = fleet.elect().await;
     let mut trace = passed(leader.have_done(canary(0, "map-order")).await);
     let audit = |trace: &Trace| Lease {
-        job: Job { audit: true, ..job(0) },
-        audited: Some(Audited::Trace(trace.encode().into())),
+        job: Job::audit(SweepId(1), 0),
+        audited: Some(AuditStage::Trace(trace.encode().into())),
         ..canary(0, "map-order")
     };
-    assert!(matches!(leader.have_done(audit(&trace)).await, JobResult::Audited(Finding::Match)));
+    assert!(matches!(leader.have_done(audit(&trace)).await, JobResult::Audited(AuditFinding::Match)));
 
     let End::Passed(log) = &mut trace.end else { unreachable!() };
     let true_hash = std::mem::take(&mut log.hash);

@@ -36,14 +36,14 @@ const READY_LIMIT: Duration = Duration::from_secs(120);
 
 /// How many processes to start.
 #[derive(Clone, Copy, Debug)]
-pub struct Shape {
+pub struct ClusterSize {
     /// One, three or five.
     pub coordinators: usize,
     /// They share this machine's cores and memory.
     pub workers: u32,
 }
 
-impl Default for Shape {
+impl Default for ClusterSize {
     /// The least that survives the loss of any one process.
     fn default() -> Self {
         Self { coordinators: 3, workers: 2 }
@@ -53,7 +53,7 @@ impl Default for Shape {
 /// One of a local cluster's processes.
 #[derive(Debug, Serialize)]
 #[serde(tag = "type", rename = "process")]
-pub struct Process {
+pub struct LocalProcess {
     /// `coordinator` or `worker`.
     pub role: &'static str,
     /// Its process id.
@@ -68,7 +68,7 @@ pub struct Process {
     child: Child,
 }
 
-impl Drop for Process {
+impl Drop for LocalProcess {
     fn drop(&mut self) {
         // Every process must survive a crash, so there is nothing to gain by asking it to stop.
         let _ = self.child.kill().and_then(|()| self.child.wait());
@@ -79,7 +79,7 @@ impl Drop for Process {
 pub struct LocalCluster {
     files: ClusterFiles,
     endpoint: Endpoint,
-    processes: Vec<Process>,
+    processes: Vec<LocalProcess>,
     /// Where the data and the logs are.
     root: PathBuf,
     /// Dropped after the processes that write in it.
@@ -90,7 +90,7 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Starts the cluster in `directory` from the `seedbed` executable, creating it unless it is there.
-    pub fn start(seedbed: &Path, directory: &Path, shape: &Shape) -> Result<Self> {
+    pub fn start(seedbed: &Path, directory: &Path, shape: &ClusterSize) -> Result<Self> {
         Self::start_with(seedbed, directory, None, shape)
     }
 
@@ -98,7 +98,7 @@ impl LocalCluster {
     ///
     /// Its data goes under `parent`, because the system's temporary directory may be in memory or forbid executing
     /// builds. Its private keys never do, since `parent` may be published. They are deleted once they have been read.
-    pub async fn start_temporary(seedbed: &Path, parent: &Path, shape: &Shape) -> Result<Self> {
+    pub async fn start_temporary(seedbed: &Path, parent: &Path, shape: &ClusterSize) -> Result<Self> {
         let data = fs::create_dir_all(parent)
             .and_then(|()| tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempdir_in(parent))
             .with_context(|| format!("cannot write in {}", parent.display()))?;
@@ -112,7 +112,7 @@ impl LocalCluster {
         seedbed: &Path,
         directory: &Path,
         temporary: Option<TempDir>,
-        shape: &Shape,
+        shape: &ClusterSize,
     ) -> Result<Self> {
         let root = std::path::absolute(temporary.as_ref().map_or(directory, TempDir::path))?;
         let mut files = ClusterFiles(std::path::absolute(directory)?);
@@ -133,7 +133,8 @@ impl LocalCluster {
         let mut processes = Vec::new();
         for id in endpoint.coordinators() {
             let (config, _) = CoordinatorConfig::load(&files.coordinator(id))?;
-            let (mut data, mut arguments) = (config.data, vec![files.coordinator(id)]);
+            let mut data = config.data;
+            let mut arguments = vec![files.coordinator(id)];
             if temporary.is_some() {
                 data = root.join(format!("coordinator-{id}"));
                 Ledger::init(&data, &config.cluster.identity())?;
@@ -164,7 +165,7 @@ impl LocalCluster {
     }
 
     /// The processes that are not known to have ended.
-    pub fn processes(&self) -> &[Process] {
+    pub fn processes(&self) -> &[LocalProcess] {
         &self.processes
     }
 
@@ -192,7 +193,7 @@ impl LocalCluster {
     }
 
     /// Waits for a process to end. Dropping the future loses nothing.
-    pub async fn next_exit(&mut self) -> Result<(Process, ExitStatus)> {
+    pub async fn next_exit(&mut self) -> Result<(LocalProcess, ExitStatus)> {
         let mut exits = signal(SignalKind::child())?;
         loop {
             for index in 0..self.processes.len() {
@@ -219,7 +220,7 @@ pub fn remove_abandoned_clusters(parent: &Path) {
     }
 }
 
-fn spawn(seedbed: &Path, role: &'static str, data: PathBuf, arguments: Vec<PathBuf>) -> Result<Process> {
+fn spawn(seedbed: &Path, role: &'static str, data: PathBuf, arguments: Vec<PathBuf>) -> Result<LocalProcess> {
     let argv = [vec![seedbed.into(), role.into()], arguments].concat();
     let log = data.with_added_extension("log");
     let child = Command::new(seedbed)
@@ -230,7 +231,7 @@ fn spawn(seedbed: &Path, role: &'static str, data: PathBuf, arguments: Vec<PathB
         .stderr(File::options().create(true).append(true).open(&log)?)
         .spawn()
         .with_context(|| format!("cannot start {}", seedbed.display()))?;
-    Ok(Process { role, pid: child.id(), data, argv, log, child })
+    Ok(LocalProcess { role, pid: child.id(), data, argv, log, child })
 }
 
 /// Becomes `program`, which the kernel will kill when `launcher`, this process's parent, ends. This is

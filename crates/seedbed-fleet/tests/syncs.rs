@@ -10,7 +10,7 @@ use std::process::Command;
 use std::sync::Mutex;
 
 use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
-use seedbed_fleet::ledger::{self, Ledger, LedgerConfig, Phase};
+use seedbed_fleet::ledger::{self, Ledger, LedgerConfig, LedgerPhase};
 use seedbed_fleet::wire::Endpoint;
 use tokio::sync::Notify;
 use walkdir::WalkDir;
@@ -71,7 +71,7 @@ impl Lone {
         let (cluster, settings) = (self.config.cluster.id.clone(), self.config.ledger.clone());
         let config = LedgerConfig { cluster, id: 1, data: data.into(), settings };
         let ledger = Ledger::start(config, self.endpoint.clone());
-        ledger.phase().wait_for(|phase| matches!(phase, Phase::Leading { .. })).await.unwrap();
+        ledger.phase().wait_for(|phase| matches!(phase, LedgerPhase::Leading { .. })).await.unwrap();
         ledger
     }
 }

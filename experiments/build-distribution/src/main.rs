@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use seedbed_fleet::builds::{Cache, Depot, Pack, Source, Sources, serve_pack};
+use seedbed_fleet::builds::{BuildSource, Cache, Distributor, Pack, Sources, serve_pack};
 use seedbed_fleet::config::{self, CoordinatorConfig, Layout, WorkerConfig};
 use seedbed_fleet::wire::Endpoint;
 use seedbed_format::Digest;
@@ -92,13 +92,13 @@ async fn deliver(pack: &Arc<Pack>, workers: usize, bytes_per_s: f64, design: Des
     let endpoint = Endpoint::new(&membership)?;
     let mut machines = Vec::new();
     for index in 0..workers {
-        let depot = Depot::new(endpoint.clone(), Cache::new(directory.path().join("cache"), 0));
+        let distributor = Distributor::new(endpoint.clone(), Cache::new(directory.path().join("cache"), 0));
         let listener = endpoint.listen(ANY_PORT.parse()?)?;
         let freezes = design == Design::Product { freezes: true } && index % 10 == 3;
         let allowance = if freezes { 1 << 20 } else { usize::MAX };
         let address = uplink(&mut servers, listener.address(), bytes_per_s, allowance).await?;
-        servers.spawn(depot.clone().serve(listener));
-        machines.push((depot, address, watch::Sender::new(false)));
+        servers.spawn(distributor.clone().serve(listener));
+        machines.push((distributor, address, watch::Sender::new(false)));
     }
 
     let (machines, sources) = (Arc::new(machines), Arc::new(Mutex::new(Sources::new(COORDINATORS))));
@@ -106,7 +106,7 @@ async fn deliver(pack: &Arc<Pack>, workers: usize, bytes_per_s: f64, design: Des
     let deliveries = (0..workers).map(|index| {
         let (machines, sources, pack) = (machines.clone(), sources.clone(), pack.clone());
         async move {
-            let (depot, address, has_pack) = &machines[index];
+            let (distributor, address, has_pack) = &machines[index];
             let choose = async |failed| match design {
                 Design::Product { .. } => {
                     sources.lock().unwrap().choose(Instant::now().into(), file, *address, failed)
@@ -114,13 +114,15 @@ async fn deliver(pack: &Arc<Pack>, workers: usize, bytes_per_s: f64, design: Des
                 Design::Tree { fanout, pipelined } if index / fanout >= COORDINATORS => {
                     let (_, address, has_pack) = &machines[index / fanout - COORDINATORS];
                     let _ = has_pack.subscribe().wait_for(|has_pack| pipelined || *has_pack).await;
-                    Source::Worker(*address)
+                    BuildSource::Worker(*address)
                 }
-                Design::Star | Design::Tree { .. } => Source::Coordinator((index % COORDINATORS) as u64 + 1),
+                Design::Star | Design::Tree { .. } => {
+                    BuildSource::Coordinator((index % COORDINATORS) as u64 + 1)
+                }
             };
             let (choose, manifest) = (&choose, pack.manifest());
             // Naming another digest makes the depot stop before unpacking, which real machines do side by side.
-            let obtained = depot.obtain(Digest::default(), file, |failed| async move {
+            let obtained = distributor.obtain(Digest::default(), file, |failed| async move {
                 (manifest.clone(), choose(failed).await)
             });
             obtained.await.err().context("the depot unpacked the build")?;

@@ -14,7 +14,7 @@ const DENIALS: [i32; 3] = [2, 4, 106];
 /// The ways in which a history can break a promise.
 #[derive(Clone, Copy, Debug, Eq, Ord, PartialEq, PartialOrd, thiserror::Error)]
 #[expect(missing_docs, reason = "the messages say it")]
-pub enum Kind {
+pub enum ViolationKind {
     #[error("a run has no verdict at the end")]
     Dropped,
     #[error("a sweep has audits pending or abandoned at the end")]
@@ -48,11 +48,11 @@ pub enum Kind {
 }
 
 /// Every instance of each kind of violation. It is empty if the history keeps all the promises.
-pub type Violations = BTreeMap<Kind, Vec<String>>;
+pub type Violations = BTreeMap<ViolationKind, Vec<String>>;
 
 /// Judges a history.
 pub fn check(history: &History) -> Violations {
-    let mut checker = Checker::new(history);
+    let mut checker = HistoryChecker::new(history);
     for operation in &history.operations {
         checker.operation(operation);
     }
@@ -63,7 +63,7 @@ pub fn check(history: &History) -> Violations {
     checker.violations
 }
 
-struct Checker<'a> {
+struct HistoryChecker<'a> {
     history: &'a History,
     /// For each sweep and run, the first sighting.
     saved: BTreeMap<&'a str, BTreeMap<u64, (Time, &'a Verdict)>>,
@@ -75,7 +75,7 @@ struct Checker<'a> {
     violations: Violations,
 }
 
-impl<'a> Checker<'a> {
+impl<'a> HistoryChecker<'a> {
     fn new(history: &'a History) -> Self {
         let (saved, accepted, answers, fetched, violations) = Default::default();
         let mut checker = Self { history, saved, accepted, answers, fetched, violations };
@@ -94,11 +94,11 @@ impl<'a> Checker<'a> {
         checker
     }
 
-    fn report(&mut self, kind: Kind, detail: String) {
+    fn report(&mut self, kind: ViolationKind, detail: String) {
         self.violations.entry(kind).or_default().push(detail);
     }
 
-    fn report_in(&mut self, operation: &Operation, kind: Kind, detail: String) {
+    fn report_in(&mut self, operation: &Operation, kind: ViolationKind, detail: String) {
         let (start, end) = (seconds(operation.start), seconds(operation.end));
         let error = operation.error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
         self.report(kind, format!("{detail} (command from {start:.3} s to {end:.3} s{error})"));
@@ -111,7 +111,7 @@ impl<'a> Checker<'a> {
     fn operation(&mut self, operation: &'a Operation) {
         // The build is ready-made, so 101 can only be a panic.
         if operation.exit == Some(101) {
-            self.report_in(operation, Kind::ClientCrashed, "exit status 101".into());
+            self.report_in(operation, ViolationKind::ClientCrashed, "exit status 101".into());
         }
         match &operation.exchange {
             Exchange::Read(read) => self.read(operation, read),
@@ -125,11 +125,15 @@ impl<'a> Checker<'a> {
                 };
                 if !answer.as_ref().zip(saved).is_some_and(agree) {
                     let detail = format!("{sweep} run {run}, shrunk: {shrunk}: {answer:?}, not {saved:?}");
-                    self.report_in(operation, Kind::NotReproduced, detail);
+                    self.report_in(operation, ViolationKind::NotReproduced, detail);
                 }
             }
             Exchange::Local { run, answer: None } => {
-                self.report_in(operation, Kind::NoEvidence, format!("run {run} gave no verdict here"));
+                self.report_in(
+                    operation,
+                    ViolationKind::NoEvidence,
+                    format!("run {run} gave no verdict here"),
+                );
             }
             Exchange::Submit { .. } | Exchange::List(_) | Exchange::Local { .. } => {}
         }
@@ -142,18 +146,26 @@ impl<'a> Checker<'a> {
             let verdict = &self.history.verdicts[index];
             let run = verdict.run;
             if !runs.insert(run) {
-                self.report_in(operation, Kind::Doubled, format!("{sweep} run {run}"));
+                self.report_in(operation, ViolationKind::Doubled, format!("{sweep} run {run}"));
             }
             let (_, first) = self.saved[sweep][&run];
             if first != verdict {
-                self.report_in(operation, Kind::Changed, format!("{sweep}: {first:?}, then {verdict:?}"));
+                self.report_in(
+                    operation,
+                    ViolationKind::Changed,
+                    format!("{sweep}: {first:?}, then {verdict:?}"),
+                );
             }
         }
         let Some(summary) = &read.summary else {
             if operation.exit == Some(2) {
-                self.report_in(operation, Kind::SweepLost, sweep.into());
+                self.report_in(operation, ViolationKind::SweepLost, sweep.into());
             } else if operation.exit == Some(0) {
-                self.report_in(operation, Kind::Miscounted, format!("{sweep}: success without a summary"));
+                self.report_in(
+                    operation,
+                    ViolationKind::Miscounted,
+                    format!("{sweep}: success without a summary"),
+                );
             }
             return;
         };
@@ -161,7 +173,7 @@ impl<'a> Checker<'a> {
         let missing = saved.filter(|(run, (time, _))| *time < operation.start && !runs.contains(run));
         for (run, time) in missing.map(|(&run, &(time, _))| (run, time)).collect::<Vec<_>>() {
             let detail = format!("{sweep} run {run}, seen at {:.3} s", seconds(time));
-            self.report_in(operation, Kind::Missing, detail);
+            self.report_in(operation, ViolationKind::Missing, detail);
         }
         self.summary(operation, read, summary);
     }
@@ -176,10 +188,14 @@ impl<'a> Checker<'a> {
         let wrong_exit = operation.exit.is_some_and(|exit| exit != 1 && exit != exit_status(summary));
         if !adds_up || left_early || wrong_exit {
             let detail = format!("{}: {summary:?} after {printed:?}, exit {:?}", read.sweep, operation.exit);
-            self.report_in(operation, Kind::Miscounted, detail);
+            self.report_in(operation, ViolationKind::Miscounted, detail);
         }
         if summary.audit_mismatches > 0 {
-            self.report_in(operation, Kind::Disagrees, format!("{}: an audit mismatched", read.sweep));
+            self.report_in(
+                operation,
+                ViolationKind::Disagrees,
+                format!("{}: an audit mismatched", read.sweep),
+            );
         }
     }
 
@@ -188,13 +204,17 @@ impl<'a> Checker<'a> {
         let denied = operation.exit.is_some_and(|exit| DENIALS.contains(&exit));
         if denied && files.iter().all(|&(run, _)| seen_before(run)) {
             let runs = files.first().zip(files.last()).map(|(first, last)| first.0..=last.0);
-            self.report_in(operation, Kind::TraceLost, format!("{sweep} runs {runs:?} were denied"));
+            self.report_in(operation, ViolationKind::TraceLost, format!("{sweep} runs {runs:?} were denied"));
         }
         for (run, checksum) in files {
             let Some(checksum) = checksum else { continue };
             self.fetched.insert((sweep, *run));
             if self.sighting(sweep, *run).is_none_or(|(_, verdict)| verdict.checksum != *checksum) {
-                self.report_in(operation, Kind::TraceWrong, format!("{sweep} run {run} has {checksum}"));
+                self.report_in(
+                    operation,
+                    ViolationKind::TraceWrong,
+                    format!("{sweep} run {run} has {checksum}"),
+                );
             }
         }
     }
@@ -207,17 +227,17 @@ impl<'a> Checker<'a> {
                     entry.scenario == verdict.scenario && seed.to_string() == verdict.seed
                 });
                 if !planned || !self.accepted.contains_key(sweep) {
-                    self.report(Kind::Invented, format!("{sweep}: {verdict:?}"));
+                    self.report(ViolationKind::Invented, format!("{sweep}: {verdict:?}"));
                 }
                 let other = *self.answers.entry(run).or_insert(&verdict.answer);
                 if *other != verdict.answer {
                     self.report(
-                        Kind::Disagrees,
+                        ViolationKind::Disagrees,
                         format!("{sweep} run {run}: {:?} and {other:?}", verdict.answer),
                     );
                 }
                 if !self.fetched.contains(&(sweep, run)) {
-                    self.report(Kind::TraceLost, format!("{sweep} run {run}"));
+                    self.report(ViolationKind::TraceLost, format!("{sweep} run {run}"));
                 }
             }
         }
@@ -227,17 +247,18 @@ impl<'a> Checker<'a> {
     fn list(&mut self, operation: &Operation, listed: &BTreeMap<String, Totals>) {
         for (sweep, _) in self.accepted.clone().into_iter().filter(|&(_, time)| time < operation.start) {
             let Some(&totals) = listed.get(sweep) else {
-                self.report_in(operation, Kind::SweepLost, format!("{sweep} is not listed"));
+                self.report_in(operation, ViolationKind::SweepLost, format!("{sweep} is not listed"));
                 continue;
             };
             let seen_before = |limit| -> Totals {
                 let sightings = self.saved.get(sweep).into_iter().flat_map(BTreeMap::values);
                 sightings.filter(|(time, _)| *time < limit).map(|&(_, verdict)| verdict).collect()
             };
-            let (least, most) = (seen_before(operation.start), seen_before(Time::MAX));
+            let least = seen_before(operation.start);
+            let most = seen_before(Time::MAX);
             if !least.within(totals) || !totals.within(most) {
                 let detail = format!("{sweep} is listed with {totals:?}, and its verdicts make {most:?}");
-                self.report_in(operation, Kind::Miscounted, detail);
+                self.report_in(operation, ViolationKind::Miscounted, detail);
             }
         }
     }
@@ -255,16 +276,22 @@ impl<'a> Checker<'a> {
         }
         let answered = sweeps_of.values().filter(|sweeps| !sweeps.is_empty()).count();
         if answered != self.accepted.len() || sweeps_of.values().any(|sweeps| sweeps.len() > 1) {
-            self.report(Kind::SweepDoubled, format!("{sweeps_of:?}"));
+            self.report(ViolationKind::SweepDoubled, format!("{sweeps_of:?}"));
         }
         let [(_, before), .., (operation, after)] = lists[..] else {
-            return self
-                .report(Kind::NoEvidence, "it has no list of sweeps from both before and after".into());
+            return self.report(
+                ViolationKind::NoEvidence,
+                "it has no list of sweeps from both before and after".into(),
+            );
         };
         let unheard_of = |id: &&String| !before.contains_key(*id) && !self.accepted.contains_key(id.as_str());
         let unheard_of: Vec<_> = after.keys().filter(unheard_of).collect();
         if unheard_of.len() > sweeps_of.len() - answered {
-            self.report_in(operation, Kind::SweepDoubled, format!("nobody was told of {unheard_of:?}"));
+            self.report_in(
+                operation,
+                ViolationKind::SweepDoubled,
+                format!("nobody was told of {unheard_of:?}"),
+            );
         }
     }
 
@@ -277,11 +304,11 @@ impl<'a> Checker<'a> {
             let seen = last.get(sweep).into_iter().flat_map(|read| &read.seen);
             let runs: HashSet<_> = seen.map(|&(index, _)| history.verdicts[index].run).collect();
             for run in (0..history.suite.planned()).filter(|run| !runs.contains(run)) {
-                self.report(Kind::Dropped, format!("{sweep} run {run}"));
+                self.report(ViolationKind::Dropped, format!("{sweep} run {run}"));
             }
             let summary = last.get(sweep).and_then(|read| read.summary.as_ref());
             if summary.is_some_and(|summary| summary.audits_pending + summary.audits_abandoned > 0) {
-                self.report(Kind::Unaudited, sweep.into());
+                self.report(ViolationKind::Unaudited, sweep.into());
             }
         }
     }
@@ -295,7 +322,7 @@ impl<'a> Checker<'a> {
             (has(|exchange| matches!(exchange, Exchange::Local { .. })), "run without the cluster"),
         ] {
             if !present {
-                self.report(Kind::NoEvidence, format!("it has no {what}"));
+                self.report(ViolationKind::NoEvidence, format!("it has no {what}"));
             }
         }
     }

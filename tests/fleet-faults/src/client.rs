@@ -32,7 +32,7 @@ pub struct Client<'a> {
 }
 
 /// An [`Operation`] that lacks only its exchange.
-struct Ended {
+struct Exited {
     start: Time,
     exit: Option<i32>,
     error: Option<String>,
@@ -160,11 +160,11 @@ impl Client<'_> {
         command
     }
 
-    fn record(&self, Ended { start, exit, error }: Ended, exchange: Exchange) -> Result<()> {
+    fn record(&self, Exited { start, exit, error }: Exited, exchange: Exchange) -> Result<()> {
         self.recorder.operation(Operation { start, end: self.recorder.now(), exit, error, exchange })
     }
 
-    async fn collect(&self, command: Command, kind: &str, limit: Duration) -> Result<(Ended, Vec<Value>)> {
+    async fn collect(&self, command: Command, kind: &str, limit: Duration) -> Result<(Exited, Vec<Value>)> {
         let mut lines = Vec::new();
         let keep = |line: Value| {
             lines.extend((line["type"] == kind).then_some(line));
@@ -178,7 +178,7 @@ impl Client<'_> {
         mut command: Command,
         limit: Duration,
         mut on_line: impl FnMut(Value) -> Result<()>,
-    ) -> Result<Ended> {
+    ) -> Result<Exited> {
         let start = self.recorder.now();
         command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
         let mut child =
@@ -207,7 +207,7 @@ impl Client<'_> {
             Ok(child.wait().await?.code())
         };
         let ((), error, exit) = tokio::try_join!(lines, error, exit)?;
-        Ok(Ended { start, exit, error })
+        Ok(Exited { start, exit, error })
     }
 }
 

@@ -176,12 +176,16 @@ impl<'a> Load<'a> {
     }
 
     async fn read_back(&self, mut rng: Rng) -> Result<()> {
-        let (client, patience, sweeps) = (&self.client(), self.patience(), self.sweeps.take());
+        let client = &self.client();
+        let patience = self.patience();
+        let sweeps = self.sweeps.take();
         self.recorder.note(format!("reading back {} sweeps", sweeps.len()))?;
         if !self.insist(async || client.list(patience).await).await? {
             return Ok(());
         }
-        let (mut passed, mut others, mut fetches) = (Vec::new(), Vec::new(), Vec::new());
+        let mut passed = Vec::new();
+        let mut others = Vec::new();
+        let mut fetches = Vec::new();
         for sweep in &sweeps {
             let mut verdicts = None;
             let read = async || {

@@ -58,7 +58,8 @@ enum Command {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<ExitCode> {
     // Returning drops the processes and mounts, which dying of the signal would leave behind.
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         held = execute(Command::parse()) => Ok(ExitCode::from(if held? { 0 } else { 100 })),
         _ = interrupt.recv() => anyhow::bail!("interrupted"),

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use fleet_faults::check::{Kind, check};
+use fleet_faults::check::{ViolationKind, check};
 use fleet_faults::history::{Answer, Exchange, History, Operation, Outcome, Read, Totals, Verdict};
 
 struct Doctor(History);
@@ -63,7 +63,7 @@ impl Doctor {
     }
 
     #[track_caller]
-    fn is_caught_as(&self, kinds: &[Kind]) {
+    fn is_caught_as(&self, kinds: &[ViolationKind]) {
         let violations = check(&self.0);
         assert!(violations.keys().eq(kinds), "expected {kinds:?}, and found {violations:#?}");
     }
@@ -96,7 +96,7 @@ fn a_verdict_dropped_from_every_read_is_caught() {
         read.seen.retain(|&(index, _)| verdicts[index].run != 2);
         recount(read, &verdicts);
     }
-    assert_eq!(check(&doctor.0)[&Kind::Dropped].len(), 2);
+    assert_eq!(check(&doctor.0)[&ViolationKind::Dropped].len(), 2);
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_verdict_missing_from_one_read_is_caught_although_it_comes_back() {
     let mut missing = None;
     doctor.read_again(|verdicts| missing = verdicts.pop());
     doctor.read_again(|verdicts| verdicts.extend(missing));
-    doctor.is_caught_as(&[Kind::Missing]);
+    doctor.is_caught_as(&[ViolationKind::Missing]);
 }
 
 #[test]
@@ -122,7 +122,7 @@ fn a_read_that_began_before_a_verdict_was_seen_need_not_have_it() {
 fn a_doubled_verdict_is_caught() {
     let mut doctor = Doctor::new();
     doctor.read_again(|verdicts| verdicts.push(verdicts[0].clone()));
-    doctor.is_caught_as(&[Kind::Doubled, Kind::Miscounted]);
+    doctor.is_caught_as(&[ViolationKind::Doubled, ViolationKind::Miscounted]);
 }
 
 #[test]
@@ -130,7 +130,7 @@ fn a_verdict_that_only_the_cluster_counts_twice_or_not_at_all_is_caught() {
     for pass in [4, 6] {
         let mut doctor = Doctor::new();
         doctor.list().first_entry().unwrap().get_mut().pass = pass;
-        doctor.is_caught_as(&[Kind::Miscounted]);
+        doctor.is_caught_as(&[ViolationKind::Miscounted]);
     }
 }
 
@@ -138,56 +138,56 @@ fn a_verdict_that_only_the_cluster_counts_twice_or_not_at_all_is_caught() {
 fn a_sweep_whose_audits_never_end_is_caught() {
     let mut doctor = Doctor::new();
     doctor.reads().next_back().unwrap().summary.as_mut().unwrap().audits_pending = 1;
-    doctor.is_caught_as(&[Kind::Unaudited]);
+    doctor.is_caught_as(&[ViolationKind::Unaudited]);
 }
 
 #[test]
 fn an_abandoned_audit_is_caught_although_a_failure_decides_the_exit_status() {
     let mut doctor = Doctor::new();
     doctor.reads().next_back().unwrap().summary.as_mut().unwrap().audits_abandoned = 1;
-    doctor.is_caught_as(&[Kind::Unaudited]);
+    doctor.is_caught_as(&[ViolationKind::Unaudited]);
 }
 
 #[test]
 fn a_verdict_flipped_in_one_read_is_caught() {
     let mut doctor = Doctor::new();
     doctor.read_again(|verdicts| failure(verdicts).answer.outcome = Outcome::Pass);
-    doctor.is_caught_as(&[Kind::Changed]);
+    doctor.is_caught_as(&[ViolationKind::Changed]);
 }
 
 #[test]
 fn a_verdict_overwritten_by_another_attempts_equal_result_is_caught() {
     let mut doctor = Doctor::new();
     doctor.read_again(|verdicts| verdicts[0].line = "with another processor time".into());
-    doctor.is_caught_as(&[Kind::Changed]);
+    doctor.is_caught_as(&[ViolationKind::Changed]);
 }
 
 #[test]
 fn a_hash_that_is_wrong_in_every_read_is_caught_by_the_replay_and_the_local_run() {
     let mut doctor = Doctor::new();
     doctor.0.verdicts.iter_mut().for_each(|verdict| verdict.answer.log_hash = Some("0".repeat(64)));
-    doctor.is_caught_as(&[Kind::NotReproduced, Kind::Disagrees]);
+    doctor.is_caught_as(&[ViolationKind::NotReproduced, ViolationKind::Disagrees]);
 }
 
 #[test]
 fn a_verdict_for_a_run_that_was_never_planned_is_caught() {
     let mut doctor = Doctor::new();
     doctor.read_again(|verdicts| verdicts.push(Verdict { run: 6, ..verdicts[0].clone() }));
-    doctor.is_caught_as(&[Kind::Invented, Kind::Miscounted, Kind::TraceLost]);
+    doctor.is_caught_as(&[ViolationKind::Invented, ViolationKind::Miscounted, ViolationKind::TraceLost]);
 }
 
 #[test]
 fn a_verdict_of_the_wrong_seed_is_caught() {
     let mut doctor = Doctor::new();
     doctor.0.verdicts[0].seed = "4".into();
-    doctor.is_caught_as(&[Kind::Invented]);
+    doctor.is_caught_as(&[ViolationKind::Invented]);
 }
 
 #[test]
 fn a_trace_cut_short_is_caught() {
     let mut doctor = Doctor::new();
     doctor.files()[0].1 = Some(blake3::hash(b"seedbed").to_string());
-    doctor.is_caught_as(&[Kind::TraceWrong]);
+    doctor.is_caught_as(&[ViolationKind::TraceWrong]);
 }
 
 #[test]
@@ -195,21 +195,21 @@ fn swapped_traces_are_caught() {
     let mut doctor = Doctor::new();
     let [first, second, ..] = &mut doctor.files()[..] else { panic!("a sweep has six runs") };
     std::mem::swap(&mut first.1, &mut second.1);
-    doctor.is_caught_as(&[Kind::TraceWrong]);
+    doctor.is_caught_as(&[ViolationKind::TraceWrong]);
 }
 
 #[test]
 fn a_trace_that_never_came_or_was_once_denied_is_caught() {
     let mut doctor = Doctor::new();
     doctor.files().iter_mut().for_each(|file| file.1 = None);
-    doctor.is_caught_as(&[Kind::TraceLost]);
+    doctor.is_caught_as(&[ViolationKind::TraceLost]);
 
     let mut doctor = Doctor::new();
     let fetch = Exchange::Fetch { sweep: doctor.a_sweep(), files: vec![(0, None)] };
     doctor.append(Some(1), fetch.clone());
     doctor.is_caught_as(&[]);
     doctor.append(Some(106), fetch);
-    doctor.is_caught_as(&[Kind::TraceLost]);
+    doctor.is_caught_as(&[ViolationKind::TraceLost]);
 }
 
 #[test]
@@ -218,7 +218,7 @@ fn a_shrunk_schedule_that_passes_is_caught() {
     let answer = Some(Answer { outcome: Outcome::Pass, check: None, log_hash: None });
     let sweep = doctor.a_sweep();
     doctor.append(Some(0), Exchange::Replay { sweep, run: 5, shrunk: true, answer });
-    doctor.is_caught_as(&[Kind::NotReproduced]);
+    doctor.is_caught_as(&[ViolationKind::NotReproduced]);
 }
 
 #[test]
@@ -226,7 +226,7 @@ fn a_green_exit_after_a_failure_is_caught() {
     let mut doctor = Doctor::new();
     doctor.read_again(|_| {});
     doctor.0.operations.last_mut().unwrap().exit = Some(0);
-    doctor.is_caught_as(&[Kind::Miscounted]);
+    doctor.is_caught_as(&[ViolationKind::Miscounted]);
 }
 
 #[test]
@@ -237,33 +237,33 @@ fn a_retry_that_makes_a_second_sweep_is_caught_even_if_nobody_hears_of_it() {
             key.clear();
         }
     }
-    doctor.is_caught_as(&[Kind::SweepDoubled]);
+    doctor.is_caught_as(&[ViolationKind::SweepDoubled]);
 
     let mut doctor = Doctor::new();
     doctor.list().insert("an orphan".into(), Totals::default());
-    doctor.is_caught_as(&[Kind::SweepDoubled]);
+    doctor.is_caught_as(&[ViolationKind::SweepDoubled]);
 }
 
 #[test]
 fn a_forgotten_sweep_is_caught() {
     let mut doctor = Doctor::new();
     doctor.list().pop_first();
-    doctor.is_caught_as(&[Kind::SweepLost]);
+    doctor.is_caught_as(&[ViolationKind::SweepLost]);
 
     let mut doctor = Doctor::new();
     let read = Read { seen: vec![], summary: None, ..doctor.reads().next().unwrap().clone() };
     doctor.append(Some(2), Exchange::Read(read));
-    doctor.is_caught_as(&[Kind::SweepLost]);
+    doctor.is_caught_as(&[ViolationKind::SweepLost]);
 }
 
 #[test]
 fn a_client_that_panics_is_caught() {
     let mut doctor = Doctor::new();
     doctor.append(Some(101), Exchange::List(BTreeMap::new()));
-    doctor.is_caught_as(&[Kind::ClientCrashed]);
+    doctor.is_caught_as(&[ViolationKind::ClientCrashed]);
 }
 
 #[test]
 fn an_empty_history_proves_nothing() {
-    Doctor(History::default()).is_caught_as(&[Kind::NoEvidence]);
+    Doctor(History::default()).is_caught_as(&[ViolationKind::NoEvidence]);
 }

@@ -8,7 +8,7 @@ use seedbed_fleet::config::{self, ClientConfig, Layout};
 use seedbed_fleet::protocol::sweeps::CoordinatorStatus;
 use seedbed_report::{json, say, shell_word};
 
-use super::ClusterArg;
+use super::target::ClusterArg;
 
 /// In log entries. Under load a follower is always a little behind, and the answers are not of one instant.
 const USUAL_LAG: u64 = 100;
@@ -60,7 +60,8 @@ fn init(directory: PathBuf, coordinators: &[String]) -> anyhow::Result<ExitCode>
     let word = |path: PathBuf| shell_word(&path.to_string_lossy()).to_string();
     say("Each file holds a private key. Copy it only to where it is used.\n");
     for (id, address) in (1..).zip(&layout.coordinators) {
-        let (file, data) = (files.coordinator(id), files.coordinator(id).with_extension(""));
+        let file = files.coordinator(id);
+        let data = files.coordinator(id).with_extension("");
         say(&format!(
             "For {address}, with the directory {}:\n  seedbed coordinator {}",
             word(data),
@@ -118,10 +119,10 @@ fn describe(CoordinatorStatus { ledger, load }: &CoordinatorStatus, saved: Optio
 
 #[test]
 fn a_follower_that_lags_is_shown_as_catching_up() {
-    use seedbed_fleet::ledger::{Phase, Status};
+    use seedbed_fleet::ledger::{LedgerPhase, LedgerStatus};
 
-    let phase = Phase::Following { leader: 3 };
-    let ledger = Status { id: 2, phase, term: 1, applied: 1000, purged: 0, disk_bytes: 0 };
+    let phase = LedgerPhase::Following { leader: 3 };
+    let ledger = LedgerStatus { id: 2, phase, term: 1, applied: 1000, purged: 0, disk_bytes: 0 };
     let follower = CoordinatorStatus { ledger, load: None };
     for saved in [None, Some(990), Some(1000 + USUAL_LAG)] {
         assert_eq!(describe(&follower, saved), "coordinator 2: following coordinator 3");

@@ -7,6 +7,8 @@ use std::process::ExitCode;
 use seedbed_fleet::config::CoordinatorConfig;
 use seedbed_fleet::coordinator::Allocator;
 
+use super::process::{start_logging, stop_signal};
+
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
@@ -29,7 +31,7 @@ impl Args {
         let (mut config, endpoint) = CoordinatorConfig::load(&self.file)?;
         config.data = self.data.unwrap_or(config.data);
         config.metrics = self.metrics.or(config.metrics);
-        super::start_logging();
+        start_logging();
         // Each worker holds a connection, and the usual soft limit is 1,024 files.
         rlimit::increase_nofile_limit(u64::MAX)?;
         // A task that panicked would leave a leader that leads nothing. A dead one is replaced.
@@ -38,7 +40,7 @@ impl Args {
             describe(panic);
             std::process::abort();
         }));
-        seedbed_fleet::coordinator::run(config, endpoint, super::stop_signal()?).await?;
+        seedbed_fleet::coordinator::run(config, endpoint, stop_signal()?).await?;
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use seedbed_fleet::client::{Client, ClientError, Follower, News, Until};
+use seedbed_fleet::client::{Client, ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::ledger::{Refusal, SavedVerdict, SweepId, SweepSpec};
 use seedbed_fleet::protocol::sweeps::Rejection;
 use seedbed_format::{Trace, write_whole};
@@ -16,7 +16,7 @@ use seedbed_report::{Status, say, shell_word};
 use seedbed_runner::Build;
 use tokio::task::spawn_blocking;
 
-use super::SweepArgs;
+use super::target::SweepArgs;
 use crate::exit::BadInput;
 
 const EXAMPLES: &str = "\
@@ -93,9 +93,9 @@ impl Args {
     }
 
     async fn fetch_several(&self, client: &mut Client, runs: &Range<u64>) -> anyhow::Result<ExitCode> {
-        let (mut follower, mut missing) =
-            (Follower::new(self.target.sweep, Until::CaughtUp), runs.end - runs.start);
-        while let Some(News { sweep, verdicts, .. }) = follower.next(client).await? {
+        let mut follower = Follower::new(self.target.sweep, ReadUntil::CaughtUp);
+        let mut missing = runs.end - runs.start;
+        while let Some(SweepUpdate { sweep, verdicts, .. }) = follower.next(client).await? {
             ensure!(
                 runs.end <= sweep.totals.planned,
                 BadInput(format!("the sweep's runs are 0..{}", sweep.totals.planned))

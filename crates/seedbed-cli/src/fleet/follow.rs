@@ -6,18 +6,19 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use seedbed_fleet::client::{Client, Follower, News, Until};
-use seedbed_fleet::ledger::{Finding, SavedVerdict, Sweep, SweepId, SweepState};
+use seedbed_fleet::client::{Client, Follower, ReadUntil, SweepUpdate};
+use seedbed_fleet::ledger::{AuditFinding, SavedVerdict, Sweep, SweepId, SweepState};
 use seedbed_format::{Outcome, Plan, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Tally, say};
 use seedbed_runner::Build;
 
 use super::fetch::{keep_build, save_traces};
-use super::{SweepArgs, stop_signal};
+use super::process::stop_signal;
+use super::target::SweepArgs;
 use crate::out::OutFolder;
 
 /// How long a sweep may have no worker before the user is told. After a failover it has none for a moment.
-const IDLE_PATIENCE: Duration = Duration::from_secs(5);
+const IDLE_WARNING_DELAY: Duration = Duration::from_secs(5);
 
 /// Follow a sweep to its end, from its first verdict
 #[derive(clap::Args)]
@@ -34,12 +35,13 @@ impl WaitArgs {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let folder = OutFolder::prepare(self.out.as_deref())?;
         let stop = stop_signal()?;
-        let (mut client, id) = (self.target.cluster.connect()?, self.target.sweep);
+        let mut client = self.target.cluster.connect()?;
+        let id = self.target.sweep;
         let mut following = Following::new(id, Some(Files { folder: &folder, local_build: None }), json);
         let ended = tokio::select! {
             biased;
             () = stop => Err(anyhow!("interrupted; sweep {id} goes on")),
-            ended = following.follow(&mut client, Until::Ended) => ended,
+            ended = following.follow(&mut client, ReadUntil::Ended) => ended,
         };
         following.report(ended)
     }
@@ -57,7 +59,7 @@ impl VerdictsArgs {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let mut following = Following::new(self.target.sweep, None, json);
         // A summary of only some of the saved verdicts would say that the others are pending.
-        following.follow(&mut self.target.cluster.connect()?, Until::CaughtUp).await?;
+        following.follow(&mut self.target.cluster.connect()?, ReadUntil::CaughtUp).await?;
         following.report(Ok(()))
     }
 }
@@ -76,7 +78,7 @@ pub struct Following<'a> {
     json: bool,
     /// Absent until the number of runs is known.
     reporter: Option<Reporter>,
-    last: Option<News>,
+    last: Option<SweepUpdate>,
 }
 
 impl<'a> Following<'a> {
@@ -92,9 +94,9 @@ impl<'a> Following<'a> {
     }
 
     /// Reports each verdict of the sweep once. Dropping the future loses none that it has reported.
-    pub async fn follow(&mut self, client: &mut Client, until: Until) -> anyhow::Result<()> {
+    pub async fn follow(&mut self, client: &mut Client, until: ReadUntil) -> anyhow::Result<()> {
         let (sweep, plan) = client.open(self.id).await?;
-        if until == Until::Ended {
+        if until == ReadUntil::Ended {
             client.never_give_up(|delay| say(&delay));
         }
         self.expect(&plan);
@@ -103,18 +105,18 @@ impl<'a> Following<'a> {
             files.folder.remove_other_builds(sweep.spec.build)?;
         }
         let mut follower = Follower::new(self.id, until);
-        let mut staffed_at = Some(Instant::now());
-        while let Some(news) = follower.next(client).await? {
+        let mut had_workers_at = Some(Instant::now());
+        while let Some(update) = follower.next(client).await? {
             let artifacts = match &self.files {
-                Some(files) => files.save_artifacts(client, &news).await?,
+                Some(files) => files.save_artifacts(client, &update).await?,
                 None => HashMap::new(),
             };
-            let news = self.last.insert(news);
-            tell(reporter, &plan, news, &artifacts)?;
-            if news.load.workers > news.load.workers_benched {
-                staffed_at = Some(Instant::now());
-            } else if staffed_at.take_if(|time| time.elapsed() > IDLE_PATIENCE).is_some() {
-                reporter.say(match news.load.workers {
+            let update = self.last.insert(update);
+            report_update(reporter, &plan, update, &artifacts)?;
+            if update.load.workers > update.load.workers_benched {
+                had_workers_at = Some(Instant::now());
+            } else if had_workers_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() {
+                reporter.say(match update.load.workers {
                     0 => "waiting: the cluster has no workers; start one with `seedbed worker`",
                     _ => "waiting: every worker keeps failing and is benched; their logs say why",
                 });
@@ -137,20 +139,20 @@ impl<'a> Following<'a> {
     }
 }
 
-fn tell(
+fn report_update(
     reporter: &mut Reporter,
     plan: &Plan,
-    news: &News,
+    update: &SweepUpdate,
     artifacts: &HashMap<u64, PathBuf>,
 ) -> anyhow::Result<()> {
-    let totals = news.sweep.totals;
+    let totals = update.sweep.totals;
     reporter.audits(Audits {
         done: totals.audit_matches + totals.audit_mismatches,
         pending: totals.audits_pending,
         abandoned: totals.audits_abandoned,
     });
-    news.unfinished.iter().for_each(|attempt| reporter.unfinished(attempt.run, &attempt.reason));
-    for saved in &news.verdicts {
+    update.unfinished.iter().for_each(|attempt| reporter.unfinished(attempt.run, &attempt.reason));
+    for saved in &update.verdicts {
         let mut verdict = saved.verdict.unpack()?;
         // An inconclusive verdict counts its attempts itself.
         if verdict.outcome != Outcome::Inconclusive {
@@ -163,9 +165,9 @@ fn tell(
     Ok(())
 }
 
-fn remark_on_end(reporter: &mut Reporter, News { sweep, mismatches, .. }: &News) {
+fn remark_on_end(reporter: &mut Reporter, SweepUpdate { sweep, mismatches, .. }: &SweepUpdate) {
     for audit in mismatches {
-        if let Finding::Mismatch { difference, .. } = &audit.finding {
+        if let AuditFinding::Mismatch { difference, .. } = &audit.finding {
             reporter.mismatch(audit.run, &format!("repeated on {}\n{difference}", audit.worker));
         }
     }
@@ -182,19 +184,19 @@ impl Files<'_> {
     async fn save_artifacts(
         &self,
         client: &mut Client,
-        news: &News,
+        update: &SweepUpdate,
     ) -> anyhow::Result<HashMap<u64, PathBuf>> {
         let directory = self.folder.path();
         let wanted: Vec<_> =
-            news.verdicts.iter().filter(|saved| saved.verdict.outcome != Outcome::Pass).collect();
+            update.verdicts.iter().filter(|saved| saved.verdict.outcome != Outcome::Pass).collect();
         if !wanted.is_empty() {
-            self.keep_build(client, &news.sweep).await?;
+            self.keep_build(client, &update.sweep).await?;
         }
         let name = |saved: &SavedVerdict, trace: Trace| {
             let file = directory.join(trace.file_name(saved.verdict.checksum));
             self.folder.will_write(&file).map(|()| file)
         };
-        save_traces(client, news.sweep.id, &wanted, name).await
+        save_traces(client, update.sweep.id, &wanted, name).await
     }
 
     async fn keep_build(&self, client: &mut Client, sweep: &Sweep) -> anyhow::Result<()> {

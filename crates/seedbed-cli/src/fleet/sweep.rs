@@ -9,16 +9,17 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use seedbed_fleet::client::{Client, Until};
+use seedbed_fleet::client::{Client, ReadUntil};
 use seedbed_fleet::config::ClientConfig;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
-use seedbed_fleet::local::{LocalCluster, Shape};
+use seedbed_fleet::local::{ClusterSize, LocalCluster};
 use seedbed_fleet::wire::Endpoint;
 use seedbed_format::{Attempt, Choices, Digest, Plan, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Runner};
 
 use super::follow::{Files, Following};
+use super::process::stop_signal;
 use crate::args::{BuildArgs, LimitArgs};
 use crate::out::OutFolder;
 
@@ -88,7 +89,7 @@ impl Args {
             (self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key), suite.plan());
         let mut following =
             Following::new(id, Some(Files { folder: &folder, local_build: Some(&build) }), json);
-        let stop = super::stop_signal()?;
+        let stop = stop_signal()?;
         let sweep = async {
             match endpoint {
                 Some(endpoint) => self.sweep_on(&endpoint, id, plan, &build, &mut following).await,
@@ -160,7 +161,8 @@ impl Args {
         following: &mut Following<'_>,
     ) -> anyhow::Result<()> {
         let seedbed = std::env::current_exe()?;
-        let mut cluster = LocalCluster::start_temporary(&seedbed, folder.path(), &Shape::default()).await?;
+        let mut cluster =
+            LocalCluster::start_temporary(&seedbed, folder.path(), &ClusterSize::default()).await?;
         let endpoint = cluster.endpoint().clone();
         tokio::select! {
             ended = self.sweep_on(&endpoint, id, plan, build, following) => ended,
@@ -200,7 +202,7 @@ impl Args {
             return Ok(());
         }
         client.never_give_up(|delay| say(&delay));
-        following.follow(&mut client, Until::Ended).await
+        following.follow(&mut client, ReadUntil::Ended).await
     }
 }
 
@@ -215,7 +217,7 @@ async fn watch_over(cluster: &mut LocalCluster) -> anyhow::Result<Infallible> {
             log.lines().last().unwrap_or("nothing")
         ));
         let left = |role| cluster.processes().iter().filter(|process| process.role == role).count();
-        let can_go_on = left("worker") > 0 && left("coordinator") > Shape::default().coordinators / 2;
+        let can_go_on = left("worker") > 0 && left("coordinator") > ClusterSize::default().coordinators / 2;
         ensure!(can_go_on, "the local cluster has lost too many processes to finish the sweep");
     }
 }

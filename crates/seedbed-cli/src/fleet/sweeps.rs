@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use seedbed_fleet::ledger::{Sweep, SweepState};
 use seedbed_report::{json, say};
 
-use super::{ClusterArg, SweepArgs};
+use super::target::{ClusterArg, SweepArgs};
 
 /// The last second that RFC 3339 can name.
 const SECONDS_MAX: u64 = 253_402_300_799;
@@ -33,7 +33,9 @@ impl ListArgs {
             };
             let submitted = UNIX_EPOCH + Duration::from_secs(spec.submitted_at.min(SECONDS_MAX));
             let submitted = humantime::format_rfc3339_seconds(submitted).to_string();
-            let (saved, planned, not_passed) = (totals.saved(), totals.planned, totals.saved() - totals.pass);
+            let saved = totals.saved();
+            let planned = totals.planned;
+            let not_passed = totals.saved() - totals.pass;
             let mismatches = match totals.audit_mismatches {
                 0 => String::new(),
                 count => format!("  {count} diverged in audits"),

@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use seedbed_fleet::local::{LocalCluster, Shape};
+use seedbed_fleet::local::{ClusterSize, LocalCluster};
 use seedbed_report::{json, say, shell_word};
 
-use super::stop_signal;
+use super::process::stop_signal;
 
 /// Run a cluster on this machine, in the foreground
 #[derive(clap::Args)]
@@ -18,16 +18,16 @@ pub struct Args {
     #[arg(value_name = "DIR")]
     directory: PathBuf,
     /// How many coordinators: 1, 3 or 5
-    #[arg(long, value_name = "N", default_value_t = Shape::default().coordinators)]
+    #[arg(long, value_name = "N", default_value_t = ClusterSize::default().coordinators)]
     coordinators: usize,
     /// How many workers; they share this machine's cores
-    #[arg(long, value_name = "N", default_value_t = Shape::default().workers)]
+    #[arg(long, value_name = "N", default_value_t = ClusterSize::default().workers)]
     workers: u32,
 }
 
 impl Args {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
-        let shape = Shape { coordinators: self.coordinators, workers: self.workers };
+        let shape = ClusterSize { coordinators: self.coordinators, workers: self.workers };
         let stop = stop_signal()?;
         let mut cluster = LocalCluster::start(&std::env::current_exe()?, &self.directory, &shape)?;
         tokio::select! {

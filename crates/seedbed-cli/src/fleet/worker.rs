@@ -8,7 +8,7 @@ use seedbed_fleet::config::WorkerConfig;
 use seedbed_fleet::sandbox::Sandbox;
 use seedbed_fleet::worker;
 
-use super::{start_logging, stop_signal};
+use super::process::{start_logging, stop_signal};
 
 /// Execute a cluster's runs on this machine
 #[derive(clap::Args)]

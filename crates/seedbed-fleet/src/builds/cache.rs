@@ -1,8 +1,8 @@
 //! A worker's executables on disk, by digest.
 //!
-//! The disk is trusted with nothing. A file is checked against its digest whenever it is taken into use,
-//! so nothing is synced, and an emptied, old or damaged directory only costs a download. The least
-//! recently used builds are deleted to stay within a budget; builds in use are never deleted.
+//! The cache does not trust the disk. A file is checked against its digest whenever it is taken into use, so
+//! nothing is synced, and an emptied, old or damaged directory only costs a download. The least recently used
+//! builds are deleted to stay within a budget; builds in use are never deleted.
 
 use std::fs::{self, File, FileTimes, Permissions};
 use std::io;
@@ -41,7 +41,8 @@ impl CachedBuild {
     fn pin(path: PathBuf) -> io::Result<Self> {
         let file = File::open(&path)?;
         file.lock_shared()?;
-        // Not the time of modification, which tells a runner that its build was replaced.
+        // Record the use as the time of access. A new time of modification would tell a runner that its build was
+        // replaced.
         file.set_times(FileTimes::new().set_accessed(SystemTime::now()))?;
         Ok(Self { path, _pin: file })
     }

@@ -1,12 +1,12 @@
 //! How a build travels from its submitter to every worker.
 //!
 //! The submitter turns the executable into a [`Pack`] of compressed chunks, which the ledger stores. The
-//! leader gives each worker the pack's [`Manifest`] and a [`Source`] from a binary tree ([`Sources`]). A
+//! leader gives each worker the pack's [`Manifest`] and a [`BuildSource`] from a binary tree ([`Sources`]). A
 //! worker checks each chunk against the manifest and passes it on at once, so a whole fleet takes little
 //! longer than two copies over one link, and a bad source can waste time but never spread a wrong byte.
 
 mod cache;
-mod depot;
+mod distributor;
 mod pack;
 mod sources;
 #[cfg(test)]
@@ -14,9 +14,9 @@ mod tests;
 mod transfer;
 
 pub use cache::{Cache, CachedBuild};
-pub use depot::Depot;
+pub use distributor::Distributor;
 pub use pack::{BUILD_SIZE_MAX, Manifest, Pack, PackError};
-pub use sources::{Source, Sources, TREE_LIFETIME};
+pub use sources::{BuildSource, Sources, TREE_LIFETIME};
 pub use transfer::serve_pack;
 
 /// An executable's stand-in that spans several chunks and compresses about as well.

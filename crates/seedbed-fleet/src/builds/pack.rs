@@ -7,6 +7,7 @@ use std::io::{self, Write};
 
 use bytes::Bytes;
 use seedbed_format::Digest;
+use seedbed_format::encoding::compact;
 use serde::{Deserialize, Serialize};
 
 /// The largest executable that a fleet accepts.
@@ -80,7 +81,7 @@ impl Pack {
     /// Reads what [`Pack::bytes`] wrote, checking every chunk.
     pub fn parse(bytes: Bytes) -> Result<Self, PackError> {
         let body = bytes.strip_prefix(MAGIC).ok_or(PackError::Damaged("it is not a pack of this version"))?;
-        let (manifest, mut rest) = postcard::take_from_bytes::<Manifest>(body)
+        let (manifest, mut rest) = compact::decode_prefix::<Manifest>(body)
             .map_err(|_| PackError::Damaged("its manifest is unreadable"))?;
         if within_limit(manifest.size)?.div_ceil(CHUNK_SIZE as u64) != manifest.chunks.len() as u64 {
             return Err(PackError::Damaged("its chunks do not fit its size"));
@@ -99,8 +100,8 @@ impl Pack {
 
     /// The pack as one string of bytes, for the ledger.
     pub fn bytes(&self) -> Vec<u8> {
-        let mut bytes =
-            postcard::to_extend(&self.manifest, MAGIC.to_vec()).expect("a manifest always encodes");
+        let mut bytes = MAGIC.to_vec();
+        compact::append(&self.manifest, &mut bytes);
         self.chunks.iter().for_each(|chunk| bytes.extend_from_slice(chunk));
         bytes
     }

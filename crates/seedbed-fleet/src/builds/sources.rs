@@ -23,14 +23,14 @@ const FANOUT: usize = 2;
 
 /// A machine that has a build, or is receiving it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Source {
+pub enum BuildSource {
     /// A coordinator, which reads it from the ledger.
     Coordinator(CoordinatorId),
     /// The worker that serves builds at this address.
     Worker(SocketAddr),
 }
 
-impl fmt::Display for Source {
+impl fmt::Display for BuildSource {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Coordinator(id) => write!(f, "coordinator {id}"),
@@ -43,20 +43,20 @@ impl fmt::Display for Source {
 #[derive(Debug)]
 pub struct Sources {
     coordinators: usize,
-    trees: HashMap<Digest, Tree>,
+    trees: HashMap<Digest, SourceTree>,
 }
 
 /// Places below `coordinators` are the roots. The workers' places follow.
 #[derive(Debug)]
-struct Tree {
+struct SourceTree {
     started: Instant,
     /// Who holds each place, unless they have left.
-    places: Vec<Option<Source>>,
-    members: HashMap<SocketAddr, Member>,
+    places: Vec<Option<BuildSource>>,
+    members: HashMap<SocketAddr, TreeMember>,
 }
 
 #[derive(Debug)]
-struct Member {
+struct TreeMember {
     place: usize,
     source: usize,
 }
@@ -69,20 +69,20 @@ impl Sources {
 
     /// Where the worker that serves at `worker` should fetch the pack stored as `file`. `failed` says that the last answer
     /// did not work.
-    pub fn choose(&mut self, now: Instant, file: Digest, worker: SocketAddr, failed: bool) -> Source {
+    pub fn choose(&mut self, now: Instant, file: Digest, worker: SocketAddr, failed: bool) -> BuildSource {
         let roots = self.coordinators;
         let above = |place: usize| if place < roots { (place + 1) % roots } else { (place - roots) / FANOUT };
 
         self.trees.retain(|_, tree| now.duration_since(tree.started) < TREE_LIFETIME);
-        let Tree { places, members, .. } = self.trees.entry(file).or_insert_with(|| Tree {
+        let SourceTree { places, members, .. } = self.trees.entry(file).or_insert_with(|| SourceTree {
             started: now,
-            places: (1..).take(roots).map(|id| Some(Source::Coordinator(id))).collect(),
+            places: (1..).take(roots).map(|id| Some(BuildSource::Coordinator(id))).collect(),
             members: HashMap::new(),
         });
         let member = members.entry(worker).or_insert_with(|| {
             let place = places.len();
-            places.push(Some(Source::Worker(worker)));
-            Member { place, source: above(place) }
+            places.push(Some(BuildSource::Worker(worker)));
+            TreeMember { place, source: above(place) }
         });
         if failed {
             member.source = above(member.source);
@@ -121,12 +121,12 @@ mod tests {
             Self { sources: Sources::new(3), now: Instant::now() }
         }
 
-        fn ask(&mut self, worker: u16, failed: bool) -> Source {
+        fn ask(&mut self, worker: u16, failed: bool) -> BuildSource {
             self.sources.choose(self.now, Digest::of(b"build"), address(worker), failed)
         }
 
         /// Lets workers `0..count` ask in order, and returns their sources.
-        fn ask_all(&mut self, count: u16) -> Vec<Source> {
+        fn ask_all(&mut self, count: u16) -> Vec<BuildSource> {
             (0..count).map(|worker| self.ask(worker, false)).collect()
         }
     }
@@ -142,8 +142,8 @@ mod tests {
         for source in &chosen {
             assert!(chosen.iter().filter(|other| *other == source).count() <= 2);
             hops.push(match source {
-                Source::Coordinator(_) => 1,
-                Source::Worker(parent) => hops[usize::from(parent.port())] + 1,
+                BuildSource::Coordinator(_) => 1,
+                BuildSource::Worker(parent) => hops[usize::from(parent.port())] + 1,
             });
         }
         assert_eq!(hops.iter().max(), Some(&8));
@@ -154,15 +154,15 @@ mod tests {
         let mut fleet = Fleet::new();
         fleet.ask_all(100);
         let tried: Vec<_> = (0..8).map(|_| fleet.ask(99, true)).collect();
-        assert!((1..=3).all(|id| tried.contains(&Source::Coordinator(id))), "{tried:?}");
+        assert!((1..=3).all(|id| tried.contains(&BuildSource::Coordinator(id))), "{tried:?}");
     }
 
     #[test]
     fn a_worker_that_left_is_skipped() {
         let mut fleet = Fleet::new();
-        assert_eq!(fleet.ask_all(7)[6], Source::Worker(address(0)));
+        assert_eq!(fleet.ask_all(7)[6], BuildSource::Worker(address(0)));
         fleet.sources.remove(address(0));
-        assert_eq!(fleet.ask(7, false), Source::Coordinator(1));
+        assert_eq!(fleet.ask(7, false), BuildSource::Coordinator(1));
     }
 
     #[test]
@@ -170,7 +170,7 @@ mod tests {
         let mut fleet = Fleet::new();
         fleet.ask_all(50);
         fleet.now += TREE_LIFETIME;
-        assert_eq!(fleet.ask(50, false), Source::Coordinator(1));
+        assert_eq!(fleet.ask(50, false), BuildSource::Coordinator(1));
     }
 
     proptest! {
@@ -184,12 +184,12 @@ mod tests {
                 if step == 0 {
                     fleet.sources.remove(address(worker));
                     // Leaving closes its connections, so those that it served must ask again.
-                    source_of.retain(|_, source| *source != Source::Worker(address(worker)));
+                    source_of.retain(|_, source| *source != BuildSource::Worker(address(worker)));
                     continue;
                 }
                 source_of.insert(worker, fleet.ask(worker, step == 1));
                 let chain = std::iter::successors(Some(worker), |worker| match source_of.get(worker) {
-                    Some(Source::Worker(source)) => Some(source.port()),
+                    Some(BuildSource::Worker(source)) => Some(source.port()),
                     _ => None,
                 });
                 prop_assert!(chain.take(100).count() < 100);

@@ -1,4 +1,4 @@
-//! Builds travelling between depots over loopback TLS, past sources that misbehave.
+//! Builds travelling between workers over loopback TLS, past sources that misbehave.
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -29,7 +29,7 @@ struct Fleet {
     worker: Endpoint,
     sources: Mutex<Sources>,
     /// Who was told to use which source, in order.
-    choices: Mutex<Vec<(SocketAddr, Source)>>,
+    choices: Mutex<Vec<(SocketAddr, BuildSource)>>,
 }
 
 const FILE: Digest = Digest([7; 32]);
@@ -61,7 +61,7 @@ impl Fleet {
         Arc::new(Self { directory, build, pack, worker, sources, choices })
     }
 
-    fn choose(&self, worker: SocketAddr, failed: bool) -> Source {
+    fn choose(&self, worker: SocketAddr, failed: bool) -> BuildSource {
         let source = self.sources.lock().unwrap().choose(Instant::now(), FILE, worker, failed);
         self.choices.lock().unwrap().push((worker, source));
         source
@@ -94,13 +94,14 @@ impl Fleet {
         let mut deliveries = JoinSet::new();
         for number in 0..workers {
             let cache = Cache::new(self.directory.path().join(format!("cache-{number}")), u64::MAX);
-            let (depot, listener) = (Depot::new(self.worker.clone(), cache), listen(&self.worker));
+            let (distributor, listener) =
+                (Distributor::new(self.worker.clone(), cache), listen(&self.worker));
             let (fleet, address) = (self.clone(), listener.address());
-            tokio::spawn(depot.clone().serve(listener));
+            tokio::spawn(distributor.clone().serve(listener));
             deliveries.spawn(async move {
                 let manifest = fleet.pack.manifest();
                 let ask = |failed| std::future::ready((manifest.clone(), fleet.choose(address, failed)));
-                let cached = depot.obtain(manifest.digest, FILE, ask).await.unwrap();
+                let cached = distributor.obtain(manifest.digest, FILE, ask).await.unwrap();
                 assert!(std::fs::read(cached.path()).unwrap() == fleet.build);
             });
         }
@@ -108,7 +109,7 @@ impl Fleet {
     }
 
     /// The sources that workers left for another.
-    fn abandoned(&self) -> Vec<Source> {
+    fn abandoned(&self) -> Vec<BuildSource> {
         let choices = self.choices.lock().unwrap();
         let moved_on =
             |index: usize| choices[index + 1..].iter().any(|(worker, _)| *worker == choices[index].0);
@@ -121,7 +122,7 @@ async fn the_coordinator_sends_two_copies_and_the_workers_do_the_rest() {
     let fleet = Fleet::new();
     fleet.deliver_to(14).await;
     let choices = fleet.choices.lock().unwrap();
-    assert_eq!(choices.iter().filter(|(_, source)| *source == Source::Coordinator(1)).count(), 2);
+    assert_eq!(choices.iter().filter(|(_, source)| *source == BuildSource::Coordinator(1)).count(), 2);
 }
 
 #[tokio::test]
@@ -138,7 +139,7 @@ async fn only_those_directly_beneath_a_faulty_source_have_to_move() {
         let fleet = Fleet::new();
         fleet.add_faulty_worker(fault);
         fleet.deliver_to(13).await;
-        let faulty = Source::Worker(fleet.choices.lock().unwrap()[0].0);
+        let faulty = BuildSource::Worker(fleet.choices.lock().unwrap()[0].0);
         assert_eq!(fleet.abandoned(), [faulty, faulty], "{fault:?}");
     }
 }
@@ -149,7 +150,7 @@ async fn a_source_that_never_finishes_the_handshake_is_left() {
     let frozen = listen(&fleet.worker);
     fleet.choose(frozen.address(), false);
     fleet.deliver_to(2).await;
-    assert_eq!(fleet.abandoned(), [Source::Worker(frozen.address())]);
+    assert_eq!(fleet.abandoned(), [BuildSource::Worker(frozen.address())]);
 }
 
 #[tokio::test]
@@ -161,7 +162,7 @@ async fn a_source_that_answers_only_after_another_was_called_is_still_used() {
         if failed {
             moved_on.notify_one();
         }
-        let source = Source::Worker(if failed { frozen.address() } else { slow_address });
+        let source = BuildSource::Worker(if failed { frozen.address() } else { slow_address });
         std::future::ready((fleet.pack.manifest().clone(), source))
     };
     let answer_late = async {
@@ -169,8 +170,10 @@ async fn a_source_that_answers_only_after_another_was_called_is_still_used() {
         serve_pack(slow.accept().await.connection, async |_| Some(fleet.pack.clone())).await
     };
 
-    let depot = Depot::new(fleet.worker.clone(), Cache::new(fleet.directory.path().join("cache"), u64::MAX));
-    let both = async { tokio::join!(depot.obtain(fleet.pack.manifest().digest, FILE, ask), answer_late) };
+    let distributor =
+        Distributor::new(fleet.worker.clone(), Cache::new(fleet.directory.path().join("cache"), u64::MAX));
+    let both =
+        async { tokio::join!(distributor.obtain(fleet.pack.manifest().digest, FILE, ask), answer_late) };
     let (cached, _) = timeout(Duration::from_secs(60), both).await.expect("the first call was given up");
     assert!(std::fs::read(cached.unwrap().path()).unwrap() == fleet.build);
 }
@@ -178,8 +181,9 @@ async fn a_source_that_answers_only_after_another_was_called_is_still_used() {
 #[tokio::test]
 async fn a_pack_of_another_build_is_refused() {
     let fleet = Fleet::new();
-    let depot = Depot::new(fleet.worker.clone(), Cache::new(fleet.directory.path().join("cache"), u64::MAX));
-    let ask = |_| std::future::ready((fleet.pack.manifest().clone(), Source::Coordinator(1)));
-    let error = depot.obtain(Digest::of(b"what the sweep names"), FILE, ask).await.unwrap_err();
+    let distributor =
+        Distributor::new(fleet.worker.clone(), Cache::new(fleet.directory.path().join("cache"), u64::MAX));
+    let ask = |_| std::future::ready((fleet.pack.manifest().clone(), BuildSource::Coordinator(1)));
+    let error = distributor.obtain(Digest::of(b"what the sweep names"), FILE, ask).await.unwrap_err();
     assert_eq!(error.to_string(), "the packed build is damaged: it holds another build");
 }

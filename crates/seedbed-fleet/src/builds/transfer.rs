@@ -34,7 +34,7 @@ pub async fn serve_pack<F>(connection: Connection, find: impl FnOnce(Digest) -> 
 where
     F: Future<Output = Option<Arc<Pack>>>,
 {
-    let whole = |pack: Arc<Pack>| Progress { chunks: pack.chunks.clone(), complete: true };
+    let whole = |pack: Arc<Pack>| ReceivedChunks { chunks: pack.chunks.clone(), complete: true };
     serve(connection, async |file| Some(Relay(watch::Sender::new(whole(find(file).await?))))).await
 }
 
@@ -47,13 +47,14 @@ where
     receiver.limit_silence(CHUNK_TIME_MAX);
     let Pull { file, from_chunk } = receiver.recv().await?;
     // Holding the relay itself would keep the caller waiting for a transfer that was abandoned.
-    let mut progress = beating(&mut sender, find(file)).await?.context("no such build here")?.0.subscribe();
+    let mut progress =
+        with_heartbeats(&mut sender, find(file)).await?.context("no such build here")?.0.subscribe();
     for index in from_chunk.. {
         let arrived = async {
             let progress = progress.wait_for(|progress| progress.complete || index < progress.chunks.len());
             progress.await.map(|progress| progress.chunks.get(index).cloned())
         };
-        match beating(&mut sender, arrived).await? {
+        match with_heartbeats(&mut sender, arrived).await? {
             Ok(Some(chunk)) => timeout(CHUNK_TIME_MAX, sender.send(&chunk)).await??,
             Ok(None) => break,
             Err(_) => bail!("the transfer was abandoned"),
@@ -62,7 +63,7 @@ where
     Ok(())
 }
 
-async fn beating<T>(sender: &mut Sender, work: impl Future<Output = T>) -> Result<T> {
+async fn with_heartbeats<T>(sender: &mut Sender, work: impl Future<Output = T>) -> Result<T> {
     let mut work = std::pin::pin!(work);
     loop {
         match timeout(BEAT_INTERVAL, &mut work).await {
@@ -74,10 +75,10 @@ async fn beating<T>(sender: &mut Sender, work: impl Future<Output = T>) -> Resul
 
 /// The checked chunks of one pack that have arrived so far. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Relay(watch::Sender<Progress>);
+pub(super) struct Relay(watch::Sender<ReceivedChunks>);
 
 #[derive(Debug, Default)]
-struct Progress {
+struct ReceivedChunks {
     chunks: Vec<Bytes>,
     complete: bool,
 }

@@ -11,41 +11,41 @@ use bytes::Bytes;
 use seedbed_format::Digest;
 
 use super::{Client, ClientError, OTHER_REPLY};
-use crate::dispatch::Load;
-use crate::ledger::{Audit, Position, SavedVerdict, Sweep, SweepId, SweepState, Unfinished};
-use crate::protocol::sweeps::{PAGE_LENGTH, Reply, Request};
+use crate::dispatch::FleetLoad;
+use crate::ledger::{Audit, Position, SavedVerdict, Sweep, SweepId, SweepState, UnfinishedAttempt};
+use crate::protocol::sweeps::{ClientReply, ClientRequest, PAGE_LENGTH};
 
 /// Unfinished attempts have no such order and are read whole, so not more often than this.
 const UNFINISHED_INTERVAL: Duration = Duration::from_secs(3);
 
 /// How far to read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Until {
+pub enum ReadUntil {
     /// Until every verdict saved so far has been read.
     CaughtUp,
     /// Until the sweep has ended, audits included.
     Ended,
 }
 
-/// What has happened in a sweep since the last news of it.
+/// What has happened in a sweep since the previous update.
 #[derive(Debug)]
-pub struct News {
+pub struct SweepUpdate {
     /// The sweep, as of the newest verdict that was saved when these were read.
     pub sweep: Sweep,
     /// The workers and their work, all sweeps together.
-    pub load: Load,
+    pub load: FleetLoad,
     /// The next verdicts.
     pub verdicts: Vec<SavedVerdict>,
     /// Unfinished attempts not given before.
-    pub unfinished: Vec<Unfinished>,
-    /// Audits that did not match, in the last news only. There are at most [`PAGE_LENGTH`].
+    pub unfinished: Vec<UnfinishedAttempt>,
+    /// Audits that did not match, in the last update only. There are at most [`PAGE_LENGTH`].
     pub mismatches: Vec<Audit>,
 }
 
 /// A place in one sweep's verdicts.
 pub struct Follower {
     sweep: SweepId,
-    until: Until,
+    until: ReadUntil,
     cursor: u64,
     /// By run: whether its verdict has been given.
     given: Vec<bool>,
@@ -58,7 +58,7 @@ pub struct Follower {
 
 impl Follower {
     /// Starts at a sweep's first verdict.
-    pub fn new(sweep: SweepId, until: Until) -> Follower {
+    pub fn new(sweep: SweepId, until: ReadUntil) -> Follower {
         Follower {
             sweep,
             until,
@@ -71,41 +71,47 @@ impl Follower {
         }
     }
 
-    /// The next news, within about a second even if it is empty, or `None` after the last.
-    pub async fn next(&mut self, client: &mut Client) -> Result<Option<News>, ClientError> {
+    /// The next update, within about a second even if it is empty, or `None` after the last.
+    pub async fn next(&mut self, client: &mut Client) -> Result<Option<SweepUpdate>, ClientError> {
         if self.done {
             return Ok(None);
         }
-        let request = Request::Verdicts { sweep: self.sweep, cursor: self.cursor, linger: self.caught_up };
-        let Reply::Verdicts { sweep, verdicts, load } = client.call(request).await? else {
+        let request =
+            ClientRequest::Verdicts { sweep: self.sweep, cursor: self.cursor, linger: self.caught_up };
+        let ClientReply::Verdicts { sweep, verdicts, load } = client.call(request).await? else {
             return Err(OTHER_REPLY);
         };
         let cursor = self.cursor + verdicts.len() as u64;
         let caught_up = (cursor == sweep.totals.saved()).then_some(client.seen);
-        let done = caught_up.is_some() && (self.until == Until::CaughtUp || sweep.state != SweepState::Open);
+        let done =
+            caught_up.is_some() && (self.until == ReadUntil::CaughtUp || sweep.state != SweepState::Open);
 
-        let mut news = News { sweep, load, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };
-        let totals = news.sweep.totals;
+        let mut update =
+            SweepUpdate { sweep, load, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };
+        let totals = update.sweep.totals;
         if done && totals.audit_mismatches > 0 {
-            let Reply::Mismatches(audits) = client.call(Request::Mismatches(self.sweep)).await? else {
+            let ClientReply::Mismatches(audits) = client.call(ClientRequest::Mismatches(self.sweep)).await?
+            else {
                 return Err(OTHER_REPLY);
             };
-            news.mismatches = audits;
+            update.mismatches = audits;
         }
         let due = done || self.unfinished_read.elapsed() > UNFINISHED_INTERVAL;
         if due && totals.unfinished_attempts > self.unfinished_given.len() as u64 {
-            news.unfinished = client.unfinished(self.sweep).await?;
-            news.unfinished.retain(|attempt| self.unfinished_given.insert((attempt.run, attempt.id)));
+            update.unfinished = client.unfinished(self.sweep).await?;
+            update.unfinished.retain(|attempt| self.unfinished_given.insert((attempt.run, attempt.id)));
             self.unfinished_read = Instant::now();
         }
         self.given.resize(totals.planned as usize, false);
-        for saved in &news.verdicts {
+        for saved in &update.verdicts {
             if self.given.get_mut(saved.run as usize).is_none_or(|given| std::mem::replace(given, true)) {
                 return Err(ClientError::ExtraVerdict(saved.run));
             }
         }
-        (self.cursor, self.caught_up, self.done) = (cursor, caught_up, done);
-        Ok(Some(news))
+        self.cursor = cursor;
+        self.caught_up = caught_up;
+        self.done = done;
+        Ok(Some(update))
     }
 }
 
@@ -124,10 +130,11 @@ impl Client {
     }
 
     /// Every unfinished attempt, and some twice: a page can end in the middle of a run's attempts.
-    async fn unfinished(&mut self, sweep: SweepId) -> Result<Vec<Unfinished>, ClientError> {
+    async fn unfinished(&mut self, sweep: SweepId) -> Result<Vec<UnfinishedAttempt>, ClientError> {
         let (mut attempts, mut from) = (Vec::new(), 0);
         loop {
-            let Reply::Unfinished(page) = self.call(Request::Unfinished(sweep, from)).await? else {
+            let ClientReply::Unfinished(page) = self.call(ClientRequest::Unfinished(sweep, from)).await?
+            else {
                 return Err(OTHER_REPLY);
             };
             let next = page.get(PAGE_LENGTH - 1).map(|last| last.run.max(from + 1));

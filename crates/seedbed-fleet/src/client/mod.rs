@@ -13,15 +13,17 @@ use futures_util::future::join_all;
 use seedbed_format::{Digest, Plan};
 use tokio::time::{Instant, timeout, timeout_at};
 
-pub use follow::{Follower, News, Until};
+pub use follow::{Follower, ReadUntil, SweepUpdate};
 
 use crate::builds::{Pack, PackError};
 use crate::ledger::{CHUNK_BYTES, Position, Refusal, Sweep, SweepId, SweepSpec};
-use crate::protocol::sweeps::{Ask, CoordinatorStatus, Rejection, Reply, Request, Response};
+use crate::protocol::sweeps::{
+    ClientReply, ClientRequest, CoordinatorStatus, Rejection, RequestEnvelope, Response,
+};
 use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, WireError};
 
 /// How long a client waits for a leader before it gives up, or says why it is waiting.
-const PATIENCE: Duration = Duration::from_secs(10);
+const LEADER_WAIT: Duration = Duration::from_secs(10);
 const STATUS_LIMIT: Duration = Duration::from_secs(3);
 /// A mebibyte, which is one entry of the log and holds up other sweeps' verdicts only briefly.
 const CHUNKS_PER_REQUEST: usize = 4;
@@ -31,7 +33,7 @@ const CHUNKS_PER_REQUEST: usize = 4;
 pub enum ClientError {
     /// No leader was found in time. A write may or may not have taken effect.
     #[error(
-        "no coordinator has led for {PATIENCE:?}:\n{0}\nCheck that a majority are running, and that the cluster file is theirs."
+        "no coordinator has led for {LEADER_WAIT:?}:\n{0}\nCheck that a majority are running, and that the cluster file is theirs."
     )]
     Unreachable(String),
     /// The leader said no.
@@ -54,7 +56,7 @@ const OTHER_REPLY: ClientError = ClientError::BadReply("the answer to another qu
 
 /// A connection to whichever coordinator leads.
 pub struct Client {
-    link: LeaderLink<Response, Ask>,
+    link: LeaderLink<Response, RequestEnvelope>,
     seen: Position,
     on_delay: Option<Box<dyn FnMut(String) + Send>>,
 }
@@ -84,7 +86,7 @@ impl Client {
         let file = Digest::of(&packed);
         let always_audited = if spec.audits_per_thousand > 0 { first_runs(&plan) } else { Vec::new() };
         let spec = SweepSpec { build: pack.manifest().digest, build_file: file, always_audited, ..spec };
-        let submit = Request::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, plan };
+        let submit = ClientRequest::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, plan };
         // Asking first finds out whether the build is needed, and costs nothing if it is not.
         match self.call(submit.clone()).await {
             Err(ClientError::Rejected(Rejection::Refused(
@@ -96,7 +98,7 @@ impl Client {
         let batches = chunks.chunks(CHUNKS_PER_REQUEST).zip((0..).step_by(CHUNKS_PER_REQUEST));
         self.call_all(
             batches
-                .map(|(chunks, first)| Request::PutChunks { file, first, chunks: chunks.to_vec() })
+                .map(|(chunks, first)| ClientRequest::PutChunks { file, first, chunks: chunks.to_vec() })
                 .collect(),
         )
         .await?;
@@ -105,14 +107,16 @@ impl Client {
 
     /// A sweep as it stands, and its plan.
     pub async fn open(&mut self, id: SweepId) -> Result<(Sweep, Plan), ClientError> {
-        let Reply::Opened(sweep, plan) = self.call(Request::Open(id)).await? else { return Err(OTHER_REPLY) };
+        let ClientReply::Opened(sweep, plan) = self.call(ClientRequest::Open(id)).await? else {
+            return Err(OTHER_REPLY);
+        };
         Ok((sweep, plan))
     }
 
     /// The trace or artifact of each of the first few `runs`, and of one at least.
     pub async fn traces(&mut self, id: SweepId, runs: Vec<u64>) -> Result<Vec<Bytes>, ClientError> {
-        match self.call(Request::Traces(id, runs)).await? {
-            Reply::Files(files) if !files.is_empty() => Ok(files),
+        match self.call(ClientRequest::Traces(id, runs)).await? {
+            ClientReply::Files(files) if !files.is_empty() => Ok(files),
             _ => Err(OTHER_REPLY),
         }
     }
@@ -121,11 +125,11 @@ impl Client {
     pub async fn build(&mut self, spec: &SweepSpec) -> Result<Vec<u8>, ClientError> {
         let mut packed = Vec::new();
         loop {
-            let request = Request::GetChunks {
+            let request = ClientRequest::GetChunks {
                 file: spec.build_file,
                 first: packed.len().div_ceil(CHUNK_BYTES) as u32,
             };
-            let Reply::Files(chunks) = self.call(request).await? else { return Err(OTHER_REPLY) };
+            let ClientReply::Files(chunks) = self.call(request).await? else { return Err(OTHER_REPLY) };
             if chunks.is_empty() {
                 break;
             }
@@ -139,30 +143,33 @@ impl Client {
 
     /// Every sweep, oldest first.
     pub async fn sweeps(&mut self) -> Result<Vec<Sweep>, ClientError> {
-        let Reply::Sweeps(sweeps) = self.call(Request::List).await? else { return Err(OTHER_REPLY) };
+        let ClientReply::Sweeps(sweeps) = self.call(ClientRequest::List).await? else {
+            return Err(OTHER_REPLY);
+        };
         Ok(sweeps)
     }
 
     /// Ends a sweep, keeping its verdicts.
     pub async fn cancel(&mut self, id: SweepId) -> Result<(), ClientError> {
-        self.call(Request::Cancel(id)).await.map(drop)
+        self.call(ClientRequest::Cancel(id)).await.map(drop)
     }
 
     /// Removes a sweep with its verdicts and traces.
     pub async fn delete(&mut self, id: SweepId) -> Result<(), ClientError> {
-        self.call(Request::Delete(id)).await.map(drop)
+        self.call(ClientRequest::Delete(id)).await.map(drop)
     }
 
-    async fn call(&mut self, request: Request) -> Result<Reply, ClientError> {
+    async fn call(&mut self, request: ClientRequest) -> Result<ClientReply, ClientError> {
         Ok(self.call_all(vec![request]).await?.remove(0))
     }
 
     /// Sends the requests together. Every response is awaited, so that none is taken for a later call's.
-    async fn call_all(&mut self, requests: Vec<Request>) -> Result<Vec<Reply>, ClientError> {
-        let asks: Vec<Ask> = requests.into_iter().map(|request| Ask { seen: self.seen, request }).collect();
+    async fn call_all(&mut self, requests: Vec<ClientRequest>) -> Result<Vec<ClientReply>, ClientError> {
+        let asks: Vec<RequestEnvelope> =
+            requests.into_iter().map(|request| RequestEnvelope { seen: self.seen, request }).collect();
         asks.iter().for_each(|ask| self.link.send(ask.clone()));
         let mut replies = Vec::new();
-        let mut deadline = Instant::now() + PATIENCE;
+        let mut deadline = Instant::now() + LEADER_WAIT;
         while replies.len() < asks.len() {
             match timeout_at(deadline, self.link.next()).await {
                 Ok(LeaderEvent::Message(response)) => {
@@ -174,16 +181,16 @@ impl Client {
                 Ok(LeaderEvent::Connected(_)) => {
                     asks[replies.len()..].iter().for_each(|ask| self.link.send(ask.clone()))
                 }
-                Ok(LeaderEvent::Lost) => deadline = Instant::now() + PATIENCE,
+                Ok(LeaderEvent::Lost) => deadline = Instant::now() + LEADER_WAIT,
                 // A leader that is merely slow is waited for: one without a quorum steps down.
-                Err(_) if self.link.is_connected() => deadline += PATIENCE,
+                Err(_) if self.link.is_connected() => deadline += LEADER_WAIT,
                 Err(_) => {
                     let obstacles = self.link.obstacles();
                     let Some(on_delay) = &mut self.on_delay else {
                         return Err(ClientError::Unreachable(obstacles));
                     };
                     on_delay(format!("waiting for a leader:\n{obstacles}"));
-                    deadline = Instant::now() + PATIENCE;
+                    deadline = Instant::now() + LEADER_WAIT;
                 }
             }
         }

@@ -5,13 +5,7 @@
 
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 
-use super::Credentials;
-use crate::wire::Role;
-
-/// The name in an authority's certificate, which ties a file's `cluster.id` to its keys.
-pub(crate) fn authority_name(cluster: &str) -> String {
-    format!("seedbed cluster {cluster}")
-}
+use crate::wire::{Credentials, Role, authority_name};
 
 pub(super) struct Authority(CertifiedIssuer<'static, KeyPair>);
 

@@ -13,45 +13,14 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use certificates::authority_name;
 pub use init::{ClusterFiles, Layout, init};
 
 use crate::ledger::LedgerSettings;
-use crate::wire::{ClusterIdentity, CoordinatorId, Endpoint, Role};
+use crate::wire::{CoordinatorId, Endpoint, Role};
+pub use crate::wire::{Credentials, Membership};
 
 /// How many coordinators a cluster can have.
 const SIZES: [usize; 3] = [1, 3, 5];
-
-/// How a process belongs to its cluster: the `[cluster]` table of every file.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Membership {
-    /// The cluster's random identity, which every coordinator's data must match.
-    pub id: String,
-    /// The `host:port` by which this process reaches each coordinator, in order of their ids.
-    pub coordinators: Vec<String>,
-    /// This process's credentials.
-    pub tls: Credentials,
-}
-
-impl Membership {
-    /// The cluster that this file describes.
-    pub fn identity(&self) -> ClusterIdentity {
-        ClusterIdentity { id: self.id.clone(), coordinators: self.coordinators.len() }
-    }
-}
-
-/// Certificates and a key, as PEM text.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Credentials {
-    /// The cluster's authority, the only one trusted.
-    pub authority: String,
-    /// This process's certificate, which names its role.
-    pub certificate: String,
-    /// The certificate's private key.
-    pub key: String,
-}
 
 /// A coordinator's file.
 #[derive(Clone, Serialize, Deserialize)]

@@ -13,10 +13,13 @@ use seedbed_format::{Digest, Plan};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::BEAT_INTERVAL;
-use super::term::Term;
-use crate::ledger::{CHUNK_BYTES, Command, LedgerError, Position, ReadError, SweepId, SweepSpec, View};
-use crate::protocol::sweeps::{Ask, PAGE_LENGTH, Rejection, Reply, Request, Response};
+use super::term::{BEAT_INTERVAL, Term};
+use crate::ledger::{
+    CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, SweepId, SweepSpec,
+};
+use crate::protocol::sweeps::{
+    ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response,
+};
 use crate::wire::{Connection, encoded_size};
 
 /// Lets a build's chunks arrive while earlier ones are being synced and replicated.
@@ -29,7 +32,7 @@ const LINGER_MAX: Duration = Duration::from_secs(1);
 
 /// Answers a client's requests in order, until it hangs up.
 pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result<()> {
-    // A client's silence is not limited: it may be stopped, or blocked on its own output.
+    // A client may stay silent for any time, since it may be stopped or blocked on its own output.
     let Connection { mut sender, mut receiver } = connection;
     let (responses, mut outbox) = mpsc::unbounded_channel::<Response>();
     let answer = async {
@@ -37,7 +40,7 @@ pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result
         loop {
             tokio::select! {
                 ask = receiver.recv(), if under_way.len() < REQUESTS_AT_ONCE => {
-                    let Ask { seen, request } = ask?;
+                    let RequestEnvelope { seen, request } = ask?;
                     under_way.push_back(Session { term, seen }.respond(request));
                 }
                 Some(response) = under_way.next() => responses.send(response?)?,
@@ -52,12 +55,12 @@ pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result
 
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
-enum Failure {
+enum RequestError {
     Rejected(#[from] Rejection),
     Ledger(#[from] LedgerError),
 }
 
-type Answered = Result<(Reply, Position), Failure>;
+type ReplyResult = Result<(ClientReply, Position), RequestError>;
 
 struct Session<'a> {
     term: &'a Term,
@@ -66,70 +69,78 @@ struct Session<'a> {
 
 impl Session<'_> {
     /// Fails only if the client should ask another leader.
-    async fn respond(self, request: Request) -> Result<Response, LedgerError> {
+    async fn respond(self, request: ClientRequest) -> Result<Response, LedgerError> {
         Ok(match self.answer(request).await {
             Ok(reply) => Ok(reply),
-            Err(Failure::Rejected(rejection)) => Err(rejection),
-            Err(Failure::Ledger(LedgerError::Refused(refusal))) => Err(refusal.into()),
-            Err(Failure::Ledger(LedgerError::NotLeader)) => return Err(LedgerError::NotLeader),
-            Err(Failure::Ledger(error)) => Err(Rejection::Failed(error.to_string())),
+            Err(RequestError::Rejected(rejection)) => Err(rejection),
+            Err(RequestError::Ledger(LedgerError::Refused(refusal))) => Err(refusal.into()),
+            Err(RequestError::Ledger(LedgerError::NotLeader)) => return Err(LedgerError::NotLeader),
+            Err(RequestError::Ledger(error)) => Err(Rejection::Failed(error.to_string())),
         })
     }
 
-    async fn answer(&self, request: Request) -> Answered {
+    async fn answer(&self, request: ClientRequest) -> ReplyResult {
         match request {
-            Request::PutChunks { file, first, chunks } => {
+            ClientRequest::PutChunks { file, first, chunks } => {
                 let indexed = chunks.into_iter().zip(first..=u32::MAX);
                 self.write(indexed.map(|(bytes, index)| Command::PutChunk { file, index, bytes }).collect())
                     .await
             }
-            Request::GetChunks { file, first } => self.read(move |view| chunks(view, file, first)).await,
-            Request::Submit { sweep, spec, build_file_bytes, plan } => {
+            ClientRequest::GetChunks { file, first } => {
+                self.read(move |view| chunks(view, file, first)).await
+            }
+            ClientRequest::Submit { sweep, spec, build_file_bytes, plan } => {
                 self.submit(sweep, spec, build_file_bytes, plan).await
             }
-            Request::Open(id) => {
-                self.read(move |view| Ok(Reply::Opened(view.sweep(id)?, view.plan(id)?))).await
+            ClientRequest::Open(id) => {
+                self.read(move |view| Ok(ClientReply::Opened(view.sweep(id)?, view.plan(id)?))).await
             }
-            Request::Verdicts { sweep, cursor, linger } => {
+            ClientRequest::Verdicts { sweep, cursor, linger } => {
                 if let Some(stale) = linger {
                     let mut changes = self.term.ledger.changes();
-                    let news = async { changes.wait_for(|position| *position > stale).await.map(drop) };
-                    let _news_or_not = tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, news));
+                    let update = async { changes.wait_for(|position| *position > stale).await.map(drop) };
+                    let _news_or_not = tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, update));
                 }
                 let load = self.term.load();
                 self.read(move |view| {
                     let verdicts =
                         one_reply_of(view.verdicts(sweep, cursor, PAGE_LENGTH)?.into_iter().map(Ok))?;
-                    Ok(Reply::Verdicts { sweep: view.sweep(sweep)?, verdicts, load })
+                    Ok(ClientReply::Verdicts { sweep: view.sweep(sweep)?, verdicts, load })
                 })
                 .await
             }
-            Request::Traces(sweep, runs) => {
+            ClientRequest::Traces(sweep, runs) => {
                 self.read(move |view| {
-                    one_reply_of(runs.into_iter().map(|run| view.trace(sweep, run))).map(Reply::Files)
+                    one_reply_of(runs.into_iter().map(|run| view.trace(sweep, run))).map(ClientReply::Files)
                 })
                 .await
             }
-            Request::Unfinished(sweep, from) => {
+            ClientRequest::Unfinished(sweep, from) => {
                 self.read(move |view| {
-                    view.unfinished(sweep, from..u64::MAX, PAGE_LENGTH).map(Reply::Unfinished)
+                    view.unfinished(sweep, from..u64::MAX, PAGE_LENGTH).map(ClientReply::Unfinished)
                 })
                 .await
             }
-            Request::Mismatches(sweep) => {
-                self.read(move |view| view.mismatches(sweep, PAGE_LENGTH).map(Reply::Mismatches)).await
+            ClientRequest::Mismatches(sweep) => {
+                self.read(move |view| view.mismatches(sweep, PAGE_LENGTH).map(ClientReply::Mismatches)).await
             }
-            Request::List => self.read(|view| view.sweeps().map(Reply::Sweeps)).await,
-            Request::Cancel(sweep) => self.change_sweeps(Command::Cancel(sweep)).await,
-            Request::Delete(sweep) => self.change_sweeps(Command::Delete(sweep)).await,
+            ClientRequest::List => self.read(|view| view.sweeps().map(ClientReply::Sweeps)).await,
+            ClientRequest::Cancel(sweep) => self.change_sweeps(Command::Cancel(sweep)).await,
+            ClientRequest::Delete(sweep) => self.change_sweeps(Command::Delete(sweep)).await,
         }
     }
 
     /// The build is checked first, because workers would retry an unusable one for ever.
-    async fn submit(&self, sweep: SweepId, spec: SweepSpec, build_file_bytes: u64, plan: Plan) -> Answered {
+    async fn submit(
+        &self,
+        sweep: SweepId,
+        spec: SweepSpec,
+        build_file_bytes: u64,
+        plan: Plan,
+    ) -> ReplyResult {
         self.write(vec![Command::SealFile { file: spec.build_file, bytes: build_file_bytes }]).await?;
         let pack = self.term.packs.get(spec.build_file).await.map_err(|error| match error.downcast() {
-            Ok(error) => Failure::Ledger(error),
+            Ok(error) => RequestError::Ledger(error),
             Err(error) => Rejection::BadBuild(format!("{error:#}")).into(),
         })?;
         if pack.manifest().digest != spec.build {
@@ -138,30 +149,33 @@ impl Session<'_> {
         self.change_sweeps(Command::Submit { sweep, spec, plan }).await
     }
 
-    async fn change_sweeps(&self, command: Command) -> Answered {
+    async fn change_sweeps(&self, command: Command) -> ReplyResult {
         self.write(vec![command]).await.inspect(|_| self.term.sweeps_changed.notify_one())
     }
 
-    async fn write(&self, commands: Vec<Command>) -> Answered {
+    async fn write(&self, commands: Vec<Command>) -> ReplyResult {
         let (answers, position) = self.term.ledger.write(commands).await?;
         answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Rejection::from)?;
-        Ok((Reply::Done, position))
+        Ok((ClientReply::Done, position))
     }
 
-    async fn read(&self, read: impl FnOnce(&View) -> Result<Reply, ReadError> + Send + 'static) -> Answered {
+    async fn read(
+        &self,
+        read: impl FnOnce(&LedgerView) -> Result<ClientReply, QueryError> + Send + 'static,
+    ) -> ReplyResult {
         Ok(self.term.ledger.read(self.seen, read).await?)
     }
 }
 
-fn chunks(view: &View, file: Digest, first: u32) -> Result<Reply, ReadError> {
+fn chunks(view: &LedgerView, file: Digest, first: u32) -> Result<ClientReply, QueryError> {
     let count = view.file_len(file)?.unwrap_or(0).div_ceil(CHUNK_BYTES as u64) as u32;
-    one_reply_of::<Bytes>((first..count).map(|index| view.chunk(file, index))).map(Reply::Files)
+    one_reply_of::<Bytes>((first..count).map(|index| view.chunk(file, index))).map(ClientReply::Files)
 }
 
 /// Items from the front, until they fill a reply.
 fn one_reply_of<T: serde::Serialize>(
-    items: impl Iterator<Item = Result<T, ReadError>>,
-) -> Result<Vec<T>, ReadError> {
+    items: impl Iterator<Item = Result<T, QueryError>>,
+) -> Result<Vec<T>, QueryError> {
     let (mut taken, mut bytes) = (Vec::new(), 0);
     for item in items {
         let item = item?;

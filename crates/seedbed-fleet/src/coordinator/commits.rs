@@ -10,7 +10,7 @@ use futures_util::stream::FuturesUnordered;
 use metrics::histogram;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::ledger::{Answer, Command, Ledger, LedgerError};
+use crate::ledger::{Command, CommandResult, Ledger, LedgerError};
 use crate::wire::encoded_size;
 
 /// One for each stage of a write: syncing here, sending, syncing at the followers, and applying.
@@ -18,7 +18,7 @@ const WRITES_IN_FLIGHT: usize = 4;
 const BATCH_BYTES: usize = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-type Queued = (Command, oneshot::Sender<Answer>);
+type Queued = (Command, oneshot::Sender<CommandResult>);
 
 pub(super) struct Commits(mpsc::UnboundedSender<Queued>);
 
@@ -42,7 +42,7 @@ impl Commits {
     }
 
     /// Completes once a quorum has synced the command. If the term ends first, it never does.
-    pub(super) async fn commit(&self, command: Command) -> Answer {
+    pub(super) async fn commit(&self, command: Command) -> CommandResult {
         let (reply, answer) = oneshot::channel();
         if self.0.send((command, reply)).is_ok()
             && let Ok(answer) = answer.await

@@ -4,13 +4,19 @@
 //! connections until it leads, and are then served by a `Term`, which holds all that a leader keeps in
 //! memory. When leadership is lost, the term's tasks and connections end together.
 
+mod audits;
 mod clients;
 mod commits;
 mod packs;
+mod parties;
 mod replication;
 mod results;
+mod sessions;
+mod submission;
 mod term;
+mod validation;
 mod workers;
+mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,19 +33,17 @@ use tokio::time::{sleep, timeout};
 
 use crate::builds::serve_pack;
 use crate::config::CoordinatorConfig;
-use crate::ledger::{Leadership, Ledger, LedgerConfig, Phase};
+use crate::ledger::{Leadership, Ledger, LedgerConfig, LedgerPhase};
 use crate::protocol::sweeps::CoordinatorStatus;
-use crate::wire::{Accepted, Connection, Endpoint, Listener, Role, SILENCE_MAX, Service, Standing};
+use crate::wire::{Accepted, Connection, Endpoint, LeaderStatus, Listener, Role, Service};
 use packs::Packs;
 use replication::Replication;
-use term::Term;
+use term::{BEAT_INTERVAL, Term};
 
-/// Workers and clients hear from a coordinator at least this often.
-const BEAT_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 4);
-
-/// How long a term outlives its quorum. A busy leader may miss a few answers and then carry on, and it would
-/// only get busier if every worker had to reconnect. Meanwhile the ledger lets it save and answer nothing.
-const DOUBT_MAX: Duration = Duration::from_secs(3);
+/// How long a leader keeps its term's state after it has lost its quorum. A busy leader may miss a few answers and
+/// then carry on, and it would only get busier if every worker had to reconnect. Meanwhile the ledger accepts no
+/// read or write from it.
+const QUORUM_LOSS_MAX: Duration = Duration::from_secs(3);
 
 /// Runs a coordinator until `stop` completes, or its ledger must stop. Needs a multi-threaded runtime.
 pub async fn run(
@@ -87,7 +91,7 @@ pub async fn run(
 async fn publish_ledger(coordinator: &Coordinator) {
     loop {
         let status = coordinator.status().ledger;
-        gauge!("seedbed_leading").set(u8::from(matches!(status.phase, Phase::Leading { .. })));
+        gauge!("seedbed_leading").set(u8::from(matches!(status.phase, LedgerPhase::Leading { .. })));
         gauge!("seedbed_rejoined").set(u8::from(status.phase.has_rejoined()));
         gauge!("seedbed_term").set(status.term as f64);
         gauge!("seedbed_log_entries_applied").set(status.applied as f64);
@@ -135,39 +139,43 @@ impl Coordinator {
             Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
             Service::Status => connection.send(&self.status()).await?,
             Service::Work => {
-                let term = self.stand_by(&mut connection).await?;
+                let term = self.wait_for_term(&mut connection).await?;
                 term.during(workers::serve(&term, connection, address.ip())).await.transpose()?;
             }
             Service::Sweeps => {
-                let term = self.stand_by(&mut connection).await?;
+                let term = self.wait_for_term(&mut connection).await?;
                 term.during(clients::serve(&term, connection)).await.transpose()?;
             }
         }
         Ok(())
     }
 
-    /// An election is over only once its winner has read the ledger and begun its term.
+    /// This coordinator's status. The winner of an election counts as leading only once it has read the open
+    /// sweeps.
     fn status(&self) -> CoordinatorStatus {
         let mut ledger = self.ledger.status();
-        let term =
-            self.term.borrow().clone().filter(|term| ledger.phase == Phase::Leading { term: term.number });
-        if term.is_none() && matches!(ledger.phase, Phase::Leading { .. }) {
-            ledger.phase = Phase::Electing;
+        let term = self
+            .term
+            .borrow()
+            .clone()
+            .filter(|term| ledger.phase == LedgerPhase::Leading { term: term.number });
+        if term.is_none() && matches!(ledger.phase, LedgerPhase::Leading { .. }) {
+            ledger.phase = LedgerPhase::Electing;
         }
         CoordinatorStatus { ledger, load: term.map(|term| term.load()) }
     }
 
     /// Tells a caller why this coordinator does not lead, until it does.
-    async fn stand_by(&self, connection: &mut Connection) -> anyhow::Result<Arc<Term>> {
+    async fn wait_for_term(&self, connection: &mut Connection) -> anyhow::Result<Arc<Term>> {
         let mut terms = self.term.subscribe();
         loop {
             let term = terms.borrow_and_update().clone();
             if let Some(term) = term {
-                connection.send(&Standing::Leading { term: term.number }).await?;
+                connection.send(&LeaderStatus::Leading { term: term.number }).await?;
                 return Ok(term);
             }
             let phase = self.ledger.phase().borrow().to_string();
-            connection.send(&Standing::Waiting(phase)).await?;
+            connection.send(&LeaderStatus::Waiting(phase)).await?;
             let _beat_is_due = timeout(BEAT_INTERVAL, terms.changed()).await;
         }
     }
@@ -181,9 +189,10 @@ impl Coordinator {
                 continue;
             };
             let lead = async {
-                let (term, duties) = Term::begin(number, self).await;
+                let (term, background) =
+                    Term::begin(number, self.ledger.clone(), self.packs.clone(), self.coordinators).await;
                 self.term.send_replace(Some(term));
-                duties.await;
+                background.await;
             };
 
             tokio::select! {
@@ -201,8 +210,9 @@ async fn end_of_term(leadership: &mut watch::Receiver<Leadership>, term: u64) {
     loop {
         let _in_doubt = leadership.wait_for(|now| *now != Leadership::Leading { term }).await.map(drop);
         let leads_again = leadership.wait_for(|now| matches!(now, Leadership::Leading { .. }));
-        if !matches!(timeout(DOUBT_MAX, leads_again).await, Ok(Ok(now)) if *now == Leadership::Leading { term })
-        {
+        let outcome = timeout(QUORUM_LOSS_MAX, leads_again).await;
+        let same_term = matches!(outcome, Ok(Ok(now)) if *now == Leadership::Leading { term });
+        if !same_term {
             return;
         }
     }

@@ -16,13 +16,13 @@ const PACKS_KEPT: usize = 4;
 /// A follower may be asked for a build a moment before it has applied the upload.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(2);
 
-type Slot = Arc<OnceCell<Arc<Pack>>>;
+type CachedPack = Arc<OnceCell<Arc<Pack>>>;
 
 /// Clones share one cache.
 #[derive(Clone)]
 pub(super) struct Packs {
     ledger: Ledger,
-    newest_first: Arc<Mutex<VecDeque<(Digest, Slot)>>>,
+    newest_first: Arc<Mutex<VecDeque<(Digest, CachedPack)>>>,
 }
 
 impl Packs {
@@ -35,10 +35,10 @@ impl Packs {
         self.slot(file).get_or_try_init(|| self.read(file)).await.cloned()
     }
 
-    fn slot(&self, file: Digest) -> Slot {
+    fn slot(&self, file: Digest) -> CachedPack {
         let mut slots = self.newest_first.lock().expect("nothing panics under this lock");
         let known = slots.iter().position(|(name, _)| *name == file).and_then(|index| slots.remove(index));
-        slots.push_front(known.unwrap_or((file, Slot::default())));
+        slots.push_front(known.unwrap_or((file, CachedPack::default())));
         slots.truncate(PACKS_KEPT);
         slots[0].1.clone()
     }

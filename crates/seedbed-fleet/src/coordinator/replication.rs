@@ -1,4 +1,4 @@
-//! Threads of its own for the ledger.
+//! A separate tokio runtime for the ledger.
 //!
 //! A runtime serves its tasks in turn, so on a small machine a Raft heartbeat would wait behind a thousand
 //! workers' reports or handshakes, and the followers would depose a leader that was only busy. Between

@@ -9,20 +9,24 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use metrics::gauge;
-use seedbed_format::{Outcome, Plan};
+use seedbed_format::Outcome;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::Coordinator;
 use super::commits::Commits;
 use super::packs::Packs;
-use super::results::Parties;
-use super::workers::Sessions;
+use super::parties::Parties;
+use super::sessions::Sessions;
+use super::submission::Submission;
 use crate::builds::Sources;
-use crate::dispatch::{Backlog, Dispatcher, Load, TICK};
-use crate::ledger::{Ledger, LedgerError, Position, Sweep, SweepId, SweepState, Totals};
+use crate::dispatch::{Backlog, Dispatcher, FleetLoad, TICK};
+use crate::ledger::{Ledger, LedgerError, Position, Sweep, SweepId, SweepState, SweepTotals};
 use crate::protocol::work::Job;
+use crate::wire::SILENCE_MAX;
+
+/// Workers and clients hear from a coordinator at least this often.
+pub(super) const BEAT_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 4);
 
 /// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
 const GRACE: Duration = Duration::from_millis(500);
@@ -42,65 +46,63 @@ pub(super) struct Term {
     pub(super) unsaved_bytes: Arc<Semaphore>,
     /// Notified when a sweep may have opened or ended.
     pub(super) sweeps_changed: Notify,
-    desk: Mutex<Desk>,
+    state: Mutex<LeaderState>,
     ended: CancellationToken,
 }
 
-/// The state that changes together.
-pub(super) struct Desk {
+/// The part of a leader's state that changes together, under one lock.
+pub(super) struct LeaderState {
     pub(super) dispatcher: Dispatcher,
     pub(super) sweeps: HashMap<SweepId, Arc<Submission>>,
     pub(super) sessions: Sessions,
     pub(super) sources: Sources,
 }
 
-/// What never changes about a sweep.
-pub(super) struct Submission {
-    pub(super) sweep: Sweep,
-    pub(super) plan: Arc<Plan>,
-}
-
-/// For each sweep of which the dispatcher has nothing left: its totals, and since when they have stood.
-type Drained = HashMap<SweepId, (Totals, Instant)>;
+/// For each open sweep in which the dispatcher has no jobs left: its totals, and when they last changed.
+type Drained = HashMap<SweepId, (SweepTotals, Instant)>;
 
 impl Term {
-    /// Reads the open sweeps. The term lasts until the future that carries out its duties is dropped.
+    /// Reads the open sweeps, and returns the term with the future that does its background work. Dropping that
+    /// future ends the term.
     pub(super) async fn begin(
         number: u64,
-        coordinator: &Coordinator,
+        ledger: Ledger,
+        packs: Packs,
+        coordinators: usize,
     ) -> (Arc<Term>, impl Future<Output = ()>) {
-        let (commits, committing) = Commits::new(coordinator.ledger.clone());
-        let desk = Desk {
+        let (commits, committing) = Commits::new(ledger.clone());
+        let state = LeaderState {
             dispatcher: Dispatcher::default(),
             sweeps: HashMap::new(),
             sessions: Sessions::default(),
-            sources: Sources::new(coordinator.coordinators),
+            sources: Sources::new(coordinators),
         };
         let term = Arc::new(Term {
             number,
-            ledger: coordinator.ledger.clone(),
-            packs: coordinator.packs.clone(),
+            ledger,
+            packs,
             commits,
             unsaved_bytes: Arc::new(Semaphore::new(UNSAVED_BYTES_MAX)),
             sweeps_changed: Notify::new(),
-            desk: Mutex::new(desk),
+            state: Mutex::new(state),
             ended: CancellationToken::new(),
         });
         while let Err(error) = term.refresh(&mut Drained::new()).await {
             tracing::info!("cannot read the open sweeps yet: {error}");
             sleep(TICK).await;
         }
-        term.at_desk(|desk, now| {
-            if !desk.sweeps.is_empty() {
-                desk.dispatcher.hold_until(now + GRACE);
+        term.with_state(|state, now| {
+            if !state.sweeps.is_empty() {
+                state.dispatcher.hold_until(now + GRACE);
             }
         });
-        let (handle, end_on_drop) = (term.clone(), term.ended.clone().drop_guard());
-        let duties = async move {
+        let handle = term.clone();
+        let end_on_drop = term.ended.clone().drop_guard();
+        let background = async move {
             let _end_on_drop = end_on_drop;
             tokio::join!(committing, term.keep_ticking(), term.keep_refreshing(), term.recall_costs());
         };
-        (handle, duties)
+        (handle, background)
     }
 
     /// Runs `work`, unless the term ends first.
@@ -113,24 +115,24 @@ impl Term {
         tokio::spawn(self.ended.clone().run_until_cancelled_owned(work));
     }
 
-    /// Changes the desk, then sends workers whatever orders resulted.
-    pub(super) fn at_desk<T>(&self, change: impl FnOnce(&mut Desk, Instant) -> T) -> T {
-        let desk = &mut *self.desk.lock().expect("a panic ends the process");
-        let result = change(desk, Instant::now());
-        for (worker, order) in desk.dispatcher.take_orders() {
-            desk.sessions.order(worker, order, &desk.sweeps);
+    /// Changes the leader's state, then sends workers whatever orders resulted.
+    pub(super) fn with_state<T>(&self, change: impl FnOnce(&mut LeaderState, Instant) -> T) -> T {
+        let state = &mut *self.state.lock().expect("a panic ends the process");
+        let result = change(state, Instant::now());
+        for (worker, order) in state.dispatcher.take_orders() {
+            state.sessions.order(worker, order, &state.sweeps);
         }
         result
     }
 
-    pub(super) fn load(&self) -> Load {
-        self.at_desk(|desk, now| desk.dispatcher.load(now))
+    pub(super) fn load(&self) -> FleetLoad {
+        self.with_state(|state, now| state.dispatcher.load(now))
     }
 
     async fn keep_ticking(&self) {
         loop {
             sleep(TICK).await;
-            self.at_desk(|desk, now| desk.dispatcher.tick(now));
+            self.with_state(|state, now| state.dispatcher.tick(now));
         }
     }
 
@@ -150,12 +152,12 @@ impl Term {
         sweeps.retain(|sweep| sweep.state == SweepState::Open);
         let is_open = |id: &SweepId| sweeps.iter().any(|sweep| sweep.id == *id);
         drained.retain(|id, _| is_open(id));
-        self.at_desk(|desk, now| {
-            desk.sweeps.extract_if(|id, _| !is_open(id)).for_each(|(id, _)| desk.dispatcher.close(id, now));
+        self.with_state(|state, now| {
+            state.sweeps.extract_if(|id, _| !is_open(id)).for_each(|(id, _)| state.dispatcher.close(id, now));
         });
         for sweep in sweeps {
             let earlier = drained.remove(&sweep.id).filter(|(totals, _)| *totals == sweep.totals);
-            match self.at_desk(|desk, _| desk.dispatcher.open_jobs(sweep.id)) {
+            match self.with_state(|state, _| state.dispatcher.open_jobs(sweep.id)) {
                 Some(1..) => {}
                 Some(0) if earlier.is_none_or(|(_, since)| since.elapsed() < REFRESH_INTERVAL) => {
                     drained.insert(sweep.id, earlier.unwrap_or((sweep.totals, Instant::now())));
@@ -178,23 +180,24 @@ impl Term {
         });
         let ((backlog, plan, audits), _) = read.await?;
         tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());
-        self.at_desk(|desk, now| {
-            desk.sweeps.insert(id, Arc::new(Submission { sweep, plan }));
-            desk.dispatcher.open(backlog, now);
-            for (run, Parties { author, dissenter }) in audits {
-                match dissenter {
-                    Some(dissenter) => {
-                        desk.dispatcher.summon(Job { sweep: id, run, audit: true }, dissenter, None, now)
+        self.with_state(|state, now| {
+            state.sweeps.insert(id, Arc::new(Submission { sweep, plan }));
+            state.dispatcher.open(backlog, now);
+            for (run, Parties { author, auditor }) in audits {
+                match auditor {
+                    Some(auditor) => {
+                        state.dispatcher.continue_dispute(Job::audit(id, run), auditor, None, now)
                     }
-                    None => desk.dispatcher.audit(id, run, author),
+                    None => state.dispatcher.audit(id, run, author),
                 }
             }
-            desk.dispatcher.tick(now);
+            state.dispatcher.tick(now);
         });
         Ok(())
     }
 
-    /// Estimates only order the work, so the term does without them if they cannot be read.
+    /// Learns what runs cost from recent sweeps. Estimates only order the work, so a failure to read them is
+    /// ignored.
     async fn recall_costs(&self) {
         let read = self.ledger.read(Position::default(), |view| {
             let sweeps = view.sweeps()?;
@@ -213,15 +216,15 @@ impl Term {
             Ok(samples)
         });
         if let Ok((samples, _)) = read.await {
-            self.at_desk(|desk, _| {
-                samples.iter().for_each(|(run, verdict)| desk.dispatcher.recall(run, verdict))
+            self.with_state(|state, _| {
+                samples.iter().for_each(|(run, verdict)| state.dispatcher.recall(run, verdict))
             });
         }
     }
 }
 
 /// Sets the gauges that describe the dispatcher.
-pub(super) fn publish(load: Load) {
+pub(super) fn publish(load: FleetLoad) {
     gauge!("seedbed_workers").set(load.workers as f64);
     gauge!("seedbed_workers_benched").set(load.workers_benched as f64);
     gauge!("seedbed_slots").set(load.slots as f64);

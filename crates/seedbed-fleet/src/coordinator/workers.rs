@@ -4,7 +4,6 @@
 //! it had started are listed as unfinished without using a try. Should it come back, it keeps whichever are
 //! still needed.
 
-use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,57 +12,19 @@ use anyhow::{bail, ensure};
 use seedbed_format::Digest;
 use tokio::sync::mpsc;
 
-use super::term::{Submission, Term};
-use super::{BEAT_INTERVAL, results};
-use crate::dispatch::{Order, Origin, WorkerKey};
-use crate::ledger::{LedgerError, Refusal, SweepId, SweepSpec};
-use crate::protocol::work::{Audited, FromWorker, Job, Join, Lease, ToWorker};
+use super::results;
+use super::sessions::{Outgoing, WorkerName};
+use super::submission::Submission;
+use super::term::{BEAT_INTERVAL, Term};
+use crate::dispatch::{WorkerKey, WorkerLocation};
+use crate::ledger::{LedgerError, Refusal, SweepSpec};
+use crate::protocol::work::{AuditStage, FromWorker, Job, Join, Lease, ToWorker};
 use crate::wire::{Connection, Receiver, Sender, WireError};
 
 /// Workers send a heartbeat each second.
 const WORKER_SILENCE_MAX: Duration = Duration::from_secs(5);
 const SLOTS_MAX: u32 = 4096;
 const MACHINE_NAME_BYTES_MAX: usize = 255;
-
-/// A worker's name, in the forms that people and the dispatcher use.
-#[derive(Clone)]
-pub(super) struct Worker {
-    pub(super) name: Arc<str>,
-    pub(super) origin: Origin,
-}
-
-/// A message waiting to be sent. Leases are filled in by the session, outside the desk's lock.
-enum Outgoing {
-    Leases(Vec<(Job, u64, Arc<Submission>)>),
-    Message(ToWorker),
-}
-
-/// The way to each connected worker.
-#[derive(Default)]
-pub(super) struct Sessions(HashMap<WorkerKey, mpsc::UnboundedSender<Outgoing>>);
-
-impl Sessions {
-    pub(super) fn order(&self, worker: WorkerKey, order: Order, sweeps: &HashMap<SweepId, Arc<Submission>>) {
-        if !order.cancel.is_empty() {
-            self.tell(worker, ToWorker::Cancel(order.cancel));
-        }
-        if !order.lease.is_empty() {
-            let leases =
-                order.lease.into_iter().map(|(job, memory)| (job, memory, sweeps[&job.sweep].clone()));
-            self.queue(worker, Outgoing::Leases(leases.collect()));
-        }
-    }
-
-    pub(super) fn tell(&self, worker: WorkerKey, message: ToWorker) {
-        self.queue(worker, Outgoing::Message(message));
-    }
-
-    fn queue(&self, worker: WorkerKey, outgoing: Outgoing) {
-        if let Some(outbox) = self.0.get(&worker) {
-            let _the_session_may_be_ending = outbox.send(outgoing);
-        }
-    }
-}
 
 /// Serves a worker that calls from `ip`, until it is lost or opens another session.
 pub(super) async fn serve(term: &Arc<Term>, connection: Connection, ip: IpAddr) -> anyhow::Result<()> {
@@ -72,26 +33,27 @@ pub(super) async fn serve(term: &Arc<Term>, connection: Connection, ip: IpAddr) 
     let FromWorker::Join(join) = receiver.recv().await? else { bail!("the worker did not introduce itself") };
     check(&join)?;
     let name = join.name();
-    let worker = Worker { origin: Origin::named(&name), name: name.into() };
-    let (key, serves_at) = (worker.origin.worker, SocketAddr::new(ip, join.port));
+    let worker = WorkerName { location: WorkerLocation::named(&name), name: name.into() };
+    let key = worker.location.worker;
+    let serves_at = SocketAddr::new(ip, join.port);
     let (outbox, outgoing) = mpsc::unbounded_channel();
-    // The desk holds the only sender, so a later session of this worker ends this one by replacing it.
+    // The leader's state holds the only sender, so a later session of this worker ends this one by replacing it.
     let this_session = outbox.downgrade();
-    term.at_desk(|desk, now| {
-        desk.dispatcher.leave(key, now);
-        desk.sessions.0.insert(key, outbox);
-        desk.dispatcher.join(&join, now);
+    term.with_state(|state, now| {
+        state.dispatcher.leave(key, now);
+        state.sessions.0.insert(key, outbox);
+        state.dispatcher.join(&join, now);
     });
 
     let ended = tokio::select! {
-        ended = listen(term, receiver, &worker, serves_at) => ended,
-        ended = speak(term, sender, outgoing) => ended,
+        ended = receive_messages(term, receiver, &worker, serves_at) => ended,
+        ended = send_messages(term, sender, outgoing) => ended,
     };
-    let started = term.at_desk(|desk, now| {
+    let started = term.with_state(|state, now| {
         this_session.upgrade()?;
-        desk.sessions.0.remove(&key);
-        desk.sources.remove(serves_at);
-        Some(desk.dispatcher.leave(key, now))
+        state.sessions.0.remove(&key);
+        state.sources.remove(serves_at);
+        Some(state.dispatcher.leave(key, now))
     });
     if let (Some(started), Err(error)) = (started, ended) {
         tracing::info!("lost worker {}: {error}", worker.name);
@@ -106,10 +68,10 @@ fn check(join: &Join) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn listen(
+async fn receive_messages(
     term: &Arc<Term>,
     mut receiver: Receiver,
-    worker: &Worker,
+    worker: &WorkerName,
     serves_at: SocketAddr,
 ) -> Result<(), WireError> {
     loop {
@@ -118,7 +80,7 @@ async fn listen(
             FromWorker::WantBuild { build_file, last_source_failed } => {
                 let answer = name_source(
                     term.clone(),
-                    worker.origin.worker,
+                    worker.location.worker,
                     serves_at,
                     build_file,
                     last_source_failed,
@@ -133,9 +95,9 @@ async fn listen(
 
 async fn name_source(term: Arc<Term>, worker: WorkerKey, serves_at: SocketAddr, file: Digest, failed: bool) {
     match term.packs.get(file).await {
-        Ok(pack) => term.at_desk(|desk, now| {
-            let source = desk.sources.choose(now, file, serves_at, failed);
-            desk.sessions.tell(
+        Ok(pack) => term.with_state(|state, now| {
+            let source = state.sources.choose(now, file, serves_at, failed);
+            state.sessions.send(
                 worker,
                 ToWorker::BuildSource { build_file: file, manifest: pack.manifest().clone(), source },
             );
@@ -144,7 +106,7 @@ async fn name_source(term: Arc<Term>, worker: WorkerKey, serves_at: SocketAddr, 
     }
 }
 
-async fn speak(
+async fn send_messages(
     term: &Term,
     mut sender: Sender,
     mut outgoing: mpsc::UnboundedReceiver<Outgoing>,
@@ -172,10 +134,11 @@ async fn speak(
 async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<Submission>)>) -> Vec<Lease> {
     let mut leases = Vec::with_capacity(grants.len());
     for (job, memory, open) in grants {
-        let audited = if job.audit { audited(term, job).await } else { Ok(None) };
+        let audited = if job.is_audit() { audited(term, job).await } else { Ok(None) };
         let Ok(audited) = audited else {
-            // The sweep was deleted, or this copy is being repaired. Either way the ledger is asked again.
-            term.at_desk(|desk, now| desk.dispatcher.retire(job, now));
+            // The sweep was deleted, or this coordinator's data is being repaired. If the job is still needed, the
+            // next reading of the ledger brings it back.
+            term.with_state(|state, now| state.dispatcher.retire(job, now));
             continue;
         };
         let run = open.plan.run(job.run).expect("only planned runs are leased");
@@ -185,14 +148,14 @@ async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<Submission>)>) -> Vec<L
     leases
 }
 
-/// `None` for an early audit.
-async fn audited(term: &Term, job: Job) -> Result<Option<Audited>, LedgerError> {
-    if let Some(dispute) = term.at_desk(|desk, _| desk.dispatcher.dispute(job)) {
-        return Ok(Some(Audited::Dispute(dispute)));
+/// What an audit's lease starts from. It is `None` for an early audit, whose run has no verdict yet.
+async fn audited(term: &Term, job: Job) -> Result<Option<AuditStage>, LedgerError> {
+    if let Some(dispute) = term.with_state(|state, _| state.dispatcher.dispute(job)) {
+        return Ok(Some(AuditStage::Dispute(dispute)));
     }
     // A saved verdict has been applied here, so a local read finds it.
     match term.ledger.read_local(move |view| view.trace(job.sweep, job.run)).await {
         Err(LedgerError::Refused(Refusal::NoVerdict(_))) => Ok(None),
-        trace => Ok(Some(Audited::Trace(trace?))),
+        trace => Ok(Some(AuditStage::Trace(trace?))),
     }
 }

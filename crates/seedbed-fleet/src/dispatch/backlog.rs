@@ -13,7 +13,7 @@ use seedbed_format::Plan;
 use seedbed_runner::Dispute;
 
 use super::costs::{Class, Cost, Costs};
-use super::holder::{Origin, WorkerKey};
+use super::location::{WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
 use crate::protocol::work::Job;
 
@@ -24,7 +24,7 @@ const SORTED_PER_TICK: usize = 1 << 13;
 const URGENT_LOOKAHEAD: usize = 32;
 
 /// The runs of one class that have never been leased.
-struct Queue {
+struct ClassQueue {
     class: Class,
     cost: Cost,
     runs: VecDeque<u32>,
@@ -33,21 +33,22 @@ struct Queue {
 
 /// A job that has been leased, or is due for a retry or an audit.
 #[derive(Default)]
-pub(super) struct Progress {
+pub(super) struct JobProgress {
     pub(super) class: Class,
     /// Who holds a lease on it now.
     pub(super) holders: Vec<WorkerKey>,
-    /// Those of them that have seen it fail or diverge.
+    /// The holders that have seen it fail or diverge.
     pub(super) alarmed: Vec<WorkerKey>,
-    /// Whether a copy has passed since. Further copies would only pass too.
-    pub(super) overruled: bool,
+    /// Whether a copy's pass was discarded because of those alarms. No further copy is started, as it would pass
+    /// too.
+    pub(super) pass_discarded: bool,
     /// Who failed to finish it.
-    pub(super) failed_on: Vec<Origin>,
+    pub(super) failed_on: Vec<WorkerLocation>,
     /// For an audit, who gave the verdict, or is expected to.
-    pub(super) author: Option<Origin>,
-    /// For an audit that has found a mismatch, whose log is needed next.
-    pub(super) witness: Option<Origin>,
-    /// What the witness is to go on from.
+    pub(super) author: Option<WorkerLocation>,
+    /// For an audit that has found a mismatch, the worker that should take the next step in locating it.
+    pub(super) assignee: Option<WorkerLocation>,
+    /// How far the search for the first differing event has come.
     pub(super) dispute: Option<Box<Dispute>>,
 }
 
@@ -62,16 +63,18 @@ pub struct Backlog {
     /// Runs from here on are in no queue yet.
     unsorted_from: usize,
     /// The next to hand out is last.
-    queues: Vec<Queue>,
+    queues: Vec<ClassQueue>,
     /// May name jobs that have since been leased, parked or settled.
     urgent: VecDeque<Job>,
-    progress: HashMap<Job, Progress>,
-    /// Early audits whose results wait for a verdict. Nobody holds a lease on these: a worker ignores one on a job
-    /// whose result it has, so its slot would seem busy, and the run itself may need that slot.
+    progress: HashMap<Job, JobProgress>,
+    /// The early audits whose results wait for their runs' verdicts. These are never leased. A worker ignores a
+    /// lease on a job whose result it holds, so the slot would only seem busy, and the run itself may need that
+    /// slot.
     pub(super) parked: HashSet<Job>,
-    /// The share of the fleet that its leases take up; see [`super::holder::Held::weight`].
+    /// The share of the fleet that its leases take up; see [`super::holder::HeldLease::weight`].
     pub(super) weight: Duration,
-    /// When it was opened, until it has had a lease or way has been made for it.
+    /// When the sweep was opened. It is cleared once the sweep gets a lease, or other runs are stopped to make
+    /// room.
     pub(super) waiting_since: Option<Instant>,
 }
 
@@ -113,7 +116,7 @@ impl Backlog {
         for run in runs {
             let class = self.class(run as u64).expect("the plan has every pending run");
             let place = *places.entry(class).or_insert_with(|| {
-                self.queues.push(Queue { class, cost: Cost::UNKNOWN, runs: VecDeque::new(), taken: 0 });
+                self.queues.push(ClassQueue { class, cost: Cost::UNKNOWN, runs: VecDeque::new(), taken: 0 });
                 self.queues.len() - 1
             });
             self.queues[place].runs.push_back(run as u32);
@@ -121,7 +124,7 @@ impl Backlog {
     }
 
     pub(super) fn class(&self, run: u64) -> Option<Class> {
-        match self.progress.get(&Job { sweep: self.sweep, run, audit: false }) {
+        match self.progress.get(&Job::run(self.sweep, run)) {
             Some(progress) => Some(progress.class),
             None => self.plan.run(run).map(|run| Class::of(&run)),
         }
@@ -132,51 +135,56 @@ impl Backlog {
         self.untouched_count + self.progress.len() as u64
     }
 
-    pub(super) fn progress(&self, job: Job) -> Option<&Progress> {
+    pub(super) fn progress(&self, job: Job) -> Option<&JobProgress> {
         self.progress.get(&job)
     }
 
-    /// The job's progress, begun if need be. `None` if the job needs no result.
-    pub(super) fn touch(&mut self, job: Job) -> Option<&mut Progress> {
-        if !job.audit && self.untouched.get_mut(job.run as usize).is_some_and(std::mem::take) {
+    /// The job's progress, which is created if the job is an untouched run. It is `None` if the job needs no
+    /// result.
+    pub(super) fn touch(&mut self, job: Job) -> Option<&mut JobProgress> {
+        if !job.is_audit() && self.untouched.get_mut(job.run as usize).is_some_and(std::mem::take) {
             self.untouched_count -= 1;
             self.begin(job);
         }
         self.progress.get_mut(&job)
     }
 
-    /// Makes a job needed.
-    pub(super) fn begin(&mut self, job: Job) -> Option<&mut Progress> {
+    /// Records that a job needs a result.
+    pub(super) fn begin(&mut self, job: Job) -> Option<&mut JobProgress> {
         let class = self.class(job.run)?;
-        Some(self.progress.entry(job).or_insert_with(|| Progress { class, ..Progress::default() }))
+        Some(self.progress.entry(job).or_insert_with(|| JobProgress { class, ..JobProgress::default() }))
     }
 
     /// Whether `run` lacks a verdict, has shown no sign of failing, and will need an audit that has not begun.
     pub(super) fn may_audit_early(&self, run: u64) -> bool {
-        let [job, audit] = [false, true].map(|audit| Job { sweep: self.sweep, run, audit });
+        let job = Job::run(self.sweep, run);
+        let audit = Job::audit(self.sweep, run);
         let is_untouched = || self.untouched.get(run as usize) == Some(&true);
         (self.is_audited)(run)
             && self.progress(audit).is_none()
             && self.progress(job).map_or_else(is_untouched, |progress| progress.alarmed.is_empty())
     }
 
-    /// Makes a run's audit needed, away from `author`. If it has begun early, it goes on.
-    pub(super) fn audit(&mut self, run: u64, author: Origin) {
-        let job = Job { sweep: self.sweep, run, audit: true };
+    /// Queues a run's audit, preferably for another machine than `author`'s. An early audit that has begun
+    /// continues.
+    pub(super) fn audit(&mut self, run: u64, author: WorkerLocation) {
+        let job = Job::audit(self.sweep, run);
         let has_begun = self.progress(job).is_some();
         if let Some(progress) = self.begin(job) {
             progress.author = Some(author);
-            self.urgent.extend((!has_begun).then_some(job));
+            if !has_begun {
+                self.urgent.push_back(job);
+            }
         }
     }
 
-    /// How many runs have waited for longer than `patience` without any being leased. They are counted once.
-    pub(super) fn take_overdue(&mut self, patience: Duration, now: Instant) -> u64 {
-        self.waiting_since.take_if(|since| now - *since > patience).map_or(0, |_| self.untouched_count)
+    /// How many runs are waiting, if the sweep has had no lease for longer than `time_limit`. Later calls return 0.
+    pub(super) fn take_overdue(&mut self, time_limit: Duration, now: Instant) -> u64 {
+        self.waiting_since.take_if(|since| now - *since > time_limit).map_or(0, |_| self.untouched_count)
     }
 
     /// Marks a job as having its result.
-    pub(super) fn settle(&mut self, job: Job) -> Option<Progress> {
+    pub(super) fn settle(&mut self, job: Job) -> Option<JobProgress> {
         self.touch(job)?;
         self.progress.remove(&job)
     }
@@ -198,11 +206,12 @@ impl Backlog {
     }
 
     /// Takes the first urgent job that `suits` the worker in question.
-    pub(super) fn take_urgent(&mut self, suits: impl Fn(&Progress) -> bool) -> Option<Job> {
+    pub(super) fn take_urgent(&mut self, suits: impl Fn(&JobProgress) -> bool) -> Option<Job> {
         let mut index = 0;
         while index < self.urgent.len().min(URGENT_LOOKAHEAD) {
             let job = self.urgent[index];
-            let is_wanted = |progress: &&Progress| progress.holders.is_empty() && !self.parked.contains(&job);
+            let is_wanted =
+                |progress: &&JobProgress| progress.holders.is_empty() && !self.parked.contains(&job);
             match self.progress.get(&job).filter(is_wanted) {
                 Some(progress) if suits(progress) => return self.urgent.remove(index),
                 Some(_) => index += 1,
@@ -228,18 +237,18 @@ impl Backlog {
             let run = queue.runs.pop_front().expect("empty queues were filtered out");
             if self.untouched[run as usize] {
                 queue.taken += 1;
-                return Some(Job { sweep: self.sweep, run: run.into(), audit: false });
+                return Some(Job::run(self.sweep, run.into()));
             }
         }
     }
 }
 
 /// The largest class of the family from which the fewest runs have been taken.
-fn least_explored(queues: Vec<&mut Queue>) -> &mut Queue {
+fn least_explored(queues: Vec<&mut ClassQueue>) -> &mut ClassQueue {
     let mut taken = HashMap::<u64, u64>::new();
     for queue in &queues {
         *taken.entry(queue.class.family).or_default() += queue.taken;
     }
-    let rank = |queue: &&mut Queue| (taken[&queue.class.family], Reverse(queue.class.size));
+    let rank = |queue: &&mut ClassQueue| (taken[&queue.class.family], Reverse(queue.class.size));
     queues.into_iter().min_by_key(rank).expect("there is at least one queue")
 }

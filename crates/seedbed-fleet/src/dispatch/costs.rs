@@ -64,7 +64,7 @@ impl Cost {
 }
 
 #[derive(Default)]
-struct Seen {
+struct ClassHistory {
     runs: u32,
     mean_seconds: f64,
     memory: u64,
@@ -72,28 +72,29 @@ struct Seen {
 
 /// Everything learnt so far, from all sweeps.
 #[derive(Default)]
-pub(super) struct Costs(BTreeMap<Class, Seen>);
+pub(super) struct Costs(BTreeMap<Class, ClassHistory>);
 
 impl Costs {
     pub(super) fn learn(&mut self, class: Class, verdict: &Verdict) {
-        let seen = self.0.entry(class).or_default();
+        let history = self.0.entry(class).or_default();
         let seconds = verdict.cpu.as_secs_f64() + verdict.shrink_cpu.as_secs_f64() + OVERHEAD.as_secs_f64();
-        seen.runs = RUNS_REMEMBERED.min(seen.runs + 1);
-        seen.mean_seconds += (seconds - seen.mean_seconds) / f64::from(seen.runs);
+        history.runs = RUNS_REMEMBERED.min(history.runs + 1);
+        history.mean_seconds += (seconds - history.mean_seconds) / f64::from(history.runs);
         // Memory must cover the worst case, so it is a peak that slowly fades.
-        seen.memory = verdict.memory.max(seen.memory - seen.memory / u64::from(RUNS_REMEMBERED));
+        history.memory = verdict.memory.max(history.memory - history.memory / u64::from(RUNS_REMEMBERED));
     }
 
     pub(super) fn estimate(&self, class: Class) -> Cost {
         let neighbours = [self.0.range(..=class).next_back(), self.0.range(class..).next()];
         let relatives = neighbours.into_iter().flatten().filter(|(other, _)| other.family == class.family);
-        let Some((nearest, seen)) = relatives.min_by_key(|(other, _)| other.size.abs_diff(class.size)) else {
+        let Some((nearest, history)) = relatives.min_by_key(|(other, _)| other.size.abs_diff(class.size))
+        else {
             return Cost::UNKNOWN;
         };
         let scale = ((f64::from(class.size) - f64::from(nearest.size)) / CLASSES_PER_DOUBLING).exp2();
-        let seconds = (seen.mean_seconds * scale).clamp(OVERHEAD.as_secs_f64(), TIME_MAX.as_secs_f64());
+        let seconds = (history.mean_seconds * scale).clamp(OVERHEAD.as_secs_f64(), TIME_MAX.as_secs_f64());
         // A guess at memory errs on the high side, but not so far as to leave slots idle for a guess.
-        let memory = (seen.memory as f64 * scale.clamp(1.0, 4.0)) as u64;
+        let memory = (history.memory as f64 * scale.clamp(1.0, 4.0)) as u64;
         Cost { time: Some(Duration::from_secs_f64(seconds)), memory }
     }
 }

@@ -4,58 +4,29 @@
 //! each from the moment that it joined those. Only the leader's own monotonic clock is involved.
 
 use std::collections::VecDeque;
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::{Duration, Instant};
 
-use super::backlog::Progress;
+use super::backlog::JobProgress;
 use super::costs::{Class, Cost, Costs};
+use super::location::WorkerLocation;
 use crate::protocol::work::{Job, Join};
 
 /// The most work queued behind each slot: enough to keep it busy through a failover.
 pub(super) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 const LEASES_PER_SLOT_MAX: usize = 512;
-/// Strikes in a row that bench a worker. Each further one doubles its time out.
+/// A worker with this many strikes in a row is benched: it gets no leases for a while. Each further strike doubles
+/// that time.
 const STRIKES_TO_BENCH: u32 = 3;
 const BENCH_SECONDS_MAX: u64 = 64;
 /// A run of unknown cost counts as a straggler after this long.
-const PATIENCE_UNKNOWN: Duration = Duration::from_secs(20);
+const STRAGGLER_TIME_UNKNOWN: Duration = Duration::from_secs(20);
 /// Added to twice a run's expected time, to allow for downloading the build.
-const PATIENCE_MARGIN: Duration = Duration::from_secs(2);
-const PATIENCE_GROWTH: u32 = 8;
-
-/// Names a worker process, across its sessions and across leaders.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct WorkerKey(u64);
-
-/// Where an attempt took place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Origin {
-    /// The process.
-    pub worker: WorkerKey,
-    machine: u64,
-}
-
-impl Origin {
-    /// The origin of the worker with this [`Join::name`].
-    pub fn named(name: &str) -> Origin {
-        let hash = |text: &str| {
-            let mut hasher = DefaultHasher::new();
-            text.hash(&mut hasher);
-            hasher.finish()
-        };
-        let machine = name.rsplit_once('/').map_or(name, |(machine, _)| machine);
-        Origin { worker: WorkerKey(hash(name)), machine: hash(machine) }
-    }
-
-    /// Whether the two have one host name.
-    pub fn shares_machine_with(self, other: Origin) -> bool {
-        self.machine == other.machine
-    }
-}
+const STRAGGLER_MARGIN: Duration = Duration::from_secs(2);
+const STRAGGLER_GROWTH: u32 = 8;
 
 /// A lease.
 #[derive(Clone, Copy)]
-pub(super) struct Held {
+pub(super) struct HeldLease {
     pub(super) job: Job,
     pub(super) class: Class,
     /// As estimated when it was granted.
@@ -64,7 +35,7 @@ pub(super) struct Held {
     pub(super) since: Instant,
 }
 
-impl Held {
+impl HeldLease {
     /// How much of a slot's near future it takes. A long run fills one slot, and so do many short ones
     /// together, which makes sweeps of either kind comparable.
     pub(super) fn weight(&self) -> Duration {
@@ -74,9 +45,11 @@ impl Held {
     /// Whether, by the latest estimate, it has run for so long that one more than its `copies` might finish
     /// first. Each further copy waits much longer, since by then the run itself is the likelier cause.
     pub(super) fn straggles(&self, copies: usize, costs: &Costs, now: Instant) -> bool {
-        let patience =
-            costs.estimate(self.class).time.map_or(PATIENCE_UNKNOWN, |time| time * 2 + PATIENCE_MARGIN);
-        now - self.since > patience.saturating_mul(PATIENCE_GROWTH.saturating_pow(copies as u32 - 1))
+        let time_limit = costs
+            .estimate(self.class)
+            .time
+            .map_or(STRAGGLER_TIME_UNKNOWN, |time| time * 2 + STRAGGLER_MARGIN);
+        now - self.since > time_limit.saturating_mul(STRAGGLER_GROWTH.saturating_pow(copies as u32 - 1))
     }
 
     /// The time that a running lease still needs. One that is late is expected to be as late again.
@@ -85,35 +58,35 @@ impl Held {
     }
 }
 
-pub(super) struct Holder {
-    pub(super) origin: Origin,
+pub(super) struct LeaseHolder {
+    pub(super) location: WorkerLocation,
     pub(super) slots: usize,
     pub(super) memory: u64,
-    pub(super) running: Vec<Held>,
-    pub(super) queued: VecDeque<Held>,
+    pub(super) running: Vec<HeldLease>,
+    pub(super) queued: VecDeque<HeldLease>,
     queued_weight: Duration,
     /// Whether its latest report was of an unfinished attempt.
-    stumbled: bool,
+    failed_last_job: bool,
     strikes: u32,
     benched_until: Option<Instant>,
 }
 
-impl Holder {
-    pub(super) fn new(join: &Join) -> Holder {
-        Holder {
-            origin: Origin::named(&join.name()),
+impl LeaseHolder {
+    pub(super) fn new(join: &Join) -> LeaseHolder {
+        LeaseHolder {
+            location: WorkerLocation::named(&join.name()),
             slots: join.slots as usize,
             memory: join.memory,
             running: Vec::new(),
             queued: VecDeque::new(),
             queued_weight: Duration::ZERO,
-            stumbled: false,
+            failed_last_job: false,
             strikes: 0,
             benched_until: None,
         }
     }
 
-    pub(super) fn add(&mut self, held: Held) {
+    pub(super) fn add(&mut self, held: HeldLease) {
         if self.running.len() < self.slots {
             self.running.push(held);
         } else {
@@ -122,16 +95,16 @@ impl Holder {
         }
     }
 
-    pub(super) fn remove(&mut self, job: Job, now: Instant) -> Option<Held> {
+    pub(super) fn remove(&mut self, job: Job, now: Instant) -> Option<HeldLease> {
         let Some(index) = self.running.iter().position(|held| held.job == job) else {
             return self.dequeue(self.queued.iter().position(|held| held.job == job)?);
         };
         let next = self.dequeue(0);
-        self.running.extend(next.map(|held| Held { since: now, ..held }));
+        self.running.extend(next.map(|held| HeldLease { since: now, ..held }));
         Some(self.running.swap_remove(index))
     }
 
-    fn dequeue(&mut self, index: usize) -> Option<Held> {
+    fn dequeue(&mut self, index: usize) -> Option<HeldLease> {
         self.queued.remove(index).inspect(|held| self.queued_weight -= held.weight())
     }
 
@@ -148,7 +121,7 @@ impl Holder {
     /// Whether its slots would run dry within `horizon`.
     pub(super) fn runs_dry_within(&self, horizon: Duration, now: Instant) -> bool {
         let work = self.queued_weight + self.running.iter().map(|held| held.remaining(now)).sum::<Duration>();
-        !self.stumbled
+        !self.failed_last_job
             && self.queued.len() < self.slots * LEASES_PER_SLOT_MAX
             && work < horizon * self.slots as u32
     }
@@ -163,16 +136,16 @@ impl Holder {
     }
 
     /// How well it suits a job with this history, as a value to compare with other workers'.
-    pub(super) fn fitness(&self, progress: &Progress, cost: Cost) -> Fitness {
+    pub(super) fn fitness(&self, progress: &JobProgress, cost: Cost) -> Fitness {
         let earlier = || progress.failed_on.iter().chain(&progress.author);
         [
-            progress.witness.is_none_or(|witness| witness.machine == self.origin.machine),
+            progress.assignee.is_none_or(|assignee| assignee.machine == self.location.machine),
             self.memory >= cost.memory,
-            earlier().all(|origin| origin.worker != self.origin.worker),
+            earlier().all(|location| location.worker != self.location.worker),
             // Broken workers fail quickly and so are often free. Left alone they would take every try.
-            progress.failed_on.is_empty() || !self.stumbled,
-            earlier().all(|origin| origin.machine != self.origin.machine),
-            progress.witness.is_none_or(|witness| witness == self.origin),
+            progress.failed_on.is_empty() || !self.failed_last_job,
+            earlier().all(|location| location.machine != self.location.machine),
+            progress.assignee.is_none_or(|assignee| assignee == self.location),
         ]
     }
 
@@ -181,21 +154,23 @@ impl Holder {
     }
 
     pub(super) fn note_finished(&mut self) {
-        (self.stumbled, self.strikes, self.benched_until) = (false, 0, None);
+        self.failed_last_job = false;
+        self.strikes = 0;
+        self.benched_until = None;
     }
 
-    /// Whose fault it was is known only when another worker has tried, unless this one `owns_up`. One that
-    /// is just back from the bench does not get the benefit of the doubt.
-    pub(super) fn note_unfinished(&mut self, owns_up: bool, now: Instant) {
-        self.stumbled = true;
-        if owns_up || self.strikes >= STRIKES_TO_BENCH {
+    /// Records an unfinished attempt. The worker gets a strike at once if `was_its_fault` is set, or if it has just
+    /// been benched. Otherwise it gets one only when another worker finishes the same job.
+    pub(super) fn note_unfinished(&mut self, was_its_fault: bool, now: Instant) {
+        self.failed_last_job = true;
+        if was_its_fault || self.strikes >= STRIKES_TO_BENCH {
             self.strike(now);
         }
     }
 
     /// Records a failure that was the worker's fault, unless it has finished something since.
     pub(super) fn strike(&mut self, now: Instant) {
-        if self.stumbled && !self.is_benched(now) {
+        if self.failed_last_job && !self.is_benched(now) {
             self.strikes += 1;
             let doublings = self.strikes.checked_sub(STRIKES_TO_BENCH);
             let seconds = doublings.map(|doublings| 2u64.saturating_pow(doublings).min(BENCH_SECONDS_MAX));
@@ -204,6 +179,6 @@ impl Holder {
     }
 }
 
-/// Merits in falling order of importance.
+/// The ways in which a worker suits a job, most important first, so that two of these compare in order.
 pub(super) type Fitness = [bool; 6];
 pub(super) const FITNESS_BEST: Fitness = [true; 6];

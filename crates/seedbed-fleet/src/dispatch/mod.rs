@@ -1,4 +1,4 @@
-//! Deciding which worker does what, without I/O: events and time go in, [`Order`]s come out.
+//! Deciding which worker does what, without I/O: events and time go in, [`WorkerOrders`]s come out.
 //!
 //! Leases only save work. Nothing here is durable and nothing here can make a verdict wrong, because the
 //! ledger keeps the first result for each run whoever held what. A new leader starts from the ledger's
@@ -10,12 +10,13 @@
 //!   backlog runs out, so that no worker hoards the end of a sweep.
 //! - **Idle slots** take over other workers' queued leases, then start a second copy of each straggler.
 //!   A copy that passes does not count against one that has already seen the run fail or diverge.
-//! - **Long runs** are audited as they go, and may make way for another sweep: see `intervene`.
+//! - **Long runs** are audited as they go, and may make way for another sweep: see `long_runs`.
 
 mod backlog;
 mod costs;
 mod holder;
-mod intervene;
+mod location;
+mod long_runs;
 #[cfg(test)]
 mod tests;
 
@@ -26,10 +27,10 @@ use seedbed_format::{Run, Verdict};
 use seedbed_runner::Dispute;
 
 pub use backlog::Backlog;
-use backlog::Progress;
+use backlog::JobProgress;
 use costs::{Class, Cost, Costs};
-use holder::{FITNESS_BEST, Held, Holder, QUEUE_TIME_MAX};
-pub use holder::{Origin, WorkerKey};
+use holder::{FITNESS_BEST, HeldLease, LeaseHolder, QUEUE_TIME_MAX};
+pub use location::{WorkerKey, WorkerLocation};
 
 use crate::ledger::SweepId;
 use crate::protocol::work::{Job, Join};
@@ -39,7 +40,7 @@ pub const TICK: Duration = Duration::from_millis(100);
 
 /// What one worker is to be told. Cancellations go first.
 #[derive(Debug, Default, PartialEq, Eq)]
-pub struct Order {
+pub struct WorkerOrders {
     /// Jobs to drop.
     pub cancel: Vec<Job>,
     /// Jobs to do, each with the bytes of memory that it is expected to use.
@@ -48,7 +49,7 @@ pub struct Order {
 
 /// The dispatcher's state, in numbers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub struct Load {
+pub struct FleetLoad {
     /// Connected workers.
     pub workers: u64,
     /// Those of them that are benched.
@@ -69,9 +70,9 @@ pub struct Load {
 #[derive(Default)]
 pub struct Dispatcher {
     backlogs: BTreeMap<SweepId, Backlog>,
-    holders: BTreeMap<WorkerKey, Holder>,
+    holders: BTreeMap<WorkerKey, LeaseHolder>,
     costs: Costs,
-    orders: BTreeMap<WorkerKey, Order>,
+    orders: BTreeMap<WorkerKey, WorkerOrders>,
     held_until: Option<Instant>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
@@ -113,12 +114,12 @@ impl Dispatcher {
 
     /// Adds a worker, which must not be present. It keeps the jobs that it holds if they are still needed.
     pub fn join(&mut self, join: &Join, now: Instant) {
-        let holder = Holder::new(join);
-        let worker = holder.origin.worker;
+        let holder = LeaseHolder::new(join);
+        let worker = holder.location.worker;
         self.holders.insert(worker, holder);
         for &job in &join.held {
             if let Some(backlog) = self.backlogs.get_mut(&job.sweep)
-                && job.audit
+                && job.is_audit()
                 && backlog.may_audit_early(job.run)
             {
                 backlog.begin(job);
@@ -145,22 +146,22 @@ impl Dispatcher {
     /// A worker has a job's result, which is a `verdict` unless the job is an audit. Other copies stop.
     pub fn finished(&mut self, worker: WorkerKey, job: Job, verdict: Option<&Verdict>, now: Instant) {
         self.release(worker, job, now);
-        self.holders.entry(worker).and_modify(Holder::note_finished);
+        self.holders.entry(worker).and_modify(LeaseHolder::note_finished);
         let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
         if let (Some(class), Some(verdict)) = (backlog.class(job.run), verdict) {
             self.costs.learn(class, verdict);
         }
-        // The run can be finished, so those who could not were at fault.
-        for origin in self.settle(job, now).failed_on {
-            self.holders.entry(origin.worker).and_modify(|holder| holder.strike(now));
+        // The run can be finished, so each worker that failed to finish it gets a strike.
+        for location in self.settle(job, now).failed_on {
+            self.holders.entry(location.worker).and_modify(|holder| holder.strike(now));
         }
     }
 
     /// A worker has finished an audit that began before its run had a verdict. Other copies stop, and the job waits for
-    /// [`audit_again`](Self::audit_again), [`summon`](Self::summon) or [`retire`](Self::retire).
-    pub fn finished_early(&mut self, worker: WorkerKey, job: Job, now: Instant) {
+    /// [`audit_again`](Self::audit_again), [`continue_dispute`](Self::continue_dispute) or [`retire`](Self::retire).
+    pub fn finished_early_audit(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         self.release(worker, job, now);
-        self.holders.entry(worker).and_modify(Holder::note_finished);
+        self.holders.entry(worker).and_modify(LeaseHolder::note_finished);
         let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
         backlog.parked.insert(job);
         for other in backlog.progress(job).map_or(Vec::new(), |progress| progress.holders.clone()) {
@@ -170,29 +171,31 @@ impl Dispatcher {
 
     /// A worker has seen a job fail or diverge, and is still gathering the evidence.
     pub fn alarm(&mut self, worker: WorkerKey, job: Job, now: Instant) {
-        let holds =
-            |progress: &Progress| progress.holders.contains(&worker) && !progress.alarmed.contains(&worker);
+        let holds = |progress: &JobProgress| {
+            progress.holders.contains(&worker) && !progress.alarmed.contains(&worker)
+        };
         let backlog =
             self.backlogs.get_mut(&job.sweep).filter(|backlog| backlog.progress(job).is_some_and(holds));
         if let Some(progress) = backlog.and_then(|backlog| backlog.touch(job)) {
             progress.alarmed.push(worker);
-            if !job.audit {
-                // An early audit would shrink the failure too. One that waits for the verdict only repeats it.
-                self.settle(Job { audit: true, ..job }, now);
+            if !job.is_audit() {
+                // Withdraw any early audit, which would shrink the failure too. An audit after the verdict only
+                // repeats the run.
+                self.settle(Job::audit(job.sweep, job.run), now);
             }
         }
     }
 
     /// Whether a worker's pass must be discarded, because another holder has raised the
     /// [`alarm`](Self::alarm). If so, its lease ends and the job stays open.
-    pub fn overrule_pass(&mut self, worker: WorkerKey, job: Job, now: Instant) -> bool {
-        let contradicts = |progress: &Progress| progress.alarmed.iter().any(|&other| other != worker);
+    pub fn discard_contradicted_pass(&mut self, worker: WorkerKey, job: Job, now: Instant) -> bool {
+        let contradicts = |progress: &JobProgress| progress.alarmed.iter().any(|&other| other != worker);
         let backlog = self
             .backlogs
             .get_mut(&job.sweep)
             .filter(|backlog| backlog.progress(job).is_some_and(contradicts));
         let Some(progress) = backlog.and_then(|backlog| backlog.touch(job)) else { return false };
-        progress.overruled = true;
+        progress.pass_discarded = true;
         self.release(worker, job, now);
         true
     }
@@ -206,7 +209,9 @@ impl Dispatcher {
         let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job)) else {
             return 0;
         };
-        progress.failed_on.extend(uses_try.then_some(holder.origin));
+        if uses_try {
+            progress.failed_on.push(holder.location);
+        }
         progress.failed_on.len()
     }
 
@@ -219,7 +224,9 @@ impl Dispatcher {
 
     /// Like [`requeue`](Self::requeue), for a job that had [`finished`](Self::finished).
     pub fn reopen(&mut self, job: Job) {
-        self.backlogs.entry(job.sweep).and_modify(|backlog| _ = backlog.begin(job));
+        if let Some(backlog) = self.backlogs.get_mut(&job.sweep) {
+            backlog.begin(job);
+        }
         self.requeue(job);
     }
 
@@ -229,13 +236,13 @@ impl Dispatcher {
         self.settle(job, now);
     }
 
-    /// Asks for a run to be repeated, away from the `author` of its verdict.
-    pub fn audit(&mut self, sweep: SweepId, run: u64, author: Origin) {
+    /// Queues a run's audit, preferably for another machine than that of `author`, which gave the verdict.
+    pub fn audit(&mut self, sweep: SweepId, run: u64, author: WorkerLocation) {
         self.backlogs.entry(sweep).and_modify(|backlog| backlog.audit(run, author));
     }
 
     /// Asks for an ordinary audit in place of a worker's early one, which turned out to be on the `author`'s machine.
-    pub fn audit_again(&mut self, worker: WorkerKey, job: Job, author: Origin, now: Instant) {
+    pub fn audit_again(&mut self, worker: WorkerKey, job: Job, author: WorkerLocation, now: Instant) {
         self.unpark(job);
         // If another's early result was compared first, this worker may have ignored a new lease on the job.
         self.cancel(worker, job, now);
@@ -243,23 +250,31 @@ impl Dispatcher {
         self.requeue(job);
     }
 
-    /// Asks for the next step in a mismatch of a run, from the `witness` or else from whoever is most like
-    /// it. Without a `dispute` to go on from, that step is an audit.
-    pub fn summon(&mut self, job: Job, witness: Origin, dispute: Option<Box<Dispute>>, now: Instant) {
+    /// Asks `assignee` for the next step in locating a mismatch. If that worker has left, another on its machine is
+    /// preferred. Without a `dispute` to continue, the step is an ordinary audit.
+    pub fn continue_dispute(
+        &mut self,
+        job: Job,
+        assignee: WorkerLocation,
+        dispute: Option<Box<Dispute>>,
+        now: Instant,
+    ) {
         self.retire(job, now);
         let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.begin(job)) else {
             return;
         };
-        (progress.witness, progress.dispute) = (Some(witness), dispute);
-        // Among the urgent jobs, it would hold up the others until its one worker had a free slot.
-        if self.holders.contains_key(&witness.worker) {
-            self.lease(witness.worker, job, now);
+        progress.assignee = Some(assignee);
+        progress.dispute = dispute;
+        // The job is leased at once. In the urgent queue it would block other jobs until this one worker had a free
+        // slot.
+        if self.holders.contains_key(&assignee.worker) {
+            self.lease(assignee.worker, job, now);
         } else {
             self.requeue(job);
         }
     }
 
-    /// What was given to [`summon`](Self::summon), while the job lacks its result.
+    /// What was given to [`continue_dispute`](Self::continue_dispute), while the job lacks its result.
     pub fn dispute(&self, job: Job) -> Option<Box<Dispute>> {
         self.backlogs.get(&job.sweep)?.progress(job)?.dispute.clone()
     }
@@ -289,7 +304,7 @@ impl Dispatcher {
         self.start_early_audits(now);
         self.make_way(now);
 
-        // A slot each in turn, so that the longest runs are spread over machines.
+        // Give each worker one lease in turn, so that the longest runs are spread over machines.
         let workers: Vec<WorkerKey> = self.holders.keys().copied().collect();
         let mut turn = workers.clone();
         while !turn.is_empty() {
@@ -302,14 +317,15 @@ impl Dispatcher {
     }
 
     /// What workers are to be told as a result of the calls so far.
-    pub fn take_orders(&mut self) -> BTreeMap<WorkerKey, Order> {
+    pub fn take_orders(&mut self) -> BTreeMap<WorkerKey, WorkerOrders> {
         std::mem::take(&mut self.orders)
     }
 
     /// The present state, in numbers.
-    pub fn load(&self, now: Instant) -> Load {
-        let sum = |count: &dyn Fn(&Holder) -> usize| self.holders.values().map(count).sum::<usize>() as u64;
-        Load {
+    pub fn load(&self, now: Instant) -> FleetLoad {
+        let sum =
+            |count: &dyn Fn(&LeaseHolder) -> usize| self.holders.values().map(count).sum::<usize>() as u64;
+        FleetLoad {
             workers: self.holders.len() as u64,
             workers_benched: sum(&|holder| holder.is_benched(now).into()),
             slots: sum(&|holder| holder.slots),
@@ -328,7 +344,7 @@ impl Dispatcher {
         let job = backlogs.into_iter().find_map(|backlog| {
             let urgent = backlog
                 .take_urgent(|progress| placement.suits(progress, self.costs.estimate(progress.class)));
-            urgent.or_else(|| backlog.take_untouched(|cost| placement.suits(&Progress::default(), cost)))
+            urgent.or_else(|| backlog.take_untouched(|cost| placement.suits(&JobProgress::default(), cost)))
         });
         job.inspect(|&job| self.lease(worker, job, now)).is_some()
     }
@@ -346,7 +362,8 @@ impl Dispatcher {
         for (queued_at, held) in queued.chain(running.map(|&held| (None, held))).collect::<Vec<_>>() {
             let progress =
                 self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
-            let straggles = !progress.overruled && held.straggles(progress.holders.len(), &self.costs, now);
+            let straggles =
+                !progress.pass_discarded && held.straggles(progress.holders.len(), &self.costs, now);
             if queued_at.is_none() && !straggles {
                 continue;
             }
@@ -380,7 +397,7 @@ impl Dispatcher {
         order.cancel.push(job);
     }
 
-    fn settle(&mut self, job: Job, now: Instant) -> Progress {
+    fn settle(&mut self, job: Job, now: Instant) -> JobProgress {
         let progress =
             self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.settle(job)).unwrap_or_default();
         for &worker in &progress.holders {
@@ -390,14 +407,16 @@ impl Dispatcher {
     }
 
     fn unpark(&mut self, job: Job) {
-        self.backlogs.entry(job.sweep).and_modify(|backlog| _ = backlog.parked.remove(&job));
+        if let Some(backlog) = self.backlogs.get_mut(&job.sweep) {
+            backlog.parked.remove(&job);
+        }
     }
 
     /// Records that a worker holds a job, if the job is needed and not parked.
     fn hold(&mut self, worker: WorkerKey, job: Job, now: Instant) -> Option<Cost> {
         let backlog = self.backlogs.get_mut(&job.sweep).filter(|backlog| !backlog.parked.contains(&job))?;
-        let Progress { class, holders, .. } = backlog.touch(job)?;
-        let held = Held { job, class: *class, cost: self.costs.estimate(*class), since: now };
+        let JobProgress { class, holders, .. } = backlog.touch(job)?;
+        let held = HeldLease { job, class: *class, cost: self.costs.estimate(*class), since: now };
         if !holders.contains(&worker) {
             holders.push(worker);
             backlog.weight += held.weight();
@@ -417,24 +436,25 @@ impl Dispatcher {
         if let Some(progress) = backlog.touch(job) {
             progress.holders.retain(|&holder| holder != worker);
             progress.alarmed.retain(|&holder| holder != worker);
-            progress.overruled &= !progress.alarmed.is_empty();
+            progress.pass_discarded &= !progress.alarmed.is_empty();
         }
     }
 }
 
-/// The question of whether one worker should take a job.
+/// Decides whether one worker should take a job.
 struct Placement<'a> {
-    holders: &'a BTreeMap<WorkerKey, Holder>,
-    holder: &'a Holder,
+    holders: &'a BTreeMap<WorkerKey, LeaseHolder>,
+    holder: &'a LeaseHolder,
     now: Instant,
 }
 
 impl Placement<'_> {
     /// Whether the job fits, and no other worker would suit it better. Some worker is always the best, so
     /// a job waits only for that one's next free slot.
-    fn suits(&self, progress: &Progress, cost: Cost) -> bool {
+    fn suits(&self, progress: &JobProgress, cost: Cost) -> bool {
         let fitness = self.holder.fitness(progress, cost);
-        let better = |other: &Holder| !other.is_benched(self.now) && other.fitness(progress, cost) > fitness;
+        let better =
+            |other: &LeaseHolder| !other.is_benched(self.now) && other.fitness(progress, cost) > fitness;
         self.holder.has_room_for(cost) && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Audit, PackedVerdict, RaisedAlarm, SweepId, SweepSpec, Unfinished};
+use super::record::{Audit, PackedVerdict, RaisedAlarm, SweepId, SweepSpec, UnfinishedAttempt};
 
 /// The size of every chunk of a file but its last.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -65,7 +65,7 @@ pub enum Command {
         /// The run's sweep.
         sweep: SweepId,
         /// The attempt.
-        attempt: Unfinished,
+        attempt: UnfinishedAttempt,
     },
     /// Stores the result of a run's second attempt beside its verdict.
     Audit {
@@ -79,8 +79,9 @@ pub enum Command {
     /// Removes a sweep. Its id is never accepted again.
     Delete(SweepId),
     /// Advances the ledger's clock, expires what is old and frees some space. The leader sends this itself,
-    /// and again while the answer is [`Applied::New`].
-    Tidy {
+    /// and again while the answer is [`CommandEffect::New`].
+    #[serde(rename = "Tidy")]
+    CollectGarbage {
         /// The time since this leader last sent one, on its own monotonic clock.
         elapsed: Duration,
         /// How long an ended sweep is kept.
@@ -115,11 +116,11 @@ impl Command {
 }
 
 /// What the ledger says to one command.
-pub type Answer = Result<Applied, Refusal>;
+pub type CommandResult = Result<CommandEffect, Refusal>;
 
 /// A command was accepted, and what it asked for is durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Applied {
+pub enum CommandEffect {
     /// The command changed the ledger.
     New,
     /// It was done already. For a verdict or an attempt: the run has its verdict.

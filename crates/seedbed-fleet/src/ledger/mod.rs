@@ -4,23 +4,34 @@
 //! reader sees it sooner, and every reader sees it afterwards. That holds whatever crashes, pauses or is cut
 //! off, and whichever disks are emptied or rolled back, as long as one coordinator's disk still holds it.
 //!
+//! The modules are listed from the lowest layer to the highest.
+//!
 //! | Module | Job |
 //! | --- | --- |
-//! | `machine` | What each [`Command`] does, and what a [`View`] shows. No I/O |
-//! | `store` | The log and the state on disk, with checksums |
+//! | `record`, `command`, `status`, `config` | The types that callers see |
 //! | `stored` | The bytes of rows and commands, in every data format |
-//! | `rejoin` | Catching up before voting, so that an empty or old disk is harmless |
-//! | `raft` | openraft's storage and network |
-//! | `peers`, `serve`, `snapshot` | Calls between coordinators |
-//! | `replica`, `upkeep` | Starting, recovering from disk failures, purging and tidying |
+//! | `machine` | What each [`Command`] does, and what a [`LedgerView`] shows. It does no I/O |
+//! | `raft_types`, `history`, `survey` | Log entries and votes, and summaries of what a disk holds |
+//! | `store` | The log and the state on disk, with checksums |
+//! | `peers`, `snapshot` | Calls to other coordinators |
 //! | `stalls` | Warnings about a slow disk, processor or quorum |
+//! | `raft` | The storage and network that openraft needs |
+//! | `incarnation`, `replica` | What a running coordinator keeps in memory |
+//! | `rejoin` | Catching up before voting, so that an empty or old disk is harmless |
+//! | `serve` | Answers to other coordinators |
+//! | `upkeep`, `lifecycle` | Periodic maintenance, starting, and recovering from disk failures |
 //! | `handle` | [`Ledger`], through which all of it is used |
 
 mod command;
+mod config;
 mod handle;
+mod history;
+mod incarnation;
+mod lifecycle;
 mod machine;
 mod peers;
 mod raft;
+mod raft_types;
 mod record;
 mod rejoin;
 mod replica;
@@ -29,20 +40,25 @@ mod snapshot;
 mod stalls;
 mod status;
 mod store;
+mod store_error;
 mod stored;
+mod survey;
 #[cfg(test)]
 mod tests;
 mod upkeep;
 
 pub use command::{
-    Answer, Applied, CHUNK_BYTES, Command, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal, WRITE_BYTES_MAX,
+    CHUNK_BYTES, Command, CommandEffect, CommandResult, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal,
+    WRITE_BYTES_MAX,
 };
-pub use handle::{Ledger, LedgerConfig, LedgerError, LedgerSettings};
-pub use machine::rows::StoreError;
-pub use machine::{ReadError, View};
+pub use config::{LedgerConfig, LedgerSettings};
+pub use handle::Ledger;
+pub use machine::{LedgerView, QueryError};
 pub(crate) use record::is_repeatable;
 pub use record::{
-    Audit, Finding, PackedVerdict, Pending, Position, RaisedAlarm, SavedVerdict, Sweep, SweepId, SweepSpec,
-    SweepState, Totals, Unfinished,
+    Audit, AuditFinding, PackedVerdict, Pending, Position, RaisedAlarm, SavedVerdict, Sweep, SweepId,
+    SweepSpec, SweepState, SweepTotals, UnfinishedAttempt,
 };
-pub use status::{Leadership, Phase, Status, Stopped};
+pub use replica::LedgerError;
+pub use status::{Leadership, LedgerPhase, LedgerStatus, StopReason};
+pub use store_error::StoreError;

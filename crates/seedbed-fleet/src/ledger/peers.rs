@@ -18,9 +18,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, SetOnce};
 
-use super::machine::rows::StoreError;
-use super::raft::{AppendRequest, Entry, LogId, Vote, VoteRequest, VoteResponse, payload_bytes};
-use super::rejoin::{Report, Survey};
+use super::StoreError;
+use super::raft_types::{AppendRequest, LogId, RaftEntry, Vote, VoteRequest, VoteResponse, payload_bytes};
+use super::survey::{DiskReport, DiskSurvey};
 use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
 
 /// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
@@ -41,7 +41,7 @@ pub struct Stamped<T> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub enum PeerRequest {
     /// Asks only for the reply's boot.
     Identify,
     Survey,
@@ -57,19 +57,20 @@ pub enum Request {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Reply {
+pub enum PeerReply {
     Identified,
-    /// `None` until the peer has itself surveyed everyone. A process that it replaced may be leading until then,
-    /// with entries and acknowledgements that its own disk does not show.
-    Surveyed(Option<(Survey, Boots)>),
+    /// The answer to a survey. It is `None` until the answering coordinator has itself surveyed every peer. Until
+    /// then a process that it replaced may still be leading, with entries and acknowledgements that this disk does
+    /// not show.
+    Surveyed(Option<(DiskSurvey, Boots)>),
     /// The next entries, read in one view with the report.
     Entries {
-        source: Report,
-        entries: Vec<Entry>,
+        source: DiskReport,
+        entries: Vec<RaftEntry>,
     },
     /// The entries asked for are purged, so the state follows, in pages.
     Snapshot {
-        source: Report,
+        source: DiskReport,
     },
     Appended(Option<LogId>),
     Conflict {
@@ -96,7 +97,7 @@ pub enum PeerError {
     Unexpected,
 }
 
-/// The way to every other coordinator.
+/// The connections to every other coordinator.
 pub struct Peers {
     pub own_id: CoordinatorId,
     pub boot: u64,
@@ -143,28 +144,29 @@ impl Peers {
             .collect()
     }
 
-    /// Shared by `id`'s requests while they may change the disk. Its survey waits for them, since what a dead
-    /// process sent must not land after its successor has looked.
+    /// The lock that `id`'s requests hold for reading while they may change the disk. A survey by `id` waits for
+    /// them, because a request from a dead process must not take effect after its replacement has surveyed this
+    /// disk.
     pub fn serving(&self, id: CoordinatorId) -> Result<&RwLock<()>, PeerError> {
         Ok(&self.peer(id)?.serving)
     }
 
     /// Makes one call.
-    pub async fn call(&self, to: CoordinatorId, request: Request) -> Result<Reply, PeerError> {
+    pub async fn call(&self, to: CoordinatorId, request: PeerRequest) -> Result<PeerReply, PeerError> {
         let mut exchange = self.open(to).await?;
         let reply = exchange.ask(request).await?;
         exchange.finish();
         Ok(reply)
     }
 
-    /// A connection of one's own, for a call that has pages between or after its request and reply.
-    pub async fn open(&self, to: CoordinatorId) -> Result<Exchange<'_>, PeerError> {
+    /// Takes a connection for the caller's sole use, for a call that streams pages besides its request and reply.
+    pub async fn open(&self, to: CoordinatorId) -> Result<PeerCall<'_>, PeerError> {
         let idle = self.peer(to)?.idle.lock().unwrap().pop();
         let connection = match idle {
             Some(connection) => connection,
             None => within(CALL_LIMIT, self.endpoint.connect(to, Service::Peer)).await?,
         };
-        Ok(Exchange { connection, peers: self, to })
+        Ok(PeerCall { connection, peers: self, to })
     }
 
     /// Whether `boot` is the process that answers at `id`'s address.
@@ -178,8 +180,8 @@ impl Peers {
             let _identifying = peer.identifying.lock().await;
             if !is_trusted() {
                 let mut connection = self.endpoint.connect(id, Service::Peer).await?;
-                connection.send(&Stamped { boot: self.boot, message: Request::Identify }).await?;
-                let current = connection.recv::<Stamped<Reply>>().await?.boot;
+                connection.send(&Stamped { boot: self.boot, message: PeerRequest::Identify }).await?;
+                let current = connection.recv::<Stamped<PeerReply>>().await?.boot;
                 *peer.trusted_boot.lock().unwrap() = Some(current);
                 *peer.idle.lock().unwrap() = vec![connection];
             }
@@ -194,21 +196,21 @@ impl Peers {
 }
 
 /// A connection to one peer. Dropping it unfinished closes it.
-pub struct Exchange<'a> {
+pub struct PeerCall<'a> {
     pub connection: Connection,
     peers: &'a Peers,
     to: CoordinatorId,
 }
 
-impl Exchange<'_> {
+impl PeerCall<'_> {
     /// Sends a request and waits for its reply.
-    pub async fn ask(&mut self, request: Request) -> Result<Reply, PeerError> {
+    pub async fn ask(&mut self, request: PeerRequest) -> Result<PeerReply, PeerError> {
         let limit = match &request {
-            Request::Append(append) => {
+            PeerRequest::Append(append) => {
                 let bytes: u64 = append.entries.iter().map(payload_bytes).sum();
                 CALL_LIMIT + Duration::from_secs(bytes / SLOWEST_BYTES_PER_SECOND)
             }
-            Request::Copy { .. } => TRANSFER_LIMIT,
+            PeerRequest::Copy { .. } => TRANSFER_LIMIT,
             _ => CALL_LIMIT,
         };
         let reply = within(limit, async {
@@ -220,7 +222,7 @@ impl Exchange<'_> {
     }
 
     /// Waits for the reply that follows pages.
-    pub async fn reply(&mut self) -> Result<Reply, PeerError> {
+    pub async fn reply(&mut self) -> Result<PeerReply, PeerError> {
         let reply = within(TRANSFER_LIMIT, self.connection.recv()).await;
         self.check(reply).await
     }
@@ -233,13 +235,13 @@ impl Exchange<'_> {
         }
     }
 
-    async fn check(&mut self, reply: Result<Stamped<Reply>, PeerError>) -> Result<Reply, PeerError> {
+    async fn check(&mut self, reply: Result<Stamped<PeerReply>, PeerError>) -> Result<PeerReply, PeerError> {
         // What broke one connection has probably broken the idle ones too.
         let reply = reply.inspect_err(|_| self.peers.peers[&self.to].idle.lock().unwrap().clear())?;
         if !self.peers.is_current(self.to, reply.boot).await? {
             return Err(PeerError::Unexpected);
         }
-        if let Reply::Fenced = reply.message {
+        if let PeerReply::Fenced = reply.message {
             let _ = self.peers.fenced_by.set(self.to);
         }
         Ok(reply.message)

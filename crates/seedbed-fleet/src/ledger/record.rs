@@ -10,7 +10,7 @@ use seedbed_format::{Digest, Outcome, Verdict};
 use seedbed_runner::Alarm;
 use serde::{Deserialize, Serialize};
 
-use super::machine::rows::StoreError;
+use super::StoreError;
 
 /// Names a sweep, as 16 hex digits. The client draws it, so that a retried submission is one sweep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,7 +66,7 @@ pub struct Sweep {
     /// Whether it still takes results.
     pub state: SweepState,
     /// Its verdicts so far, counted.
-    pub totals: Totals,
+    pub totals: SweepTotals,
     /// The ledger's clock when it ended.
     pub(super) ended_at: Option<Duration>,
 }
@@ -96,7 +96,7 @@ pub enum SweepState {
 
 /// A sweep's running counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Totals {
+pub struct SweepTotals {
     /// Runs in the plan.
     pub planned: u64,
     /// Verdicts of `pass`.
@@ -121,7 +121,7 @@ pub struct Totals {
     pub trace_bytes: u64,
 }
 
-impl Totals {
+impl SweepTotals {
     /// Runs that have a verdict. This is also the cursor after the newest verdict.
     pub fn saved(&self) -> u64 {
         self.pass + self.fail + self.diverged + self.inconclusive
@@ -182,7 +182,7 @@ pub struct SavedVerdict {
 
 /// An attempt that gave no verdict, and is listed as inconclusive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unfinished {
+pub struct UnfinishedAttempt {
     /// The run's place in the plan.
     pub run: u64,
     /// Tells this attempt from the run's others, so that a resent report counts once.
@@ -195,7 +195,7 @@ pub struct Unfinished {
     pub uses_try: bool,
 }
 
-/// A worker's word that a run failed or diverged, given before it had the evidence.
+/// A worker's notice that a run failed or diverged, sent before it has replayed and shrunk the run.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaisedAlarm {
     /// What it saw.
@@ -214,24 +214,24 @@ pub struct Audit {
     /// The worker that made the second attempt.
     pub worker: String,
     /// What it found.
-    pub finding: Finding,
+    pub finding: AuditFinding,
 }
 
 impl Audit {
     /// Whether the two attempts differed.
     pub fn is_mismatch(&self) -> bool {
-        matches!(self.finding, Finding::Mismatch { .. })
+        matches!(self.finding, AuditFinding::Mismatch { .. })
     }
 
     /// Whether they differed, and where is still being looked for.
     pub fn is_provisional(&self) -> bool {
-        matches!(self.finding, Finding::Mismatch { provisional: true, .. })
+        matches!(self.finding, AuditFinding::Mismatch { provisional: true, .. })
     }
 }
 
 /// How a second attempt compares with the verdict.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Finding {
+pub enum AuditFinding {
     /// The same log hash.
     Match,
     /// Another log hash.
@@ -267,6 +267,8 @@ pub struct Pending {
 pub struct Position {
     /// The write's place in the replicated log. The default, 0, is in every history.
     pub(super) index: u64,
-    /// Drawn at random by the coordinator that proposed the write, each time that it rejoins.
-    pub(super) tenure: u64,
+    /// The random id of the incarnation that proposed the write. A coordinator draws a new one whenever it opens
+    /// its disk.
+    #[serde(rename = "tenure")]
+    pub(super) incarnation: u64,
 }

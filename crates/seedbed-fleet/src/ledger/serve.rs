@@ -1,7 +1,7 @@
 //! Answering other coordinators.
 //!
 //! Surveys and copies are answered from the disk, also while this coordinator is itself rejoining: after a
-//! power cut all of them are. Raft's own requests are answered only once it has passed the gate.
+//! power cut all of them are. Raft's own requests are answered only once it has rejoined.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,16 +11,18 @@ use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::timeout;
 
-use super::peers::{PeerError, Peers, Reply, Request, Stamped, within};
-use super::raft::{LogId, MESSAGE_BYTES, Raft, Types, Vote};
-use super::replica::{Life, Replica};
+use super::incarnation::Incarnation;
+use super::peers::{PeerError, PeerReply, PeerRequest, Peers, Stamped, within};
+use super::raft::Raft;
+use super::raft_types::{LogId, MESSAGE_BYTES, Types, Vote};
+use super::replica::Replica;
 use super::snapshot::{self, Snapshot};
 use super::store::Store;
 use crate::wire::{Connection, CoordinatorId, WireError};
 
-/// How long a request waits for this coordinator to pass the gate. When all start together, this lets the
+/// How long a request waits for this coordinator to rejoin. When all start together, this lets the
 /// first election succeed instead of timing out.
-const GATE_PATIENCE: Duration = Duration::from_millis(100);
+const REJOIN_WAIT: Duration = Duration::from_millis(100);
 /// Bounds what a vanished peer's connections hold on to. A live peer connects again.
 const IDLE_LIMIT: Duration = Duration::from_secs(600);
 const SEND_LIMIT: Duration = Duration::from_secs(30);
@@ -29,22 +31,22 @@ const SEND_LIMIT: Duration = Duration::from_secs(30);
 pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connection) -> Result<(), PeerError> {
     let mut caller = Caller { connection, from, peers: &replica.peers };
     loop {
-        let request: Stamped<Request> = within(IDLE_LIMIT, caller.connection.recv()).await?;
+        let request: Stamped<PeerRequest> = within(IDLE_LIMIT, caller.connection.recv()).await?;
         let _serving = match request.message {
-            Request::Append(_) | Request::Vote(_) | Request::Install(_) => {
+            PeerRequest::Append(_) | PeerRequest::Vote(_) | PeerRequest::Install(_) => {
                 Some(replica.peers.serving(from)?.read().await)
             }
             _ => None,
         };
-        if let Request::Identify = request.message {
-            caller.reply(Reply::Identified).await?;
+        if let PeerRequest::Identify = request.message {
+            caller.reply(PeerReply::Identified).await?;
         } else if !replica.peers.is_current(from, request.boot).await? {
-            caller.reply(Reply::Fenced).await?;
-        } else if let Some(life) = replica.life() {
-            let answer = caller.answer(&life, request.message);
-            life.ended.run_until_cancelled(answer).await.ok_or(WireError::Closed)??;
+            caller.reply(PeerReply::Fenced).await?;
+        } else if let Some(incarnation) = replica.incarnation() {
+            let answer = caller.answer(&incarnation, request.message);
+            incarnation.ended.run_until_cancelled(answer).await.ok_or(WireError::Closed)??;
         } else {
-            caller.reply(Reply::Unavailable).await?;
+            caller.reply(PeerReply::Unavailable).await?;
         }
     }
 }
@@ -56,34 +58,38 @@ struct Caller<'a> {
 }
 
 impl Caller<'_> {
-    async fn answer(&mut self, life: &Life, request: Request) -> Result<(), PeerError> {
-        let raft = || async { timeout(GATE_PATIENCE, life.raft.wait()).await.map_err(unavailable) };
+    async fn answer(&mut self, incarnation: &Incarnation, request: PeerRequest) -> Result<(), PeerError> {
+        let raft = || async { timeout(REJOIN_WAIT, incarnation.raft.wait()).await.map_err(unavailable) };
         let reply = match request {
-            Request::Identify => Reply::Identified,
-            Request::Survey => {
+            PeerRequest::Identify => PeerReply::Identified,
+            PeerRequest::Survey => {
                 drop(self.peers.serving(self.from)?.write().await);
                 let is_ready = self.peers.have_all_been_surveyed();
-                Reply::Surveyed(if is_ready {
-                    Some((life.survey().await?, self.peers.trusted_boots()))
+                PeerReply::Surveyed(if is_ready {
+                    Some((incarnation.survey().await?, self.peers.trusted_boots()))
                 } else {
                     None
                 })
             }
-            Request::Copy { after } => return self.copy(&life.store, after).await,
-            Request::Append(request) => {
+            PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
+            PeerRequest::Append(request) => {
                 match raft().await?.append_entries(request).await.map_err(unavailable)? {
-                    Ok(last) => Reply::Appended(last),
-                    Err(AppendError::HigherVote(vote)) => Reply::HigherVote(vote),
+                    Ok(last) => PeerReply::Appended(last),
+                    Err(AppendError::HigherVote(vote)) => PeerReply::HigherVote(vote),
                     Err(AppendError::Conflict { log_id, hint }) => {
-                        Reply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
+                        PeerReply::Conflict { at: log_id, hint: hint.map(|hint| hint.log_ids) }
                     }
                 }
             }
-            Request::PreVote(request) => {
-                Reply::Voted(raft().await?.pre_vote(request).await.map_err(unavailable)?)
+            PeerRequest::PreVote(request) => {
+                PeerReply::Voted(raft().await?.pre_vote(request).await.map_err(unavailable)?)
             }
-            Request::Vote(request) => Reply::Voted(raft().await?.vote(request).await.map_err(unavailable)?),
-            Request::Install(vote) => Reply::Installed(self.install(&life.store, raft().await?, vote).await?),
+            PeerRequest::Vote(request) => {
+                PeerReply::Voted(raft().await?.vote(request).await.map_err(unavailable)?)
+            }
+            PeerRequest::Install(vote) => {
+                PeerReply::Installed(self.install(&incarnation.store, raft().await?, vote).await?)
+            }
         };
         self.reply(reply).await
     }
@@ -93,14 +99,14 @@ impl Caller<'_> {
             let log = store.log.view()?;
             if log.holds(after)? {
                 let entries = log.entries(after.next_index()..u64::MAX, MESSAGE_BYTES)?;
-                return Ok((Reply::Entries { source: Store::report(&log)?, entries }, None));
+                return Ok((PeerReply::Entries { source: Store::report(&log)?, entries }, None));
             }
             if after.next_index() >= log.head.purged.next_index() {
-                return Ok((Reply::Unavailable, None));
+                return Ok((PeerReply::Unavailable, None));
             }
             // The report is read after the state, so that its vote is at least that of any entry applied.
             let snapshot = Snapshot::of(store.state());
-            Ok((Reply::Snapshot { source: Store::report(&store.log.view()?)? }, Some(snapshot)))
+            Ok((PeerReply::Snapshot { source: Store::report(&store.log.view()?)? }, Some(snapshot)))
         };
         store.note_copy();
         let (reply, snapshot) = store.run(read).await?;
@@ -112,13 +118,13 @@ impl Caller<'_> {
     }
 
     async fn install(&mut self, store: &Arc<Store>, raft: &Raft, vote: Vote) -> Result<Vote, PeerError> {
-        self.reply(Reply::Ready).await?;
+        self.reply(PeerReply::Ready).await?;
         let snapshot = Snapshot::of(snapshot::receive(&mut self.connection, store).await?);
         let snapshot = SnapshotOf::<Types, _> { meta: snapshot.view.meta()?, snapshot };
         Ok(raft.install_full_snapshot(vote, snapshot).await.map_err(unavailable)?.vote)
     }
 
-    async fn reply(&mut self, message: Reply) -> Result<(), PeerError> {
+    async fn reply(&mut self, message: PeerReply) -> Result<(), PeerError> {
         within(SEND_LIMIT, self.connection.send(&Stamped { boot: self.peers.boot, message })).await
     }
 }

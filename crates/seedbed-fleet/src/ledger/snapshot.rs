@@ -10,9 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
-use super::machine::rows::StoreError;
+use super::StoreError;
 use super::peers::{PeerError, within};
-use super::store::{State, StateView, Store};
+use super::store::{StateStore, StateView, Store};
 use crate::wire::Connection;
 
 const PAGE_BYTES: usize = 1 << 20;
@@ -22,17 +22,17 @@ const PAGE_LIMIT: Duration = Duration::from_secs(10);
 /// One instant of a generation, which stays on disk while this exists.
 pub struct Snapshot {
     pub view: StateView,
-    pub state: Arc<State>,
+    pub state: Arc<StateStore>,
 }
 
 impl Snapshot {
-    pub fn of(state: Arc<State>) -> Snapshot {
+    pub fn of(state: Arc<StateStore>) -> Snapshot {
         Snapshot { view: state.view(), state }
     }
 }
 
 #[derive(Serialize, Deserialize)]
-enum Page {
+enum SnapshotPage {
     Rows(Vec<(Bytes, Bytes)>),
     End,
 }
@@ -54,10 +54,12 @@ pub async fn send(
                 return true;
             }
             bytes = 0;
-            pages.blocking_send(Page::Rows(std::mem::take(&mut rows))).is_ok()
+            pages.blocking_send(SnapshotPage::Rows(std::mem::take(&mut rows))).is_ok()
         })?;
         // If nobody is listening any more, `write` has the error.
-        let _ = pages.blocking_send(Page::Rows(rows)).and_then(|()| pages.blocking_send(Page::End));
+        let _ = pages
+            .blocking_send(SnapshotPage::Rows(rows))
+            .and_then(|()| pages.blocking_send(SnapshotPage::End));
         Ok(())
     });
     let write = async move {
@@ -72,7 +74,7 @@ pub async fn send(
 }
 
 /// Receives a whole state into a new generation of `store`, synced but not installed.
-pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<Arc<State>, PeerError> {
+pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<Arc<StateStore>, PeerError> {
     let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
     let fill = store.run(move |store| {
         let rows = std::iter::from_fn(|| queue.blocking_recv()).flatten();
@@ -81,7 +83,7 @@ pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<
         filled.map_err(|error| StoreError::Failed(format!("cannot store a snapshot: {error}")))
     });
     let read = async move {
-        while let Page::Rows(rows) = within(PAGE_LIMIT, connection.recv()).await? {
+        while let SnapshotPage::Rows(rows) = within(PAGE_LIMIT, connection.recv()).await? {
             pages.send(rows).await.map_err(|_| PeerError::Unexpected)?;
         }
         Ok::<_, PeerError>(())

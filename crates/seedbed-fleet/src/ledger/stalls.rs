@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-/// A third of what costs a leader its place.
+/// A third of the silence after which a leader may be replaced.
 const STALL: Duration = Duration::from_millis(300);
 /// A write that never returns must be reported too.
 const HANG: Duration = Duration::from_secs(5);

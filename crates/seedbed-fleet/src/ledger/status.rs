@@ -18,9 +18,9 @@ pub enum Leadership {
     Waiting(String),
 }
 
-/// Where a coordinator is in its life. Its text says what an operator can do, if anything is needed.
+/// What a coordinator is doing. Its text says what an operator can do, if anything is needed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Phase {
+pub enum LedgerPhase {
     /// Checking its disk.
     Opening,
     /// It cannot rejoin until these peers have answered.
@@ -58,7 +58,7 @@ pub enum Phase {
         term: u64,
     },
     /// It has stopped for good.
-    Stopped(Stopped),
+    Stopped(StopReason),
     /// Two disks hold different histories, and only an operator can choose between them.
     Forked {
         /// One that has saved a write.
@@ -82,63 +82,63 @@ pub enum Phase {
     },
 }
 
-impl Phase {
+impl LedgerPhase {
     /// Whether the coordinator has caught up, and so votes.
     pub fn has_rejoined(&self) -> bool {
-        matches!(self, Phase::Electing | Phase::Following { .. } | Phase::Leading { .. })
+        matches!(self, LedgerPhase::Electing | LedgerPhase::Following { .. } | LedgerPhase::Leading { .. })
     }
 
     pub(super) fn leadership(&self) -> Leadership {
         match *self {
-            Phase::Leading { term } => Leadership::Leading { term },
+            LedgerPhase::Leading { term } => Leadership::Leading { term },
             _ => Leadership::Waiting(self.to_string()),
         }
     }
 }
 
-impl fmt::Display for Phase {
+impl fmt::Display for LedgerPhase {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Phase::Opening => write!(f, "checking its disk"),
-            Phase::Surveying { waiting_for } => write!(
+            LedgerPhase::Opening => write!(f, "checking its disk"),
+            LedgerPhase::Surveying { waiting_for } => write!(
                 f,
                 "waiting for {} before it rejoins; start what is down, on an empty data directory if its disk \
                  is lost, check the addresses and their order in its file, and upgrade what runs an older release",
                 name(waiting_for)
             ),
-            Phase::Copying { from } => write!(f, "catching up from coordinator {from}"),
-            Phase::TooManyBlank { blank } => write!(
+            LedgerPhase::Copying { from } => write!(f, "catching up from coordinator {from}"),
+            LedgerPhase::TooManyBlank { blank } => write!(
                 f,
                 "stalled: it has lost its data and so has {}, so saved verdicts may be gone; restore one of \
                  those disks, or set `accept_loss = true` under [ledger] to go on with what remains",
                 name(blank)
             ),
-            Phase::NoHistory => write!(
+            LedgerPhase::NoHistory => write!(
                 f,
                 "stalled: no coordinator has any data, of those in its file; check that `cluster.coordinators` \
                  lists them all, then restore a disk, or create a new cluster with `seedbed cluster init`"
             ),
-            Phase::Forked { applied_by, missing_from } => write!(
+            LedgerPhase::Forked { applied_by, missing_from } => write!(
                 f,
                 "stalled: coordinator {applied_by} has saved writes that are not in coordinator \
                  {missing_from}'s history, so one has a disk from before the cluster lost data; move aside the \
                  data that you do not want, and start its coordinator on an empty directory"
             ),
-            Phase::Disagreeing { peer, disagreement } => {
+            LedgerPhase::Disagreeing { peer, disagreement } => {
                 write!(f, "stalled: it does not agree with coordinator {peer}: {disagreement}")
             }
-            Phase::TwoProcesses { of, peer } => write!(
+            LedgerPhase::TwoProcesses { of, peer } => write!(
                 f,
                 "stalled: it and coordinator {peer} reach different processes as coordinator {of}; stop the one \
                  that was replaced, and give coordinator {of}'s new address in every file"
             ),
-            Phase::DiskFailed { reason } => {
+            LedgerPhase::DiskFailed { reason } => {
                 write!(f, "its disk failed ({reason}); free some space or replace it; retrying")
             }
-            Phase::Electing => write!(f, "waiting for a majority of coordinators to elect a leader"),
-            Phase::Following { leader } => write!(f, "following coordinator {leader}"),
-            Phase::Leading { term } => write!(f, "leading in term {term}"),
-            Phase::Stopped(why) => write!(f, "stopped: {why}"),
+            LedgerPhase::Electing => write!(f, "waiting for a majority of coordinators to elect a leader"),
+            LedgerPhase::Following { leader } => write!(f, "following coordinator {leader}"),
+            LedgerPhase::Leading { term } => write!(f, "leading in term {term}"),
+            LedgerPhase::Stopped(why) => write!(f, "stopped: {why}"),
         }
     }
 }
@@ -149,7 +149,7 @@ fn name(ids: &[CoordinatorId]) -> String {
 
 /// Why a coordinator stopped for good.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Stopped {
+pub enum StopReason {
     /// It was asked to.
     #[error("it was shut down")]
     ShutDown,
@@ -166,11 +166,11 @@ pub enum Stopped {
 
 /// One coordinator's own account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
+pub struct LedgerStatus {
     /// Which coordinator it is.
     pub id: CoordinatorId,
     /// What it is doing.
-    pub phase: Phase,
+    pub phase: LedgerPhase,
     /// The latest term that it knows.
     pub term: u64,
     /// How many log entries it has applied.
@@ -181,7 +181,7 @@ pub struct Status {
     pub disk_bytes: u64,
 }
 
-impl fmt::Display for Status {
+impl fmt::Display for LedgerStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "coordinator {}: {}", self.id, self.phase)
     }

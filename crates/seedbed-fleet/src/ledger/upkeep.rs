@@ -1,5 +1,5 @@
-//! The chores of a running coordinator: purging its log, compacting its state, and, as leader, tidying the ledger
-//! and probing its disk.
+//! The periodic work of a running coordinator: purging its log, compacting its state, and, as leader, collecting
+//! garbage and probing its disk.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -9,11 +9,13 @@ use std::time::Duration;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::raft::{Proposal, Raft};
-use super::replica::{Life, Replica};
+use super::incarnation::Incarnation;
+use super::raft::Raft;
+use super::raft_types::Proposal;
+use super::replica::{Replica, propose};
 use super::store::Store;
-use super::stored::Stored;
-use super::{Applied, Command, StoreError, handle};
+use super::stored::Storable;
+use super::{Command, CommandEffect, StoreError};
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
@@ -21,7 +23,7 @@ const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 const COPY_GRACE: Duration = Duration::from_secs(3);
 const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
 const COMPACT_BYTES_MIN: u64 = 1 << 20;
-const TIDY_INTERVAL: Duration = Duration::from_secs(60);
+const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
@@ -60,27 +62,28 @@ pub async fn compact_state(store: &Arc<Store>) -> StoreError {
     }
 }
 
-/// While leading, writes a `Tidy` every minute, after an election, submission or deletion, and until nothing is left.
-pub async fn tidy(replica: &Replica, life: &Life) -> Infallible {
+/// While leading, writes a `CollectGarbage` every minute, after an election, submission or deletion, and until nothing is left.
+pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> Infallible {
     let settings = &replica.config.settings;
     let mut counted_to = Instant::now();
     loop {
-        let _ = timeout(TIDY_INTERVAL, replica.untidy.notified()).await;
+        let _ = timeout(GARBAGE_INTERVAL, replica.garbage_due.notified()).await;
         // Time is counted even if the write then fails. Losing some keeps a sweep longer, which is harmless.
         let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
         let keep_for = DAY * settings.keep_days;
-        let command = Command::Tidy { elapsed, keep_for, keep_sweeps: settings.keep_sweeps.get() };
-        if let Ok((answers, _)) = handle::propose(replica, life, vec![command]).await
-            && answers == [Ok(Applied::New)]
+        let command = Command::CollectGarbage { elapsed, keep_for, keep_sweeps: settings.keep_sweeps.get() };
+        if let Ok((answers, _)) = propose(replica, incarnation, vec![command]).await
+            && answers == [Ok(CommandEffect::New)]
         {
-            replica.untidy.notify_one();
+            replica.garbage_due.notify_one();
         }
     }
 }
 
-/// While applying is stuck, proposes empty writes. Only a stuck append stops a leader's heartbeats, and if its disk
-/// hangs when every writer is waiting for an answer, nobody else would make one.
-pub async fn probe_disk(life: &Life, raft: &Raft) -> Infallible {
+/// Proposes empty writes while applying is stuck, so that a leader whose disk hangs is replaced. Its heartbeats
+/// stop only once an append to its log hangs too, and if every writer is already waiting for an answer, nobody else
+/// would start one.
+pub async fn probe_disk(incarnation: &Incarnation, raft: &Raft) -> Infallible {
     let mut before = None;
     loop {
         sleep(PROBE_INTERVAL).await;
@@ -90,7 +93,7 @@ pub async fn probe_disk(life: &Life, raft: &Raft) -> Infallible {
             (metrics.last_applied < metrics.local_committed).then_some(metrics.last_applied)
         };
         if std::mem::replace(&mut before, behind_at) == behind_at && behind_at.is_some() {
-            let nothing = Proposal { tenure: life.tenure, commands: Vec::<Command>::new().encode() };
+            let nothing = Proposal { incarnation: incarnation.id, commands: Vec::<Command>::new().encode() };
             // A follower refuses it, and a leader's answer may never come.
             let _ = timeout(PROBE_INTERVAL, raft.client_write(nothing)).await;
         }

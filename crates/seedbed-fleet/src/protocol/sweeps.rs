@@ -1,34 +1,36 @@
 //! What a client and the coordinators say to each other.
 //!
-//! Each [`Ask`] gets one [`Response`], in order, but asks that are sent together may take effect in any
+//! Each [`RequestEnvelope`] gets one [`Response`], in order, but asks that are sent together may take effect in any
 //! order. Every request is idempotent, so a client that loses its session asks the next leader again.
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
-use crate::dispatch::Load;
-use crate::ledger::{self, Audit, Position, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, Unfinished};
+use crate::dispatch::FleetLoad;
+use crate::ledger::{
+    self, Audit, Position, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, UnfinishedAttempt,
+};
 
 /// The most verdicts, unfinished attempts or audit mismatches in one reply.
 pub const PAGE_LENGTH: usize = 4096;
 
 /// A request, with the latest point in history that the client has been told of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ask {
+pub struct RequestEnvelope {
     /// A ledger whose history lacks this has lost confirmed writes, and must not answer.
     pub seen: Position,
     /// The request.
-    pub request: Request,
+    pub request: ClientRequest,
 }
 
 /// A reply with the point in history that it reflects, or why there will be none.
-pub type Response = Result<(Reply, Position), Rejection>;
+pub type Response = Result<(ClientReply, Position), Rejection>;
 
-/// What a client can ask for. Each variant names its [`Reply`].
+/// What a client can ask for. Each variant names its [`ClientReply`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Request {
-    /// Stores consecutive chunks of a packed build: [`Reply::Done`].
+pub enum ClientRequest {
+    /// Stores consecutive chunks of a packed build: [`ClientReply::Done`].
     PutChunks {
         /// The digest of the whole file.
         file: Digest,
@@ -37,14 +39,14 @@ pub enum Request {
         /// Their contents.
         chunks: Vec<Bytes>,
     },
-    /// Consecutive chunks of a stored file, as many as suit one message: [`Reply::Files`].
+    /// Consecutive chunks of a stored file, as many as suit one message: [`ClientReply::Files`].
     GetChunks {
         /// The digest of the whole file.
         file: Digest,
         /// The index of the first. Past the end, the reply is empty.
         first: u32,
     },
-    /// Creates a sweep whose build has been stored: [`Reply::Done`].
+    /// Creates a sweep whose build has been stored: [`ClientReply::Done`].
     Submit {
         /// Drawn by the client.
         sweep: SweepId,
@@ -55,9 +57,9 @@ pub enum Request {
         /// Its runs.
         plan: Plan,
     },
-    /// A sweep and its plan: [`Reply::Opened`].
+    /// A sweep and its plan: [`ClientReply::Opened`].
     Open(SweepId),
-    /// Verdicts in the order in which they were saved, and the state of the fleet: [`Reply::Verdicts`].
+    /// Verdicts in the order in which they were saved, and the state of the fleet: [`ClientReply::Verdicts`].
     Verdicts {
         /// The sweep.
         sweep: SweepId,
@@ -66,29 +68,29 @@ pub enum Request {
         /// Waits a moment first, for the ledger to move past this.
         linger: Option<Position>,
     },
-    /// The traces of these runs, or of as many from the front as suit one message: [`Reply::Files`].
+    /// The traces of these runs, or of as many from the front as suit one message: [`ClientReply::Files`].
     Traces(SweepId, Vec<u64>),
-    /// Unfinished attempts at this run and later ones, in order of run: [`Reply::Unfinished`].
+    /// Unfinished attempts at this run and later ones, in order of run: [`ClientReply::Unfinished`].
     Unfinished(SweepId, u64),
-    /// Audits that did not match: [`Reply::Mismatches`].
+    /// Audits that did not match: [`ClientReply::Mismatches`].
     Mismatches(SweepId),
-    /// Every sweep, oldest first: [`Reply::Sweeps`].
+    /// Every sweep, oldest first: [`ClientReply::Sweeps`].
     List,
-    /// Ends a sweep and keeps its verdicts: [`Reply::Done`].
+    /// Ends a sweep and keeps its verdicts: [`ClientReply::Done`].
     Cancel(SweepId),
-    /// Removes a sweep: [`Reply::Done`].
+    /// Removes a sweep: [`ClientReply::Done`].
     Delete(SweepId),
 }
 
-/// The answer to a [`Request`].
+/// The answer to a [`ClientRequest`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is described at its request")]
-pub enum Reply {
+pub enum ClientReply {
     Done,
     Files(Vec<Bytes>),
     Opened(Sweep, Plan),
-    Verdicts { sweep: Sweep, verdicts: Vec<SavedVerdict>, load: Load },
-    Unfinished(Vec<Unfinished>),
+    Verdicts { sweep: Sweep, verdicts: Vec<SavedVerdict>, load: FleetLoad },
+    Unfinished(Vec<UnfinishedAttempt>),
     Mismatches(Vec<Audit>),
     Sweeps(Vec<Sweep>),
 }
@@ -111,7 +113,7 @@ pub enum Rejection {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CoordinatorStatus {
     /// Its copy of the ledger.
-    pub ledger: ledger::Status,
+    pub ledger: ledger::LedgerStatus,
     /// The workers and the work, if it leads.
-    pub load: Option<Load>,
+    pub load: Option<FleetLoad>,
 }

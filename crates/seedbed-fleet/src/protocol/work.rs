@@ -12,8 +12,8 @@ use seedbed_format::{Digest, Outcome, Run, Verdict};
 use seedbed_runner::{Alarm, Dispute};
 use serde::{Deserialize, Serialize};
 
-use crate::builds::{Manifest, Source};
-use crate::ledger::{Finding, SweepId};
+use crate::builds::{BuildSource, Manifest};
+use crate::ledger::{AuditFinding, SweepId};
 use crate::wire::encoded_size;
 
 /// The largest trace or artifact that a worker may report.
@@ -21,7 +21,7 @@ pub const TRACE_BYTES_MAX: usize = 48 << 20;
 
 /// The largest verdict that a worker may report.
 pub const VERDICT_BYTES_MAX: usize = 1 << 20;
-/// Stands in a verdict's coverage for the names that [`cut_to_fit`] removed, and counts them.
+/// The coverage name that counts how many names [`cut_to_fit`] removed from a verdict.
 const NAMES_CUT: &str = "names cut from a run's report";
 
 /// Removes names from a verdict's coverage until the verdict is small enough, so that it is not lost for their
@@ -54,8 +54,49 @@ pub struct Job {
     pub sweep: SweepId,
     /// The run's place in the plan.
     pub run: u64,
-    /// Whether the run is to be repeated, and compared with its verdict.
-    pub audit: bool,
+    /// Whether the job gives the run its verdict, or checks that verdict.
+    #[serde(rename = "audit")]
+    pub kind: JobKind,
+}
+
+impl Job {
+    /// The job that gives `run` its verdict.
+    pub fn run(sweep: SweepId, run: u64) -> Job {
+        Job { sweep, run, kind: JobKind::Run }
+    }
+
+    /// The job that checks the verdict of `run`.
+    pub fn audit(sweep: SweepId, run: u64) -> Job {
+        Job { sweep, run, kind: JobKind::Audit }
+    }
+
+    /// Whether this job checks a verdict.
+    pub fn is_audit(self) -> bool {
+        self.kind == JobKind::Audit
+    }
+}
+
+/// The two jobs that a run can have. On the wire this is a flag, which is set for an audit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(from = "bool", into = "bool")]
+pub enum JobKind {
+    /// Executes the run, and reports its verdict.
+    Run,
+    /// Repeats the run, so that the two logs can be compared. An audit stays one job through all of its stages,
+    /// and each lease's [`AuditStage`] says which stage is due.
+    Audit,
+}
+
+impl From<bool> for JobKind {
+    fn from(is_audit: bool) -> JobKind {
+        if is_audit { JobKind::Audit } else { JobKind::Run }
+    }
+}
+
+impl From<JobKind> for bool {
+    fn from(kind: JobKind) -> bool {
+        kind == JobKind::Audit
+    }
 }
 
 /// A message to the leader.
@@ -64,7 +105,7 @@ pub enum FromWorker {
     /// The first message of every session.
     Join(Join),
     /// Jobs that have ended.
-    Reports(Vec<Report>),
+    Reports(Vec<JobReport>),
     /// Asks where to download a build. The answer is [`ToWorker::BuildSource`].
     WantBuild {
         /// The lease's `build_file`.
@@ -102,11 +143,19 @@ impl Join {
 
 /// How a job ended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Report {
+pub struct JobReport {
     /// The job.
     pub job: Job,
     /// Its result.
     pub result: JobResult,
+}
+
+impl JobReport {
+    /// Whether this comes from an early audit: one that began before its run had a verdict, and so reports a
+    /// verdict of its own for the leader to compare.
+    pub fn is_early_audit(&self) -> bool {
+        self.job.is_audit() && matches!(self.result, JobResult::Verdict { .. })
+    }
 }
 
 /// The result of a job.
@@ -120,18 +169,25 @@ pub enum JobResult {
         trace: Bytes,
     },
     /// An audit ended without a mismatch.
-    Audited(Finding),
+    Audited(AuditFinding),
     /// An audit gave another log hash, or took a step towards the first event that differs.
     Disputed(Box<Dispute>),
     /// A run or an audit did not end.
     Unfinished {
         /// Drawn at random, and kept when the report is sent again, so that it counts once.
         id: u64,
-        /// For people.
+        /// Why it did not end, for people to read.
         reason: String,
         /// True if the run itself hung or died; false if the worker was at fault.
         uses_try: bool,
     },
+}
+
+impl JobResult {
+    /// An attempt that did not finish, with a new id.
+    pub fn unfinished(reason: impl ToString, uses_try: bool) -> JobResult {
+        JobResult::Unfinished { id: fastrand::u64(..), reason: reason.to_string(), uses_try }
+    }
 }
 
 /// A message to a worker.
@@ -150,7 +206,7 @@ pub enum ToWorker {
         /// What the build consists of.
         manifest: Manifest,
         /// Who has it, or soon will.
-        source: Source,
+        source: BuildSource,
     },
 }
 
@@ -171,15 +227,16 @@ pub struct Lease {
     pub memory_limit: u64,
     /// How many bytes the attempt is expected to use.
     pub memory: u64,
-    /// Present for an audit, unless its run has no verdict yet. It is then executed and reported like a run.
-    pub audited: Option<Audited>,
+    /// The stage of an audit. It is `None` for a run, and for an early audit, which begins before its run has a
+    /// verdict and is executed and reported like a run.
+    pub audited: Option<AuditStage>,
 }
 
-/// What an audit starts from.
+/// What an audit must do once its run has a verdict.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Audited {
-    /// The saved trace or artifact, to compare with.
+pub enum AuditStage {
+    /// Repeat the run, and compare it with this saved trace or artifact.
     Trace(Bytes),
-    /// A mismatch in which it is this worker's turn.
+    /// Take the next step in finding the first event at which two logs differ.
     Dispute(Box<Dispute>),
 }

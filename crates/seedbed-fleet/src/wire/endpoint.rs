@@ -14,8 +14,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::{ClusterIdentity, Connection, CoordinatorId, Role, Service, WireError};
-use crate::config::{Membership, authority_name};
+use super::membership::{Membership, authority_name};
+use super::{ClusterIdentity, Connection, CoordinatorId, Disagreement, Role, Service, WireError};
 
 /// Long enough for a one-core coordinator that a thousand workers call at once.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -115,7 +115,8 @@ impl Endpoint {
             let socket = TcpStream::connect(address).await?;
             tune(&socket)?;
             let connector = self.connector.with_alpn(vec![service.protocol().to_vec()]);
-            self.identity.agree(Connection::new(connector.connect(name, socket).await?.into())).await
+            let stream = connector.connect(name, socket).await?;
+            exchange_identities(&self.identity, Connection::new(stream.into())).await
         })
         .await
     }
@@ -190,7 +191,7 @@ async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Re
     let asked = Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(service.protocol()));
     match asked {
         Some(service) if role.may_use(service) => {
-            let connection = endpoint.identity.agree(Connection::new(stream.into())).await?;
+            let connection = exchange_identities(&endpoint.identity, Connection::new(stream.into())).await?;
             Ok(Accepted { connection, role, service, address })
         }
         Some(service) => Err(WireError::Untrusted(format!("a {role} may not use the {service:?} service"))),
@@ -198,8 +199,9 @@ async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Re
     }
 }
 
-/// Followers have nothing to say to each other until an election, which must not wait for a tunnel or a NAT
-/// that has forgotten them. The probes also free the connection of a client whose machine has vanished.
+/// Turns on TCP keepalives. Connections between followers are idle until an election, which must not be delayed by
+/// a tunnel or NAT that has forgotten them. The probes also close the connection of a client whose machine has
+/// vanished.
 fn tune(socket: &TcpStream) -> std::io::Result<()> {
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
@@ -219,4 +221,17 @@ fn role_of(certificate: &CertificateDer<'_>) -> Result<Role, WireError> {
 
 fn unusable<E: std::fmt::Display>(field: &'static str) -> impl Fn(E) -> WireError {
     move |error| WireError::Untrusted(format!("unusable TLS {field}: {error}"))
+}
+
+/// Returns the connection if the process at its other end belongs to the same cluster as this one.
+async fn exchange_identities(
+    ours: &ClusterIdentity,
+    mut connection: Connection,
+) -> Result<Connection, WireError> {
+    connection.send(ours).await?;
+    let theirs = connection.recv().await?;
+    if *ours != theirs {
+        return Err(Disagreement { ours: ours.clone(), theirs }.into());
+    }
+    Ok(connection)
 }

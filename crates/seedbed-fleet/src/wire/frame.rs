@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsStream;
 
-use super::WireError;
+use super::Disagreement;
 
 /// The largest message that may be sent or received.
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
@@ -184,4 +184,30 @@ impl Receiver {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+/// Why a connection could not be made or used. The connection is useless afterwards.
+#[derive(Debug, thiserror::Error)]
+pub enum WireError {
+    /// The socket or the TLS handshake failed.
+    #[error("{0}")]
+    Io(#[from] std::io::Error),
+    /// The other side hung up.
+    #[error("the connection was closed")]
+    Closed,
+    /// The other side sent nothing for too long.
+    #[error("no answer for {0:?}")]
+    Silent(std::time::Duration),
+    /// A message is larger than a frame may be.
+    #[error("a message of {0} bytes exceeds the limit of {FRAME_BYTES_MAX}")]
+    TooLarge(usize),
+    /// A frame did not hold the expected message.
+    #[error("unreadable message: {0}")]
+    Malformed(#[from] seedbed_format::encoding::Malformed),
+    /// The certificates are unusable, or do not allow what was asked.
+    #[error("{0}")]
+    Untrusted(String),
+    /// The other side has another idea of the cluster.
+    #[error(transparent)]
+    Disagreement(#[from] Disagreement),
 }

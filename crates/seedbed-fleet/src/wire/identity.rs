@@ -8,8 +8,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Connection, WireError};
-
 /// What every process of one cluster must agree on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterIdentity {
@@ -38,16 +36,4 @@ pub struct Disagreement {
     pub ours: ClusterIdentity,
     /// What the other one's says.
     pub theirs: ClusterIdentity,
-}
-
-impl ClusterIdentity {
-    /// Returns the connection if the process at its other end has the same identity.
-    pub(super) async fn agree(&self, mut connection: Connection) -> Result<Connection, WireError> {
-        connection.send(self).await?;
-        let theirs = connection.recv().await?;
-        if *self != theirs {
-            return Err(Disagreement { ours: self.clone(), theirs }.into());
-        }
-        Ok(connection)
-    }
 }

@@ -1,6 +1,6 @@
 //! Following the leader through failovers.
 //!
-//! A [`LeaderLink`] keeps a connection to every coordinator. Each tells its [`Standing`], and the one that
+//! A [`LeaderLink`] keeps a connection to every coordinator. Each tells its [`LeaderStatus`], and the one that
 //! wins an election says so on the connections that it already has. A failover therefore needs no
 //! handshake and no guess at how long a busy leader may stay silent: the link moves when, and only when,
 //! someone leads in a later term. A leader that steps down closes its connections.
@@ -27,7 +27,7 @@ const READ_AHEAD: usize = 16;
 
 /// What a coordinator says to workers and clients until it leads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum LeaderStatus {
     /// It leads, and from here on the connection carries the service's own messages.
     Leading {
         /// The election that it won.
@@ -90,7 +90,8 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
             let (id, notice) = self.notices.recv().await.expect("the watchers live as long as the link");
             let current = self.session.as_ref().is_some_and(|(leader, _)| *leader == id);
             match notice {
-                // Without a session any term will do: a cluster restored from backups starts at an old one.
+                // Without a session any term is accepted, because a cluster restored from backups starts at an old
+                // one.
                 Notice::Leading { term, outbox } if term > self.term || self.session.is_none() => {
                     self.term = term;
                     self.session = Some((id, outbox));
@@ -162,8 +163,8 @@ impl<In: DeserializeOwned, Out: Serialize> Watcher<In, Out> {
         receiver.limit_silence(SILENCE_MAX);
         let term = loop {
             match receiver.recv().await? {
-                Standing::Leading { term } => break term,
-                Standing::Waiting(reason) => self.tell(Notice::Waiting(reason)).await,
+                LeaderStatus::Leading { term } => break term,
+                LeaderStatus::Waiting(reason) => self.tell(Notice::Waiting(reason)).await,
             }
             *retry_ms = RETRY_MS_FIRST;
         };

@@ -10,7 +10,7 @@ use seedbed_format::Digest;
 use seedbed_runner::Alarm;
 
 use super::Capacity;
-use crate::protocol::work::{Job, JobResult, Lease, Report};
+use crate::protocol::work::{Job, JobReport, JobResult, Lease};
 use crate::wire::encoded_size;
 
 /// Nothing starts while the unconfirmed reports take more than this.
@@ -19,16 +19,16 @@ const REPORT_BYTES_MAX: usize = 64 << 20;
 /// Roughly what a report takes besides its trace.
 const REPORT_OVERHEAD: usize = 4 << 10;
 
-/// Counts from 0.
+/// A slot's number, counted from 0.
 pub(super) type SlotId = usize;
 
-pub(super) struct Jobs {
+pub(super) struct HeldJobs {
     memory: u64,
     queued: VecDeque<Lease>,
     /// The jobs that are queued or running. Thousands of short runs may be, too many to search for each lease.
     under_way: HashSet<Job>,
     slots: Vec<Option<Running>>,
-    reports: BTreeMap<Job, Report>,
+    reports: BTreeMap<Job, JobReport>,
     report_bytes: usize,
     /// Each is kept until its job is cancelled or its report is confirmed.
     alarms: BTreeMap<Job, Alarm>,
@@ -40,7 +40,7 @@ struct Running {
     memory: u64,
 }
 
-impl Jobs {
+impl HeldJobs {
     pub fn new(capacity: Capacity) -> Self {
         Self {
             memory: capacity.memory,
@@ -56,7 +56,7 @@ impl Jobs {
     /// Queues a lease, unless its job is held already.
     pub fn accept(&mut self, lease: Lease) {
         // A retry may overtake the confirmation of the attempt before it. It then waits in the queue.
-        let is_done = |report: &Report| !matches!(report.result, JobResult::Unfinished { .. });
+        let is_done = |report: &JobReport| !matches!(report.result, JobResult::Unfinished { .. });
         if !self.reports.get(&lease.job).is_some_and(is_done) && self.under_way.insert(lease.job) {
             self.queued.push_back(lease);
         }
@@ -83,7 +83,7 @@ impl Jobs {
 
     /// Whether a slot that has just got a verdict from `build` can go straight on to the job that is next anyway.
     pub fn can_go_on(&self, slot: SlotId, build: Digest) -> bool {
-        let is_wanted = |running: &Running| running.job.is_some_and(|job| !job.audit);
+        let is_wanted = |running: &Running| running.job.is_some_and(|job| !job.is_audit());
         let follows = |next: &Lease| next.build == build && !self.reports.contains_key(&next.job);
         self.slots[slot].as_ref().is_some_and(is_wanted) && self.queued.front().is_some_and(follows)
     }
@@ -114,20 +114,20 @@ impl Jobs {
     }
 
     /// Frees a slot, and returns the report to send unless the job was cancelled.
-    pub fn finish(&mut self, slot: SlotId, result: JobResult) -> Option<Report> {
+    pub fn finish(&mut self, slot: SlotId, result: JobResult) -> Option<JobReport> {
         let job = self.slots[slot].take()?.job?;
-        Some(self.keep(Report { job, result }))
+        Some(self.keep(JobReport { job, result }))
     }
 
     /// Ends every queued job that needs `build`, and returns the reports to send.
-    pub fn give_up_on(&mut self, build: Digest, result: impl Fn() -> JobResult) -> Vec<Report> {
+    pub fn give_up_on(&mut self, build: Digest, result: impl Fn() -> JobResult) -> Vec<JobReport> {
         let ends = |lease: &Lease| lease.build == build && !self.reports.contains_key(&lease.job);
         let (ended, others) = self.queued.drain(..).partition(ends);
         self.queued = others;
-        ended.iter().map(|lease| self.keep(Report { job: lease.job, result: result() })).collect()
+        ended.iter().map(|lease| self.keep(JobReport { job: lease.job, result: result() })).collect()
     }
 
-    fn keep(&mut self, report: Report) -> Report {
+    fn keep(&mut self, report: JobReport) -> JobReport {
         self.under_way.remove(&report.job);
         self.report_bytes += size_of_report(&report);
         self.reports.insert(report.job, report.clone());
@@ -152,13 +152,13 @@ impl Jobs {
         self.queued.iter()
     }
 
-    pub fn unconfirmed(&self) -> impl Iterator<Item = &Report> {
+    pub fn unconfirmed(&self) -> impl Iterator<Item = &JobReport> {
         self.reports.values()
     }
 }
 
 /// About how many bytes a report takes, in memory or in a message.
-pub(super) fn size_of_report(report: &Report) -> usize {
+pub(super) fn size_of_report(report: &JobReport) -> usize {
     match &report.result {
         JobResult::Verdict { trace, .. } => REPORT_OVERHEAD + trace.len(),
         JobResult::Disputed(dispute) => encoded_size(dispute),
@@ -179,7 +179,7 @@ mod tests {
     const ON_ITS_WAY: Digest = Digest([2; 32]);
 
     fn job(run: u64) -> Job {
-        Job { sweep: SweepId(1), run, audit: false }
+        Job::run(SweepId(1), run)
     }
 
     fn lease(run: u64, memory: u64) -> Lease {
@@ -206,14 +206,14 @@ mod tests {
     }
 
     /// A worker with 100 bytes of memory, which has been given these leases.
-    fn worker(slots: u32, leases: impl IntoIterator<Item = Lease>) -> Jobs {
-        let mut jobs = Jobs::new(Capacity { slots, memory: 100 });
+    fn worker(slots: u32, leases: impl IntoIterator<Item = Lease>) -> HeldJobs {
+        let mut jobs = HeldJobs::new(Capacity { slots, memory: 100 });
         leases.into_iter().for_each(|lease| jobs.accept(lease));
         jobs
     }
 
     /// Starts all that can start, and returns their runs.
-    fn start(jobs: &mut Jobs) -> Vec<u64> {
+    fn start(jobs: &mut HeldJobs) -> Vec<u64> {
         std::iter::from_fn(|| jobs.start_next(|build| build == HERE))
             .map(|(_, lease)| lease.job.run)
             .collect()

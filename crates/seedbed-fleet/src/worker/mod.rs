@@ -6,8 +6,8 @@
 
 mod capacity;
 mod jobs;
+mod local_builds;
 mod slot;
-mod stock;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -19,13 +19,13 @@ use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
 pub use capacity::Capacity;
-use jobs::{Jobs, SlotId, size_of_report};
+use jobs::{HeldJobs, SlotId, size_of_report};
+use local_builds::{BuildEvent, LocalBuilds};
 use slot::Slot;
-use stock::{News, Stock};
 
-use crate::builds::{Cache, Depot, PackError};
+use crate::builds::{Cache, Distributor, PackError};
 use crate::config::WorkerConfig;
-use crate::protocol::work::{FromWorker, Job, JobResult, Join, Lease, Report, ToWorker};
+use crate::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use crate::sandbox::Sandbox;
 use crate::wire::{Endpoint, LeaderEvent, LeaderLink, Service};
 
@@ -38,11 +38,11 @@ const BATCH_BYTES: usize = 1 << 20;
 /// While slots have work queued, their verdicts gather for this long. Short runs then share their messages and syncs.
 const GATHER_TIME: Duration = Duration::from_millis(5);
 
-/// How often unanswered questions are repeated, and unneeded builds let go.
-const TIDY_INTERVAL: Duration = Duration::from_secs(2);
+/// How often unanswered requests for a build's source are repeated, and unused builds are released.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// How often a worker without a leader says why.
-const COMPLAINT_INTERVAL: Duration = Duration::from_secs(30);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Works until the future is dropped. Returns only if the worker cannot start.
 pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) -> Result<Infallible> {
@@ -54,20 +54,24 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
     ensure!((1..=4096).contains(&capacity.slots), "a worker has 1 to 4096 slots, not {}", capacity.slots);
     let builds = config.data.join("builds");
     std::fs::create_dir_all(&builds).with_context(|| format!("cannot create {}", builds.display()))?;
-    let depot = Depot::new(endpoint.clone(), Cache::new(builds, CACHE_BYTES));
+    let distributor = Distributor::new(endpoint.clone(), Cache::new(builds, CACHE_BYTES));
     let listener =
         endpoint.listen(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
 
     let (done, finished) = mpsc::unbounded_channel();
     let (alarm, alarms) = mpsc::unbounded_channel();
     let (gather, gathered) = mpsc::unbounded_channel();
-    let jobs = Arc::new(Mutex::new(Jobs::new(capacity)));
+    let jobs = Arc::new(Mutex::new(HeldJobs::new(capacity)));
     let slot = |id| {
-        let (alarm, done, gather, jobs) = (alarm.clone(), done.clone(), gather.clone(), jobs.clone());
+        let alarm = alarm.clone();
+        let done = done.clone();
+        let gather = gather.clone();
+        let jobs = jobs.clone();
         let alarm = move |job, seen| alarm.send((job, seen)).unwrap_or_default();
         Slot::new(sandbox.prefix(), alarm, move |lease, result| {
             let mut jobs = lock(&jobs);
-            // Waking the worker's loop and being woken by it would take as long as a short run.
+            // The slot takes its next job itself, because a round trip through the worker's loop takes as long as a
+            // short run.
             if matches!(result, JobResult::Verdict { .. }) && jobs.can_go_on(id, lease.build) {
                 let _the_worker_may_be_ending = gather.send(jobs.finish(id, result)?);
                 return jobs.start(id, 0);
@@ -87,7 +91,7 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
         },
         link: LeaderLink::new(endpoint, Service::Work),
         jobs: jobs.clone(),
-        stock: Stock::new(depot.clone()),
+        local_builds: LocalBuilds::new(distributor.clone()),
         slots: (0..capacity.slots as usize).map(slot).collect(),
         alarms,
         finished,
@@ -99,27 +103,27 @@ pub async fn run(config: &WorkerConfig, endpoint: &Endpoint, sandbox: &Sandbox) 
         capacity.slots,
         capacity.memory >> 20
     );
-    Ok(tokio::join!(worker.work(), depot.serve(listener)).0)
+    Ok(tokio::join!(worker.work(), distributor.serve(listener)).0)
 }
 
 struct Worker {
     identity: Join,
     link: LeaderLink<ToWorker, FromWorker>,
-    jobs: Arc<Mutex<Jobs>>,
-    stock: Stock,
+    jobs: Arc<Mutex<HeldJobs>>,
+    local_builds: LocalBuilds,
     slots: Vec<Slot>,
     alarms: mpsc::UnboundedReceiver<(Job, Alarm)>,
     finished: mpsc::UnboundedReceiver<(SlotId, Lease, JobResult)>,
     /// Verdicts that slots have recorded in `jobs` themselves. One may be sent twice, if a session begins meanwhile.
-    gathered: mpsc::UnboundedReceiver<Report>,
+    gathered: mpsc::UnboundedReceiver<JobReport>,
 }
 
 impl Worker {
     async fn work(mut self) -> Infallible {
-        let [mut tidy, mut complain] = [TIDY_INTERVAL, COMPLAINT_INTERVAL].map(|period| {
+        let [mut maintain, mut warn] = [MAINTENANCE_INTERVAL, WARNING_INTERVAL].map(|period| {
             let mut timer = interval(period);
             timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-            timer.reset_after(TIDY_INTERVAL);
+            timer.reset_after(MAINTENANCE_INTERVAL);
             timer
         });
         let (mut finished, mut gathered) = (Vec::new(), Vec::new());
@@ -130,32 +134,33 @@ impl Worker {
                 self.gathered.recv_many(&mut gathered, usize::MAX).await
             };
             tokio::select! {
-                event = self.link.next() => self.hear(event),
+                event = self.link.next() => self.handle_leader_event(event),
                 _ = self.finished.recv_many(&mut finished, self.slots.len()) => self.finish(finished.drain(..)),
                 _ = gather => {
                     self.send(gathered.drain(..));
                     gather_until = tokio::time::Instant::now() + GATHER_TIME;
                 }
                 Some((job, alarm)) = self.alarms.recv() => self.raise(job, alarm),
-                news = self.stock.next() => self.learn(news),
-                _ = tidy.tick() => self.tidy(),
-                _ = complain.tick(), if !self.link.is_connected() => {
+                event = self.local_builds.next() => self.handle_build_event(event),
+                _ = maintain.tick() => self.maintain(),
+                _ = warn.tick(), if !self.link.is_connected() => {
                     tracing::warn!("waiting for a leader:\n{}", self.link.obstacles());
                 }
             }
             let mut jobs = self.jobs();
-            while let Some((slot, lease)) = jobs.start_next(|build| self.stock.get(build).is_some()) {
-                let executable = self.stock.get(lease.build).expect("only jobs whose build is here start");
+            while let Some((slot, lease)) = jobs.start_next(|build| self.local_builds.get(build).is_some()) {
+                let executable =
+                    self.local_builds.get(lease.build).expect("only jobs whose build is here start");
                 self.slots[slot].start(lease, executable.clone());
             }
         }
     }
 
-    fn jobs(&self) -> MutexGuard<'_, Jobs> {
+    fn jobs(&self) -> MutexGuard<'_, HeldJobs> {
         lock(&self.jobs)
     }
 
-    fn hear(&mut self, event: LeaderEvent<ToWorker>) {
+    fn handle_leader_event(&mut self, event: LeaderEvent<ToWorker>) {
         match event {
             LeaderEvent::Connected(leader) => {
                 let jobs = self.jobs();
@@ -165,12 +170,14 @@ impl Worker {
                 jobs.alarms().for_each(|(job, alarm)| self.link.send(FromWorker::Alarm(job, alarm)));
                 self.send(jobs.unconfirmed().cloned());
                 drop(jobs);
-                self.stock.questions(Duration::ZERO).for_each(|question| self.link.send(question));
+                self.local_builds
+                    .unanswered_requests(Duration::ZERO)
+                    .for_each(|question| self.link.send(question));
             }
             LeaderEvent::Lost => tracing::info!("lost the leader; carrying on"),
             LeaderEvent::Message(ToWorker::Leases(leases)) => {
                 for lease in leases {
-                    self.stock.need(&lease, Instant::now());
+                    self.local_builds.need(&lease, Instant::now());
                     self.jobs().accept(lease);
                 }
             }
@@ -183,7 +190,7 @@ impl Worker {
                 }
             }
             LeaderEvent::Message(ToWorker::BuildSource { build_file, manifest, source }) => {
-                self.stock.answer(build_file, &manifest, source);
+                self.local_builds.answer(build_file, &manifest, source);
             }
         }
     }
@@ -204,7 +211,7 @@ impl Worker {
             if let JobResult::Unfinished { reason, .. } = &report.result {
                 tracing::warn!("run {} of sweep {} did not finish: {reason}", lease.job.run, lease.job.sweep);
                 // The cause may be a cached build that has been damaged or deleted since it was checked.
-                self.stock.distrust(lease.build);
+                self.local_builds.recheck(lease.build);
                 self.need_queued_builds();
             }
             reports.push(report);
@@ -212,33 +219,35 @@ impl Worker {
         self.send(reports);
     }
 
-    fn learn(&mut self, news: News) {
-        match news {
-            News::Question(question) => self.link.send(question),
-            News::Arrived => {}
-            News::Failed(build, error) => {
+    fn handle_build_event(&mut self, event: BuildEvent) {
+        match event {
+            BuildEvent::Question(question) => self.link.send(question),
+            BuildEvent::Arrived => {}
+            BuildEvent::Failed(build, error) => {
                 let reason = format!("cannot obtain build {build:.8}: {error}");
                 tracing::warn!("{reason}");
                 // A bad pack is bad everywhere, so its runs must come to an end. A bad disk is this worker's.
                 let uses_try = !matches!(error, PackError::Io(_));
-                let reports = self.jobs().give_up_on(build, || unfinished(&reason, uses_try));
+                let reports = self.jobs().give_up_on(build, || JobResult::unfinished(&reason, uses_try));
                 self.send(reports);
             }
         }
     }
 
-    fn tidy(&mut self) {
+    fn maintain(&mut self) {
         self.need_queued_builds();
-        self.stock.tidy(Instant::now());
-        self.stock.questions(TIDY_INTERVAL).for_each(|question| self.link.send(question));
+        self.local_builds.release_unused(Instant::now());
+        self.local_builds
+            .unanswered_requests(MAINTENANCE_INTERVAL)
+            .for_each(|question| self.link.send(question));
     }
 
     fn need_queued_builds(&mut self) {
         let now = Instant::now();
-        lock(&self.jobs).queued().for_each(|lease| self.stock.need(lease, now));
+        lock(&self.jobs).queued().for_each(|lease| self.local_builds.need(lease, now));
     }
 
-    fn send(&self, reports: impl IntoIterator<Item = Report>) {
+    fn send(&self, reports: impl IntoIterator<Item = JobReport>) {
         let (mut batch, mut bytes) = (Vec::new(), 0);
         let mut reports = reports.into_iter().peekable();
         while let Some(report) = reports.next() {
@@ -252,10 +261,6 @@ impl Worker {
     }
 }
 
-fn lock(jobs: &Mutex<Jobs>) -> MutexGuard<'_, Jobs> {
+fn lock(jobs: &Mutex<HeldJobs>) -> MutexGuard<'_, HeldJobs> {
     jobs.lock().expect("no method of `Jobs` panics")
-}
-
-fn unfinished(reason: impl ToString, uses_try: bool) -> JobResult {
-    JobResult::Unfinished { id: fastrand::u64(..), reason: reason.to_string(), uses_try }
 }

@@ -12,23 +12,22 @@ use seedbed_format::Trace;
 use seedbed_format::protocol::{Limits, Terms};
 use seedbed_runner::{Alarm, Cancel, Dispute, Error, Options, Runner};
 
-use super::stock::Executable;
-use super::unfinished;
-use crate::ledger::Finding;
-use crate::protocol::work::{Audited, Job, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
+use super::local_builds::ReadyBuild;
+use crate::ledger::AuditFinding;
+use crate::protocol::work::{AuditStage, Job, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
 
 /// An idle slot stops its build after this long, which lets the cache evict it.
 const IDLE_MAX: Duration = Duration::from_secs(30);
 
 /// The handle of a slot's thread. Dropping it ends the attempt in progress and then the thread.
 pub(super) struct Slot {
-    tasks: mpsc::Sender<Task>,
+    tasks: mpsc::Sender<SlotTask>,
     cancel: Arc<Cancel>,
 }
 
-struct Task {
+struct SlotTask {
     lease: Lease,
-    executable: Arc<Executable>,
+    executable: Arc<ReadyBuild>,
     cancel: Arc<Cancel>,
 }
 
@@ -40,7 +39,7 @@ impl Slot {
         alarm: impl Fn(Job, Alarm) + Send + 'static,
         done: impl Fn(Lease, JobResult) -> Option<Lease> + Send + 'static,
     ) -> Self {
-        let (tasks, inbox) = mpsc::channel::<Task>();
+        let (tasks, inbox) = mpsc::channel::<SlotTask>();
         std::thread::spawn(move || {
             let mut started = None;
             loop {
@@ -60,8 +59,8 @@ impl Slot {
         Self { tasks, cancel: Arc::default() }
     }
 
-    pub fn start(&self, lease: Lease, executable: Arc<Executable>) {
-        let task = Task { lease, executable, cancel: self.cancel.clone() };
+    pub fn start(&self, lease: Lease, executable: Arc<ReadyBuild>) {
+        let task = SlotTask { lease, executable, cancel: self.cancel.clone() };
         self.tasks.send(task).expect("a slot's thread outlives its handle");
     }
 
@@ -80,13 +79,13 @@ impl Drop for Slot {
 /// A running build, and what it was started with.
 struct Started {
     runner: Runner,
-    executable: Arc<Executable>,
+    executable: Arc<ReadyBuild>,
     cancel: Arc<Cancel>,
     limits: Limits,
 }
 
 impl Started {
-    fn new(Task { lease, executable, cancel }: &Task, wrapper: &[OsString]) -> Result<Self, Error> {
+    fn new(SlotTask { lease, executable, cancel }: &SlotTask, wrapper: &[OsString]) -> Result<Self, Error> {
         let limits = limits_of(lease);
         let options = Options {
             terms: Terms { limits, ..Terms::default() },
@@ -98,7 +97,7 @@ impl Started {
         Ok(Self { runner, executable: executable.clone(), cancel: cancel.clone(), limits })
     }
 
-    fn suits(&self, task: &Task) -> bool {
+    fn suits(&self, task: &SlotTask) -> bool {
         Arc::ptr_eq(&self.executable, &task.executable)
             && Arc::ptr_eq(&self.cancel, &task.cancel)
             && self.limits == limits_of(&task.lease)
@@ -112,7 +111,7 @@ fn limits_of(lease: &Lease) -> Limits {
 
 fn execute(
     kept: &mut Option<Started>,
-    task: &Task,
+    task: &SlotTask,
     wrapper: &[OsString],
     alarm: impl FnOnce(&Alarm),
 ) -> JobResult {
@@ -122,8 +121,8 @@ fn execute(
             None => Started::new(task, wrapper)?,
         };
         let result = match &task.lease.audited {
-            Some(Audited::Trace(saved)) => audit(&mut started.runner, saved)?,
-            Some(Audited::Dispute(dispute)) => {
+            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved)?,
+            Some(AuditStage::Dispute(dispute)) => {
                 JobResult::Disputed(started.runner.pursue(&task.lease.run, Dispute::clone(dispute))?.into())
             }
             None => run(&mut started.runner, &task.lease, alarm)?,
@@ -134,14 +133,16 @@ fn execute(
     // A build's answers are a submitter's input, and must not be able to take a slot out of service.
     match catch_unwind(AssertUnwindSafe(attempt)) {
         Ok(Ok(result)) => result,
-        Ok(Err(Error::Unfinished(reason))) => unfinished(reason, true),
-        Ok(Err(error @ (Error::NoScenario(_) | Error::Input(_)))) => unfinished(error, true),
-        // Not starting is most likely the build's fault, and must end in a verdict rather than loop for ever.
-        Ok(Err(Error::Protocol(_, error))) => {
-            unfinished(format!("the build did not start, and the worker's log may say why: {error}"), true)
-        }
-        Ok(Err(error)) => unfinished(error, false),
-        Err(_) => unfinished("the runner panicked; the worker's log has the message", true),
+        Ok(Err(Error::Unfinished(reason))) => JobResult::unfinished(reason, true),
+        Ok(Err(error @ (Error::NoScenario(_) | Error::Input(_)))) => JobResult::unfinished(error, true),
+        // A build that does not start is most likely at fault itself. That uses a try, so the run is not retried
+        // for ever.
+        Ok(Err(Error::Protocol(_, error))) => JobResult::unfinished(
+            format!("the build did not start, and the worker's log may say why: {error}"),
+            true,
+        ),
+        Ok(Err(error)) => JobResult::unfinished(error, false),
+        Err(_) => JobResult::unfinished("the runner panicked; the worker's log has the message", true),
     }
 }
 
@@ -161,5 +162,5 @@ fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce(&Alarm)) -> Result
 fn audit(runner: &mut Runner, saved: &[u8]) -> Result<JobResult, Error> {
     let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
     let dispute = runner.audit(&saved)?;
-    Ok(dispute.map_or(JobResult::Audited(Finding::Match), |dispute| JobResult::Disputed(dispute.into())))
+    Ok(dispute.map_or(JobResult::Audited(AuditFinding::Match), |dispute| JobResult::Disputed(dispute.into())))
 }

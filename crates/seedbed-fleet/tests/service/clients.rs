@@ -1,4 +1,4 @@
-use seedbed_fleet::client::{ClientError, Follower, Until};
+use seedbed_fleet::client::{ClientError, Follower, ReadUntil};
 use seedbed_fleet::ledger::{Refusal, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::sweeps::Rejection;
 
@@ -42,7 +42,7 @@ fn a_follower_sees_each_verdict_once_through_a_failover() {
     story(async {
         let mut cluster = Cluster::start(3);
         let sweep = cluster.submit(60).await;
-        let (mut client, mut follower) = (cluster.client(), Follower::new(sweep, Until::Ended));
+        let (mut client, mut follower) = (cluster.client(), Follower::new(sweep, ReadUntil::Ended));
         let mut worker = cluster.worker("a").await;
         worker.pass(20).await;
         let mut seen = follower.next(&mut client).await.unwrap().unwrap().verdicts;
@@ -50,13 +50,13 @@ fn a_follower_sees_each_verdict_once_through_a_failover() {
 
         cluster.stop_leader().await;
         let follow = async {
-            while let Some(news) = follower.next(&mut client).await.unwrap() {
-                seen.extend(news.verdicts);
+            while let Some(update) = follower.next(&mut client).await.unwrap() {
+                seen.extend(update.verdicts);
             }
         };
         worker.pass_during(follow).await;
 
-        assert_eq!(seen, cluster.read(sweep, Until::Ended).await.verdicts);
+        assert_eq!(seen, cluster.read(sweep, ReadUntil::Ended).await.verdicts);
         seen.sort_by_key(|saved| saved.run);
         assert!(seen.iter().map(|saved| saved.run).eq(0..60));
     });
@@ -74,9 +74,9 @@ fn cancelling_stops_the_workers_and_keeps_the_verdicts() {
         worker.is_told_to_drop(&lease).await;
         worker.report(&lease, passed(&lease, "log")).await;
 
-        let news = cluster.read(sweep, Until::Ended).await;
+        let update = cluster.read(sweep, ReadUntil::Ended).await;
         assert_eq!(
-            (news.sweep.state, news.verdicts.len(), news.sweep.totals.pending()),
+            (update.sweep.state, update.verdicts.len(), update.sweep.totals.pending()),
             (SweepState::Cancelled, 2, 8)
         );
     });

@@ -1,6 +1,6 @@
 //! A failure or a mismatch that some worker has seen is never lost.
 
-use seedbed_fleet::client::Until;
+use seedbed_fleet::client::ReadUntil;
 use seedbed_fleet::ledger::{SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{JobResult, VERDICT_BYTES_MAX, cut_to_fit};
 use seedbed_format::{Outcome, Verdict};
@@ -19,11 +19,11 @@ fn a_failure_that_was_not_confirmed_cannot_pass_on_another_worker_under_another_
         drop(finder);
         cluster.stop_leader().await;
 
-        let news = cluster.worker("other").await.pass_during(cluster.read(sweep, Until::Ended)).await;
+        let update = cluster.worker("other").await.pass_during(cluster.read(sweep, ReadUntil::Ended)).await;
 
-        assert_eq!(news.verdicts[0].verdict.outcome, Outcome::Inconclusive);
-        let naming = news.unfinished.iter().filter(|attempt| attempt.reason.contains("`the-real-bug`"));
-        assert_eq!(naming.count(), 2, "{:?}", news.unfinished);
+        assert_eq!(update.verdicts[0].verdict.outcome, Outcome::Inconclusive);
+        let naming = update.unfinished.iter().filter(|attempt| attempt.reason.contains("`the-real-bug`"));
+        assert_eq!(naming.count(), 2, "{:?}", update.unfinished);
     });
 }
 
@@ -43,7 +43,7 @@ fn a_failure_whose_worker_was_lost_cannot_pass_and_can_still_be_confirmed() {
         let lease = other.lease().await;
         other.report(&lease, failed(&lease)).await;
 
-        assert_eq!(cluster.read(sweep, Until::Ended).await.sweep.totals.fail, 1);
+        assert_eq!(cluster.read(sweep, ReadUntil::Ended).await.sweep.totals.fail, 1);
     });
 }
 
@@ -66,10 +66,10 @@ fn what_contradicts_a_pass_counts_after_its_sweep_has_ended() {
         worker.raise_alarm(&leases[0]);
         worker.report(&leases[1], passed(&leases[1], "another log")).await;
 
-        let news = cluster.read(sweep, Until::Ended).await;
-        let totals = news.sweep.totals;
-        assert_eq!((news.sweep.state, totals.pass), (SweepState::Finished, 2));
-        assert_eq!((totals.audit_mismatches, totals.audits_pending, news.mismatches.len()), (2, 0, 2));
+        let update = cluster.read(sweep, ReadUntil::Ended).await;
+        let totals = update.sweep.totals;
+        assert_eq!((update.sweep.state, totals.pass), (SweepState::Finished, 2));
+        assert_eq!((totals.audit_mismatches, totals.audits_pending, update.mismatches.len()), (2, 0, 2));
     });
 }
 
@@ -80,7 +80,7 @@ fn a_small_sweep_is_audited_however_small_the_share() {
         let sweep =
             cluster.submit_with(1, SweepSpec { audits_per_thousand: 1, ..SweepSpec::default() }).await;
         cluster.worker("a").await.pass(1).await;
-        assert_eq!(cluster.read(sweep, Until::CaughtUp).await.sweep.totals.audits_pending, 1);
+        assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.sweep.totals.audits_pending, 1);
     });
 }
 

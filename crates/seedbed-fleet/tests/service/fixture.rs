@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use seedbed_fleet::client::{self, Client, Follower, News, Until};
+use seedbed_fleet::client::{self, Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout, WorkerConfig};
 use seedbed_fleet::coordinator;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
-use seedbed_fleet::protocol::work::{FromWorker, Job, JobResult, Join, Lease, Report, ToWorker};
+use seedbed_fleet::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
 use seedbed_format::{Digest, Divergence, End, LogSummary, Plan, Series, Side, Trace, VirtualTime};
 use seedbed_runner::Alarm;
@@ -97,14 +97,14 @@ impl Cluster {
         id
     }
 
-    /// All the news of a sweep, as one.
-    pub async fn read(&self, sweep: SweepId, until: Until) -> News {
+    /// All the updates of a sweep, merged into one.
+    pub async fn read(&self, sweep: SweepId, until: ReadUntil) -> SweepUpdate {
         let (mut client, mut follower) = (self.client(), Follower::new(sweep, until));
         let mut all = follower.next(&mut client).await.unwrap().unwrap();
-        while let Some(news) = follower.next(&mut client).await.unwrap() {
-            all.verdicts.extend(news.verdicts);
-            all.unfinished.extend(news.unfinished);
-            (all.sweep, all.mismatches) = (news.sweep, news.mismatches);
+        while let Some(update) = follower.next(&mut client).await.unwrap() {
+            all.verdicts.extend(update.verdicts);
+            all.unfinished.extend(update.unfinished);
+            (all.sweep, all.mismatches) = (update.sweep, update.mismatches);
         }
         all
     }
@@ -137,7 +137,7 @@ pub struct Worker {
     join: Join,
     link: LeaderLink<ToWorker, FromWorker>,
     leases: VecDeque<Lease>,
-    unconfirmed: BTreeMap<Job, Report>,
+    unconfirmed: BTreeMap<Job, JobReport>,
     cancelled: Vec<Job>,
 }
 
@@ -156,7 +156,7 @@ impl Worker {
             }
             LeaderEvent::Message(ToWorker::Leases(leases)) => {
                 // Like a real worker, it ignores a lease on a job whose result it still holds.
-                let is_done = |report: &Report| !matches!(report.result, JobResult::Unfinished { .. });
+                let is_done = |report: &JobReport| !matches!(report.result, JobResult::Unfinished { .. });
                 let is_new = |lease: &Lease| !self.unconfirmed.get(&lease.job).is_some_and(is_done);
                 self.leases.extend(leases.into_iter().filter(is_new))
             }
@@ -181,7 +181,7 @@ impl Worker {
     }
 
     pub fn send_report(&mut self, lease: &Lease, result: JobResult) {
-        let report = Report { job: lease.job, result };
+        let report = JobReport { job: lease.job, result };
         self.unconfirmed.insert(lease.job, report.clone());
         self.link.send(FromWorker::Reports(vec![report]));
     }

@@ -1,20 +1,22 @@
 //! How links and clients treat coordinators that claim to lead. The test plays the coordinators.
 
-use seedbed_fleet::client::{ClientError, Follower, News, Until};
+use seedbed_fleet::client::{ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::CoordinatorConfig;
 use seedbed_fleet::ledger::Position;
-use seedbed_fleet::protocol::sweeps::{Ask, Reply, Response};
-use seedbed_fleet::wire::{Connection, CoordinatorId, LeaderEvent, LeaderLink, Service, Standing, WireError};
+use seedbed_fleet::protocol::sweeps::{ClientReply, RequestEnvelope, Response};
+use seedbed_fleet::wire::{
+    Connection, CoordinatorId, LeaderEvent, LeaderLink, LeaderStatus, Service, WireError,
+};
 
 use crate::fixture::{Cluster, story};
 
-type Link = LeaderLink<String, String>;
+type TestLink = LeaderLink<String, String>;
 
 /// Takes the link's call at coordinator `id`, and claims to lead in `term`.
 async fn lead(cluster: &Cluster, id: CoordinatorId, term: u64) -> Connection {
     let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
     let mut connection = endpoint.listen(config.listen).unwrap().accept().await.connection;
-    connection.send(&Standing::Leading { term }).await.unwrap();
+    connection.send(&LeaderStatus::Leading { term }).await.unwrap();
     connection
 }
 
@@ -22,7 +24,7 @@ async fn lead(cluster: &Cluster, id: CoordinatorId, term: u64) -> Connection {
 fn a_link_leaves_a_paused_leader_for_a_later_one_and_never_for_an_earlier() {
     story(async {
         let cluster = Cluster::configure(3);
-        let mut link = Link::new(&cluster.submitter(), Service::Sweeps);
+        let mut link = TestLink::new(&cluster.submitter(), Service::Sweeps);
         let mut paused = lead(&cluster, 1, 5).await;
         assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
         let mut successor = lead(&cluster, 2, 6).await;
@@ -43,7 +45,7 @@ fn a_link_leaves_a_paused_leader_for_a_later_one_and_never_for_an_earlier() {
 fn a_link_finds_a_cluster_that_was_restored_to_an_earlier_term() {
     story(async {
         let cluster = Cluster::configure(1);
-        let mut link = Link::new(&cluster.submitter(), Service::Sweeps);
+        let mut link = TestLink::new(&cluster.submitter(), Service::Sweeps);
         let before = lead(&cluster, 1, 9).await;
         assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
         drop(before);
@@ -59,19 +61,20 @@ fn a_doubled_verdict_is_an_error_and_is_not_skipped() {
         let sound = Cluster::start(1);
         let id = sound.submit(2).await;
         sound.worker("a").await.pass(2).await;
-        let News { sweep, load, mut verdicts, .. } = sound.read(id, Until::Ended).await;
+        let SweepUpdate { sweep, load, mut verdicts, .. } = sound.read(id, ReadUntil::Ended).await;
         verdicts[1].run = verdicts[0].run;
 
         let corrupt = Cluster::configure(1);
         let answer = async {
             let mut connection = lead(&corrupt, 1, 1).await;
-            connection.recv::<Ask>().await.unwrap();
-            let response: Response = Ok((Reply::Verdicts { sweep, verdicts, load }, Position::default()));
+            connection.recv::<RequestEnvelope>().await.unwrap();
+            let response: Response =
+                Ok((ClientReply::Verdicts { sweep, verdicts, load }, Position::default()));
             connection.send(&response).await.unwrap();
             connection
         };
-        let (mut client, mut follower) = (corrupt.client(), Follower::new(id, Until::Ended));
-        let (news, _connection) = tokio::join!(follower.next(&mut client), answer);
-        assert!(matches!(news, Err(ClientError::ExtraVerdict(_))), "{news:?}");
+        let (mut client, mut follower) = (corrupt.client(), Follower::new(id, ReadUntil::Ended));
+        let (update, _connection) = tokio::join!(follower.next(&mut client), answer);
+        assert!(matches!(update, Err(ClientError::ExtraVerdict(_))), "{update:?}");
     });
 }

@@ -1,6 +1,6 @@
-use seedbed_fleet::client::Until;
-use seedbed_fleet::ledger::{Finding, SweepId, SweepSpec, SweepState};
-use seedbed_fleet::protocol::work::{Audited, JobResult, Lease};
+use seedbed_fleet::client::ReadUntil;
+use seedbed_fleet::ledger::{AuditFinding, SweepId, SweepSpec, SweepState};
+use seedbed_fleet::protocol::work::{AuditStage, JobResult, Lease};
 use seedbed_format::{Digest, End, Outcome, Trace};
 
 use crate::fixture::{Cluster, Worker, diverged, failed, passed, story, unfinished};
@@ -13,13 +13,13 @@ fn a_lost_workers_attempt_is_listed_and_uses_no_try() {
         for _ in 0..4 {
             cluster.worker("doomed").await.lease().await;
         }
-        while cluster.read(sweep, Until::CaughtUp).await.unfinished.len() < 4 {}
+        while cluster.read(sweep, ReadUntil::CaughtUp).await.unfinished.len() < 4 {}
         cluster.worker("sound").await.pass(1).await;
 
-        let news = cluster.read(sweep, Until::Ended).await;
-        assert_eq!((news.sweep.totals.pass, news.verdicts[0].unfinished_attempts), (1, 4));
+        let update = cluster.read(sweep, ReadUntil::Ended).await;
+        assert_eq!((update.sweep.totals.pass, update.verdicts[0].unfinished_attempts), (1, 4));
         assert!(
-            news.unfinished.iter().all(|attempt| attempt.reason.contains("was lost") && !attempt.uses_try)
+            update.unfinished.iter().all(|attempt| attempt.reason.contains("was lost") && !attempt.uses_try)
         );
     });
 }
@@ -38,7 +38,7 @@ fn a_second_copy_that_passes_does_not_hide_a_divergence_that_is_being_located() 
         first.pass_during(second.pass(1)).await;
         first.report(&lease, diverged(&lease)).await;
 
-        let totals = cluster.read(sweep, Until::Ended).await.sweep.totals;
+        let totals = cluster.read(sweep, ReadUntil::Ended).await.sweep.totals;
         assert_eq!((totals.pass, totals.diverged), (1, 1));
     });
 }
@@ -55,9 +55,9 @@ fn a_run_that_dies_three_times_closes_as_inconclusive_with_its_reasons() {
             worker.report(&lease, unfinished(id, uses_try)).await;
         }
 
-        let news = cluster.read(sweep, Until::Ended).await;
-        assert_eq!(news.verdicts[0].verdict.outcome, Outcome::Inconclusive);
-        let files = cluster.client().traces_of(sweep, &[&news.verdicts[0]]).await.unwrap();
+        let update = cluster.read(sweep, ReadUntil::Ended).await;
+        assert_eq!(update.verdicts[0].verdict.outcome, Outcome::Inconclusive);
+        let files = cluster.client().traces_of(sweep, &[&update.verdicts[0]]).await.unwrap();
         let reasons = (1..=4).map(|id| format!("reason {id}")).collect();
         assert_eq!(Trace::decode(&files[0]).unwrap().end, End::Inconclusive(reasons));
     });
@@ -73,10 +73,10 @@ fn a_late_worker_changes_nothing_saved_and_its_other_hash_is_a_mismatch() {
         prompt.report(&lease, passed(&lease, "first")).await;
         cluster.worker("late").await.report(&lease, passed(&lease, "second")).await;
 
-        let news = cluster.read(sweep, Until::CaughtUp).await;
-        let [only] = &news.verdicts[..] else { panic!("{:?}", news.verdicts) };
+        let update = cluster.read(sweep, ReadUntil::CaughtUp).await;
+        let [only] = &update.verdicts[..] else { panic!("{:?}", update.verdicts) };
         assert_eq!(only.verdict.log_hash, Some(Digest::of(b"first")));
-        assert_eq!(news.sweep.totals.audit_mismatches, 1);
+        assert_eq!(update.sweep.totals.audit_mismatches, 1);
     });
 }
 
@@ -99,12 +99,12 @@ fn a_verdict_needs_a_trace_of_its_own_run_that_agrees_with_it() {
             passed(&other_build, "log"),
             JobResult::Verdict { verdict: flipped, trace: trace.clone() },
             JobResult::Verdict { verdict, trace: trace.slice(1..) },
-            JobResult::Audited(Finding::Match),
+            JobResult::Audited(AuditFinding::Match),
         ] {
             worker.report(&lease, forged).await;
         }
-        let news = cluster.read(sweep, Until::CaughtUp).await;
-        assert_eq!((news.verdicts.len(), news.unfinished.len()), (0, 5));
+        let update = cluster.read(sweep, ReadUntil::CaughtUp).await;
+        assert_eq!((update.verdicts.len(), update.unfinished.len()), (0, 5));
     });
 }
 
@@ -116,21 +116,21 @@ fn a_sweep_stays_open_for_its_audit_through_a_failover() {
             cluster.submit_with(1, SweepSpec { audits_per_thousand: 1000, ..SweepSpec::default() }).await;
         cluster.worker("author").await.pass(1).await;
         cluster.stop_leader().await;
-        assert_eq!(cluster.read(sweep, Until::CaughtUp).await.sweep.state, SweepState::Open);
+        assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.sweep.state, SweepState::Open);
 
         let mut auditor = cluster.worker("auditor").await;
         let lease = auditor.lease().await;
-        auditor.report(&lease, JobResult::Audited(Finding::Match)).await;
+        auditor.report(&lease, JobResult::Audited(AuditFinding::Match)).await;
 
-        let news = cluster.read(sweep, Until::Ended).await;
-        let checksum = news.verdicts[0].verdict.checksum;
-        assert!(matches!(lease.audited, Some(Audited::Trace(trace)) if Digest::of(&trace) == checksum));
-        assert_eq!(news.sweep.totals.audit_matches, 1);
+        let update = cluster.read(sweep, ReadUntil::Ended).await;
+        let checksum = update.verdicts[0].verdict.checksum;
+        assert!(matches!(lease.audited, Some(AuditStage::Trace(trace)) if Digest::of(&trace) == checksum));
+        assert_eq!(update.sweep.totals.audit_matches, 1);
     });
 }
 
 #[test]
-fn a_mismatch_goes_back_to_its_dissenter_after_a_failover_and_stands_if_it_does_not_recur() {
+fn a_mismatch_goes_back_to_its_auditor_after_a_failover_and_stands_if_it_does_not_recur() {
     story(async {
         let mut cluster = Cluster::start(3);
         let sweep = cluster.submit(2).await;
@@ -138,22 +138,22 @@ fn a_mismatch_goes_back_to_its_dissenter_after_a_failover_and_stands_if_it_does_
         let lease = author.lease().await;
         author.report(&lease, passed(&lease, "first")).await;
         let last = author.lease().await;
-        let mut dissenter = cluster.worker("dissenter").await;
-        dissenter.report(&lease, passed(&lease, "second")).await;
+        let mut auditor = cluster.worker("auditor").await;
+        auditor.report(&lease, passed(&lease, "second")).await;
         author.report(&last, passed(&last, "log")).await;
         cluster.stop_leader().await;
 
         let audit = loop {
-            let lease = dissenter.lease().await;
-            if lease.job.audit {
+            let lease = auditor.lease().await;
+            if lease.job.is_audit() {
                 break lease;
             }
         };
         assert_eq!(audit.job.run, lease.job.run);
-        dissenter.report(&audit, JobResult::Audited(Finding::Match)).await;
+        auditor.report(&audit, JobResult::Audited(AuditFinding::Match)).await;
 
-        let news = cluster.read(sweep, Until::Ended).await;
-        assert_eq!((news.sweep.totals.audit_matches, news.mismatches.len()), (0, 1));
+        let update = cluster.read(sweep, ReadUntil::Ended).await;
+        assert_eq!((update.sweep.totals.audit_matches, update.mismatches.len()), (0, 1));
     });
 }
 
@@ -164,7 +164,7 @@ async fn run_and_early_audit(cluster: &Cluster) -> (SweepId, [(Worker, Lease); 2
     let run = author.lease().await;
     let mut auditor = cluster.worker("auditor").await;
     let audit = auditor.lease().await;
-    assert!(audit.job.audit && audit.audited.is_none());
+    assert!(audit.job.is_audit() && audit.audited.is_none());
     (sweep, [(author, run), (auditor, audit)])
 }
 
@@ -183,9 +183,9 @@ fn a_long_run_is_audited_as_it_goes_whichever_ends_first() {
                 audited.await;
             }
 
-            let news = cluster.read(sweep, Until::Ended).await;
-            assert!(news.verdicts[0].worker.starts_with("author"));
-            assert_eq!(news.sweep.totals.audit_matches, 1);
+            let update = cluster.read(sweep, ReadUntil::Ended).await;
+            assert!(update.verdicts[0].worker.starts_with("author"));
+            assert_eq!(update.sweep.totals.audit_matches, 1);
         });
     }
 }
@@ -201,11 +201,11 @@ fn an_early_audit_that_differs_is_a_mismatch_through_a_failover() {
         });
 
         let again = auditor.lease().await;
-        assert!(matches!(again.audited, Some(Audited::Trace(_))));
-        auditor.report(&again, JobResult::Audited(Finding::Match)).await;
-        let news = cluster.read(sweep, Until::Ended).await;
-        assert_eq!(news.verdicts[0].verdict.log_hash, Some(Digest::of(b"log")));
-        assert_eq!((news.sweep.totals.audit_matches, news.mismatches.len()), (0, 1));
+        assert!(matches!(again.audited, Some(AuditStage::Trace(_))));
+        auditor.report(&again, JobResult::Audited(AuditFinding::Match)).await;
+        let update = cluster.read(sweep, ReadUntil::Ended).await;
+        assert_eq!(update.verdicts[0].verdict.log_hash, Some(Digest::of(b"log")));
+        assert_eq!((update.sweep.totals.audit_matches, update.mismatches.len()), (0, 1));
     });
 }
 
@@ -217,8 +217,8 @@ fn an_early_audit_does_not_count_on_the_machine_that_gave_the_verdict() {
         cluster.worker("auditor").await.report(&run, passed(&run, "log")).await;
         auditor.report(&audit, passed(&audit, "log")).await;
 
-        assert_eq!(cluster.read(sweep, Until::CaughtUp).await.sweep.totals.audits_pending, 1);
-        assert!(matches!(author.lease().await.audited, Some(Audited::Trace(_))));
+        assert_eq!(cluster.read(sweep, ReadUntil::CaughtUp).await.sweep.totals.audits_pending, 1);
+        assert!(matches!(author.lease().await.audited, Some(AuditStage::Trace(_))));
     });
 }
 
@@ -234,7 +234,7 @@ fn an_audit_is_repeated_by_a_worker_that_held_its_early_result_when_it_gave_the_
         auditor.raise_alarm(&run);
         auditor.report(&run, failed(&run)).await;
 
-        assert!(matches!(auditor.lease().await.audited, Some(Audited::Trace(_))));
+        assert!(matches!(auditor.lease().await.audited, Some(AuditStage::Trace(_))));
     });
 }
 
@@ -260,7 +260,7 @@ fn an_audit_that_cannot_be_finished_is_abandoned() {
             let lease = worker.lease().await;
             worker.report(&lease, unfinished(id, true)).await;
         }
-        let totals = cluster.read(sweep, Until::Ended).await.sweep.totals;
+        let totals = cluster.read(sweep, ReadUntil::Ended).await.sweep.totals;
         assert_eq!((totals.pass, totals.audits_abandoned, totals.audit_matches), (1, 1, 0));
     });
 }
@@ -274,6 +274,6 @@ fn a_result_from_before_a_failover_is_saved_after_it() {
         let lease = worker.lease().await;
         cluster.stop_leader().await;
         worker.report(&lease, passed(&lease, "log")).await;
-        assert_eq!(cluster.read(sweep, Until::Ended).await.sweep.totals.pass, 1);
+        assert_eq!(cluster.read(sweep, ReadUntil::Ended).await.sweep.totals.pass, 1);
     });
 }

@@ -15,12 +15,28 @@ use tokio::process::Command;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use super::Setup;
 use super::disk::Disk;
 use super::network::{Cut, Network, Party};
 use super::process::Process;
 use crate::history::Recorder;
 use crate::load::Workload;
+
+/// The size and settings of a local cluster.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClusterOptions {
+    /// How many coordinators: 3 or 5
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    pub coordinators: usize,
+    /// How many workers, with one slot each
+    #[arg(long, value_name = "N", default_value_t = 2)]
+    pub workers: usize,
+    /// Make every kill of a coordinator lose its unsynced writes. It mounts images, so it needs root
+    #[arg(long)]
+    pub power_cuts: bool,
+    /// The coordinators' `log_kib`. The snapshot episodes wait for this much to be written
+    #[arg(long, value_name = "KIB", default_value_t = 512)]
+    pub log_kib: i64,
+}
 
 const POLL: Duration = Duration::from_millis(100);
 
@@ -62,19 +78,19 @@ struct Progress {
 impl<'a> Cluster<'a> {
     /// Creates a cluster in an empty directory, and waits until it is whole.
     pub async fn create(
-        setup: &Setup,
+        options: &ClusterOptions,
         workload: &'a Workload,
         directory: &'a Path,
         recorder: &'a Recorder,
     ) -> Result<Self> {
-        let coordinators: Vec<_> = (1..=setup.coordinators).map(Party::Coordinator).collect();
-        let workers: Vec<_> = (1..=setup.workers).map(Party::Worker).collect();
+        let coordinators: Vec<_> = (1..=options.coordinators).map(Party::Coordinator).collect();
+        let workers: Vec<_> = (1..=options.workers).map(Party::Worker).collect();
         let (network, running, disks, addresses) = Default::default();
         let mut cluster =
             Self { coordinators, workers, network, recorder, directory, workload, running, disks, addresses };
 
         let founded = directory.join("founded");
-        let names: Vec<_> = (1..=setup.coordinators).map(|port| format!("127.0.0.1:{port}")).collect();
+        let names: Vec<_> = (1..=options.coordinators).map(|port| format!("127.0.0.1:{port}")).collect();
         let mut init = Command::new(&workload.seedbed);
         let output =
             init.args(["cluster", "init", "--coordinators", &names.join(",")]).arg(&founded).output().await?;
@@ -93,13 +109,13 @@ impl<'a> Cluster<'a> {
             edit(&founded.join(format!("{name}.toml")), &cluster.config(party), |config| {
                 config["cluster"]["coordinators"] = links.into();
                 if let Some(ledger) = config.get_mut("ledger") {
-                    ledger["log_kib"] = setup.log_kib.into();
+                    ledger["log_kib"] = options.log_kib.into();
                 }
             })?;
             if party != Party::Clients {
                 let is_coordinator = cluster.coordinators.contains(&party);
                 let disk =
-                    Disk::create(directory.join(format!("{party:?}")), setup.power_cuts && is_coordinator)?;
+                    Disk::create(directory.join(format!("{party:?}")), options.power_cuts && is_coordinator)?;
                 if is_coordinator {
                     disk.restore(&founded.join(name))?;
                     cluster.give_address(party)?;
@@ -141,7 +157,8 @@ impl<'a> Cluster<'a> {
             self.recorder.note(format!("start {party:?}"))?;
             let role =
                 if self.workers.contains(&party) { &["worker", "--slots=1"][..] } else { &["coordinator"] };
-            let (config, data) = (self.config(party), self.disks.borrow()[&party].data());
+            let config = self.config(party);
+            let data = self.disks.borrow()[&party].data();
             let mut arguments: Vec<_> = role.iter().map(AsRef::as_ref).collect();
             arguments.extend([config.as_os_str(), "--data".as_ref(), data.as_os_str()]);
             let process = Process::start(&self.workload.seedbed, &arguments, &config.with_extension("log"))?;

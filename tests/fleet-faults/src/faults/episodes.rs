@@ -1,5 +1,5 @@
 //! The faults. Each episode begins with a whole cluster and spoils at most one disk, so a copy of every verdict
-//! remains. Where `docs/ledger.md` says that the cluster carries on, the episode waits to see it do so.
+//! remains. Where `docs/operations.md` says that the cluster carries on, the episode waits to see it do so.
 //!
 //! Sleeps here are how long a fault lasts. They are never a wait for the cluster to do something.
 
@@ -60,7 +60,7 @@ pub enum Episode {
 }
 
 /// One playing of an episode.
-struct Scene<'a> {
+struct EpisodeRun<'a> {
     cluster: &'a Cluster<'a>,
     rng: Rng,
     /// The leader, then the other coordinators in random order.
@@ -75,14 +75,14 @@ impl Episode {
         let mut order = cluster.coordinators.clone();
         rng.shuffle(&mut order);
         order.sort_by_key(|&party| party != leader);
-        Scene { cluster, rng, order }.play(self).await?;
+        EpisodeRun { cluster, rng, order }.play(self).await?;
         cluster.mend(&cluster.coordinators)?;
         cluster.whole().await?;
         cluster.progress().await
     }
 }
 
-impl Scene<'_> {
+impl EpisodeRun<'_> {
     async fn play(&mut self, episode: Episode) -> Result<()> {
         let (cluster, order) = (self.cluster, self.order.clone());
         let (leader, followers) = order.split_at(1);

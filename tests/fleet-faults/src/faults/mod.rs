@@ -16,7 +16,7 @@ use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use fastrand::Rng;
 
-use self::cluster::Cluster;
+use self::cluster::{Cluster, ClusterOptions};
 use self::episodes::{Episode, trouble_a_worker};
 use self::network::Party;
 use crate::history::Recorder;
@@ -26,12 +26,9 @@ use crate::suite::Suite;
 /// The cluster to start, and what to do to it.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Setup {
-    /// How many coordinators: 3 or 5
-    #[arg(long, value_name = "N", default_value_t = 3)]
-    pub coordinators: usize,
-    /// How many workers, with one slot each
-    #[arg(long, value_name = "N", default_value_t = 2)]
-    pub workers: usize,
+    /// The cluster to start
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
     /// The episodes to play, in an order that the seed decides [default: all]
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     pub only: Vec<Episode>,
@@ -41,12 +38,6 @@ pub struct Setup {
     /// Leave the workers alone. Otherwise one of them is broken at all times
     #[arg(long)]
     pub spare_workers: bool,
-    /// Make every kill of a coordinator lose its unsynced writes. It mounts images, so it needs root
-    #[arg(long)]
-    pub power_cuts: bool,
-    /// The coordinators' `log_kib`. The snapshot episodes wait for this much to be written
-    #[arg(long, value_name = "KIB", default_value_t = 512)]
-    pub log_kib: i64,
 }
 
 impl Setup {
@@ -64,14 +55,14 @@ impl Setup {
 /// history is still as complete as it could be made.
 pub async fn run(setup: &Setup, workload: &Workload, directory: &Path, history: &Path) -> Result<()> {
     ensure!(
-        matches!(setup.coordinators, 3 | 5) && setup.workers >= 2,
+        matches!(setup.cluster.coordinators, 3 | 5) && setup.cluster.workers >= 2,
         "use 3 or 5 coordinators, and 2 workers or more"
     );
     let mut rng = Rng::with_seed(workload.seed);
     let schedule = setup.schedule(&mut rng);
     let suite = Suite::read(&workload.suite)?;
     let recorder = Recorder::create(history, &suite)?;
-    let cluster = Cluster::create(setup, workload, directory, &recorder).await?;
+    let cluster = Cluster::create(&setup.cluster, workload, directory, &recorder).await?;
 
     let over = Cell::new(false);
     let mut worker_rng = rng.fork();

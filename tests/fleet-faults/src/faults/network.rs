@@ -223,7 +223,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_one_way_cut_lets_replies_through_and_a_reset_loses_what_it_held() -> Result<()> {
-        let (mut network, coordinator) = (Network::default(), Party::Coordinator(1));
+        let mut network = Network::default();
+        let coordinator = Party::Coordinator(1);
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         network.place(coordinator, listener.local_addr()?);
         let mut caller = TcpStream::connect(network.link(Party::Clients, coordinator).await?).await?;

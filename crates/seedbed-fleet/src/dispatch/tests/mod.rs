@@ -9,7 +9,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use seedbed_format::Plan;
 
-use super::{Origin, WorkerKey};
+use super::{WorkerKey, WorkerLocation};
 use crate::ledger::SweepId;
 use crate::protocol::work::Job;
 use model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
@@ -66,7 +66,7 @@ fn audits_of_the_longest_runs_do_not_prolong_a_night() {
     let time = fleet.finish(sweep);
     println!("with audits: {time:.1?} against a bound of {bound:.1?}");
     assert!(time < bound.mul_f64(1.05));
-    let audits = fleet.starts.iter().filter(|start| start.job.audit).count();
+    let audits = fleet.starts.iter().filter(|start| start.job.is_audit()).count();
     assert!(audits < 20_500 / 20 + 10, "{audits} audits were started");
 }
 
@@ -239,10 +239,10 @@ fn every_audit_goes_to_another_machine() {
     let sweep = fleet.submit(plan(&networks(300, "50..91")));
     fleet.finish(sweep);
 
-    let audits: Vec<_> = fleet.starts.iter().filter(|start| start.job.audit).collect();
+    let audits: Vec<_> = fleet.starts.iter().filter(|start| start.job.is_audit()).collect();
     assert!(audits.len() >= 300);
     for audit in audits {
-        assert!(!fleet.authors[&Job { audit: false, ..audit.job }].starts_with(&audit.machine));
+        assert!(!fleet.authors[&Job::run(audit.job.sweep, audit.job.run)].starts_with(&audit.machine));
     }
 }
 
@@ -295,11 +295,11 @@ fn an_early_result_stops_the_other_copies_of_its_audit() {
 fn an_audit_is_leased_anew_after_each_of_two_early_results_from_the_authors_machine() {
     let (mut fleet, sweep, author) = slow_audited_storm();
     let [one, other] = [0; 2].map(|_| fleet.add("auditor", PLAIN));
-    let (run, audit) = (Job { sweep, run: 0, audit: false }, Job { sweep, run: 0, audit: true });
-    let (now, moved_to) = (fleet.now(), Origin::named("auditor/0"));
+    let (run, audit) = (Job::run(sweep, 0), Job::audit(sweep, 0));
+    let (now, moved_to) = (fleet.now(), WorkerLocation::named("auditor/0"));
     fleet.dispatcher.audit(sweep, 0, moved_to);
     for worker in [one, other] {
-        fleet.dispatcher.finished_early(worker, audit, now);
+        fleet.dispatcher.finished_early_audit(worker, audit, now);
     }
     fleet.dispatcher.finished(author, run, None, now);
     fleet.lose(author);

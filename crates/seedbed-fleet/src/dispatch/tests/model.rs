@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use seedbed_format::{Coverage, Digest, Outcome, Plan, Run, Suite, Verdict};
 
-use crate::dispatch::{Backlog, Dispatcher, Origin, TICK, WorkerKey};
+use crate::dispatch::{Backlog, Dispatcher, TICK, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
 use crate::protocol::work::{Job, Join};
 
@@ -130,7 +130,7 @@ impl Model {
         let (process, Kind { slots, memory, .. }) = (self.events_made as u32, kind);
         let join = Join { machine: machine.into(), process, port: 0, slots, memory, held: Vec::new() };
         self.dispatcher.join(&join, self.now());
-        let key = Origin::named(&join.name()).worker;
+        let key = WorkerLocation::named(&join.name()).worker;
         self.workers.insert(key, Worker { join, kind, running: BTreeMap::new(), queued: VecDeque::new() });
         key
     }
@@ -154,16 +154,16 @@ impl Model {
         let held = results.iter().chain(worker.running.keys()).chain(&worker.queued).copied().collect();
         self.dispatcher.leave(key, now);
         self.dispatcher.join(&Join { held, ..worker.join.clone() }, now);
-        results.into_iter().for_each(|job| self.dispatcher.finished_early(key, job, now));
+        results.into_iter().for_each(|job| self.dispatcher.finished_early_audit(key, job, now));
     }
 
     fn holds_early_result(&self, key: WorkerKey, job: Job) -> bool {
-        matches!(self.early.get(&job), Some(Some(auditor)) if Origin::named(auditor).worker == key)
+        matches!(self.early.get(&job), Some(Some(auditor)) if WorkerLocation::named(auditor).worker == key)
     }
 
     pub fn submit(&mut self, plan: Plan) -> SweepId {
         let sweep = SweepId(self.plans.len() as u64);
-        self.needed.extend((0..plan.len()).map(|run| Job { sweep, run, audit: false }));
+        self.needed.extend((0..plan.len()).map(|run| Job::run(sweep, run)));
         self.plans.insert(sweep, Arc::new(plan));
         self.open(sweep);
         sweep
@@ -171,7 +171,7 @@ impl Model {
 
     fn open(&mut self, sweep: SweepId) {
         let (audits, runs): (Vec<&Job>, _) =
-            self.needed.iter().filter(|job| job.sweep == sweep).partition(|job| job.audit);
+            self.needed.iter().filter(|job| job.sweep == sweep).partition(|job| job.is_audit());
         let pending =
             Pending { runs: runs.iter().map(|job| job.run..job.run + 1).collect(), ..Pending::default() };
         self.dispatcher
@@ -180,7 +180,7 @@ impl Model {
             self.dispatcher.audit(
                 sweep,
                 job.run,
-                Origin::named(&self.authors[&Job { audit: false, ..*job }]),
+                WorkerLocation::named(&self.authors[&Job::run(job.sweep, job.run)]),
             );
         }
     }
@@ -190,7 +190,7 @@ impl Model {
         self.dispatcher = Dispatcher::default();
         // Only its worker and the old leader had an early result.
         for auditor in self.early.values_mut() {
-            auditor.take_if(|name| !self.workers.contains_key(&Origin::named(name).worker));
+            auditor.take_if(|name| !self.workers.contains_key(&WorkerLocation::named(name).worker));
         }
         self.plans.clone().into_keys().for_each(|sweep| self.open(sweep));
         self.workers().into_iter().for_each(|worker| self.reconnect(worker));
@@ -211,7 +211,7 @@ impl Model {
     /// Runs until a sweep has all its results, and returns how long that took.
     pub fn finish(&mut self, sweep: SweepId) -> Duration {
         let start = self.time;
-        let first = Job { sweep, run: 0, audit: false };
+        let first = Job::run(sweep, 0);
         while self.needed.range(first..).next().is_some_and(|job| job.sweep == sweep) {
             assert!(self.time - start < secs(20_000.0), "the sweep is stuck");
             self.step();
@@ -242,8 +242,8 @@ impl Model {
             Event::Report { worker, job } => self.report(worker, job),
         }
         for (worker, order) in self.dispatcher.take_orders() {
-            for &(job, _) in order.lease.iter().filter(|(job, _)| job.audit) {
-                if self.needed.contains(&Job { audit: false, ..job }) {
+            for &(job, _) in order.lease.iter().filter(|(job, _)| job.is_audit()) {
+                if self.needed.contains(&Job::run(job.sweep, job.run)) {
                     self.early.entry(job).or_default();
                 }
             }
@@ -289,7 +289,7 @@ impl Model {
             self.dispatcher.requeue(job);
         } else if let Some(auditor) = self.early.get_mut(&job) {
             *auditor = Some(worker.join.name());
-            self.dispatcher.finished_early(key, job, now);
+            self.dispatcher.finished_early_audit(key, job, now);
         } else {
             let run = self.run_of(job);
             let verdict = Verdict {
@@ -305,27 +305,27 @@ impl Model {
                 failures: Vec::new(),
                 coverage: Coverage::default(),
             };
-            self.dispatcher.finished(key, job, (!job.audit).then_some(&verdict), now);
+            self.dispatcher.finished(key, job, (!job.is_audit()).then_some(&verdict), now);
             if self.needed.remove(&job) {
                 self.authors.insert(job, worker.join.name());
-                if (self.is_audited)(job.run) && !job.audit {
-                    self.needed.insert(Job { audit: true, ..job });
-                    self.dispatcher.audit(job.sweep, job.run, Origin::named(&worker.join.name()));
+                if (self.is_audited)(job.run) && !job.is_audit() {
+                    self.needed.insert(Job::audit(job.sweep, job.run));
+                    self.dispatcher.audit(job.sweep, job.run, WorkerLocation::named(&worker.join.name()));
                 }
             }
         }
-        self.compare(Job { audit: true, ..job });
+        self.compare(Job::audit(job.sweep, job.run));
         self.dispatcher.top_up(key, now);
     }
 
     /// Settles an early audit, if both it and its run have ended.
     fn compare(&mut self, audit: Job) {
         let (Some(Some(auditor)), Some(author)) =
-            (self.early.get(&audit), self.authors.get(&Job { audit: false, ..audit }))
+            (self.early.get(&audit), self.authors.get(&Job::run(audit.sweep, audit.run)))
         else {
             return;
         };
-        let [auditor, author] = [auditor, author].map(|name| Origin::named(name));
+        let [auditor, author] = [auditor, author].map(|name| WorkerLocation::named(name));
         if auditor.shares_machine_with(author) {
             self.dispatcher.audit_again(auditor.worker, audit, author, self.now());
         } else {

@@ -5,15 +5,13 @@
 
 use seedbed_format::{Digest, Outcome};
 
-use super::schema;
-use super::sweeps::require_open;
-use super::{Machine, ReadError};
+use super::{QueryError, StateMachine, require_open, schema};
 use crate::ledger::{
-    Applied, Audit, Finding, PackedVerdict, RaisedAlarm, Refusal, SavedVerdict, SweepId, SweepState, Totals,
-    is_repeatable,
+    Audit, AuditFinding, CommandEffect, PackedVerdict, RaisedAlarm, Refusal, SavedVerdict, SweepId,
+    SweepState, SweepTotals, is_repeatable,
 };
 
-impl Machine<'_> {
+impl StateMachine<'_> {
     /// Compares a second verdict with the one at `cursor`.
     pub(super) fn compare_repeat(
         &mut self,
@@ -21,7 +19,7 @@ impl Machine<'_> {
         cursor: u64,
         second: &PackedVerdict,
         worker: String,
-    ) -> Result<Applied, ReadError> {
+    ) -> Result<CommandEffect, QueryError> {
         let SavedVerdict { run, verdict: first, .. } =
             self.rows().required(&schema::verdicts(id).at(cursor))?;
         if let Some(log_hash) = second.log_hash
@@ -31,14 +29,19 @@ impl Machine<'_> {
             let difference = format!("a second copy of the run ended as `{}`", second.outcome);
             self.audit(id, provisional_mismatch(run, worker, log_hash, difference))?;
         }
-        Ok(Applied::Repeat)
+        Ok(CommandEffect::Repeat)
     }
 
-    pub(super) fn alarm(&mut self, id: SweepId, run: u64, raised: RaisedAlarm) -> Result<Applied, ReadError> {
+    pub(super) fn alarm(
+        &mut self,
+        id: SweepId,
+        run: u64,
+        raised: RaisedAlarm,
+    ) -> Result<CommandEffect, QueryError> {
         let (sweep, mut row) = self.view().run(id, run)?;
         if let Some(saved) = self.view().verdict(id, run)? {
             if saved.verdict.outcome != Outcome::Pass {
-                return Ok(Applied::Repeat);
+                return Ok(CommandEffect::Repeat);
             }
             let difference = match raised.alarm.check {
                 Some(check) => format!("another attempt failed the check `{check}`"),
@@ -50,34 +53,36 @@ impl Machine<'_> {
         require_open(&sweep)?;
         // The first alarm stands, except that one from the run's own attempt replaces an audit's.
         if row.alarm.as_ref().is_some_and(|earlier| raised.by_audit || !earlier.by_audit) {
-            return Ok(Applied::Repeat);
+            return Ok(CommandEffect::Repeat);
         }
         row.alarm = Some(raised);
         self.changes.put(schema::runs(id).at(run), &row);
-        Ok(Applied::New)
+        Ok(CommandEffect::New)
     }
 
     /// The first result stands, except that a mismatch replaces any other: it must never be hidden. A
     /// provisional mismatch is closed by the next other result, and takes its description if it has one.
-    pub(super) fn audit(&mut self, id: SweepId, mut audit: Audit) -> Result<Applied, ReadError> {
+    pub(super) fn audit(&mut self, id: SweepId, mut audit: Audit) -> Result<CommandEffect, QueryError> {
         let (mut sweep, mut row) = self.view().run(id, audit.run)?;
         if row.cursor.is_none() {
             return Err(Refusal::NoVerdict(audit.run).into());
         }
         let is_open = sweep.state == SweepState::Open;
-        if let Finding::Mismatch { provisional, .. } = &mut audit.finding {
+        if let AuditFinding::Mismatch { provisional, .. } = &mut audit.finding {
             // No worker will look any further once the sweep has ended.
             *provisional &= is_open;
         }
         if let Some(earlier) = self.view().audit(id, audit.run)? {
             *count_of(&earlier.finding, &mut sweep.totals) -= 1;
             audit = match earlier.finding {
-                Finding::Mismatch { log_hash, difference, provisional: true } if !audit.is_provisional() => {
-                    let as_it_was = Finding::Mismatch { log_hash, difference, provisional: false };
+                AuditFinding::Mismatch { log_hash, difference, provisional: true }
+                    if !audit.is_provisional() =>
+                {
+                    let as_it_was = AuditFinding::Mismatch { log_hash, difference, provisional: false };
                     Audit { finding: if audit.is_mismatch() { audit.finding } else { as_it_was }, ..earlier }
                 }
-                Finding::Match | Finding::Abandoned { .. } if audit.is_mismatch() => audit,
-                _ => return Ok(Applied::Repeat),
+                AuditFinding::Match | AuditFinding::Abandoned { .. } if audit.is_mismatch() => audit,
+                _ => return Ok(CommandEffect::Repeat),
             };
         }
         if !audit.is_mismatch() {
@@ -94,18 +99,18 @@ impl Machine<'_> {
         } else {
             self.changes.put(schema::sweeps().at(id.0), &sweep);
         }
-        Ok(Applied::New)
+        Ok(CommandEffect::New)
     }
 }
 
 fn provisional_mismatch(run: u64, worker: String, log_hash: Digest, difference: String) -> Audit {
-    Audit { run, worker, finding: Finding::Mismatch { log_hash, difference, provisional: true } }
+    Audit { run, worker, finding: AuditFinding::Mismatch { log_hash, difference, provisional: true } }
 }
 
-fn count_of<'a>(finding: &Finding, totals: &'a mut Totals) -> &'a mut u64 {
+fn count_of<'a>(finding: &AuditFinding, totals: &'a mut SweepTotals) -> &'a mut u64 {
     match finding {
-        Finding::Match => &mut totals.audit_matches,
-        Finding::Mismatch { .. } => &mut totals.audit_mismatches,
-        Finding::Abandoned { .. } => &mut totals.audits_abandoned,
+        AuditFinding::Match => &mut totals.audit_matches,
+        AuditFinding::Mismatch { .. } => &mut totals.audit_mismatches,
+        AuditFinding::Abandoned { .. } => &mut totals.audits_abandoned,
     }
 }

@@ -1,8 +1,8 @@
 //! Builds and large traces: files that arrive in chunks and are named by their digest.
 //!
-//! Chunks pass through the log like everything else, so a file is as durable as the verdict that refers to
-//! it and needs no rejoin rule of its own. A file lives while a sweep or verdict holds it. One that nothing
-//! holds is *loose*, and expires.
+//! Chunks pass through the log like everything else, so a file is as durable as the verdict that refers to it and
+//! needs no rejoin rule of its own. A file is kept while a sweep or verdict refers to it. An unreferenced file
+//! expires.
 
 use std::time::Duration;
 
@@ -10,35 +10,35 @@ use bytes::Bytes;
 use seedbed_format::Digest;
 
 use super::schema::{self, FileRow};
-use super::{Machine, ReadError};
-use crate::ledger::{Applied, CHUNK_BYTES, FILE_BYTES_MAX, Refusal};
+use super::{QueryError, StateMachine};
+use crate::ledger::{CHUNK_BYTES, CommandEffect, FILE_BYTES_MAX, Refusal};
 
-/// How long a loose file waits for the command that will hold it.
+/// How long an unreferenced file waits for the command that will refer to it.
 pub(super) const GRACE: Duration = Duration::from_secs(3600);
 
-impl Machine<'_> {
+impl StateMachine<'_> {
     pub(super) fn put_chunk(
         &mut self,
         file: Digest,
         index: u32,
         bytes: &Bytes,
-    ) -> Result<Applied, ReadError> {
+    ) -> Result<CommandEffect, QueryError> {
         if bytes.len() > CHUNK_BYTES {
             return Err(Refusal::TooLarge { what: "a chunk".into(), limit: CHUNK_BYTES as u64 }.into());
         }
         check_size(u64::from(index) * CHUNK_BYTES as u64 + bytes.len() as u64)?;
         if self.is_sealed_already(file)? {
-            return Ok(Applied::Repeat);
+            return Ok(CommandEffect::Repeat);
         }
         self.changes.put(schema::chunks(file).at(index.into()), bytes);
-        self.loosen(file, GRACE);
-        Ok(Applied::New)
+        self.expire_after(file, GRACE);
+        Ok(CommandEffect::New)
     }
 
-    pub(super) fn seal_file(&mut self, file: Digest, bytes: u64) -> Result<Applied, ReadError> {
+    pub(super) fn seal_file(&mut self, file: Digest, bytes: u64) -> Result<CommandEffect, QueryError> {
         check_size(bytes)?;
         if self.is_sealed_already(file)? {
-            return Ok(Applied::Repeat);
+            return Ok(CommandEffect::Repeat);
         }
         let mut hasher = blake3::Hasher::new();
         for (start, index) in (0..bytes).step_by(CHUNK_BYTES).zip(0u32..) {
@@ -53,40 +53,40 @@ impl Machine<'_> {
             return Err(Refusal::WrongContents(file).into());
         }
         self.changes.put(schema::file(file), &FileRow { bytes, holders: 0 });
-        self.loosen(file, GRACE);
-        Ok(Applied::New)
+        self.expire_after(file, GRACE);
+        Ok(CommandEffect::New)
     }
 
-    /// An uploader that is told "yes" will soon refer to the file, so that also postpones its expiry.
-    fn is_sealed_already(&mut self, file: Digest) -> Result<bool, ReadError> {
+    /// Whether the file is sealed. If it is, its expiry is postponed, because the uploader will soon refer to it.
+    fn is_sealed_already(&mut self, file: Digest) -> Result<bool, QueryError> {
         let row = self.rows().row(&schema::file(file))?;
         if matches!(row, Some(FileRow { holders: 0, .. })) {
-            self.loosen(file, GRACE);
+            self.expire_after(file, GRACE);
         }
         Ok(row.is_some())
     }
 
-    pub(super) fn hold_file(&mut self, file: Digest) -> Result<(), ReadError> {
+    pub(super) fn hold_file(&mut self, file: Digest) -> Result<(), QueryError> {
         let mut row = self.view().sealed(file)?;
         row.holders += 1;
         self.changes.put(schema::file(file), &row);
-        self.changes.remove(&schema::loose().with(&file.0).bytes);
+        self.changes.remove(&schema::unreferenced().with(&file.0).bytes);
         Ok(())
     }
 
     /// Undoes one [`hold_file`](Self::hold_file). After the last, the file expires in `grace`.
-    pub(super) fn release_file(&mut self, file: Digest, grace: Duration) -> Result<(), ReadError> {
+    pub(super) fn release_file(&mut self, file: Digest, grace: Duration) -> Result<(), QueryError> {
         let mut row = self.rows().required(&schema::file(file))?;
         row.holders -= 1;
         self.changes.put(schema::file(file), &row);
         if row.holders == 0 {
-            self.loosen(file, grace);
+            self.expire_after(file, grace);
         }
         Ok(())
     }
 
-    fn loosen(&mut self, file: Digest, grace: Duration) {
-        self.changes.put(schema::loose().with(&file.0), &(file, self.globals.clock + grace));
+    fn expire_after(&mut self, file: Digest, grace: Duration) {
+        self.changes.put(schema::unreferenced().with(&file.0), &(file, self.globals.clock + grace));
     }
 }
 

@@ -6,43 +6,47 @@
 
 mod audits;
 mod files;
+mod garbage;
 pub(super) mod rows;
 pub(super) mod schema;
 mod sweeps;
 #[cfg(test)]
 mod tests;
-mod tidy;
 mod view;
 
-pub use view::{ReadError, View};
+pub use view::{LedgerView, QueryError};
 
-use self::rows::{Changes, Rows, StoreError, Writes};
+use self::rows::{Changes, Rows, Writes};
 use self::schema::Globals;
-use super::{Answer, Applied, Command, Position};
+use super::{Command, CommandEffect, CommandResult, Position, Refusal, StoreError, Sweep, SweepState};
 
 /// Applies writes to some stored rows.
-pub struct Machine<'a> {
+pub struct StateMachine<'a> {
     changes: Changes<'a>,
     globals: Globals,
 }
 
-impl<'a> Machine<'a> {
+impl<'a> StateMachine<'a> {
     /// Starts from `stored`, which it never changes.
-    pub fn new(stored: &'a dyn Rows) -> Result<Machine<'a>, StoreError> {
+    pub fn new(stored: &'a dyn Rows) -> Result<StateMachine<'a>, StoreError> {
         let globals = stored.row(&schema::globals())?.unwrap_or_default();
-        Ok(Machine { changes: Changes::new(stored), globals })
+        Ok(StateMachine { changes: Changes::new(stored), globals })
     }
 
     /// Applies the write at `position`, and answers each of its commands.
-    pub fn apply(&mut self, position: Position, commands: Vec<Command>) -> Result<Vec<Answer>, StoreError> {
-        if position.tenure != self.globals.position.tenure {
-            self.changes.put(schema::tenures().at(!position.index), &position.tenure);
+    pub fn apply(
+        &mut self,
+        position: Position,
+        commands: Vec<Command>,
+    ) -> Result<Vec<CommandResult>, StoreError> {
+        if position.incarnation != self.globals.position.incarnation {
+            self.changes.put(schema::incarnations().at(!position.index), &position.incarnation);
         }
         self.globals.position = position;
         let answers = commands.into_iter().map(|command| match self.execute(command) {
             Ok(applied) => Ok(Ok(applied)),
-            Err(ReadError::Refused(refusal)) => Ok(Err(refusal)),
-            Err(ReadError::Store(error)) => Err(error),
+            Err(QueryError::Refused(refusal)) => Ok(Err(refusal)),
+            Err(QueryError::Store(error)) => Err(error),
         });
         answers.collect()
     }
@@ -53,7 +57,7 @@ impl<'a> Machine<'a> {
         self.changes.into_writes()
     }
 
-    fn execute(&mut self, command: Command) -> Result<Applied, ReadError> {
+    fn execute(&mut self, command: Command) -> Result<CommandEffect, QueryError> {
         match command {
             Command::PutChunk { file, index, bytes } => self.put_chunk(file, index, &bytes),
             Command::SealFile { file, bytes } => self.seal_file(file, bytes),
@@ -65,12 +69,14 @@ impl<'a> Machine<'a> {
             Command::Audit { sweep, audit } => self.audit(sweep, audit),
             Command::Alarm { sweep, run, raised } => self.alarm(sweep, run, raised),
             Command::WhileOpen(sweep, command) => {
-                sweeps::require_open(&self.view().sweep(sweep)?)?;
+                require_open(&self.view().sweep(sweep)?)?;
                 self.execute(*command)
             }
             Command::Cancel(sweep) => self.cancel(sweep),
             Command::Delete(sweep) => self.delete(sweep),
-            Command::Tidy { elapsed, keep_for, keep_sweeps } => self.tidy(elapsed, keep_for, keep_sweeps),
+            Command::CollectGarbage { elapsed, keep_for, keep_sweeps } => {
+                self.collect_garbage(elapsed, keep_for, keep_sweeps)
+            }
         }
     }
 
@@ -78,7 +84,11 @@ impl<'a> Machine<'a> {
         self.changes.rows()
     }
 
-    fn view(&self) -> View<'_> {
-        View::new(self.rows())
+    fn view(&self) -> LedgerView<'_> {
+        LedgerView::new(self.rows())
     }
+}
+
+fn require_open(sweep: &Sweep) -> Result<(), Refusal> {
+    if sweep.state == SweepState::Open { Ok(()) } else { Err(Refusal::Ended(sweep.id)) }
 }

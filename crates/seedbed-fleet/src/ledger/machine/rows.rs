@@ -10,21 +10,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::ledger::stored::Stored;
-
-/// Why stored data could not be read or written.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum StoreError {
-    /// What the disk returned is not what was written.
-    #[error("damaged data: {0}")]
-    Damaged(String),
-    /// The operation failed, but what is on the disk may be sound.
-    #[error("{0}")]
-    Failed(String),
-    /// The data is not this coordinator's to use, and trying again will not help.
-    #[error("{0}")]
-    Unusable(String),
-}
+use crate::ledger::StoreError;
+use crate::ledger::stored::Storable;
 
 /// Keys and values, in key order.
 pub type Scan<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), StoreError>> + 'a>;
@@ -75,17 +62,17 @@ impl<T> Key<T> {
 
 impl dyn Rows + '_ {
     /// The row at `key`.
-    pub fn row<T: Stored>(&self, key: &Key<T>) -> Result<Option<T>, StoreError> {
+    pub fn row<T: Storable>(&self, key: &Key<T>) -> Result<Option<T>, StoreError> {
         self.get(&key.bytes)?.map(|value| T::decode(&value)).transpose()
     }
 
     /// The row at `key`, to which another row refers.
-    pub fn required<T: Stored>(&self, key: &Key<T>) -> Result<T, StoreError> {
+    pub fn required<T: Storable>(&self, key: &Key<T>) -> Result<T, StoreError> {
         self.row(key)?.ok_or_else(|| StoreError::Damaged(format!("row {:02x?} is missing", key.bytes)))
     }
 
     /// The rows whose keys continue `prefix` with a number from `start` on, each with that number.
-    pub fn rows_from<T: Stored>(
+    pub fn rows_from<T: Storable>(
         &self,
         prefix: Key<T>,
         start: u64,
@@ -117,7 +104,7 @@ impl<'a> Changes<'a> {
     }
 
     /// Sets a row.
-    pub fn put<T: Stored>(&mut self, key: Key<T>, value: &T) {
+    pub fn put<T: Storable>(&mut self, key: Key<T>, value: &T) {
         self.writes.insert(key.bytes, Some(value.encode()));
     }
 

@@ -7,17 +7,18 @@ use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
 use super::rows::Key;
-use crate::ledger::{Audit, Position, RaisedAlarm, SavedVerdict, Sweep, SweepId, Unfinished};
+use crate::ledger::stored::Storable;
+use crate::ledger::{Audit, Position, RaisedAlarm, SavedVerdict, Sweep, SweepId, UnfinishedAttempt};
 
 /// The first byte of a key. Tag 0 belongs to the store.
 pub mod tag {
     pub const GLOBALS: u8 = 1;
-    pub const TENURE: u8 = 2;
+    pub const INCARNATION: u8 = 2;
     pub const SWEEP: u8 = 3;
     pub const TOMBSTONE: u8 = 4;
     pub const GARBAGE: u8 = 5;
     pub const FILE: u8 = 6;
-    pub const LOOSE: u8 = 7;
+    pub const UNREFERENCED: u8 = 7;
     pub const PLAN: u8 = 8;
     pub const RUN: u8 = 9;
     pub const UNFINISHED: u8 = 10;
@@ -30,7 +31,7 @@ pub mod tag {
     pub const OF_A_SWEEP: [u8; 6] = [PLAN, RUN, UNFINISHED, AUDIT, VERDICT, TRACE];
 }
 
-/// What there is one of.
+/// The values of which the ledger has only one.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Globals {
     /// The latest write.
@@ -60,6 +61,8 @@ pub enum TraceRow {
     File(Digest),
 }
 
+impl Storable for TraceRow {}
+
 /// A sealed file.
 #[derive(Serialize, Deserialize)]
 pub struct FileRow {
@@ -72,9 +75,10 @@ pub fn globals() -> Key<Globals> {
     Key::new(tag::GLOBALS)
 }
 
-/// Each tenure, by the complement of its first write's index: a scan from any index finds its tenure first.
-pub fn tenures() -> Key<u64> {
-    Key::new(tag::TENURE)
+/// The id of each incarnation that has written. The key is the bitwise complement of its first write's index, so a
+/// scan that starts at the complement of any index first finds the incarnation that made that write.
+pub fn incarnations() -> Key<u64> {
+    Key::new(tag::INCARNATION)
 }
 
 /// By id.
@@ -98,8 +102,8 @@ pub fn file(file: Digest) -> Key<FileRow> {
 }
 
 /// The files, sealed or not, that nothing holds: by digest, each with the time at which it expires.
-pub fn loose() -> Key<(Digest, Duration)> {
-    Key::new(tag::LOOSE)
+pub fn unreferenced() -> Key<(Digest, Duration)> {
+    Key::new(tag::UNREFERENCED)
 }
 
 pub fn plan(sweep: SweepId) -> Key<Plan> {
@@ -112,7 +116,7 @@ pub fn runs(sweep: SweepId) -> Key<RunRow> {
 }
 
 /// By run, then in the order listed.
-pub fn unfinished(sweep: SweepId) -> Key<Unfinished> {
+pub fn unfinished(sweep: SweepId) -> Key<UnfinishedAttempt> {
     Key::new(tag::UNFINISHED).at(sweep.0)
 }
 

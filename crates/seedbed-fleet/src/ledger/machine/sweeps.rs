@@ -4,28 +4,33 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Outcome, Plan};
 
 use super::schema::{self, TraceRow};
-use super::{Machine, ReadError};
+use super::{QueryError, StateMachine, require_open};
 use crate::ledger::{
-    Applied, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState,
-    Totals, Unfinished, is_repeatable,
+    CommandEffect, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec,
+    SweepState, SweepTotals, UnfinishedAttempt, is_repeatable,
 };
 
-impl Machine<'_> {
-    pub(super) fn submit(&mut self, id: SweepId, spec: SweepSpec, plan: &Plan) -> Result<Applied, ReadError> {
+impl StateMachine<'_> {
+    pub(super) fn submit(
+        &mut self,
+        id: SweepId,
+        spec: SweepSpec,
+        plan: &Plan,
+    ) -> Result<CommandEffect, QueryError> {
         match self.view().sweep(id) {
-            Err(ReadError::Refused(Refusal::NoSuchSweep(_))) => {}
+            Err(QueryError::Refused(Refusal::NoSuchSweep(_))) => {}
             existing => {
                 let same = existing?.spec.build == spec.build && self.view().plan(id)? == *plan;
-                return if same { Ok(Applied::Repeat) } else { Err(Refusal::IdTaken(id).into()) };
+                return if same { Ok(CommandEffect::Repeat) } else { Err(Refusal::IdTaken(id).into()) };
             }
         }
         self.hold_file(spec.build_file)?;
         let number = self.globals.submissions;
         self.globals.submissions += 1;
         self.changes.put(schema::plan(id), plan);
-        let totals = Totals { planned: plan.len(), ..Totals::default() };
+        let totals = SweepTotals { planned: plan.len(), ..SweepTotals::default() };
         self.update(Sweep { id, number, spec, state: SweepState::Open, totals, ended_at: None });
-        Ok(Applied::New)
+        Ok(CommandEffect::New)
     }
 
     pub(super) fn save(
@@ -35,7 +40,7 @@ impl Machine<'_> {
         verdict: PackedVerdict,
         worker: String,
         trace: Option<Bytes>,
-    ) -> Result<Applied, ReadError> {
+    ) -> Result<CommandEffect, QueryError> {
         let (mut sweep, mut row) = self.view().run(id, run)?;
         let trace_bytes = self.check_trace(run, verdict.checksum, trace.as_deref())?;
         if let Some(cursor) = row.cursor {
@@ -71,11 +76,11 @@ impl Machine<'_> {
         if let Some(raised) = alarm.filter(|raised| raised.by_audit) {
             self.alarm(id, run, raised)?;
         }
-        Ok(Applied::New)
+        Ok(CommandEffect::New)
     }
 
     /// The trace's length, if it is here and has this checksum.
-    fn check_trace(&self, run: u64, checksum: Digest, inline: Option<&[u8]>) -> Result<u64, ReadError> {
+    fn check_trace(&self, run: u64, checksum: Digest, inline: Option<&[u8]>) -> Result<u64, QueryError> {
         match inline {
             None => Ok(self.view().sealed(checksum)?.bytes),
             Some(trace) if trace.len() > INLINE_BYTES_MAX => {
@@ -90,11 +95,11 @@ impl Machine<'_> {
     pub(super) fn list_unfinished(
         &mut self,
         id: SweepId,
-        attempt: &Unfinished,
-    ) -> Result<Applied, ReadError> {
+        attempt: &UnfinishedAttempt,
+    ) -> Result<CommandEffect, QueryError> {
         let (mut sweep, mut row) = self.view().run(id, attempt.run)?;
         if row.cursor.is_some() {
-            return Ok(Applied::Repeat);
+            return Ok(CommandEffect::Repeat);
         }
         require_open(&sweep)?;
         let listed = self.view().unfinished(id, attempt.run..attempt.run + 1, usize::MAX)?;
@@ -106,21 +111,21 @@ impl Machine<'_> {
             sweep.totals.unfinished_attempts += 1;
             self.update(sweep);
         }
-        Ok(Applied::Listed { tries: row.tries })
+        Ok(CommandEffect::Listed { tries: row.tries })
     }
 
-    pub(super) fn cancel(&mut self, id: SweepId) -> Result<Applied, ReadError> {
+    pub(super) fn cancel(&mut self, id: SweepId) -> Result<CommandEffect, QueryError> {
         let sweep = self.view().sweep(id)?;
         if sweep.state != SweepState::Open {
-            return Ok(Applied::Repeat);
+            return Ok(CommandEffect::Repeat);
         }
         self.update(Sweep { state: SweepState::Cancelled, ..sweep });
-        Ok(Applied::New)
+        Ok(CommandEffect::New)
     }
 
     /// Stores a sweep that was open, and ends it if its totals say so.
     pub(super) fn update(&mut self, mut sweep: Sweep) {
-        let Totals { fail, diverged, audits_pending, .. } = sweep.totals;
+        let SweepTotals { fail, diverged, audits_pending, .. } = sweep.totals;
         let limit_reached =
             sweep.spec.stop_after_failures.is_some_and(|limit| fail + diverged >= limit.max(1));
         if sweep.totals.pending() == 0 && audits_pending == 0 {
@@ -131,8 +136,4 @@ impl Machine<'_> {
         sweep.ended_at = (sweep.state != SweepState::Open).then_some(self.globals.clock);
         self.changes.put(schema::sweeps().at(sweep.id.0), &sweep);
     }
-}
-
-pub(super) fn require_open(sweep: &Sweep) -> Result<(), Refusal> {
-    if sweep.state == SweepState::Open { Ok(()) } else { Err(Refusal::Ended(sweep.id)) }
 }

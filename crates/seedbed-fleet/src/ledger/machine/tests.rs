@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use seedbed_format::{Digest, Outcome};
 
-use super::Machine;
+use super::StateMachine;
 use super::rows::{Rows, Scan};
 use super::schema::tag;
-use crate::ledger::Applied::{Listed, New, Repeat};
+use crate::ledger::CommandEffect::{Listed, New, Repeat};
 use crate::ledger::tests::{BUILD, SWEEP, begin, noise, pass, save, spec, submit, trace_of, verdict};
 use crate::ledger::*;
 
@@ -40,11 +40,13 @@ impl Memory {
     }
 
     /// Applies each command as a write of its own, and stores them all as one batch.
-    fn apply_all(&mut self, commands: impl IntoIterator<Item = Command>) -> Vec<Answer> {
-        let mut machine = Machine::new(self).unwrap();
+    fn apply_all(&mut self, commands: impl IntoIterator<Item = Command>) -> Vec<CommandResult> {
+        let mut machine = StateMachine::new(self).unwrap();
         let answers: Vec<_> = (self.writes + 1..)
             .zip(commands)
-            .flat_map(|(index, command)| machine.apply(Position { index, tenure: 1 }, vec![command]).unwrap())
+            .flat_map(|(index, command)| {
+                machine.apply(Position { index, incarnation: 1 }, vec![command]).unwrap()
+            })
             .collect();
         for (key, value) in machine.finish() {
             match value {
@@ -57,47 +59,51 @@ impl Memory {
     }
 
     /// Also checks that anything but a change leaves the sweeps as they were.
-    fn apply(&mut self, command: Command) -> Answer {
+    fn apply(&mut self, command: Command) -> CommandResult {
         let before = self.rows.clone().split_off(&vec![tag::SWEEP]);
         let answer = self.apply_all([command]).remove(0);
         assert!(answer.is_ok() || before == self.rows.clone().split_off(&vec![tag::SWEEP]), "{answer:?}");
         answer
     }
 
-    fn view(&self) -> View<'_> {
-        View::new(self)
+    fn view(&self) -> LedgerView<'_> {
+        LedgerView::new(self)
     }
 
     fn sweep(&self) -> Sweep {
         self.view().sweep(SWEEP).unwrap()
     }
 
-    /// Tidies until nothing is left, and returns how many writes that took.
-    fn tidy(&mut self, elapsed: Duration) -> usize {
+    /// Collects garbage until nothing is left, and returns how many writes that took.
+    fn collect_garbage(&mut self, elapsed: Duration) -> usize {
         let spans = [elapsed].into_iter().chain(std::iter::repeat(Duration::ZERO));
-        1 + spans.take_while(|&elapsed| self.apply(tidy(elapsed)) == Ok(New)).count()
+        1 + spans.take_while(|&elapsed| self.apply(collect_garbage(elapsed)) == Ok(New)).count()
     }
 }
 
-fn tidy(elapsed: Duration) -> Command {
-    Command::Tidy { elapsed, keep_for: 24 * HOUR, keep_sweeps: 2 }
+fn collect_garbage(elapsed: Duration) -> Command {
+    Command::CollectGarbage { elapsed, keep_for: 24 * HOUR, keep_sweeps: 2 }
 }
 
 fn unfinished(run: u64, id: u64, uses_try: bool) -> Command {
-    let attempt = Unfinished { run, id, worker: "w".into(), reason: format!("reason {id}"), uses_try };
+    let attempt = UnfinishedAttempt { run, id, worker: "w".into(), reason: format!("reason {id}"), uses_try };
     Command::Unfinished { sweep: SWEEP, attempt }
 }
 
-fn audit(run: u64, finding: Finding) -> Command {
+fn audit(run: u64, finding: AuditFinding) -> Command {
     Command::Audit { sweep: SWEEP, audit: Audit { run, worker: "auditor".into(), finding } }
 }
 
-fn mismatch() -> Finding {
-    Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "event 3".into(), provisional: false }
+fn mismatch() -> AuditFinding {
+    AuditFinding::Mismatch {
+        log_hash: Digest::of(b"other"),
+        difference: "event 3".into(),
+        provisional: false,
+    }
 }
 
-fn dispute(provisional: bool) -> Finding {
-    Finding::Mismatch { log_hash: Digest::of(b"other"), difference: "events 0 to 9".into(), provisional }
+fn dispute(provisional: bool) -> AuditFinding {
+    AuditFinding::Mismatch { log_hash: Digest::of(b"other"), difference: "events 0 to 9".into(), provisional }
 }
 
 fn save_as_file(run: u64, trace: &[u8]) -> Command {
@@ -134,7 +140,7 @@ fn the_first_verdict_stands_and_a_different_second_is_kept_as_a_mismatch() {
     let saved = ledger.view().verdict(SWEEP, 3).unwrap().unwrap().verdict.unpack().unwrap();
     assert_eq!((saved.outcome, saved.checksum), (Outcome::Pass, Digest::of(&trace_of(3))));
     assert_eq!(ledger.view().trace(SWEEP, 3).unwrap(), trace_of(3));
-    let Totals { pass, fail, audit_mismatches, .. } = ledger.sweep().totals;
+    let SweepTotals { pass, fail, audit_mismatches, .. } = ledger.sweep().totals;
     assert_eq!((pass, fail, audit_mismatches), (1, 0, 1));
 }
 
@@ -205,14 +211,15 @@ fn a_reader_resumes_from_its_cursor_without_gaps_or_repeats() {
 #[test]
 fn a_sweep_finishes_only_after_its_audits_and_a_mismatch_is_never_hidden() {
     let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 3);
-    assert_eq!(ledger.apply(audit(0, Finding::Match)), Err(Refusal::NoVerdict(0)));
+    assert_eq!(ledger.apply(audit(0, AuditFinding::Match)), Err(Refusal::NoVerdict(0)));
     ledger.apply_all([pass(0), pass(1), save(SWEEP, 2, Outcome::Inconclusive, trace_of(2))]);
     assert_eq!(ledger.view().pending(SWEEP).unwrap().audits, [0, 1]);
 
-    let answers = ledger.apply_all([Finding::Match, mismatch(), Finding::Match].map(|found| audit(0, found)));
+    let answers =
+        ledger.apply_all([AuditFinding::Match, mismatch(), AuditFinding::Match].map(|found| audit(0, found)));
     assert_eq!(answers, [Ok(New), Ok(New), Ok(Repeat)]);
     assert_eq!(ledger.sweep().state, SweepState::Open);
-    ledger.apply(audit(1, Finding::Match)).unwrap();
+    ledger.apply(audit(1, AuditFinding::Match)).unwrap();
 
     let Sweep { state, totals, .. } = ledger.sweep();
     assert_eq!((state, totals.pass), (SweepState::Finished, 2));
@@ -222,9 +229,9 @@ fn a_sweep_finishes_only_after_its_audits_and_a_mismatch_is_never_hidden() {
 
 #[test]
 fn a_provisional_mismatch_counts_at_once_and_keeps_its_sweep_open_until_the_search_ends() {
-    let abandoned = Finding::Abandoned { reason: "died".into() };
+    let abandoned = AuditFinding::Abandoned { reason: "died".into() };
     for (end, kept) in
-        [(mismatch(), mismatch()), (Finding::Match, dispute(false)), (abandoned, dispute(false))]
+        [(mismatch(), mismatch()), (AuditFinding::Match, dispute(false)), (abandoned, dispute(false))]
     {
         let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 1);
         ledger.apply_all([pass(0), audit(0, dispute(true)), audit(0, dispute(true))]);
@@ -238,8 +245,8 @@ fn a_provisional_mismatch_counts_at_once_and_keeps_its_sweep_open_until_the_sear
 
 #[test]
 fn the_share_of_audits_is_the_one_asked_for() {
-    for (share, expected) in [(0, 0..=0), (50, 98..=102), (1000, 2000..=2000)] {
-        let sweep = Memory::with_sweep(SweepSpec { audits_per_thousand: share, ..spec() }, 2000).sweep();
+    for (summary, expected) in [(0, 0..=0), (50, 98..=102), (1000, 2000..=2000)] {
+        let sweep = Memory::with_sweep(SweepSpec { audits_per_thousand: summary, ..spec() }, 2000).sweep();
         assert!(expected.contains(&(0..2000).filter(|&run| sweep.audits(run)).count()));
     }
 }
@@ -263,18 +270,18 @@ fn a_deleted_sweep_leaves_only_its_tombstone() {
     let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 5000);
     let artifact = noise(1, 3 * CHUNK_BYTES);
     ledger.apply_all((2..5000).map(pass).chain(Command::upload(artifact.clone())));
-    ledger.apply_all([unfinished(1, 1, true), save_as_file(0, &artifact), audit(2, Finding::Match)]);
+    ledger.apply_all([unfinished(1, 1, true), save_as_file(0, &artifact), audit(2, AuditFinding::Match)]);
 
     assert_eq!(ledger.apply_all([Command::Delete(SWEEP), Command::Delete(SWEEP)]), [Ok(New), Ok(Repeat)]);
     assert_eq!(ledger.apply(pass(1)), Err(Refusal::Deleted(SWEEP)));
     assert_eq!(ledger.apply(submit(SWEEP, spec(), 5000)), Err(Refusal::Deleted(SWEEP)));
-    assert!(ledger.tidy(Duration::ZERO) > 1, "so many rows must go in slices");
+    assert!(ledger.collect_garbage(Duration::ZERO) > 1, "so many rows must go in slices");
     assert_eq!(ledger.view().file_len(Digest::of(&artifact)).unwrap(), None);
-    ledger.tidy(HOUR);
+    ledger.collect_garbage(HOUR);
 
     assert_eq!(
         Vec::from_iter(ledger.rows.keys().map(|key| key[0])),
-        [tag::GLOBALS, tag::TENURE, tag::TOMBSTONE]
+        [tag::GLOBALS, tag::INCARNATION, tag::TOMBSTONE]
     );
 }
 
@@ -288,12 +295,12 @@ fn retention_spares_open_sweeps_and_the_builds_that_they_hold() {
     }
     ledger.apply_all(Command::upload(noise(1, 10)));
 
-    ledger.tidy(HOUR);
+    ledger.collect_garbage(HOUR);
     assert_eq!(ids(&ledger), [SWEEP.0, 2, 1]);
     assert_eq!(ledger.view().file_len(Digest::of(&noise(1, 10))).unwrap(), None);
 
-    ledger.tidy(24 * HOUR);
-    ledger.tidy(24 * HOUR);
+    ledger.collect_garbage(24 * HOUR);
+    ledger.collect_garbage(24 * HOUR);
     assert_eq!(ids(&ledger), [SWEEP.0]);
     assert_eq!(ledger.view().file(Digest::of(BUILD)).unwrap(), BUILD);
 }
@@ -305,11 +312,11 @@ fn random_command(random: &mut fastrand::Rng) -> Command {
     match random.u32(0..200) {
         0 => Command::Cancel(SWEEP),
         1 => Command::Delete(SWEEP),
-        2..10 => tidy(HOUR / 2),
+        2..10 => collect_garbage(HOUR / 2),
         10..30 => Command::upload(noise(variant, 10)).nth(random.usize(0..2)).unwrap(),
         30..40 => save_as_file(run, &noise(variant, 10)),
         40..80 => unfinished(run, variant, random.bool()),
-        80..120 => audit(run, if variant == 0 { dispute(random.bool()) } else { Finding::Match }),
+        80..120 => audit(run, if variant == 0 { dispute(random.bool()) } else { AuditFinding::Match }),
         _ => save(SWEEP, run, outcome, noise(variant, 20)),
     }
 }
@@ -352,7 +359,7 @@ fn an_audits_alarm_makes_a_later_pass_a_mismatch() {
     let mut memory = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 1);
     let alarm = seedbed_runner::Alarm { check: Some("a-check".into()), log_hash: Digest::of(b"other") };
     let raised = RaisedAlarm { alarm, worker: "auditor".into(), by_audit: true };
-    let audit = Audit { run: 0, worker: "another".into(), finding: Finding::Match };
+    let audit = Audit { run: 0, worker: "another".into(), finding: AuditFinding::Match };
 
     memory.apply_all([
         Command::Alarm { sweep: SWEEP, run: 0, raised },
@@ -360,7 +367,7 @@ fn an_audits_alarm_makes_a_later_pass_a_mismatch() {
         Command::Audit { sweep: SWEEP, audit },
     ]);
 
-    let sweep = View::new(&memory).sweep(SWEEP).unwrap();
+    let sweep = LedgerView::new(&memory).sweep(SWEEP).unwrap();
     assert_eq!((sweep.state, sweep.totals.pass, sweep.totals.audit_mismatches), (SweepState::Finished, 1, 1));
 }
 
@@ -371,7 +378,7 @@ fn a_late_mismatch_is_kept_unless_its_command_is_of_format_1() {
     let other = || save(SWEEP, 0, Outcome::Pass, trace_of(1));
     let mut apply = |command| {
         memory.apply_all([command]);
-        let sweep = View::new(&memory).sweep(SWEEP).unwrap();
+        let sweep = LedgerView::new(&memory).sweep(SWEEP).unwrap();
         (sweep.state, sweep.totals.audit_mismatches, sweep.totals.audits_pending)
     };
     assert_eq!(apply(Command::WhileOpen(SWEEP, other().into())), (SweepState::Cancelled, 0, 0));

@@ -6,15 +6,16 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use seedbed_runner::Alarm;
 
-use super::rows::{Rows, StoreError};
+use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
 use crate::ledger::{
-    Audit, CHUNK_BYTES, Pending, Position, Refusal, SavedVerdict, Sweep, SweepId, Unfinished,
+    Audit, CHUNK_BYTES, Pending, Position, Refusal, SavedVerdict, StoreError, Sweep, SweepId,
+    UnfinishedAttempt,
 };
 
-/// Why a [`View`] gave no answer.
+/// Why a [`LedgerView`] gave no answer.
 #[derive(Debug, thiserror::Error)]
-pub enum ReadError {
+pub enum QueryError {
     /// The thing asked about does not exist.
     #[error(transparent)]
     Refused(#[from] Refusal),
@@ -24,13 +25,13 @@ pub enum ReadError {
 }
 
 /// The ledger at one instant. Every row is checked against its checksum as it is read.
-pub struct View<'a> {
+pub struct LedgerView<'a> {
     rows: &'a dyn Rows,
 }
 
-impl<'a> View<'a> {
-    pub(in crate::ledger) fn new(rows: &'a dyn Rows) -> View<'a> {
-        View { rows }
+impl<'a> LedgerView<'a> {
+    pub(in crate::ledger) fn new(rows: &'a dyn Rows) -> LedgerView<'a> {
+        LedgerView { rows }
     }
 
     /// The latest write.
@@ -40,19 +41,21 @@ impl<'a> View<'a> {
 
     /// Whether the write at `position` is part of this history.
     pub(in crate::ledger) fn includes(&self, position: Position) -> Result<bool, StoreError> {
-        let tenure = self.rows.rows_from(schema::tenures(), !position.index).next().transpose()?;
-        Ok(position.index <= self.position()?.index && position.tenure == tenure.map_or(0, |row| row.1))
+        let incarnation = self.rows.rows_from(schema::incarnations(), !position.index).next().transpose()?;
+        Ok(position.index <= self.position()?.index
+            && position.incarnation == incarnation.map_or(0, |row| row.1))
     }
 
-    /// The first write of each tenure, in order.
-    pub(in crate::ledger) fn tenures(&self) -> Result<Vec<Position>, StoreError> {
-        let rows = self.rows.rows_from(schema::tenures(), 0);
-        let starts = rows.map(|row| row.map(|(complement, tenure)| Position { index: !complement, tenure }));
+    /// The first write of each incarnation, in order.
+    pub(in crate::ledger) fn incarnations(&self) -> Result<Vec<Position>, StoreError> {
+        let rows = self.rows.rows_from(schema::incarnations(), 0);
+        let starts =
+            rows.map(|row| row.map(|(complement, incarnation)| Position { index: !complement, incarnation }));
         Ok(starts.collect::<Result<Vec<_>, _>>()?.into_iter().rev().collect())
     }
 
     /// One sweep.
-    pub fn sweep(&self, id: SweepId) -> Result<Sweep, ReadError> {
+    pub fn sweep(&self, id: SweepId) -> Result<Sweep, QueryError> {
         match self.rows.row(&schema::sweeps().at(id.0))? {
             Some(sweep) => Ok(sweep),
             None if self.rows.row(&schema::tombstone(id))?.is_some() => Err(Refusal::Deleted(id).into()),
@@ -61,20 +64,20 @@ impl<'a> View<'a> {
     }
 
     /// Every sweep, oldest first.
-    pub fn sweeps(&self) -> Result<Vec<Sweep>, ReadError> {
+    pub fn sweeps(&self) -> Result<Vec<Sweep>, QueryError> {
         let mut sweeps = values(self.rows.rows_from(schema::sweeps(), 0))?;
         sweeps.sort_unstable_by_key(|sweep| sweep.number);
         Ok(sweeps)
     }
 
     /// A sweep's runs.
-    pub fn plan(&self, id: SweepId) -> Result<Plan, ReadError> {
+    pub fn plan(&self, id: SweepId) -> Result<Plan, QueryError> {
         self.sweep(id)?;
         Ok(self.rows.required(&schema::plan(id))?)
     }
 
     /// What is left to do in a sweep.
-    pub fn pending(&self, id: SweepId) -> Result<Pending, ReadError> {
+    pub fn pending(&self, id: SweepId) -> Result<Pending, QueryError> {
         let planned = self.sweep(id)?.totals.planned;
         let mut pending = Pending::default();
         let mut start = 0;
@@ -86,7 +89,9 @@ impl<'a> View<'a> {
             } else if row.tries > 0 {
                 pending.tries.push((run, row.tries));
             }
-            pending.audits.extend(row.audit_pending.then_some(run));
+            if row.audit_pending {
+                pending.audits.push(run);
+            }
         }
         pending.runs.extend((start < planned).then_some(start..planned));
         Ok(pending)
@@ -94,19 +99,19 @@ impl<'a> View<'a> {
 
     /// Up to `limit` verdicts in the order saved, after the first `cursor`. That order never changes, so a
     /// reader that adds each page's length to its cursor sees every verdict once.
-    pub fn verdicts(&self, id: SweepId, cursor: u64, limit: usize) -> Result<Vec<SavedVerdict>, ReadError> {
+    pub fn verdicts(&self, id: SweepId, cursor: u64, limit: usize) -> Result<Vec<SavedVerdict>, QueryError> {
         self.sweep(id)?;
         values(self.rows.rows_from(schema::verdicts(id), cursor).take(limit))
     }
 
     /// One run's verdict, if it has one.
-    pub fn verdict(&self, id: SweepId, run: u64) -> Result<Option<SavedVerdict>, ReadError> {
+    pub fn verdict(&self, id: SweepId, run: u64) -> Result<Option<SavedVerdict>, QueryError> {
         let cursor = self.run(id, run)?.1.cursor;
         Ok(cursor.map(|cursor| self.rows.required(&schema::verdicts(id).at(cursor))).transpose()?)
     }
 
     /// One run's trace or artifact, checked against its verdict's checksum.
-    pub fn trace(&self, id: SweepId, run: u64) -> Result<Bytes, ReadError> {
+    pub fn trace(&self, id: SweepId, run: u64) -> Result<Bytes, QueryError> {
         let cursor = self.run(id, run)?.1.cursor.ok_or(Refusal::NoVerdict(run))?;
         match self.rows.required(&schema::traces(id).at(cursor))? {
             TraceRow::File(file) => self.file(file),
@@ -122,25 +127,25 @@ impl<'a> View<'a> {
         id: SweepId,
         runs: Range<u64>,
         limit: usize,
-    ) -> Result<Vec<Unfinished>, ReadError> {
+    ) -> Result<Vec<UnfinishedAttempt>, QueryError> {
         self.sweep(id)?;
         let rows = self.rows.rows_from(schema::unfinished(id), runs.start);
         values(rows.take_while(|row| !matches!(row, Ok((run, _)) if *run >= runs.end)).take(limit))
     }
 
     /// What keeps a run that has no verdict from passing, if anything does.
-    pub fn alarm(&self, id: SweepId, run: u64) -> Result<Option<Alarm>, ReadError> {
+    pub fn alarm(&self, id: SweepId, run: u64) -> Result<Option<Alarm>, QueryError> {
         Ok(self.run(id, run)?.1.alarm.filter(|raised| !raised.by_audit).map(|raised| raised.alarm))
     }
 
     /// The result of one run's audit, if there is one.
-    pub fn audit(&self, id: SweepId, run: u64) -> Result<Option<Audit>, ReadError> {
+    pub fn audit(&self, id: SweepId, run: u64) -> Result<Option<Audit>, QueryError> {
         self.sweep(id)?;
         Ok(self.rows.row(&schema::audits(id).at(run))?)
     }
 
     /// Up to `limit` of the audits that found a mismatch, by run.
-    pub fn mismatches(&self, id: SweepId, limit: usize) -> Result<Vec<Audit>, ReadError> {
+    pub fn mismatches(&self, id: SweepId, limit: usize) -> Result<Vec<Audit>, QueryError> {
         let count = self.sweep(id)?.totals.audit_mismatches as usize;
         let rows = self.rows.rows_from(schema::audits(id), 0);
         values(
@@ -149,12 +154,12 @@ impl<'a> View<'a> {
     }
 
     /// A file's length, if it is sealed.
-    pub fn file_len(&self, file: Digest) -> Result<Option<u64>, ReadError> {
+    pub fn file_len(&self, file: Digest) -> Result<Option<u64>, QueryError> {
         Ok(self.rows.row(&schema::file(file))?.map(|row| row.bytes))
     }
 
     /// One chunk of a sealed file.
-    pub fn chunk(&self, file: Digest, index: u32) -> Result<Bytes, ReadError> {
+    pub fn chunk(&self, file: Digest, index: u32) -> Result<Bytes, QueryError> {
         if u64::from(index) * CHUNK_BYTES as u64 >= self.sealed(file)?.bytes {
             return Err(Refusal::MissingChunk { file, index }.into());
         }
@@ -162,7 +167,7 @@ impl<'a> View<'a> {
     }
 
     /// A whole sealed file, checked against its digest.
-    pub fn file(&self, file: Digest) -> Result<Bytes, ReadError> {
+    pub fn file(&self, file: Digest) -> Result<Bytes, QueryError> {
         let bytes = self.sealed(file)?.bytes as usize;
         let mut contents = Vec::with_capacity(bytes);
         for index in 0..bytes.div_ceil(CHUNK_BYTES) {
@@ -171,11 +176,11 @@ impl<'a> View<'a> {
         verified(contents.into(), file)
     }
 
-    pub(super) fn sealed(&self, file: Digest) -> Result<FileRow, ReadError> {
+    pub(super) fn sealed(&self, file: Digest) -> Result<FileRow, QueryError> {
         Ok(self.rows.row(&schema::file(file))?.ok_or(Refusal::NoSuchFile(file))?)
     }
 
-    pub(super) fn run(&self, id: SweepId, run: u64) -> Result<(Sweep, RunRow), ReadError> {
+    pub(super) fn run(&self, id: SweepId, run: u64) -> Result<(Sweep, RunRow), QueryError> {
         let sweep = self.sweep(id)?;
         if run >= sweep.totals.planned {
             return Err(Refusal::NoSuchRun(run).into());
@@ -184,11 +189,11 @@ impl<'a> View<'a> {
     }
 }
 
-fn values<T>(rows: impl Iterator<Item = Result<(u64, T), StoreError>>) -> Result<Vec<T>, ReadError> {
+fn values<T>(rows: impl Iterator<Item = Result<(u64, T), StoreError>>) -> Result<Vec<T>, QueryError> {
     rows.map(|row| Ok(row?.1)).collect()
 }
 
-fn verified(contents: Bytes, digest: Digest) -> Result<Bytes, ReadError> {
+fn verified(contents: Bytes, digest: Digest) -> Result<Bytes, QueryError> {
     if Digest::of(&contents) != digest {
         return Err(StoreError::Damaged(format!("file {digest} does not match its digest")).into());
     }

@@ -8,38 +8,38 @@ use openraft::raft::{AppendError, AppendResult, ConflictHint, SnapshotResponse};
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
-use super::reach::Reach;
-use super::{AppendRequest, Types, Vote, VoteRequest, VoteResponse};
-use crate::ledger::peers::{PeerError, Peers, Reply, Request};
+use super::reachability::Reachability;
+use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
+use crate::ledger::raft_types::{AppendRequest, Types, Vote, VoteRequest, VoteResponse};
 use crate::ledger::snapshot::{self, Snapshot};
 use crate::ledger::store::Store;
 use crate::wire::CoordinatorId;
 
 #[derive(Clone)]
-pub struct Network {
+pub struct PeerNetwork {
     pub peers: Arc<Peers>,
     pub store: Arc<Store>,
-    pub reach: Arc<Reach>,
+    pub reachability: Arc<Reachability>,
 }
 
 /// The network, aimed at one peer.
-pub struct Link {
-    network: Network,
+pub struct PeerClient {
+    network: PeerNetwork,
     to: CoordinatorId,
 }
 
-impl RaftNetworkFactory<Types> for Network {
-    type Network = Link;
+impl RaftNetworkFactory<Types> for PeerNetwork {
+    type Network = PeerClient;
 
-    async fn new_client(&mut self, to: CoordinatorId, _: &EmptyNode) -> Link {
-        Link { network: self.clone(), to }
+    async fn new_client(&mut self, to: CoordinatorId, _: &EmptyNode) -> PeerClient {
+        PeerClient { network: self.clone(), to }
     }
 }
 
-impl Link {
-    async fn ask_for_vote(&self, request: Request) -> Result<VoteResponse, RPCError<Types>> {
+impl PeerClient {
+    async fn ask_for_vote(&self, request: PeerRequest) -> Result<VoteResponse, RPCError<Types>> {
         match self.network.peers.call(self.to, request).await? {
-            Reply::Voted(response) => Ok(response),
+            PeerReply::Voted(response) => Ok(response),
             _ => Err(PeerError::Unexpected.into()),
         }
     }
@@ -47,18 +47,18 @@ impl Link {
     async fn install(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, PeerError> {
         // Streaming a whole state to a peer that is still rejoining would be in vain.
         let mut exchange = self.network.peers.open(self.to).await?;
-        let Reply::Ready = exchange.ask(Request::Install(vote)).await? else {
+        let PeerReply::Ready = exchange.ask(PeerRequest::Install(vote)).await? else {
             return Err(PeerError::Unexpected);
         };
         snapshot::send(&mut exchange.connection, &self.network.store, snapshot).await?;
         match exchange.reply().await? {
-            Reply::Installed(vote) => Ok(vote),
+            PeerReply::Installed(vote) => Ok(vote),
             _ => Err(PeerError::Unexpected),
         }
     }
 }
 
-impl RaftNetworkV2<Types> for Link {
+impl RaftNetworkV2<Types> for PeerClient {
     type SnapshotData = Snapshot;
 
     async fn append_entries(
@@ -66,19 +66,19 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendRequest,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let Network { peers, reach, .. } = &self.network;
-        if !reach.begin_call(self.to) {
+        let PeerNetwork { peers, reachability, .. } = &self.network;
+        if !reachability.begin_call(self.to) {
             return Err(Unreachable::from_string("no majority answers this leader").into());
         }
-        let appended = match peers.call(self.to, Request::Append(request)).await? {
-            Reply::Appended(last) => Ok(last),
-            Reply::Conflict { at, hint } => {
+        let appended = match peers.call(self.to, PeerRequest::Append(request)).await? {
+            PeerReply::Appended(last) => Ok(last),
+            PeerReply::Conflict { at, hint } => {
                 Err(AppendError::Conflict { log_id: at, hint: hint.map(ConflictHint::new) })
             }
-            Reply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+            PeerReply::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
             _ => return Err(PeerError::Unexpected.into()),
         };
-        reach.note_reply(self.to);
+        reachability.note_reply(self.to);
         Ok(appended)
     }
 
@@ -87,11 +87,11 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest,
         _: RPCOption,
     ) -> Result<VoteResponse, RPCError<Types>> {
-        self.ask_for_vote(Request::PreVote(request)).await
+        self.ask_for_vote(PeerRequest::PreVote(request)).await
     }
 
     async fn vote(&mut self, request: VoteRequest, _: RPCOption) -> Result<VoteResponse, RPCError<Types>> {
-        self.ask_for_vote(Request::Vote(request)).await
+        self.ask_for_vote(PeerRequest::Vote(request)).await
     }
 
     async fn full_snapshot(

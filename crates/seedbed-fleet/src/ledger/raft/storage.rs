@@ -11,10 +11,11 @@ use openraft::storage::{EntryResponder, IOFlushed, RaftLogStorage, RaftStateMach
 use openraft::type_config::alias::SnapshotOf;
 use openraft::{LogState, RaftLogReader, RaftSnapshotBuilder};
 
-use super::{
-    Entry, LogId, MESSAGE_BYTES, Patience, SnapshotMeta, StoredMembership, Types, Vote, payload_bytes,
+use super::ElectionBackoff;
+use crate::ledger::StoreError;
+use crate::ledger::raft_types::{
+    LogId, MESSAGE_BYTES, RaftEntry, SnapshotMeta, StoredMembership, Types, Vote, payload_bytes,
 };
-use crate::ledger::machine::rows::StoreError;
 use crate::ledger::snapshot::Snapshot;
 use crate::ledger::stalls::watch_disk;
 use crate::ledger::store::Store;
@@ -25,7 +26,7 @@ const BATCH_BYTES: u64 = 512 << 10;
 #[derive(Clone)]
 pub struct Storage {
     pub store: Arc<Store>,
-    pub patience: Arc<Patience>,
+    pub backoff: Arc<ElectionBackoff>,
 }
 
 impl Storage {
@@ -38,7 +39,7 @@ impl Storage {
 }
 
 impl RaftLogReader<Types> for Storage {
-    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<RaftEntry>>
     where
         R: RangeBounds<u64> + Clone + Debug + Send,
     {
@@ -55,7 +56,7 @@ impl RaftLogReader<Types> for Storage {
         self.run(move |store| store.log.view()?.entries(start..end, usize::MAX)).await
     }
 
-    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<RaftEntry>> {
         self.run(move |store| store.log.view()?.entries(start..end, MESSAGE_BYTES)).await
     }
 
@@ -79,7 +80,7 @@ impl RaftLogStorage<Types> for Storage {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let vote = *vote;
         let save = self.run(move |store| store.log.save_vote(vote));
-        self.patience.while_voting(watch_disk("syncing a vote", save)).await
+        self.backoff.while_voting(watch_disk("syncing a vote", save)).await
     }
 
     /// Waits for the sync, though openraft would let it return sooner: entries become readable when this
@@ -87,7 +88,7 @@ impl RaftLogStorage<Types> for Storage {
     /// `upkeep::probe_disk`.
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>
     where
-        I: IntoIterator<Item = Entry> + Send,
+        I: IntoIterator<Item = RaftEntry> + Send,
         I::IntoIter: Send,
     {
         let entries: Vec<_> = entries.into_iter().collect();
@@ -119,7 +120,9 @@ impl RaftStateMachine<Types> for Storage {
         S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
     {
         loop {
-            let (mut entries, mut responders, mut bytes) = (Vec::new(), Vec::new(), 0);
+            let mut entries = Vec::new();
+            let mut responders = Vec::new();
+            let mut bytes = 0;
             while bytes < BATCH_BYTES
                 && let Some((entry, responder)) = committed.try_next().await?
             {

@@ -10,42 +10,20 @@
 //! 2. **Stall on a fork.** The disk that is furthest ahead must hold all that any disk has applied.
 //! 3. **Restore the vote** to the highest that any peer holds.
 //! 4. **Copy up to the floor,** even if a leader exists, and only from a peer that is still at or above it.
-//!    After any failure, begin again with a new [`Gate`].
+//!    After any failure, begin again with a new [`RejoinGate`].
 //!
 //! However many disks go bad, a committed entry then survives as long as one coordinator's disk holds it. The
 //! tests in `model` run this very code, and show that leaving out a step is unsafe.
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use super::lineage::Lineage;
-use crate::ledger::raft::{Ballot, LogId};
+use crate::ledger::raft_types::{Ballot, LogId};
+use crate::ledger::survey::{DiskReport, DiskSurvey};
 use crate::wire::CoordinatorId;
-
-/// What is on one coordinator's disk.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
-    /// The highest candidate or leader that it has accepted.
-    pub vote: Option<Ballot>,
-    /// Its last entry, counting purged ones.
-    pub last: Option<LogId>,
-    /// Whether it is known to have lost its history, and has not yet caught up.
-    pub blank: bool,
-}
-
-/// One coordinator's answer to a survey.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Survey {
-    /// Changes whenever it opens its disk.
-    pub life: u64,
-    pub report: Report,
-    pub lineage: Lineage,
-}
 
 /// What the rejoining coordinator must do next.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Step {
+pub enum RejoinStep {
     /// Ask these peers for their reports.
     Survey(Vec<CoordinatorId>),
     /// This disk is blank and so are these peers', so confirmed entries may be gone. Begin again later.
@@ -56,7 +34,7 @@ pub enum Step {
     Fork { applied_by: CoordinatorId, missing_from: CoordinatorId },
     /// Store this vote, uncommitted.
     RestoreVote(Ballot),
-    /// Read more of this peer's history, check it with [`Gate::handle_source`], and store it.
+    /// Read more of this peer's history, check it with [`RejoinGate::handle_source`], and store it.
     Copy(CoordinatorId),
     /// Start Raft.
     Open,
@@ -64,70 +42,70 @@ pub enum Step {
 
 /// One attempt at rejoining.
 #[derive(Clone, Debug)]
-pub struct Gate {
-    own: (CoordinatorId, Survey),
-    /// Each peer's life, from the first round.
-    lives: BTreeMap<CoordinatorId, Option<u64>>,
+pub struct RejoinGate {
+    own: (CoordinatorId, DiskSurvey),
+    /// Each peer's incarnation, from the first round.
+    incarnations: BTreeMap<CoordinatorId, Option<u64>>,
     /// The second round.
-    surveys: BTreeMap<CoordinatorId, Survey>,
+    surveys: BTreeMap<CoordinatorId, DiskSurvey>,
     accept_loss: bool,
 }
 
-impl Gate {
+impl RejoinGate {
     /// With `accept_loss`, the operator has chosen the best history that remains over stalling.
     pub fn new(
-        own: (CoordinatorId, Survey),
+        own: (CoordinatorId, DiskSurvey),
         peers: impl IntoIterator<Item = CoordinatorId>,
         accept_loss: bool,
-    ) -> Gate {
-        let lives = peers.into_iter().map(|peer| (peer, None)).collect();
-        Gate { own, lives, surveys: BTreeMap::new(), accept_loss }
+    ) -> RejoinGate {
+        let incarnations = peers.into_iter().map(|peer| (peer, None)).collect();
+        RejoinGate { own, incarnations, surveys: BTreeMap::new(), accept_loss }
     }
 
-    /// Takes a peer's answer to the latest [`Step::Survey`].
-    pub fn handle_survey(&mut self, peer: CoordinatorId, survey: Survey) {
-        match self.lives[&peer] {
-            None => drop(self.lives.insert(peer, Some(survey.life))),
-            Some(life) if life == survey.life => drop(self.surveys.insert(peer, survey)),
+    /// Takes a peer's answer to the latest [`RejoinStep::Survey`].
+    pub fn handle_survey(&mut self, peer: CoordinatorId, survey: DiskSurvey) {
+        match self.incarnations[&peer] {
+            None => drop(self.incarnations.insert(peer, Some(survey.incarnation))),
+            Some(incarnation) if incarnation == survey.incarnation => drop(self.surveys.insert(peer, survey)),
             Some(_) => {
-                self.lives.values_mut().for_each(|life| *life = None);
+                self.incarnations.values_mut().for_each(|incarnation| *incarnation = None);
                 self.surveys.clear();
             }
         }
     }
 
     /// The next step, given what is on our own disk now.
-    pub fn poll_step(&self, own: Report) -> Step {
-        let first_round_is_over = self.lives.values().all(Option::is_some);
+    pub fn poll_step(&self, own: DiskReport) -> RejoinStep {
+        let first_round_is_over = self.incarnations.values().all(Option::is_some);
         let silent = self.peers_where(|peer| match first_round_is_over {
-            false => self.lives[peer].is_none(),
+            false => self.incarnations[peer].is_none(),
             true => !self.surveys.contains_key(peer),
         });
         if !silent.is_empty() {
-            return Step::Survey(silent);
+            return RejoinStep::Survey(silent);
         }
         let source = self.source();
         let blank = self.peers_where(|peer| self.surveys[peer].report.blank);
         if own.blank && source.is_none() && own.last.is_none() {
-            return Step::NoHistory;
+            return RejoinStep::NoHistory;
         }
         if own.blank && !blank.is_empty() && !self.accept_loss {
-            return Step::Stall(blank);
+            return RejoinStep::Stall(blank);
         }
         if let Some(fork) = self.fork() {
             return fork;
         }
         let highest_vote = self.surveys.values().filter_map(|survey| survey.report.vote).max();
         match (highest_vote, source) {
-            (Some(vote), _) if own.vote < Some(vote) => Step::RestoreVote(vote),
-            (_, Some((floor, peer))) if own.last < Some(floor) => Step::Copy(peer),
-            _ => Step::Open,
+            (Some(vote), _) if own.vote < Some(vote) => RejoinStep::RestoreVote(vote),
+            (_, Some((floor, peer))) if own.last < Some(floor) => RejoinStep::Copy(peer),
+            _ => RejoinStep::Open,
         }
     }
 
     /// Judges a piece of history that was read in one view with the `source` report. Returns the vote that
     /// must be on our disk before the piece is, or `None` if the source has fallen below the floor.
-    pub fn handle_source(&self, source: Report, own: Report) -> Option<Option<Ballot>> {
+    pub fn handle_source(&self, source: DiskReport, own: DiskReport) -> Option<Option<Ballot>> {
         (source.last >= self.source().map(|(floor, _)| floor)).then(|| source.vote.max(own.vote))
     }
 
@@ -137,16 +115,16 @@ impl Gate {
     }
 
     /// Going on would overwrite a saved write, or leave two coordinators with different ledgers.
-    fn fork(&self) -> Option<Step> {
+    fn fork(&self) -> Option<RejoinStep> {
         let disks = || self.surveys.iter().chain([(&self.own.0, &self.own.1)]);
         let furthest = disks().map(|(_, disk)| disk.report.last).max()?;
         disks().filter(|(_, disk)| disk.report.last == furthest).find_map(|(&missing_from, ahead)| {
-            let (&applied_by, _) = disks().find(|(_, disk)| !ahead.lineage.includes(disk.lineage.applied))?;
-            Some(Step::Fork { applied_by, missing_from })
+            let (&applied_by, _) = disks().find(|(_, disk)| !ahead.history.includes(disk.history.applied))?;
+            Some(RejoinStep::Fork { applied_by, missing_from })
         })
     }
 
     fn peers_where(&self, test: impl Fn(&CoordinatorId) -> bool) -> Vec<CoordinatorId> {
-        self.lives.keys().copied().filter(test).collect()
+        self.incarnations.keys().copied().filter(test).collect()
     }
 }

@@ -1,7 +1,7 @@
-//! Catching up before voting or answering: the [`Gate`]'s steps, carried out on a real disk and network.
+//! Catching up before voting or answering: the [`RejoinGate`]'s steps, carried out on a real disk and network.
 
 mod gate;
-mod lineage;
+
 #[cfg(test)]
 mod model;
 
@@ -12,28 +12,34 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
-use self::gate::{Gate, Step};
-pub use self::gate::{Report, Survey};
-pub use self::lineage::Lineage;
-use super::machine::rows::StoreError;
-use super::peers::{Boots, PeerError, Peers, Reply, Request};
-use super::raft::{Ballot, Entry, LogId, Vote, position_of};
-use super::replica::Life;
-use super::snapshot;
-use super::status::Phase;
+use self::gate::{RejoinGate, RejoinStep};
+
+use super::incarnation::Incarnation;
+use super::peers::{Boots, PeerError, PeerReply, PeerRequest, Peers};
+use super::raft_types::{Ballot, LogId, RaftEntry, Vote, position_of};
+use super::status::LedgerPhase;
 use super::store::Store;
+use super::survey::DiskReport;
+use super::{StoreError, snapshot};
 use crate::wire::{CoordinatorId, WireError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Returns once Raft may start in `life`, telling `show` what it is waiting for meanwhile. It returns no
+/// Returns once Raft may start in `incarnation`, telling `set_phase` what it is waiting for meanwhile. It returns no
 /// error: a peer's is retried, and the store records its own.
-pub async fn rejoin(life: &Life, peers: &Peers, accept_loss: bool, show: &(dyn Fn(Phase) + Sync)) {
+pub async fn rejoin(
+    incarnation: &Incarnation,
+    peers: &Peers,
+    accept_loss: bool,
+    set_phase: &(dyn Fn(LedgerPhase) + Sync),
+) {
     loop {
         let attempt = async {
-            let gate = Gate::new((peers.own_id, life.survey().await?), peers.ids(), accept_loss);
-            Attempt { gate, trusted_by: BTreeMap::new(), store: &life.store, peers, show }.run().await
+            let gate = RejoinGate::new((peers.own_id, incarnation.survey().await?), peers.ids(), accept_loss);
+            RejoinAttempt { gate, trusted_by: BTreeMap::new(), store: &incarnation.store, peers, set_phase }
+                .run()
+                .await
         };
         match attempt.await {
             Ok(true) => return,
@@ -46,65 +52,67 @@ pub async fn rejoin(life: &Life, peers: &Peers, accept_loss: bool, show: &(dyn F
     }
 }
 
-struct Attempt<'a> {
-    gate: Gate,
+struct RejoinAttempt<'a> {
+    gate: RejoinGate,
     /// Whom each peer trusted when it last answered.
     trusted_by: BTreeMap<CoordinatorId, Boots>,
     store: &'a Arc<Store>,
     peers: &'a Peers,
-    show: &'a (dyn Fn(Phase) + Sync),
+    set_phase: &'a (dyn Fn(LedgerPhase) + Sync),
 }
 
-impl Attempt<'_> {
-    /// Whether the gate opened.
+impl RejoinAttempt<'_> {
+    /// Returns whether the coordinator has rejoined, and `false` if it must stall and try again.
     async fn run(mut self) -> Result<bool, PeerError> {
         // Applied entries are committed, so every log that is worth copying agrees with ours that far.
         let mut agreed = self.store.run(Store::applied).await?;
         loop {
             let own = self.store.run(|store| Store::report(&store.log.view()?)).await?;
             let step = self.gate.poll_step(own);
-            if let (Step::RestoreVote(_) | Step::Copy(_) | Step::Open, Some(why)) =
+            if let (RejoinStep::RestoreVote(_) | RejoinStep::Copy(_) | RejoinStep::Open, Some(why)) =
                 (&step, self.two_processes())
             {
                 return Ok(self.stall(why));
             }
             match step {
-                Step::Survey(peers) => self.survey(peers).await,
-                Step::Stall(blank) => return Ok(self.stall(Phase::TooManyBlank { blank })),
-                Step::NoHistory => return Ok(self.stall(Phase::NoHistory)),
-                Step::Fork { applied_by, missing_from } => {
-                    return Ok(self.stall(Phase::Forked { applied_by, missing_from }));
+                RejoinStep::Survey(peers) => self.survey(peers).await,
+                RejoinStep::Stall(blank) => return Ok(self.stall(LedgerPhase::TooManyBlank { blank })),
+                RejoinStep::NoHistory => return Ok(self.stall(LedgerPhase::NoHistory)),
+                RejoinStep::Fork { applied_by, missing_from } => {
+                    return Ok(self.stall(LedgerPhase::Forked { applied_by, missing_from }));
                 }
-                Step::RestoreVote(vote) => self.raise_vote(own, Some(vote)).await?,
-                Step::Copy(from) => {
-                    (self.show)(Phase::Copying { from });
+                RejoinStep::RestoreVote(vote) => self.raise_vote(own, Some(vote)).await?,
+                RejoinStep::Copy(from) => {
+                    (self.set_phase)(LedgerPhase::Copying { from });
                     agreed = self.copy(from, agreed, own).await?;
                 }
-                Step::Open => return Ok(true),
+                RejoinStep::Open => return Ok(true),
             }
         }
     }
 
     /// Finds a coordinator for which a peer trusts another process than this one does.
-    fn two_processes(&self) -> Option<Phase> {
+    fn two_processes(&self) -> Option<LedgerPhase> {
         let ours = self.peers.trusted_boots();
         self.trusted_by.iter().find_map(|(&peer, theirs)| {
             let (&of, _) = theirs.iter().find(|&(id, boot)| ours.get(id).is_some_and(|ours| ours != boot))?;
-            Some(Phase::TwoProcesses { of, peer })
+            Some(LedgerPhase::TwoProcesses { of, peer })
         })
     }
 
-    fn stall(&self, why: Phase) -> bool {
-        (self.show)(why);
+    fn stall(&self, why: LedgerPhase) -> bool {
+        (self.set_phase)(why);
         false
     }
 
     async fn survey(&mut self, peers: Vec<CoordinatorId>) {
-        let replies = join_all(peers.iter().map(|&peer| self.peers.call(peer, Request::Survey))).await;
-        let (mut silent, mut unready, mut disagreeing) = (Vec::new(), Vec::new(), None);
+        let replies = join_all(peers.iter().map(|&peer| self.peers.call(peer, PeerRequest::Survey))).await;
+        let mut silent = Vec::new();
+        let mut unready = Vec::new();
+        let mut disagreeing = None;
         for (peer, reply) in peers.into_iter().zip(replies) {
             match reply {
-                Ok(Reply::Surveyed(survey)) => {
+                Ok(PeerReply::Surveyed(survey)) => {
                     self.peers.note_surveyed(peer);
                     match survey {
                         Some((survey, boots)) => {
@@ -115,7 +123,7 @@ impl Attempt<'_> {
                     }
                 }
                 Err(PeerError::Wire(WireError::Disagreement(disagreement))) => {
-                    disagreeing = Some(Phase::Disagreeing { peer, disagreement });
+                    disagreeing = Some(LedgerPhase::Disagreeing { peer, disagreement });
                 }
                 _ => silent.push(peer),
             }
@@ -123,10 +131,10 @@ impl Attempt<'_> {
         // Those that are not ready are most likely waiting for the silent ones too.
         let waiting_for = if silent.is_empty() { unready } else { silent };
         if let Some(why) = disagreeing {
-            (self.show)(why);
+            (self.set_phase)(why);
             sleep(STALL_INTERVAL).await;
         } else if !waiting_for.is_empty() {
-            (self.show)(Phase::Surveying { waiting_for });
+            (self.set_phase)(LedgerPhase::Surveying { waiting_for });
             sleep(RETRY_INTERVAL).await;
         }
     }
@@ -136,17 +144,17 @@ impl Attempt<'_> {
         &self,
         from: CoordinatorId,
         agreed: Option<LogId>,
-        own: Report,
+        own: DiskReport,
     ) -> Result<Option<LogId>, PeerError> {
         let mut exchange = self.peers.open(from).await?;
-        let end = match exchange.ask(Request::Copy { after: agreed }).await? {
-            Reply::Entries { source, entries } if !entries.is_empty() => {
+        let end = match exchange.ask(PeerRequest::Copy { after: agreed }).await? {
+            PeerReply::Entries { source, entries } if !entries.is_empty() => {
                 self.accept_source(source, own).await?;
                 let end = entries.last().map(|entry| entry.log_id);
                 self.store.run(move |store| store_new(store, &entries)).await?;
                 end
             }
-            Reply::Snapshot { source } => {
+            PeerReply::Snapshot { source } => {
                 self.accept_source(source, own).await?;
                 let state = snapshot::receive(&mut exchange.connection, self.store).await?;
                 let install = |store: &Store| {
@@ -162,22 +170,23 @@ impl Attempt<'_> {
         Ok(end)
     }
 
-    async fn accept_source(&self, source: Report, own: Report) -> Result<(), PeerError> {
+    async fn accept_source(&self, source: DiskReport, own: DiskReport) -> Result<(), PeerError> {
         let vote = self.gate.handle_source(source, own).ok_or(PeerError::Unexpected)?;
         Ok(self.raise_vote(own, vote).await?)
     }
 
-    async fn raise_vote(&self, own: Report, vote: Option<Ballot>) -> Result<(), StoreError> {
+    async fn raise_vote(&self, own: DiskReport, vote: Option<Ballot>) -> Result<(), StoreError> {
         let Some(vote) = vote.filter(|_| vote > own.vote) else { return Ok(()) };
         self.store.run(move |store| store.log.save_vote(Vote::new(vote.term, vote.node_id))).await
     }
 }
 
 /// Stores `entries` from the first that the log lacks. Removing any more would forget acknowledgements.
-fn store_new(store: &Store, entries: &[Entry]) -> Result<(), StoreError> {
+fn store_new(store: &Store, entries: &[RaftEntry]) -> Result<(), StoreError> {
     let log = store.log.view()?;
-    // An entry left over from a lost history can have the id of another.
-    let holds = |entry: &Entry| -> Result<bool, StoreError> {
+    // An entry left over from a lost history can have the same log id as a current one, so positions are compared
+    // too.
+    let holds = |entry: &RaftEntry| -> Result<bool, StoreError> {
         let stored = log.entries(entry.log_id.index..entry.log_id.index + 1, 0)?;
         Ok(match stored.first() {
             Some(stored) => (stored.log_id, position_of(stored)) == (entry.log_id, position_of(entry)),

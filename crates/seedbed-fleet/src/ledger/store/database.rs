@@ -20,7 +20,8 @@ use super::blob_sync;
 use super::inspect::{find_fatal_damage, list};
 use super::journal::cut_torn_write;
 use crate::durable::sync_directory;
-use crate::ledger::machine::rows::{Rows, Scan, StoreError, Writes};
+use crate::ledger::StoreError;
+use crate::ledger::machine::rows::{Rows, Scan, Writes};
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const MEMTABLE_BYTES: u64 = 16 << 20;
@@ -28,7 +29,7 @@ const COMPRESSED_BLOCK_BYTES: u32 = 16 << 10;
 /// fjall's first worker only flushes, and spins while compactions wait for the others.
 const WORKER_THREADS: usize = 3;
 const CACHE_BYTES: u64 = 16 << 20;
-/// fjall's least. It bounds what an opening replays.
+/// The smallest journal that fjall allows. It bounds how much is replayed on opening.
 const JOURNAL_BYTES: u64 = 64 << 20;
 
 /// A range of keys that gets a tree of its own, so that compacting one never rewrites another.
@@ -63,10 +64,10 @@ pub struct Database {
     /// fjall can show part of a batch that is being written, so readers only get views taken between batches.
     latest: Mutex<DatabaseView>,
     writing: Mutex<()>,
-    shared: Arc<Shared>,
+    shared: Arc<OpenDatabase>,
 }
 
-struct Shared {
+struct OpenDatabase {
     trees: Vec<(u8, Keyspace)>,
     database: fjall::Database,
     /// Dropped last: whoever waits on it may then move or reopen the directory.
@@ -77,7 +78,7 @@ struct Shared {
 #[derive(Clone)]
 pub struct DatabaseView {
     snapshot: fjall::Snapshot,
-    shared: Arc<Shared>,
+    shared: Arc<OpenDatabase>,
 }
 
 impl Database {
@@ -124,7 +125,7 @@ impl Database {
         // fjall does not sync the name of a new tree, nor that of its `blobs/`.
         let keyspaces = directory.join("keyspaces");
         list(&keyspaces)?.iter().chain([&keyspaces]).try_for_each(|directory| sync_directory(directory))?;
-        let shared = Arc::new(Shared { trees, database, _open: open });
+        let shared = Arc::new(OpenDatabase { trees, database, _open: open });
         let latest = DatabaseView { snapshot: shared.database.snapshot(), shared: shared.clone() };
         Ok(Database { latest: Mutex::new(latest), writing: Mutex::new(()), shared })
     }
@@ -205,7 +206,7 @@ impl Database {
     }
 }
 
-impl Shared {
+impl OpenDatabase {
     fn tree(&self, key: &[u8]) -> &Keyspace {
         let tree = self.trees.iter().rfind(|(first_tag, _)| *first_tag <= key[0]);
         &tree.expect("the first tree starts at tag 0").1

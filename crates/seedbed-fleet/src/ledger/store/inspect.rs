@@ -18,7 +18,8 @@ const SECTIONS_MAX: u32 = 1000;
 
 /// A file of the database in `directory` that is missing or damaged in one of those ways, if there is one.
 pub fn find_fatal_damage(directory: &Path) -> io::Result<Option<PathBuf>> {
-    let (trees, version) = (list(&directory.join("keyspaces"))?, directory.join("version"));
+    let trees = list(&directory.join("keyspaces"))?;
+    let version = directory.join("version");
     // fjall would take the directory for a new one, and fail for ever on the files that are in its way.
     if !trees.is_empty() && !version.exists() {
         return Ok(Some(version));

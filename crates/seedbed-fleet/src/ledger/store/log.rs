@@ -11,9 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::database::{Database, DatabaseView, Durability, Tree, Values};
-use crate::ledger::machine::rows::{Changes, Key, Rows, StoreError};
-use crate::ledger::raft::{Entry, LogId, Vote};
-use crate::ledger::stored::Stored;
+use crate::ledger::StoreError;
+use crate::ledger::machine::rows::Rows;
+use crate::ledger::machine::rows::{Changes, Key};
+use crate::ledger::raft_types::{LogId, RaftEntry, Vote};
+use crate::ledger::stored::Storable;
 use crate::wire::ClusterIdentity;
 
 const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];
@@ -30,15 +32,15 @@ pub struct LogHead {
 
 /// Written once a disk has a whole history. A disk without one is *blank*: new, emptied, or still catching up.
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Identity {
+pub struct DiskIdentity {
     pub format: u32,
     pub cluster: ClusterIdentity,
 }
 
-impl Stored for LogHead {}
-impl Stored for Identity {}
+impl Storable for LogHead {}
+impl Storable for DiskIdentity {}
 
-fn identity_key() -> Key<Identity> {
+fn identity_key() -> Key<DiskIdentity> {
     Key::new(0)
 }
 
@@ -51,7 +53,7 @@ fn generation_key() -> Key<u64> {
     Key::new(2)
 }
 
-fn entry_key(index: u64) -> Key<Entry> {
+fn entry_key(index: u64) -> Key<RaftEntry> {
     Key::new(3).at(index)
 }
 
@@ -61,7 +63,7 @@ fn copying_key() -> Key<String> {
 }
 
 /// The open log. Only one task at a time may change its entries or its vote.
-pub struct Log(Database);
+pub struct LogStore(Database);
 
 /// The log at one instant.
 pub struct LogView {
@@ -69,19 +71,20 @@ pub struct LogView {
     view: DatabaseView,
 }
 
-impl Log {
+impl LogStore {
     /// Opens or creates the log and checks every entry. Also returns their size.
-    pub fn open(directory: &Path, open: TaskTrackerToken) -> Result<(Log, u64), StoreError> {
-        let log = Log(Database::open(directory, &TREES, open)?);
+    pub fn open(directory: &Path, open: TaskTrackerToken) -> Result<(LogStore, u64), StoreError> {
+        let log = LogStore(Database::open(directory, &TREES, open)?);
         let view = log.view()?;
         let (mut previous, mut bytes) = (view.head.purged, 0);
         for row in view.view.scan(entry_key(0).bytes..entry_key(u64::MAX).bytes) {
             let (_, value) = row?;
-            let id = Entry::decode(&value)?.log_id;
+            let id = RaftEntry::decode(&value)?.log_id;
             if id.index != previous.next_index() || Some(id) < previous {
                 return Err(StoreError::Damaged(format!("the log has a gap before entry {}", id.index)));
             }
-            (previous, bytes) = (Some(id), bytes + value.len() as u64);
+            previous = Some(id);
+            bytes += value.len() as u64;
         }
         if previous != view.head.last {
             return Err(StoreError::Damaged("the end of the log is missing".into()));
@@ -101,7 +104,7 @@ impl Log {
     }
 
     /// Stores consecutive entries, in place of everything from the first one's index on.
-    pub fn append(&self, entries: &[Entry]) -> Result<(), StoreError> {
+    pub fn append(&self, entries: &[RaftEntry]) -> Result<(), StoreError> {
         let Some(last) = entries.last() else { return Ok(()) };
         self.change_head(|head, changes| {
             remove(changes, last.log_id.index + 1..head.last.next_index());
@@ -138,11 +141,12 @@ impl Log {
         }
         self.change_head(|head, changes| {
             remove(changes, head.purged.next_index()..head.last.next_index());
-            (head.purged, head.last) = (applied, applied);
+            head.purged = applied;
+            head.last = applied;
         })
     }
 
-    pub fn save_identity(&self, identity: &Identity) -> Result<(), StoreError> {
+    pub fn save_identity(&self, identity: &DiskIdentity) -> Result<(), StoreError> {
         self.change(|changes| changes.put(identity_key(), identity))
     }
 
@@ -175,7 +179,7 @@ fn remove(changes: &mut Changes, indexes: Range<u64>) {
 }
 
 impl LogView {
-    pub fn identity(&self) -> Result<Option<Identity>, StoreError> {
+    pub fn identity(&self) -> Result<Option<DiskIdentity>, StoreError> {
         self.view.rows().row(&identity_key())
     }
 
@@ -194,13 +198,13 @@ impl LogView {
     }
 
     /// Those of the entries at `indexes` that the log has, ending with the one that exceeds `bytes_max`.
-    pub fn entries(&self, indexes: Range<u64>, bytes_max: usize) -> Result<Vec<Entry>, StoreError> {
+    pub fn entries(&self, indexes: Range<u64>, bytes_max: usize) -> Result<Vec<RaftEntry>, StoreError> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         let start = indexes.start.max(self.head.purged.next_index());
         for index in start..indexes.end.min(self.head.last.next_index()) {
             let stored = self.view.get(&entry_key(index).bytes)?;
             let stored = stored.ok_or_else(|| StoreError::Damaged(format!("the log lacks entry {index}")))?;
-            entries.push(Entry::decode(&stored)?);
+            entries.push(RaftEntry::decode(&stored)?);
             bytes += stored.len();
             if bytes > bytes_max {
                 break;

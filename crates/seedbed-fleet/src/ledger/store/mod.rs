@@ -29,15 +29,14 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
 
-use self::log::Identity;
-use self::log::Log;
 pub use self::log::LogView;
-pub use self::state::{State, StateView};
-use super::machine::View;
-use super::machine::rows::StoreError;
-use super::raft::{MESSAGE_BYTES, founding_entry, position_of};
-use super::rejoin::{Lineage, Report, Survey};
-use super::{Position, raft};
+use self::log::{DiskIdentity, LogStore};
+pub use self::state::{StateStore, StateView};
+use super::history::HistorySummary;
+use super::machine::LedgerView;
+use super::raft_types::{LogId, MESSAGE_BYTES, founding_entry, position_of};
+use super::survey::{DiskReport, DiskSurvey};
+use super::{Position, StoreError};
 use crate::durable::{create_directory, sync_directory, sync_tree};
 use crate::wire::ClusterIdentity;
 
@@ -58,7 +57,8 @@ pub fn found(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
 
 /// Moves a closed, damaged ledger out of the way, which leaves the disk blank.
 pub fn set_aside(data: &Path) -> io::Result<()> {
-    // An earlier one was never replaced, so it holds more than this one does.
+    // Data that was set aside earlier has not been replaced yet, so it holds more than this does, and is the one to
+    // keep.
     if data.join(DAMAGED).exists() {
         fs::remove_dir_all(data.join(LEDGER))?;
     } else {
@@ -69,8 +69,8 @@ pub fn set_aside(data: &Path) -> io::Result<()> {
 
 /// The open log and state.
 pub struct Store {
-    pub log: Log,
-    state: Mutex<Arc<State>>,
+    pub log: LogStore,
+    state: Mutex<Arc<StateStore>>,
     /// The size of the entries applied since the log was last purged.
     pub applied_bytes: AtomicU64,
     /// The first error, after which the store must be closed.
@@ -95,7 +95,7 @@ impl Store {
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
         sync_tree(&root)?;
-        let (log, log_bytes) = Log::open(&root.join(LOG), open.token())?;
+        let (log, log_bytes) = LogStore::open(&root.join(LOG), open.token())?;
         let state = open_state(data, &log, &open)?;
         sync_directory(&root)?;
         sync_directory(data)?;
@@ -123,7 +123,7 @@ impl Store {
         if log.identity()?.is_none() && log.head.last.next_index() <= 1 {
             let cluster = founder::read(&self.data, listed)?;
             self.log.append(&[founding_entry(cluster.coordinators)])?;
-            self.log.save_identity(&Identity { format: FORMAT, cluster })?;
+            self.log.save_identity(&DiskIdentity { format: FORMAT, cluster })?;
         }
         Ok(founder::remove(&self.data)?)
     }
@@ -132,7 +132,7 @@ impl Store {
     fn check_cluster(&self, expected: &ClusterIdentity) -> Result<(), StoreError> {
         let (log, data) = (self.log.view()?, self.data.display());
         let id = match log.identity()? {
-            Some(Identity { format, .. }) if format > FORMAT => {
+            Some(DiskIdentity { format, .. }) if format > FORMAT => {
                 return Err(StoreError::Unusable(format!(
                     "{data} has data format {format}, from a later release of seedbed; upgrade this coordinator"
                 )));
@@ -174,46 +174,47 @@ impl Store {
     }
 
     /// The current generation of the state.
-    pub fn state(&self) -> Arc<State> {
+    pub fn state(&self) -> Arc<StateStore> {
         self.state.lock().unwrap().clone()
     }
 
     /// What a survey learns about this disk.
-    pub fn survey(&self, life: u64) -> Result<Survey, StoreError> {
+    pub fn survey(&self, incarnation: u64) -> Result<DiskSurvey, StoreError> {
         let generation = self.state();
         // The state is read first, so that the log has all that it has applied.
         let (state, log) = (generation.view(), self.log.view()?);
-        let (view, mut lineage) = (View::new(state.rows()), Lineage::default());
-        lineage.applied = view.position()?;
-        view.tenures()?.into_iter().chain([lineage.applied]).for_each(|write| lineage.extend_to(write));
+        let view = LedgerView::new(state.rows());
+        let mut history = HistorySummary::default();
+        history.applied = view.position()?;
+        view.incarnations()?.into_iter().chain([history.applied]).for_each(|write| history.extend_to(write));
         let mut next = state.meta()?.last_log_id.next_index();
         while let entries @ [.., last] = &log.entries(next..u64::MAX, MESSAGE_BYTES)?[..] {
-            entries.iter().filter_map(position_of).for_each(|write| lineage.extend_to(write));
+            entries.iter().filter_map(position_of).for_each(|write| history.extend_to(write));
             next = last.log_id.index + 1;
         }
-        Ok(Survey { life, report: Store::report(&log)?, lineage })
+        Ok(DiskSurvey { incarnation, report: Store::report(&log)?, history })
     }
 
     /// The vote and the end of the log.
-    pub fn report(log: &LogView) -> Result<Report, StoreError> {
+    pub fn report(log: &LogView) -> Result<DiskReport, StoreError> {
         let vote = log.head.vote.map(|vote| vote.leader_id);
-        Ok(Report { vote, last: log.head.last, blank: log.identity()?.is_none() })
+        Ok(DiskReport { vote, last: log.head.last, blank: log.identity()?.is_none() })
     }
 
     /// The last entry that the state has applied.
-    pub fn applied(&self) -> Result<Option<raft::LogId>, StoreError> {
+    pub fn applied(&self) -> Result<Option<LogId>, StoreError> {
         Ok(self.state().view().meta()?.last_log_id)
     }
 
     /// An empty generation to receive a snapshot. It vanishes when dropped, unless it was installed.
-    pub fn new_generation(&self) -> Result<State, StoreError> {
-        let state = State::open(&self.data.join(LEDGER), fastrand::u64(..), self.open.token())?;
+    pub fn new_generation(&self) -> Result<StateStore, StoreError> {
+        let state = StateStore::open(&self.data.join(LEDGER), fastrand::u64(..), self.open.token())?;
         state.keep(false);
         Ok(state)
     }
 
     /// Makes a filled generation the current one.
-    pub fn install(&self, state: Arc<State>) -> Result<(), StoreError> {
+    pub fn install(&self, state: Arc<StateStore>) -> Result<(), StoreError> {
         sync_directory(&self.data.join(LEDGER))?;
         // If the next write fails, the log may name either generation.
         state.keep(true);
@@ -225,7 +226,7 @@ impl Store {
 
     /// Tells the watchers of changes where the state now is.
     pub fn announce(&self) -> Result<(), StoreError> {
-        self.changes.send_replace(View::new(self.state().view().rows()).position()?);
+        self.changes.send_replace(LedgerView::new(self.state().view().rows()).position()?);
         Ok(())
     }
 
@@ -241,17 +242,17 @@ impl Store {
 
     /// Records that this disk has caught up, and so is blank no more.
     pub fn adopt(&self, cluster: ClusterIdentity) -> Result<(), StoreError> {
-        self.log.save_identity(&Identity { format: FORMAT, cluster })?;
+        self.log.save_identity(&DiskIdentity { format: FORMAT, cluster })?;
         remove_if_present(&self.data.join(DAMAGED))
     }
 }
 
 /// Opens and checks the generation that the log names, removes any others, and fits the log to it.
-fn open_state(data: &Path, log: &Log, open: &TaskTracker) -> Result<State, StoreError> {
+fn open_state(data: &Path, log: &LogStore, open: &TaskTracker) -> Result<StateStore, StoreError> {
     let root = &data.join(LEDGER);
     let named = log.view()?.generation()?;
     let generation = named.unwrap_or_else(|| fastrand::u64(..));
-    let directory = State::directory(root, generation);
+    let directory = StateStore::directory(root, generation);
     if named.is_some() && !directory.exists() {
         return Err(StoreError::Damaged(format!("{} is missing", directory.display())));
     }
@@ -261,7 +262,7 @@ fn open_state(data: &Path, log: &Log, open: &TaskTracker) -> Result<State, Store
     if named.is_none() && !others.is_empty() && !founder::path(data).exists() {
         return Err(StoreError::Damaged("the log is missing".into()));
     }
-    let state = State::open(root, generation, open.token())?;
+    let state = StateStore::open(root, generation, open.token())?;
     state.view().read_all(|_, _| true)?;
     let applied = state.view().meta()?.last_log_id;
     if applied < log.view()?.head.purged {

@@ -20,12 +20,12 @@ use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::database::{Database, DatabaseView, Durability, Tree, Values, checksum};
-use crate::ledger::machine::Machine;
-use crate::ledger::machine::rows::{Key, Rows, Scan, StoreError};
+use crate::ledger::machine::StateMachine;
+use crate::ledger::machine::rows::{Key, Rows, Scan};
 use crate::ledger::machine::schema::tag;
-use crate::ledger::raft::{Entry, SnapshotMeta, StoredMembership};
-use crate::ledger::stored::Stored;
-use crate::ledger::{Answer, Position};
+use crate::ledger::raft_types::{RaftEntry, SnapshotMeta, StoredMembership};
+use crate::ledger::stored::Storable;
+use crate::ledger::{CommandResult, Position, StoreError};
 
 const TREES: [Tree; 4] = [
     Tree { first_tag: 0, values: Values::Small },
@@ -42,14 +42,14 @@ struct StateHead {
     sum: u64,
 }
 
-impl Stored for StateHead {}
+impl Storable for StateHead {}
 
 fn head_key() -> Key<StateHead> {
     Key::new(0)
 }
 
 /// One generation of the state. Installing a snapshot starts another.
-pub struct State {
+pub struct StateStore {
     database: Database,
     pub generation: u64,
     /// The size of the rows removed since it was opened or compacted.
@@ -74,13 +74,13 @@ impl Drop for Directory {
     }
 }
 
-impl State {
+impl StateStore {
     /// Opens or creates one generation under `root`.
-    pub fn open(root: &Path, generation: u64, open: TaskTrackerToken) -> Result<State, StoreError> {
-        let path = State::directory(root, generation);
+    pub fn open(root: &Path, generation: u64, open: TaskTrackerToken) -> Result<StateStore, StoreError> {
+        let path = StateStore::directory(root, generation);
         let database = Database::open(&path, &TREES, open.clone())?;
         let directory = Directory { path, keep: AtomicBool::new(true), _open: open };
-        Ok(State { database, generation, removed_bytes: AtomicU64::new(0), directory })
+        Ok(StateStore { database, generation, removed_bytes: AtomicU64::new(0), directory })
     }
 
     pub fn directory(root: &Path, generation: u64) -> PathBuf {
@@ -116,18 +116,18 @@ impl State {
     }
 
     /// Applies committed entries in one batch, and answers each.
-    pub fn apply(&self, entries: &[Entry]) -> Result<Vec<Vec<Answer>>, StoreError> {
+    pub fn apply(&self, entries: &[RaftEntry]) -> Result<Vec<Vec<CommandResult>>, StoreError> {
         let stored = self.view();
         let mut head = stored.head()?;
-        let rows = Remembering { stored: stored.rows(), shares: RefCell::default() };
-        let mut machine = Machine::new(&rows)?;
+        let rows = SummarizingRows { stored: stored.rows(), summaries: RefCell::default() };
+        let mut machine = StateMachine::new(&rows)?;
         let mut answers = Vec::with_capacity(entries.len());
         for entry in entries {
             head.meta.last_log_id = Some(entry.log_id);
             answers.push(match &entry.payload {
                 EntryPayload::Normal(proposal) => {
-                    let position = Position { index: entry.log_id.index, tenure: proposal.tenure };
-                    machine.apply(position, Stored::decode(&proposal.commands)?)?
+                    let position = Position { index: entry.log_id.index, incarnation: proposal.incarnation };
+                    machine.apply(position, Storable::decode(&proposal.commands)?)?
                 }
                 EntryPayload::Membership(members) => {
                     head.meta.last_membership = StoredMembership::new(Some(entry.log_id), members.clone());
@@ -138,8 +138,8 @@ impl State {
         }
         let mut writes = machine.finish();
         for (key, new) in &writes {
-            let old = rows.share_of(key)?;
-            head.sum = head.sum.wrapping_sub(old.checksum).wrapping_add(Share::of(key, new).checksum);
+            let old = rows.summary_of(key)?;
+            head.sum = head.sum.wrapping_sub(old.checksum).wrapping_add(RowSummary::of(key, new).checksum);
             if new.is_none() {
                 self.removed_bytes.fetch_add(old.bytes, Ordering::Relaxed);
             }
@@ -151,7 +151,7 @@ impl State {
 
     /// Fills this empty generation with another coordinator's rows. Returns whether they were all there.
     pub fn fill(&self, rows: impl Iterator<Item = (Bytes, Bytes)>) -> Result<bool, StoreError> {
-        let mut sum = Sum::default();
+        let mut sum = ChecksumTotal::default();
         self.database.fill(rows.inspect(|(key, value)| sum.add(key, value)).peekable())?;
         let head = self.view().head()?;
         Ok(head.meta.last_log_id.is_some() && head.sum == sum.0)
@@ -173,7 +173,7 @@ impl StateView {
 
     /// Checks every row and hands it to `take`, until that returns false. Fails if any is missing.
     pub fn read_all(&self, mut take: impl FnMut(Bytes, Bytes) -> bool) -> Result<(), StoreError> {
-        let mut sum = Sum::default();
+        let mut sum = ChecksumTotal::default();
         for row in self.0.all() {
             let (key, value) = row?;
             sum.add(&key, &value);
@@ -193,9 +193,9 @@ impl StateView {
 }
 
 #[derive(Default)]
-struct Sum(u64);
+struct ChecksumTotal(u64);
 
-impl Sum {
+impl ChecksumTotal {
     fn add(&mut self, key: &[u8], value: &[u8]) {
         if key[0] >= tag::GLOBALS {
             self.0 = self.0.wrapping_add(checksum(key, value));
@@ -205,38 +205,40 @@ impl Sum {
 
 /// What one row adds to the state's sum and size.
 #[derive(Clone, Copy, Default)]
-struct Share {
+struct RowSummary {
     checksum: u64,
     bytes: u64,
 }
 
-impl Share {
-    fn of(key: &[u8], value: &Option<Bytes>) -> Share {
-        let present =
-            |value: &Bytes| Share { checksum: checksum(key, value), bytes: (key.len() + value.len()) as u64 };
+impl RowSummary {
+    fn of(key: &[u8], value: &Option<Bytes>) -> RowSummary {
+        let present = |value: &Bytes| RowSummary {
+            checksum: checksum(key, value),
+            bytes: (key.len() + value.len()) as u64,
+        };
         value.as_ref().map(present).unwrap_or_default()
     }
 }
 
-/// Rows that note the share of each one read, so that replacing it needs no second look-up.
-struct Remembering<'a> {
+/// Rows that remember the summary of each one that is read, so that replacing it needs no second look-up.
+struct SummarizingRows<'a> {
     stored: &'a dyn Rows,
-    shares: RefCell<HashMap<Vec<u8>, Share>>,
+    summaries: RefCell<HashMap<Vec<u8>, RowSummary>>,
 }
 
-impl Remembering<'_> {
-    fn share_of(&self, key: &[u8]) -> Result<Share, StoreError> {
-        match self.shares.borrow().get(key) {
-            Some(&share) => Ok(share),
-            None => Ok(Share::of(key, &self.stored.get(key)?)),
+impl SummarizingRows<'_> {
+    fn summary_of(&self, key: &[u8]) -> Result<RowSummary, StoreError> {
+        match self.summaries.borrow().get(key) {
+            Some(&summary) => Ok(summary),
+            None => Ok(RowSummary::of(key, &self.stored.get(key)?)),
         }
     }
 }
 
-impl Rows for Remembering<'_> {
+impl Rows for SummarizingRows<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let value = self.stored.get(key)?;
-        self.shares.borrow_mut().insert(key.to_vec(), Share::of(key, &value));
+        self.summaries.borrow_mut().insert(key.to_vec(), RowSummary::of(key, &value));
         Ok(value)
     }
 

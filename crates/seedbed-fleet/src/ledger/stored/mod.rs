@@ -19,14 +19,12 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::StoreError;
-use super::machine::schema::TraceRow;
-use super::raft::Entry;
 
 /// Begins every record since format 2. In format 1 each began with a number, and none was ever written like this.
 const TAGGED: &[u8] = &[0x80, 0x00];
 
 /// A value that can be kept in a row or a log entry.
-pub trait Stored: Serialize + DeserializeOwned {
+pub trait Storable: Serialize + DeserializeOwned {
     fn encode(&self) -> Bytes {
         compact::encode(self).into()
     }
@@ -39,7 +37,7 @@ pub trait Stored: Serialize + DeserializeOwned {
 /// Stores a type as a record. `$v1` reads the bytes that format 1 had for it, and converts into it.
 macro_rules! record {
     ($type:ty, $v1:ty) => {
-        impl Stored for $type {
+        impl Storable for $type {
             fn encode(&self) -> Bytes {
                 [TAGGED, &tagged::encode(self)].concat().into()
             }
@@ -53,14 +51,12 @@ macro_rules! record {
 }
 use record;
 
-impl Stored for () {}
-impl Stored for u64 {}
-impl Stored for String {}
-impl Stored for Bytes {}
-impl Stored for Vec<u8> {}
-impl Stored for (Digest, Duration) {}
-impl Stored for TraceRow {}
-impl Stored for Entry {}
+impl Storable for () {}
+impl Storable for u64 {}
+impl Storable for String {}
+impl Storable for Bytes {}
+impl Storable for Vec<u8> {}
+impl Storable for (Digest, Duration) {}
 
 /// Bytes are decoded only after their checksum has matched, so this is not damage and must not cause a repair.
 fn unreadable(error: Malformed) -> StoreError {

@@ -10,9 +10,9 @@ use seedbed_format::encoding::{compact, tagged};
 use seedbed_format::{Digest, Outcome, Plan};
 use serde::Deserialize;
 
-use super::{Stored, TAGGED, record, unreadable};
+use super::{Storable, TAGGED, record, unreadable};
 use crate::ledger::machine::schema;
-use crate::ledger::{self, Finding, Position, StoreError, SweepId, SweepState};
+use crate::ledger::{self, AuditFinding, Position, StoreError, SweepId, SweepState};
 
 /// Declares a struct as it was, and converts it to today's. Fields that were added since follow `with`.
 macro_rules! frozen {
@@ -35,8 +35,8 @@ macro_rules! frozen {
 frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 });
 frozen!(schema::FileRow { bytes: u64, holders: u64 });
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool } with alarm);
-frozen!(ledger::Audit { run: u64, worker: String, finding: Finding });
-frozen!(ledger::Unfinished { run: u64, id: u64, worker: String, reason: String, uses_try: bool });
+frozen!(ledger::Audit { run: u64, worker: String, finding: AuditFinding });
+frozen!(ledger::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool });
 frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 });
 frozen!(ledger::PackedVerdict { outcome: Outcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
 frozen!(ledger::Sweep {
@@ -44,7 +44,7 @@ frozen!(ledger::Sweep {
     number: u64,
     spec: SweepSpec,
     state: SweepState,
-    totals: Totals,
+    totals: SweepTotals,
     ended_at: Option<Duration>,
 });
 frozen!(ledger::SweepSpec {
@@ -57,7 +57,7 @@ frozen!(ledger::SweepSpec {
     memory_limit: u64,
     submitted_at: u64,
 } with always_audited);
-frozen!(ledger::Totals {
+frozen!(ledger::SweepTotals {
     planned: u64,
     pass: u64,
     fail: u64,
@@ -90,7 +90,7 @@ enum Command {
     SealFile { file: Digest, bytes: u64 },
     Submit { sweep: SweepId, spec: SweepSpec, plan: Plan },
     Save { sweep: SweepId, run: u64, verdict: PackedVerdict, worker: String, trace: Option<Bytes> },
-    Unfinished { sweep: SweepId, attempt: Unfinished },
+    Unfinished { sweep: SweepId, attempt: UnfinishedAttempt },
     Audit { sweep: SweepId, audit: Audit },
     Cancel(SweepId),
     Delete(SweepId),
@@ -113,7 +113,9 @@ impl From<Command> for ledger::Command {
             }
             Command::Cancel(sweep) => Self::Cancel(sweep),
             Command::Delete(sweep) => Self::Delete(sweep),
-            Command::Tidy { elapsed, keep_for, keep_sweeps } => Self::Tidy { elapsed, keep_for, keep_sweeps },
+            Command::Tidy { elapsed, keep_for, keep_sweeps } => {
+                Self::CollectGarbage { elapsed, keep_for, keep_sweeps }
+            }
         }
     }
 }

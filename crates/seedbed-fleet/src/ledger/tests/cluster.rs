@@ -85,7 +85,7 @@ impl Cluster {
         }
         cluster.write(begin(RUNS)).await;
         for id in cluster.ids() {
-            cluster.until(id, Phase::has_rejoined).await;
+            cluster.until(id, LedgerPhase::has_rejoined).await;
         }
         cluster
     }
@@ -147,7 +147,7 @@ impl Cluster {
             std::process::Command::new("cp").arg("-r").arg(self.data(id)).arg(self.backup(id)).status();
         assert!(copied.unwrap().success());
         self.start(id);
-        self.until(id, Phase::has_rejoined).await;
+        self.until(id, LedgerPhase::has_rejoined).await;
     }
 
     pub fn roll_back(&self, id: CoordinatorId) {
@@ -169,7 +169,7 @@ impl Cluster {
         self.cut_off.send_replace(Cuts { alone: Vec::new(), links: links.to_vec() });
     }
 
-    pub async fn until(&self, id: CoordinatorId, reached: impl FnMut(&Phase) -> bool) -> Phase {
+    pub async fn until(&self, id: CoordinatorId, reached: impl FnMut(&LedgerPhase) -> bool) -> LedgerPhase {
         let mut phase = self.ledger(id).phase();
         let Ok(reached) = tokio::time::timeout(HANG, phase.wait_for(reached)).await else {
             panic!("coordinator {id} is still {}", self.ledger(id).status().phase);
@@ -186,7 +186,11 @@ impl Cluster {
                 let mut candidates = started.borrow_and_update().clone();
                 candidates.retain(|id, _| !cut_off.borrow().alone.contains(id));
                 let leading = candidates.into_values().map(async |ledger| {
-                    ledger.phase().wait_for(|phase| matches!(phase, Phase::Leading { .. })).await.unwrap();
+                    ledger
+                        .phase()
+                        .wait_for(|phase| matches!(phase, LedgerPhase::Leading { .. }))
+                        .await
+                        .unwrap();
                     ledger
                 });
                 let mut leading: FuturesUnordered<_> = leading.collect();
@@ -216,7 +220,7 @@ impl Cluster {
         soon("an answer", retry).await
     }
 
-    pub async fn write(&self, commands: Vec<Command>) -> (Vec<Answer>, Position) {
+    pub async fn write(&self, commands: Vec<Command>) -> (Vec<CommandResult>, Position) {
         self.ask(async |leader| leader.write(commands.clone()).await).await.unwrap()
     }
 
@@ -247,7 +251,7 @@ impl Cluster {
         // Damage to a filter is found only by a look-up. That read then fails, and the disk is repaired.
         let read_own_copy = async {
             loop {
-                self.until(id, Phase::has_rejoined).await;
+                self.until(id, LedgerPhase::has_rejoined).await;
                 ledger.changes().wait_for(|applied| *applied >= position).await.unwrap();
                 match ledger.read_local(saved_runs).await {
                     Err(LedgerError::NotLeader) => tokio::task::yield_now().await,
@@ -260,7 +264,7 @@ impl Cluster {
 }
 
 /// The runs that have a verdict, after checking each one's trace.
-pub fn saved_runs(view: &View) -> Result<Vec<u64>, ReadError> {
+pub fn saved_runs(view: &LedgerView) -> Result<Vec<u64>, QueryError> {
     let mut runs: Vec<_> = view.verdicts(SWEEP, 0, usize::MAX)?.iter().map(|saved| saved.run).collect();
     for &run in &runs {
         assert_eq!(view.trace(SWEEP, run)?, trace_of(run));

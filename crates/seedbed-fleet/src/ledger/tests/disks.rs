@@ -28,11 +28,11 @@ async fn a_bad_disk_waits_for_the_only_other_copy(spoil: fn(&Cluster, u64)) {
     cluster.cut_off(&[]);
     cluster.start(b);
 
-    let waiting = Phase::Surveying { waiting_for: vec![a] };
+    let waiting = LedgerPhase::Surveying { waiting_for: vec![a] };
     assert_eq!(cluster.until(b, |phase| *phase == waiting || phase.has_rejoined()).await, waiting);
     assert!(waiting.to_string().contains(&format!("waiting for coordinator {a}")));
     cluster.start(a);
-    cluster.until(b, Phase::has_rejoined).await;
+    cluster.until(b, LedgerPhase::has_rejoined).await;
     // B must have caught up by itself, and not count on A to lead it.
     cluster.stop(a).await;
     cluster.assert_saved(c, 100).await;
@@ -81,7 +81,7 @@ async fn a_copy_that_moves_during_a_survey_is_found() {
     cluster.roll_back(1);
     cluster.cut_links(&[(1, 2), (2, 3)]);
     cluster.start(1);
-    cluster.until(1, |phase| *phase == Phase::Surveying { waiting_for: vec![2] }).await;
+    cluster.until(1, |phase| *phase == LedgerPhase::Surveying { waiting_for: vec![2] }).await;
     cluster.cut_links(&[(1, 2)]);
     cluster.assert_saved(3, 100).await;
     cluster.stop(2).await;
@@ -91,7 +91,7 @@ async fn a_copy_that_moves_during_a_survey_is_found() {
     cluster.cut_links(&[(1, 3), (2, 3)]);
     cluster.start(2);
 
-    let waiting = [2, 3].map(|peer| Phase::Surveying { waiting_for: vec![peer] });
+    let waiting = [2, 3].map(|peer| LedgerPhase::Surveying { waiting_for: vec![peer] });
     cluster.until(2, |phase| *phase == waiting[1]).await;
     cluster.start(3);
     cluster.cut_links(&[(1, 3)]);
@@ -125,9 +125,9 @@ async fn a_disk_from_a_lost_history_overwrites_nothing_and_is_left_alone() {
     cluster.start_on(1, mislaid);
 
     let phase = cluster.until(1, |phase| {
-        phase.has_rejoined() || matches!(phase, Phase::Forked { .. } | Phase::Copying { .. })
+        phase.has_rejoined() || matches!(phase, LedgerPhase::Forked { .. } | LedgerPhase::Copying { .. })
     });
-    assert!(matches!(phase.await, Phase::Forked { .. }));
+    assert!(matches!(phase.await, LedgerPhase::Forked { .. }));
     cluster.assert_saved(2, 10).await;
     let kept = cluster.ledger(1).read_local(saved_runs).await.unwrap();
     assert!(kept.starts_with(&[100]), "{kept:?}");
@@ -160,7 +160,7 @@ async fn empty_disks_never_serve_an_empty_history() {
         cluster.start(id);
     }
     for id in cluster.ids() {
-        cluster.until(id, |phase| *phase == Phase::NoHistory).await;
+        cluster.until(id, |phase| *phase == LedgerPhase::NoHistory).await;
         assert_eq!(cluster.ledger(id).write(vec![pass(0)]).await, Err(LedgerError::NotLeader));
     }
 }
@@ -176,8 +176,8 @@ async fn two_empty_disks_stall_until_the_operator_accepts_the_loss() {
     }
     cluster.start(1);
     cluster.start(2);
-    cluster.until(1, |phase| *phase == Phase::TooManyBlank { blank: vec![2] }).await;
-    cluster.until(2, |phase| *phase == Phase::TooManyBlank { blank: vec![1] }).await;
+    cluster.until(1, |phase| *phase == LedgerPhase::TooManyBlank { blank: vec![2] }).await;
+    cluster.until(2, |phase| *phase == LedgerPhase::TooManyBlank { blank: vec![1] }).await;
 
     cluster.stop(1).await;
     cluster.settings.accept_loss = true;
@@ -216,11 +216,11 @@ async fn another_clusters_disk_is_refused() {
     assert!(stopped.to_string().contains("belongs to cluster other"), "{stopped}");
 }
 
-/// Inverts a byte at `share` of the way through the part of a file that is in use.
-fn flip_byte(path: &Path, share: f64) {
+/// Inverts a byte at `summary` of the way through the part of a file that is in use.
+fn flip_byte(path: &Path, summary: f64) {
     let contents = fs::read(path).unwrap();
     let Some(used) = contents.iter().rposition(|&byte| byte != 0) else { return };
-    let offset = (used as f64 * share) as usize;
+    let offset = (used as f64 * summary) as usize;
     overwrite(path, offset, &[!contents[offset]]);
 }
 
@@ -236,7 +236,7 @@ async fn cluster_with_tables() -> (Cluster, u64) {
     cluster.stop(3).await;
     cluster.empty_disk(3);
     cluster.start(3);
-    cluster.until(3, Phase::has_rejoined).await;
+    cluster.until(3, LedgerPhase::has_rejoined).await;
     cluster.save(saved..saved + 10).await;
     (cluster, saved + 10)
 }
@@ -396,7 +396,7 @@ async fn fill_every_disk() {
 
     setrlimit(Resource::Fsize, Rlimit { current: Some(0), ..roomy }).unwrap();
     assert_eq!(leader.write(vec![pass(100)]).await, Err(LedgerError::NotLeader));
-    cluster.until(leader.status().id, |phase| matches!(phase, Phase::DiskFailed { .. })).await;
+    cluster.until(leader.status().id, |phase| matches!(phase, LedgerPhase::DiskFailed { .. })).await;
 
     setrlimit(Resource::Fsize, roomy).unwrap();
     // The unconfirmed write may yet be applied, so its sender must send it again.

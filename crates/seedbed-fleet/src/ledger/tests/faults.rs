@@ -17,7 +17,7 @@ async fn a_new_leader_has_every_verdict_and_takes_no_second_one() {
     cluster.stop(leader).await;
 
     let (answers, _) = cluster.write(vec![save(SWEEP, 5, Outcome::Fail, noise(99, 50))]).await;
-    assert_eq!(answers, [Ok(Applied::Repeat)]);
+    assert_eq!(answers, [Ok(CommandEffect::Repeat)]);
     cluster.assert_saved(follower, 100).await;
 }
 
@@ -49,7 +49,7 @@ async fn a_leader_that_reaches_only_a_minority_frees_it_to_vote() {
 
     cluster.cut_links(&[(old, third), (old, fourth)]);
 
-    cluster.until(third, |phase| *phase != Phase::Following { leader: old }).await;
+    cluster.until(third, |phase| *phase != LedgerPhase::Following { leader: old }).await;
     cluster.save(0..10).await;
     cluster.assert_saved(needed, 10).await;
 }
@@ -124,7 +124,7 @@ async fn a_replaced_leader_is_fenced() {
 
     cluster.start_on(id, cluster.data(id).with_extension("replacement"));
 
-    assert!(matches!(soon("the fence", replaced.stopped()).await, Stopped::Fenced { .. }));
+    assert!(matches!(soon("the fence", replaced.stopped()).await, StopReason::Fenced { .. }));
     cluster.save(10..20).await;
     cluster.assert_saved(id, 20).await;
 }
@@ -148,7 +148,7 @@ async fn a_large_file_reaches_every_coordinator() {
 async fn a_lone_coordinator_keeps_leading_while_idle() {
     let cluster = Cluster::new(1).await;
     let mut phase = cluster.leader().await.phase();
-    let window = replica::QUORUM_SILENCE_MAX * 3 / 2;
+    let window = lifecycle::QUORUM_SILENCE_MAX * 3 / 2;
     assert!(tokio::time::timeout(window, phase.changed()).await.is_err(), "it is {}", *phase.borrow());
 }
 
@@ -172,7 +172,7 @@ async fn the_leader_deletes_sweeps_beyond_the_number_kept() {
     cluster.write(vec![Command::Cancel(SWEEP), submit(newer, spec(), 1), Command::Cancel(newer)]).await;
 
     while ledger.read_local(|view| view.sweep(SWEEP)).await.is_ok() {
-        soon("the tidying", changes.changed()).await.unwrap();
+        soon("garbage collection", changes.changed()).await.unwrap();
     }
     assert!(ledger.read_local(move |view| view.sweep(newer)).await.is_ok());
 }

@@ -4,10 +4,10 @@ use std::fs;
 
 use super::cluster::{Cluster, identity, soon};
 use crate::config::Membership;
-use crate::ledger::peers::{Reply, Request, Stamped};
-use crate::ledger::raft::founding_entry;
-use crate::ledger::rejoin::Survey;
+use crate::ledger::peers::{PeerReply, PeerRequest, Stamped};
+use crate::ledger::raft_types::founding_entry;
 use crate::ledger::store::Store;
+use crate::ledger::survey::DiskSurvey;
 use crate::ledger::*;
 use crate::wire::{Connection, CoordinatorId, Endpoint, WireError};
 
@@ -32,7 +32,8 @@ async fn a_blank_disk_with_too_few_or_too_many_peers_waits_and_loses_nothing() {
 
         cluster.start_with(2, cluster.data(2), &listing(&cluster, 2, listed));
 
-        let settled = |phase: &Phase| phase.has_rejoined() || matches!(phase, Phase::Disagreeing { .. });
+        let settled =
+            |phase: &LedgerPhase| phase.has_rejoined() || matches!(phase, LedgerPhase::Disagreeing { .. });
         let phase = cluster.until(2, settled).await.to_string();
         assert!(
             phase.contains(&format!("with {size} coordinators")) && phase.contains("list every"),
@@ -68,8 +69,8 @@ async fn a_file_that_lists_one_coordinator_starts_no_history_on_any_disk() {
 
     cluster.empty_disk(1);
     start_alone();
-    let blank = cluster.until(1, |phase| phase.has_rejoined() || *phase == Phase::NoHistory).await;
-    assert_eq!(blank, Phase::NoHistory);
+    let blank = cluster.until(1, |phase| phase.has_rejoined() || *phase == LedgerPhase::NoHistory).await;
+    assert_eq!(blank, LedgerPhase::NoHistory);
 
     cluster.stop(1).await;
     cluster.start(1);
@@ -141,8 +142,9 @@ async fn an_old_address_does_not_bring_a_replaced_process_back_into_a_majority()
 
     cluster.start_with(3, cluster.data(3), &old_file);
 
-    let settled = |phase: &Phase| phase.has_rejoined() || matches!(phase, Phase::TwoProcesses { .. });
-    assert_eq!(cluster.until(3, settled).await, Phase::TwoProcesses { of: 2, peer: 1 });
+    let settled =
+        |phase: &LedgerPhase| phase.has_rejoined() || matches!(phase, LedgerPhase::TwoProcesses { .. });
+    assert_eq!(cluster.until(3, settled).await, LedgerPhase::TwoProcesses { of: 2, peer: 1 });
     replaced.abort();
     cluster.stop(3).await;
     cluster.start(3);
@@ -152,12 +154,13 @@ async fn an_old_address_does_not_bring_a_replaced_process_back_into_a_majority()
 /// It had rejoined before it was paused and replaced, and nobody has told it so.
 async fn answer_as_a_replaced_process(mut connection: Connection) -> Result<(), WireError> {
     loop {
-        let message = match connection.recv::<Stamped<Request>>().await?.message {
-            Request::Survey => {
-                let survey = Survey { life: 1, report: Default::default(), lineage: Default::default() };
-                Reply::Surveyed(Some((survey, Default::default())))
+        let message = match connection.recv::<Stamped<PeerRequest>>().await?.message {
+            PeerRequest::Survey => {
+                let survey =
+                    DiskSurvey { incarnation: 1, report: Default::default(), history: Default::default() };
+                PeerReply::Surveyed(Some((survey, Default::default())))
             }
-            _ => Reply::Identified,
+            _ => PeerReply::Identified,
         };
         connection.send(&Stamped { boot: 1, message }).await?;
     }

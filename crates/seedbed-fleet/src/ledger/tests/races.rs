@@ -27,7 +27,7 @@ async fn write_until_done(cluster: &Cluster, writer: u64, confirmed: &Confirmed)
     for run in (0..RUNS).take_while(|_| !*confirmed.done.borrow()) {
         let trace = noise(run * WRITERS + writer, 300);
         let (answers, _) = cluster.write(vec![save(SWEEP, run, Outcome::Pass, trace.clone())]).await;
-        if answers == [Ok(Applied::New)] {
+        if answers == [Ok(CommandEffect::New)] {
             let earlier = confirmed.winners.lock().unwrap().insert(run, Digest::of(&trace));
             assert_eq!(earlier, None, "run {run} got two verdicts");
         }
@@ -68,7 +68,7 @@ async fn strike(cluster: &Cluster, random: &mut Rng, confirmed: &Confirmed) {
     }
     // One bad disk at a time always leaves a copy, and a restart needs every peer.
     for id in cluster.ids() {
-        cluster.until(id, Phase::has_rejoined).await;
+        cluster.until(id, LedgerPhase::has_rejoined).await;
     }
 }
 

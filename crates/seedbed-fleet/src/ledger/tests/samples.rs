@@ -18,14 +18,14 @@ use tokio_util::task::TaskTracker;
 use super::cluster::{Cluster, identity};
 use super::submit;
 use crate::builds::Pack;
-use crate::ledger::raft::{Ballot, Entry, LogId, Proposal, Vote, founding_entry};
+use crate::ledger::raft_types::{Ballot, LogId, Proposal, RaftEntry, Vote, founding_entry};
 use crate::ledger::store::{FORMAT, Store};
-use crate::ledger::stored::Stored;
+use crate::ledger::stored::Storable;
 use crate::ledger::*;
 
 const IN_STATE: SweepId = SweepId(0x10);
 const IN_LOG: SweepId = SweepId(0x20);
-const LAST_WRITE: Position = Position { index: 2, tenure: 77 };
+const LAST_WRITE: Position = Position { index: 2, incarnation: 77 };
 const EXECUTABLE: &[u8] = b"a stand-in for an executable";
 const RUNS: u64 = 27;
 /// This run's artifact is stored as a file, and all others beside their verdicts.
@@ -47,13 +47,16 @@ async fn the_sample_of_every_format_opens_whole() {
 
         // Opening checks every row and entry against its checksum, and leading applies the log.
         cluster.start(1);
-        let ended_opening = |phase: &Phase| {
-            matches!(phase, Phase::Leading { .. } | Phase::DiskFailed { .. } | Phase::Stopped(_))
+        let ended_opening = |phase: &LedgerPhase| {
+            matches!(
+                phase,
+                LedgerPhase::Leading { .. } | LedgerPhase::DiskFailed { .. } | LedgerPhase::Stopped(_)
+            )
         };
         let phase = cluster.until(1, ended_opening).await;
-        assert!(matches!(phase, Phase::Leading { .. }), "format {format}: {phase}");
+        assert!(matches!(phase, LedgerPhase::Leading { .. }), "format {format}: {phase}");
 
-        let read_back = |view: &View| {
+        let read_back = |view: &LedgerView| {
             assert_eq!(view.sweeps().unwrap().len(), 4);
             for id in [IN_STATE, IN_LOG] {
                 assert_holds_history(view, id).unwrap();
@@ -74,9 +77,12 @@ fn write_sample() {
     Ledger::init(data.path(), &identity).unwrap();
     let store = Store::open(data.path(), &identity, TaskTracker::new(), watch::Sender::default()).unwrap();
 
-    let entries = [(1, IN_STATE), (LAST_WRITE.index, IN_LOG)].map(|(index, id)| Entry {
+    let entries = [(1, IN_STATE), (LAST_WRITE.index, IN_LOG)].map(|(index, id)| RaftEntry {
         log_id: LogId::new(Ballot { term: 3, node_id: 1 }, index),
-        payload: EntryPayload::Normal(Proposal { tenure: LAST_WRITE.tenure, commands: history(id).encode() }),
+        payload: EntryPayload::Normal(Proposal {
+            incarnation: LAST_WRITE.incarnation,
+            commands: history(id).encode(),
+        }),
     });
     store.log.save_vote(Vote::new_committed(3, 1)).unwrap();
     store.log.append(&entries).unwrap();
@@ -124,15 +130,15 @@ fn history(id: SweepId) -> Vec<Command> {
         submit(cancelled, spec.clone(), 1),
         Command::Cancel(cancelled),
         submit(deleted, spec, 1),
-        Command::Tidy { elapsed, keep_for, keep_sweeps: 100 },
+        Command::CollectGarbage { elapsed, keep_for, keep_sweeps: 100 },
         Command::Delete(deleted),
     ]);
     commands
 }
 
-fn assert_holds_history(view: &View, id: SweepId) -> Result<(), ReadError> {
+fn assert_holds_history(view: &LedgerView, id: SweepId) -> Result<(), QueryError> {
     let sweep = view.sweep(id)?;
-    let totals = Totals {
+    let totals = SweepTotals {
         planned: RUNS,
         pass: 6,
         fail: 4,
@@ -164,7 +170,7 @@ fn assert_holds_history(view: &View, id: SweepId) -> Result<(), ReadError> {
     }
 
     assert_eq!(view.sweep(SweepId(id.0 + 1))?.state, SweepState::Cancelled);
-    assert!(matches!(view.sweep(SweepId(id.0 + 2)), Err(ReadError::Refused(Refusal::Deleted(_)))));
+    assert!(matches!(view.sweep(SweepId(id.0 + 2)), Err(QueryError::Refused(Refusal::Deleted(_)))));
     Ok(())
 }
 
@@ -215,8 +221,8 @@ fn verdict(run: u64) -> Verdict {
     }
 }
 
-fn unfinished() -> Vec<Unfinished> {
-    let attempt = |run| Unfinished {
+fn unfinished() -> Vec<UnfinishedAttempt> {
+    let attempt = |run| UnfinishedAttempt {
         run,
         id: 50 + run,
         worker: "slow".into(),
@@ -228,13 +234,13 @@ fn unfinished() -> Vec<Unfinished> {
 
 fn audit(run: u64) -> Option<Audit> {
     let finding = match run {
-        0..5 => Finding::Match,
-        5..8 => Finding::Mismatch {
+        0..5 => AuditFinding::Match,
+        5..8 => AuditFinding::Mismatch {
             log_hash: Digest::of(b"other"),
             difference: "event 3".into(),
             provisional: false,
         },
-        8..10 => Finding::Abandoned { reason: "no other worker".into() },
+        8..10 => AuditFinding::Abandoned { reason: "no other worker".into() },
         _ => return None,
     };
     Some(Audit { run, worker: "auditor".into(), finding })

@@ -1,4 +1,4 @@
-//! The builds that a worker's jobs need: those that are here, and those on their way.
+//! The builds that a worker's jobs need, whether they are ready or still being downloaded.
 //!
 //! A build is obtained when a job first needs it, and let go some time after the last. Downloads carry on
 //! without a leader, which is needed only to name a source.
@@ -12,23 +12,23 @@ use seedbed_runner::Build;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinSet, spawn_blocking};
 
-use crate::builds::{CachedBuild, Depot, Manifest, PackError, Source};
+use crate::builds::{BuildSource, CachedBuild, Distributor, Manifest, PackError};
 use crate::protocol::work::{FromWorker, Lease};
 
 /// How long a build is kept ready, or kept downloading for the workers beneath, when no job needs it.
-const LINGER: Duration = Duration::from_secs(10);
+const KEEP_UNUSED_FOR: Duration = Duration::from_secs(10);
 
 /// A worker that cannot store builds would otherwise fail leases as fast as the leader grants them.
 const FAILURE_DELAY: Duration = Duration::from_millis(500);
 
 /// A build that is ready to start.
-pub(super) struct Executable {
+pub(super) struct ReadyBuild {
     pub build: Build,
     _cached: CachedBuild,
 }
 
 /// Something for the worker to act on.
-pub(super) enum News {
+pub(super) enum BuildEvent {
     /// A download needs this sent to the leader.
     Question(FromWorker),
     /// A build has become ready.
@@ -37,101 +37,107 @@ pub(super) enum News {
     Failed(Digest, PackError),
 }
 
-pub(super) struct Stock {
-    depot: Depot,
-    builds: HashMap<Digest, Item>,
-    downloads: JoinSet<(Digest, Result<Executable, PackError>)>,
-    asking: (mpsc::UnboundedSender<Question>, mpsc::UnboundedReceiver<Question>),
-    unanswered: Vec<Question>,
+pub(super) struct LocalBuilds {
+    distributor: Distributor,
+    builds: HashMap<Digest, BuildEntry>,
+    downloads: JoinSet<(Digest, Result<ReadyBuild, PackError>)>,
+    asking: (mpsc::UnboundedSender<SourceRequest>, mpsc::UnboundedReceiver<SourceRequest>),
+    unanswered: Vec<SourceRequest>,
 }
 
-struct Item {
+struct BuildEntry {
     needed_at: Instant,
     download: AbortHandle,
-    executable: Option<Arc<Executable>>,
+    executable: Option<Arc<ReadyBuild>>,
 }
 
-struct Question {
+struct SourceRequest {
     build_file: Digest,
     last_source_failed: bool,
     asked_at: Instant,
-    answer: oneshot::Sender<(Manifest, Source)>,
+    answer: oneshot::Sender<(Manifest, BuildSource)>,
 }
 
-impl Question {
+impl SourceRequest {
     fn message(&self) -> FromWorker {
         FromWorker::WantBuild { build_file: self.build_file, last_source_failed: self.last_source_failed }
     }
 }
 
-impl Stock {
-    pub fn new(depot: Depot) -> Self {
+impl LocalBuilds {
+    pub fn new(distributor: Distributor) -> Self {
         let asking = mpsc::unbounded_channel();
-        Self { depot, builds: HashMap::new(), downloads: JoinSet::new(), asking, unanswered: Vec::new() }
+        Self {
+            distributor,
+            builds: HashMap::new(),
+            downloads: JoinSet::new(),
+            asking,
+            unanswered: Vec::new(),
+        }
     }
 
     /// Starts obtaining a lease's build, unless it is here or on its way.
     pub fn need(&mut self, &Lease { build, build_file, .. }: &Lease, now: Instant) {
         let item = self.builds.entry(build).or_insert_with(|| {
-            let download = obtain(self.depot.clone(), build, build_file, self.asking.0.clone());
+            let download = obtain(self.distributor.clone(), build, build_file, self.asking.0.clone());
             let download = self.downloads.spawn(async move { (build, download.await) });
-            Item { needed_at: now, download, executable: None }
+            BuildEntry { needed_at: now, download, executable: None }
         });
         item.needed_at = now;
     }
 
-    pub fn get(&self, build: Digest) -> Option<&Arc<Executable>> {
+    pub fn get(&self, build: Digest) -> Option<&Arc<ReadyBuild>> {
         self.builds.get(&build)?.executable.as_ref()
     }
 
     /// Has a ready build checked against its digest again before its next use.
-    pub fn distrust(&mut self, build: Digest) {
+    pub fn recheck(&mut self, build: Digest) {
         if self.get(build).is_some() {
             self.builds.remove(&build);
         }
     }
 
     /// Lets go of the builds that have not been needed lately.
-    pub fn tidy(&mut self, now: Instant) {
+    pub fn release_unused(&mut self, now: Instant) {
         self.builds
-            .extract_if(|_, item| now - item.needed_at > LINGER)
+            .extract_if(|_, item| now - item.needed_at > KEEP_UNUSED_FOR)
             .for_each(|(_, item)| item.download.abort());
         self.unanswered.retain(|question| !question.answer.is_closed());
     }
 
     /// The questions that the leader has left unanswered for at least `age`, to be asked again.
-    pub fn questions(&self, age: Duration) -> impl Iterator<Item = FromWorker> {
+    pub fn unanswered_requests(&self, age: Duration) -> impl Iterator<Item = FromWorker> {
         self.unanswered
             .iter()
             .filter(move |question| question.asked_at.elapsed() >= age)
-            .map(Question::message)
+            .map(SourceRequest::message)
     }
 
     /// Passes on the leader's answer to a question.
-    pub fn answer(&mut self, build_file: Digest, manifest: &Manifest, source: Source) {
+    pub fn answer(&mut self, build_file: Digest, manifest: &Manifest, source: BuildSource) {
         for question in self.unanswered.extract_if(.., |question| question.build_file == build_file) {
             // The download may have been let go meanwhile.
             let _ = question.answer.send((manifest.clone(), source));
         }
     }
 
-    /// Waits for news. Dropping the future loses nothing.
-    pub async fn next(&mut self) -> News {
+    /// Waits for the next event. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> BuildEvent {
         loop {
             tokio::select! {
                 Some(question) = self.asking.1.recv() => {
                     let message = question.message();
                     self.unanswered.push(question);
-                    return News::Question(message);
+                    return BuildEvent::Question(message);
                 }
                 Some(ended) = self.downloads.join_next() => match ended {
                     Ok((build, Ok(executable))) => {
                         self.builds.entry(build).and_modify(|item| item.executable = Some(executable.into()));
-                        return News::Arrived;
+                        return BuildEvent::Arrived;
                     }
                     Ok((build, Err(error))) => {
                         self.builds.remove(&build);
-                        return News::Failed(build, error);
+                        return BuildEvent::Failed(build, error);
                     }
                     Err(error) => assert!(error.is_cancelled(), "a download panicked: {error}"),
                 },
@@ -141,25 +147,26 @@ impl Stock {
 }
 
 async fn obtain(
-    depot: Depot,
+    distributor: Distributor,
     build: Digest,
     build_file: Digest,
-    asking: mpsc::UnboundedSender<Question>,
-) -> Result<Executable, PackError> {
+    asking: mpsc::UnboundedSender<SourceRequest>,
+) -> Result<ReadyBuild, PackError> {
     let ask = |last_source_failed| {
         let (answer, answered) = oneshot::channel();
-        let _ = asking.send(Question { build_file, last_source_failed, asked_at: Instant::now(), answer });
+        let _ =
+            asking.send(SourceRequest { build_file, last_source_failed, asked_at: Instant::now(), answer });
         async {
             match answered.await {
                 Ok(answer) => answer,
-                // The stock is gone, and this task is being aborted.
+                // The worker is stopping, and this task is being aborted.
                 Err(_) => std::future::pending().await,
             }
         }
     };
     let opened = async {
-        let cached = depot.obtain(build, build_file, ask).await?;
-        let open = move || Build::open(cached.path()).map(|build| Executable { build, _cached: cached });
+        let cached = distributor.obtain(build, build_file, ask).await?;
+        let open = move || Build::open(cached.path()).map(|build| ReadyBuild { build, _cached: cached });
         Ok(spawn_blocking(open).await.map_err(std::io::Error::from)?.map_err(std::io::Error::other)?)
     };
     let opened = opened.await;

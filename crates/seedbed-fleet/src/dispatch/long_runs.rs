@@ -8,7 +8,8 @@
 use std::time::{Duration, Instant};
 
 use super::Dispatcher;
-use super::holder::{Held, WorkerKey};
+use super::holder::HeldLease;
+use super::location::WorkerKey;
 use crate::protocol::work::Job;
 
 /// A shorter run's audit can wait. Should the run fail, that saves shrinking it twice.
@@ -21,14 +22,14 @@ const TIME_IF_UNKNOWN: Duration = Duration::from_secs(10);
 impl Dispatcher {
     pub(super) fn start_early_audits(&mut self, now: Instant) {
         for holder in self.holders.values() {
-            let is_long = |held: &&Held| !held.job.audit && now - held.since > AUDIT_EARLY_AFTER;
-            for Held { job, .. } in holder.running.iter().filter(is_long) {
+            let is_long = |held: &&HeldLease| !held.job.is_audit() && now - held.since > AUDIT_EARLY_AFTER;
+            for HeldLease { job, .. } in holder.running.iter().filter(is_long) {
                 let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
                 // Only on another machine is an early audit sure to be as good as any later one.
                 if backlog.may_audit_early(job.run)
-                    && self.holders.values().any(|other| !other.origin.shares_machine_with(holder.origin))
+                    && self.holders.values().any(|other| !other.location.shares_machine_with(holder.location))
                 {
-                    backlog.audit(job.run, holder.origin);
+                    backlog.audit(job.run, holder.location);
                 }
             }
         }
@@ -52,10 +53,10 @@ impl Dispatcher {
     fn least_advanced(&self, now: Instant) -> Vec<(WorkerKey, Job)> {
         let mut leases = Vec::new();
         for (&worker, holder) in &self.holders {
-            for &Held { job, class, since, .. } in &holder.running {
+            for &HeldLease { job, class, since, .. } in &holder.running {
                 let progress = self.backlogs[&job.sweep].progress(job).expect("a leased job has progress");
                 let time = self.costs.estimate(class).time.unwrap_or(TIME_IF_UNKNOWN);
-                if now - since < time / 2 && progress.alarmed.is_empty() && progress.witness.is_none() {
+                if now - since < time / 2 && progress.alarmed.is_empty() && progress.assignee.is_none() {
                     leases.push(((now - since).as_secs(), time, worker, job));
                 }
             }

@@ -1,4 +1,4 @@
-//! Election timeouts that stretch with the disk.
+//! Raft's heartbeat and election timeouts, and a backoff that lengthens elections on a slow disk.
 //!
 //! An election takes several syncs in a row, on the candidate and on its voters. If they outlast the fixed
 //! timeout, every election is interrupted by the next, for ever. So after storing a vote, a coordinator does
@@ -8,36 +8,43 @@ use std::sync::Mutex;
 
 use tokio::time::Instant;
 
-/// Up to twice this, at random, so that slow coordinators do not keep splitting the vote.
+/// Followers wait out a lease of the longer election timeout and then a random one, so a failover takes
+/// 0.9 to 1.2 s. Shorter ones would depose leaders that are merely busy.
+pub const HEARTBEAT_MS: u64 = 100;
+pub const ELECTION_MS_MIN: u64 = 300;
+pub const ELECTION_MS_MAX: u64 = 600;
+
+/// After a vote, a coordinator waits for between this many syncs and twice as many. The wait is random so that slow
+/// coordinators do not keep splitting the vote.
 const SYNCS_TO_WAIT: f64 = 4.0;
 
 #[derive(Default)]
-pub struct Patience(Mutex<Wait>);
+pub struct ElectionBackoff(Mutex<BackoffState>);
 
 #[derive(Default)]
-enum Wait {
+enum BackoffState {
     #[default]
     Over,
     ForTheSync,
     Until(Instant),
 }
 
-impl Patience {
+impl ElectionBackoff {
     /// Times the storing of a vote.
     pub async fn while_voting<T>(&self, store_vote: impl Future<Output = T>) -> T {
         let start = Instant::now();
-        *self.0.lock().unwrap() = Wait::ForTheSync;
+        *self.0.lock().unwrap() = BackoffState::ForTheSync;
         let stored = store_vote.await;
         let wait = start.elapsed().mul_f64(SYNCS_TO_WAIT * (1.0 + fastrand::f64()));
-        *self.0.lock().unwrap() = Wait::Until(Instant::now() + wait);
+        *self.0.lock().unwrap() = BackoffState::Until(Instant::now() + wait);
         stored
     }
 
     pub fn may_campaign(&self) -> bool {
         match *self.0.lock().unwrap() {
-            Wait::Over => true,
-            Wait::ForTheSync => false,
-            Wait::Until(end) => Instant::now() >= end,
+            BackoffState::Over => true,
+            BackoffState::ForTheSync => false,
+            BackoffState::Until(end) => Instant::now() >= end,
         }
     }
 }
@@ -48,23 +55,24 @@ mod tests {
 
     use tokio::time::{advance, sleep};
 
-    use super::Patience;
+    use super::ElectionBackoff;
 
     #[tokio::test(start_paused = true)]
     async fn a_slow_vote_puts_off_the_next_campaign() {
-        let (patience, sync) = (Patience::default(), Duration::from_millis(500));
-        assert!(patience.may_campaign());
+        let backoff = ElectionBackoff::default();
+        let sync = Duration::from_millis(500);
+        assert!(backoff.may_campaign());
 
-        patience
+        backoff
             .while_voting(async {
                 sleep(sync).await;
-                assert!(!patience.may_campaign())
+                assert!(!backoff.may_campaign())
             })
             .await;
 
         advance(3 * sync).await;
-        assert!(!patience.may_campaign());
+        assert!(!backoff.may_campaign());
         advance(6 * sync).await;
-        assert!(patience.may_campaign());
+        assert!(backoff.may_campaign());
     }
 }

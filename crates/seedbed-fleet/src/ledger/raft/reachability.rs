@@ -1,4 +1,4 @@
-//! A leader that reaches only a minority lets go of it.
+//! Stops a leader that reaches only a minority from keeping that minority out of an election.
 //!
 //! A follower that hears a leader votes for nobody else, and the others may need its vote. So while no majority
 //! answers, the leader sends nothing to those who do. It keeps calling the rest, and one reply ends the silence.
@@ -12,21 +12,21 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::ELECTION_MS_MAX;
+use super::timing::ELECTION_MS_MAX;
 use crate::wire::CoordinatorId;
 
 /// As long as a follower's lease.
 const ANSWER_LIMIT: Duration = Duration::from_millis(ELECTION_MS_MAX);
 
-pub struct Reach {
+pub struct Reachability {
     coordinators: usize,
     /// When each peer was first called after its last reply.
     awaited_since: Mutex<BTreeMap<CoordinatorId, Instant>>,
 }
 
-impl Reach {
-    pub fn new(coordinators: usize) -> Reach {
-        Reach { coordinators, awaited_since: Mutex::default() }
+impl Reachability {
+    pub fn new(coordinators: usize) -> Reachability {
+        Reachability { coordinators, awaited_since: Mutex::default() }
     }
 
     /// Whether `peer` may be sent entries or a heartbeat now. If so, its reply is awaited.
@@ -49,36 +49,36 @@ impl Reach {
 mod tests {
     use tokio::time::advance;
 
-    use super::{ANSWER_LIMIT, Reach};
+    use super::{ANSWER_LIMIT, Reachability};
 
     /// Coordinator 1 of five calls every peer, and hears only from `answering` for a long while.
-    async fn after_a_round(answering: &[u64]) -> Reach {
-        let reach = Reach::new(5);
-        assert!((2..=5).all(|peer| reach.begin_call(peer)));
-        answering.iter().for_each(|&peer| reach.note_reply(peer));
+    async fn after_a_round(answering: &[u64]) -> Reachability {
+        let reachability = Reachability::new(5);
+        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
+        answering.iter().for_each(|&peer| reachability.note_reply(peer));
         advance(2 * ANSWER_LIMIT).await;
-        reach
+        reachability
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_leader_that_stalled_calls_everyone_again() {
-        let reach = after_a_round(&[2, 3, 4, 5]).await;
-        assert!((2..=5).all(|peer| reach.begin_call(peer)));
+        let reachability = after_a_round(&[2, 3, 4, 5]).await;
+        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_silent_minority_changes_nothing() {
-        let reach = after_a_round(&[2, 3]).await;
-        assert!((2..=5).all(|peer| reach.begin_call(peer)));
+        let reachability = after_a_round(&[2, 3]).await;
+        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_minority_is_let_go_until_a_late_reply_makes_it_a_majority() {
-        let reach = after_a_round(&[2]).await;
-        assert_eq!([2, 3, 4, 5].map(|peer| reach.begin_call(peer)), [false, true, true, true]);
+        let reachability = after_a_round(&[2]).await;
+        assert_eq!([2, 3, 4, 5].map(|peer| reachability.begin_call(peer)), [false, true, true, true]);
 
-        reach.note_reply(4);
+        reachability.note_reply(4);
 
-        assert!((2..=5).all(|peer| reach.begin_call(peer)));
+        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
     }
 }

@@ -10,12 +10,12 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::transfer::{self, Relay};
-use super::{Cache, CachedBuild, Manifest, Pack, PackError, Source, TREE_LIFETIME};
+use super::{BuildSource, Cache, CachedBuild, Manifest, Pack, PackError, TREE_LIFETIME};
 use crate::wire::{Connection, Endpoint, Listener, Service};
 
 /// How long a source may send nothing. It grows by this much with each source that fails.
-const PATIENCE_STEP: Duration = Duration::from_millis(1500);
-const PATIENCE_MAX: Duration = Duration::from_secs(10);
+const SILENCE_STEP: Duration = Duration::from_millis(1500);
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Grows with each source that fails, so that a worker which reaches none does not hammer the leader.
 const RETRY_STEP_MS: u64 = 20;
@@ -23,15 +23,15 @@ const RETRY_MS_MAX: u64 = 2000;
 
 /// Fetches and serves builds. Clones share the transfers in progress.
 #[derive(Clone)]
-pub struct Depot {
+pub struct Distributor {
     endpoint: Endpoint,
     cache: Cache,
-    /// By the pack's file in the ledger.
+    /// The transfers in progress, by the digest of the pack's file in the ledger.
     relays: Arc<Mutex<HashMap<Digest, std::sync::Weak<Relay>>>>,
 }
 
-impl Depot {
-    /// A depot that fills `cache`.
+impl Distributor {
+    /// A distributor that downloads into `cache`.
     pub fn new(endpoint: Endpoint, cache: Cache) -> Self {
         Self { endpoint, cache, relays: Arc::default() }
     }
@@ -61,7 +61,7 @@ impl Depot {
         ask: impl FnMut(bool) -> F,
     ) -> Result<CachedBuild, PackError>
     where
-        F: Future<Output = (Manifest, Source)>,
+        F: Future<Output = (Manifest, BuildSource)>,
     {
         let cache = self.cache.clone();
         if let Some(cached) = spawn_blocking(move || cache.get(build)).await.map_err(std::io::Error::from)? {
@@ -77,7 +77,7 @@ impl Depot {
 
     async fn download<F>(&self, file: Digest, mut ask: impl FnMut(bool) -> F) -> Pack
     where
-        F: Future<Output = (Manifest, Source)>,
+        F: Future<Output = (Manifest, BuildSource)>,
     {
         // The leader may offer this worker to others from the moment that it asks.
         let relay = self.offer(file);
@@ -87,15 +87,16 @@ impl Depot {
             let (manifest, source) = ask(failures > 0).await;
             calls.spawn(call(self.endpoint.clone(), source));
             // After several silent sources, the likelier cause is a slow network.
-            let patience = PATIENCE_MAX.min(PATIENCE_STEP * (1 + failures));
+            let silence_max = SILENCE_MAX.min(SILENCE_STEP * (1 + failures));
             let receive = async {
                 // A frozen machine and a slow first packet look alike. So an unanswered call stays open
                 // beside the next, and whichever source answers first is used.
-                let answer = timeout(patience, calls.join_next()).await;
-                let answer = answer.with_context(|| format!("{source} has not answered in {patience:?}"))?;
+                let answer = timeout(silence_max, calls.join_next()).await;
+                let answer =
+                    answer.with_context(|| format!("{source} has not answered in {silence_max:?}"))?;
                 let (source, connection) = answer.expect("a call was just made")??;
                 calls = JoinSet::new();
-                relay.receive(connection, file, &manifest, patience).await.context(source)
+                relay.receive(connection, file, &manifest, silence_max).await.context(source)
             };
             match receive.await {
                 Ok(pack) => {
@@ -123,10 +124,10 @@ impl Depot {
     }
 }
 
-async fn call(endpoint: Endpoint, source: Source) -> Result<(Source, Connection)> {
+async fn call(endpoint: Endpoint, source: BuildSource) -> Result<(BuildSource, Connection)> {
     let connection = match source {
-        Source::Coordinator(id) => endpoint.connect(id, Service::Builds).await,
-        Source::Worker(address) => endpoint.connect_worker(address).await,
+        BuildSource::Coordinator(id) => endpoint.connect(id, Service::Builds).await,
+        BuildSource::Worker(address) => endpoint.connect_worker(address).await,
     };
     Ok((source, connection.context(source)?))
 }

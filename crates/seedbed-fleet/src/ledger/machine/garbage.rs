@@ -9,22 +9,22 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::files::GRACE;
-use super::rows::{Key, StoreError};
+use super::rows::Key;
 use super::schema::{self, TraceRow, tag};
-use super::{Machine, ReadError};
-use crate::ledger::stored::Stored;
-use crate::ledger::{Applied, Refusal, SweepId};
+use super::{QueryError, StateMachine};
+use crate::ledger::stored::Storable;
+use crate::ledger::{CommandEffect, Refusal, StoreError, SweepId};
 
-/// How much one `Tidy` removes, counting each row as [`ROW_COST`] more than its value, and each file as
+/// How much one `CollectGarbage` removes, counting each row as [`ROW_COST`] more than its value, and each file as
 /// [`FILE_COST`] more than its rows.
 const SLICE_BYTES: usize = 4 << 20;
 const ROW_COST: usize = 512;
 const FILE_COST: usize = 64 << 10;
 
-impl Machine<'_> {
-    pub(super) fn delete(&mut self, id: SweepId) -> Result<Applied, ReadError> {
+impl StateMachine<'_> {
+    pub(super) fn delete(&mut self, id: SweepId) -> Result<CommandEffect, QueryError> {
         let sweep = match self.view().sweep(id) {
-            Err(ReadError::Refused(Refusal::Deleted(_))) => return Ok(Applied::Repeat),
+            Err(QueryError::Refused(Refusal::Deleted(_))) => return Ok(CommandEffect::Repeat),
             sweep => sweep?,
         };
         // A client may just have seen this build, and so be submitting without uploading it.
@@ -32,16 +32,16 @@ impl Machine<'_> {
         self.changes.remove(&schema::sweeps().at(id.0).bytes);
         self.changes.put(schema::tombstone(id), &());
         self.changes.put(schema::garbage().at(id.0), &Vec::new());
-        Ok(Applied::New)
+        Ok(CommandEffect::New)
     }
 
     /// Answers `New` if it stopped short, and `Repeat` if nothing is left to free.
-    pub(super) fn tidy(
+    pub(super) fn collect_garbage(
         &mut self,
         elapsed: Duration,
         keep_for: Duration,
         keep_sweeps: usize,
-    ) -> Result<Applied, ReadError> {
+    ) -> Result<CommandEffect, QueryError> {
         self.globals.clock += elapsed;
         let sweeps = self.view().sweeps()?;
         let mut ended: Vec<_> = sweeps.iter().filter_map(|s| Some((s.ended_at?, s.number, s.id))).collect();
@@ -54,10 +54,10 @@ impl Machine<'_> {
         let mut budget = SLICE_BYTES;
         self.free_sweeps(&mut budget)?;
         self.free_files(&mut budget)?;
-        Ok(if budget == 0 { Applied::New } else { Applied::Repeat })
+        Ok(if budget == 0 { CommandEffect::New } else { CommandEffect::Repeat })
     }
 
-    fn free_sweeps(&mut self, budget: &mut usize) -> Result<(), ReadError> {
+    fn free_sweeps(&mut self, budget: &mut usize) -> Result<(), QueryError> {
         let deleted = self.rows().rows_from(schema::garbage(), 0).collect::<Result<Vec<_>, _>>()?;
         for (id, resume_at) in deleted {
             for kind in tag::OF_A_SWEEP {
@@ -83,8 +83,9 @@ impl Machine<'_> {
     }
 
     fn free_files(&mut self, budget: &mut usize) -> Result<(), StoreError> {
-        let (now, loose) = (self.globals.clock, self.rows().rows_from(schema::loose(), 0));
-        let expired = loose.filter(|row| !matches!(row, Ok((_, (_, expiry))) if *expiry > now));
+        let now = self.globals.clock;
+        let unreferenced = self.rows().rows_from(schema::unreferenced(), 0);
+        let expired = unreferenced.filter(|row| !matches!(row, Ok((_, (_, expiry))) if *expiry > now));
         for (_, (file, _)) in expired.take(budget.div_ceil(FILE_COST)).collect::<Result<Vec<_>, _>>()? {
             if *budget == 0 {
                 break;
@@ -92,7 +93,7 @@ impl Machine<'_> {
             self.changes.remove(&schema::file(file).bytes);
             self.remove_slice(schema::chunks(file).all(), budget)?;
             if *budget > 0 {
-                self.changes.remove(&schema::loose().with(&file.0).bytes);
+                self.changes.remove(&schema::unreferenced().with(&file.0).bytes);
             }
             *budget = budget.saturating_sub(FILE_COST);
         }

@@ -1,27 +1,27 @@
 //! Which history a disk belongs to.
 //!
 //! Raft tells entries apart by term and index. Once every copy of some entries is gone, the cluster uses their
-//! terms and indexes again, and a backup that still holds them passes for a longer copy of the same history.
-//! A write's [`Position`] has a random part, and so does not repeat.
+//! terms and indexes again, and a backup that still holds them looks like a longer copy of the same history. A
+//! write's [`Position`] includes a random incarnation id, and so never repeats.
 
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Position;
 
-/// The writes on one disk, in brief.
+/// A summary of the writes on one disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Lineage {
+pub struct HistorySummary {
     /// The latest write that it has applied, and so knows to be committed.
     pub applied: Position,
-    /// The first write of each tenure, in order.
+    /// The first write of each incarnation, in order.
     starts: Vec<Position>,
     last_index: u64,
 }
 
-impl Lineage {
-    /// Adds the writes up to `position`. Any that were skipped belong to the tenure before.
+impl HistorySummary {
+    /// Adds the writes up to `position`. Any that were skipped belong to the incarnation before.
     pub fn extend_to(&mut self, position: Position) {
-        if self.starts.last().map_or(0, |start| start.tenure) != position.tenure {
+        if self.starts.last().map_or(0, |start| start.incarnation) != position.incarnation {
             self.starts.push(position);
         }
         self.last_index = position.index;
@@ -30,6 +30,7 @@ impl Lineage {
     /// Whether the disk holds the write at `position`, applied or not.
     pub fn includes(&self, position: Position) -> bool {
         let start = self.starts.iter().rfind(|start| start.index <= position.index);
-        position.index <= self.last_index && position.tenure == start.map_or(0, |start| start.tenure)
+        position.index <= self.last_index
+            && position.incarnation == start.map_or(0, |start| start.incarnation)
     }
 }

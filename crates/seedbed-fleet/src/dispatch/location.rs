@@ -1,0 +1,33 @@
+//! Which worker process, on which machine, made an attempt.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+/// Names a worker process, across its sessions and across leaders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WorkerKey(u64);
+
+/// Where an attempt took place.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WorkerLocation {
+    /// The process.
+    pub worker: WorkerKey,
+    pub(super) machine: u64,
+}
+
+impl WorkerLocation {
+    /// The location of the worker with this [name](crate::protocol::work::Join::name).
+    pub fn named(name: &str) -> WorkerLocation {
+        let hash = |text: &str| {
+            let mut hasher = DefaultHasher::new();
+            text.hash(&mut hasher);
+            hasher.finish()
+        };
+        let machine = name.rsplit_once('/').map_or(name, |(machine, _)| machine);
+        WorkerLocation { worker: WorkerKey(hash(name)), machine: hash(machine) }
+    }
+
+    /// Whether the two have one host name.
+    pub fn shares_machine_with(self, other: WorkerLocation) -> bool {
+        self.machine == other.machine
+    }
+}

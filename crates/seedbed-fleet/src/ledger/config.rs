@@ -1,0 +1,42 @@
+//! How one coordinator's copy of the ledger is configured.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+use crate::wire::CoordinatorId;
+
+/// Which coordinator this is, and where its copy lives.
+#[derive(Clone, Debug)]
+pub struct LedgerConfig {
+    /// The cluster's identity.
+    pub cluster: String,
+    /// This coordinator.
+    pub id: CoordinatorId,
+    /// Its data directory.
+    pub data: PathBuf,
+    /// What the operator chose.
+    pub settings: LedgerSettings,
+}
+
+/// The `[ledger]` table of a coordinator's configuration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LedgerSettings {
+    /// How many ended sweeps to keep.
+    pub keep_sweeps: NonZeroUsize,
+    /// How long to keep an ended sweep, counting only time in which the cluster was up.
+    pub keep_days: u32,
+    /// The most log to keep. A coordinator that is further behind is sent the whole state instead.
+    pub log_kib: u64,
+    /// Lets a blank disk catch up although another is blank too. Saved verdicts may then be lost.
+    pub accept_loss: bool,
+}
+
+impl Default for LedgerSettings {
+    fn default() -> LedgerSettings {
+        let keep_sweeps = NonZeroUsize::new(1000).expect("it is not zero");
+        LedgerSettings { keep_sweeps, keep_days: 30, log_kib: 128 << 10, accept_loss: false }
+    }
+}

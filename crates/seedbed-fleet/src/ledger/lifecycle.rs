@@ -1,0 +1,207 @@
+//! Runs a coordinator's ledger: opens the disk, rejoins the cluster, runs Raft, and starts over after a failure.
+//!
+//! There is only one way to recover. Any disk error ends the current incarnation, so that nothing more is
+//! acknowledged, and the next incarnation rejoins as it would after a restart. Damaged data is set aside first, and
+//! rejoining then copies sound data from a peer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{Instant, ServerState};
+use tokio::sync::SetOnce;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::incarnation::Incarnation;
+use super::raft::{self, ElectionBackoff, Raft};
+use super::rejoin::rejoin;
+use super::replica::Replica;
+use super::stalls::{self, QuorumWatch};
+use super::store::{self, Store};
+use super::{LedgerPhase, StopReason, StoreError, upkeep};
+use crate::wire::ClusterIdentity;
+
+const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A leader that no quorum has answered for this long stops claiming to lead. Safety does not depend on it.
+pub const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
+
+const PHASE_INTERVAL: Duration = Duration::from_millis(20);
+
+enum IncarnationEnd {
+    Store(StoreError),
+    Stopped(StopReason),
+}
+
+impl Replica {
+    /// Runs one incarnation after another, until the coordinator must stop.
+    pub async fn run(&self) {
+        let stopped = loop {
+            let open = TaskTracker::new();
+            let ending = match self.open(open.clone()).await {
+                Ok(store) => self.run_incarnation(store).await,
+                Err(ending) => ending,
+            };
+            if let IncarnationEnd::Store(error) = &ending {
+                self.set_phase(LedgerPhase::DiskFailed { reason: error.to_string() });
+            }
+            open.close();
+            open.wait().await;
+            match ending {
+                IncarnationEnd::Stopped(why) => break why,
+                IncarnationEnd::Store(StoreError::Damaged(what)) if self.is_alone() => {
+                    let data = self.config.data.display();
+                    break StopReason::UnusableData(format!(
+                        "{data} is damaged, and there is no other copy: {what}"
+                    ));
+                }
+                IncarnationEnd::Store(StoreError::Damaged(_))
+                    if store::set_aside(&self.config.data).is_ok() =>
+                {
+                    tracing::warn!("the damaged data is set aside, and will be copied afresh from a peer");
+                }
+                IncarnationEnd::Store(_) => {
+                    if timeout(REOPEN_INTERVAL, self.shut_down.cancelled()).await.is_ok() {
+                        break StopReason::ShutDown;
+                    }
+                }
+            }
+        };
+        self.set_phase(LedgerPhase::Stopped(stopped));
+    }
+
+    fn is_alone(&self) -> bool {
+        self.peers.ids().next().is_none()
+    }
+
+    fn cluster(&self) -> ClusterIdentity {
+        ClusterIdentity { id: self.config.cluster.clone(), coordinators: self.peers.ids().count() + 1 }
+    }
+
+    async fn open(&self, open: TaskTracker) -> Result<Arc<Store>, IncarnationEnd> {
+        let data = self.config.data.clone();
+        let cluster = self.cluster();
+        let changes = self.changes.clone();
+        let opened = tokio::task::spawn_blocking(move || Store::open(&data, &cluster, open, changes));
+        // fjall panics on some kinds of damage.
+        match opened.await.unwrap_or_else(|panic| Err(StoreError::Damaged(panic.to_string()))) {
+            Ok(store) => Ok(Arc::new(store)),
+            Err(StoreError::Unusable(why)) => Err(IncarnationEnd::Stopped(StopReason::UnusableData(why))),
+            Err(error) => Err(IncarnationEnd::Store(error)),
+        }
+    }
+
+    async fn run_incarnation(&self, store: Arc<Store>) -> IncarnationEnd {
+        let (raft, ended) = (SetOnce::new(), CancellationToken::new());
+        let incarnation = Arc::new(Incarnation { store, raft, id: fastrand::u64(1..), ended });
+        *self.incarnation.lock().unwrap() = Some(incarnation.clone());
+        let ending = tokio::select! {
+            biased;
+            () = self.shut_down.cancelled() => IncarnationEnd::Stopped(StopReason::ShutDown),
+            &by = self.peers.fenced_by.wait() => IncarnationEnd::Stopped(StopReason::Fenced { by }),
+            error = incarnation.store.failure.wait() => IncarnationEnd::Store(error.clone()),
+            error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),
+        };
+        *self.incarnation.lock().unwrap() = None;
+        incarnation.ended.cancel();
+        if let Some(raft) = incarnation.raft.get() {
+            // An error here only repeats the one that ended this incarnation.
+            let _ = raft.shutdown().await;
+        }
+        ending
+    }
+
+    async fn rejoin_and_serve(&self, incarnation: &Incarnation) -> StoreError {
+        rejoin(incarnation, &self.peers, self.config.settings.accept_loss, &|phase| self.set_phase(phase))
+            .await;
+        let backoff = Arc::default();
+        let raft = match self.start_raft(incarnation, &backoff).await {
+            Ok(raft) => raft,
+            Err(error) => return error,
+        };
+        tokio::select! {
+            error = self.follow_phase(raft, &backoff) => error,
+            error = upkeep::compact_state(&incarnation.store) => error,
+            never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
+            never = upkeep::collect_garbage(self, incarnation) => match never {},
+            never = upkeep::probe_disk(incarnation, raft) => match never {},
+            never = stalls::watch_processor() => match never {},
+        }
+    }
+
+    async fn start_raft<'a>(
+        &self,
+        incarnation: &'a Incarnation,
+        backoff: &Arc<ElectionBackoff>,
+    ) -> Result<&'a Raft, StoreError> {
+        let cluster = self.cluster();
+        let adopt = move |store: &Store| store.adopt(cluster).and_then(|()| store.log.view());
+        let never_voted = incarnation.store.run(adopt).await?.head.vote.is_none();
+        let _ = incarnation
+            .raft
+            .set(raft::start(self.config.id, &incarnation.store, &self.peers, backoff).await?);
+        let raft = incarnation.raft.wait().await;
+        if self.is_alone() || (never_voted && self.config.id == 1) {
+            // There can be no leader to wait for. If Raft has stopped, `follow_phase` says why.
+            let _ = raft.trigger().elect(false).await;
+        }
+        Ok(raft)
+    }
+
+    /// Keeps the phase, and whether to campaign, up to date until Raft fails.
+    async fn follow_phase(&self, raft: &Raft, backoff: &ElectionBackoff) -> StoreError {
+        let (metrics, mut quorum) = (raft.metrics(), QuorumWatch::default());
+        loop {
+            let phase = {
+                let metrics = metrics.borrow_watched();
+                if let Err(fatal) = &metrics.running_state {
+                    return StoreError::Failed(fatal.to_string());
+                }
+                let silence = metrics.last_quorum_acked.map(|at| at.elapsed());
+                // A lone coordinator is its own quorum, and has nobody to send heartbeats to.
+                let has_quorum =
+                    self.is_alone() || silence.is_some_and(|silence| silence < QUORUM_SILENCE_MAX);
+                quorum.note(silence.filter(|_| !self.is_alone()));
+                match (metrics.state, metrics.current_leader) {
+                    (ServerState::Leader, _) if has_quorum => {
+                        LedgerPhase::Leading { term: metrics.current_term }
+                    }
+                    (ServerState::Follower, Some(leader)) if leader != self.config.id => {
+                        LedgerPhase::Following { leader }
+                    }
+                    _ => LedgerPhase::Electing,
+                }
+            };
+            self.set_phase(phase);
+            raft.runtime_config().elect(backoff.may_campaign());
+            sleep(PHASE_INTERVAL).await;
+        }
+    }
+
+    fn set_phase(&self, phase: LedgerPhase) {
+        if *self.phase.borrow() == phase {
+            return;
+        }
+        match phase {
+            LedgerPhase::TooManyBlank { .. }
+            | LedgerPhase::NoHistory
+            | LedgerPhase::Forked { .. }
+            | LedgerPhase::Disagreeing { .. }
+            | LedgerPhase::TwoProcesses { .. }
+            | LedgerPhase::DiskFailed { .. } => {
+                tracing::warn!("coordinator {}: {phase}", self.config.id);
+            }
+            _ => tracing::info!("coordinator {}: {phase}", self.config.id),
+        }
+        self.leadership.send_replace(phase.leadership());
+        if let LedgerPhase::Leading { .. } = phase {
+            // A new leader writes at once, and garbage collection serves as that write. If the cluster has lost
+            // history, a term's number may have been used before, and only the incarnation id in a write tells the
+            // two terms apart.
+            self.garbage_due.notify_one();
+        }
+        self.phase.send_replace(phase);
+    }
+}

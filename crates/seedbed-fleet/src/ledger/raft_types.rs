@@ -1,0 +1,70 @@
+//! The types of Raft's log and messages, which the store, the peers and Raft itself all use.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use bytes::Bytes;
+use openraft::type_config::alias;
+use openraft::{EmptyNode, EntryPayload, Membership};
+use serde::{Deserialize, Serialize};
+
+use super::stored::Storable;
+use super::{CommandResult, Position};
+use crate::wire::CoordinatorId;
+
+/// About how much of the log travels in one message.
+pub const MESSAGE_BYTES: usize = 2 << 20;
+
+/// One write, as the log holds it. Its commands stay encoded until they are applied.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    #[serde(rename = "tenure")]
+    pub incarnation: u64,
+    pub commands: Bytes,
+}
+
+impl fmt::Display for Proposal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes of commands", self.commands.len())
+    }
+}
+
+openraft::declare_raft_types!(
+    /// The types that Raft carries.
+    pub Types: D = Proposal, R = Vec<CommandResult>, Node = EmptyNode
+);
+
+pub type RaftEntry = alias::EntryOf<Types>;
+pub type LogId = alias::LogIdOf<Types>;
+pub type Vote = alias::VoteOf<Types>;
+/// A term and its candidate. Ballots are totally ordered.
+pub type Ballot = alias::LeaderIdOf<Types>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub type StoredMembership = alias::StoredMembershipOf<Types>;
+pub type AppendRequest = openraft::raft::AppendEntriesRequest<Types>;
+pub type VoteRequest = openraft::raft::VoteRequest<Types>;
+pub type VoteResponse = openraft::raft::VoteResponse<Types>;
+
+impl Storable for RaftEntry {}
+
+/// The first entry of every founding disk. It fixes the voters for good, which the rejoin rule assumes.
+pub fn founding_entry(coordinators: usize) -> RaftEntry {
+    let voters: BTreeSet<CoordinatorId> = (1..).take(coordinators).collect();
+    let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
+    RaftEntry { log_id: LogId::new(Ballot { term: 0, node_id: 0 }, 0), payload }
+}
+
+/// An entry's place in history, if it is a write.
+pub fn position_of(entry: &RaftEntry) -> Option<Position> {
+    let EntryPayload::Normal(proposal) = &entry.payload else { return None };
+    Some(Position { index: entry.log_id.index, incarnation: proposal.incarnation })
+}
+
+/// Roughly what an entry takes on disk or in a message.
+pub fn payload_bytes(entry: &RaftEntry) -> u64 {
+    const OVERHEAD: u64 = 64;
+    match &entry.payload {
+        EntryPayload::Normal(proposal) => OVERHEAD + proposal.commands.len() as u64,
+        _ => OVERHEAD,
+    }
+}

@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::transfer::Pull;
 use super::*;
 use crate::config::{self, CoordinatorConfig, Layout, WorkerConfig};
 use crate::wire::{Endpoint, Listener};
@@ -76,7 +77,7 @@ impl Fleet {
             let mut held = Vec::new();
             loop {
                 let mut connection = listener.accept().await.connection;
-                connection.recv::<Digest>().await.unwrap();
+                connection.recv::<Pull>().await.unwrap();
                 connection.send(&chunks[0]).await.unwrap();
                 connection.send(&chunks[1]).await.unwrap();
                 match fault {

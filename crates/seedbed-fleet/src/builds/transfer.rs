@@ -24,7 +24,7 @@ const CHUNK_TIME_MAX: Duration = Duration::from_secs(20);
 
 /// Asks for the chunks of the pack that the ledger stores as `file`.
 #[derive(Serialize, Deserialize)]
-struct Pull {
+pub(super) struct Pull {
     file: Digest,
     from_chunk: usize,
 }

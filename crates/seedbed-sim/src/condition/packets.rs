@@ -240,9 +240,15 @@ impl<E> Condition<E> for Traffic {
     }
 
     fn flaw(&self, view: View<'_>) -> Option<Flaw> {
-        let Packets { senders, receivers, .. } = &self.packets;
-        let of_receivers = || receivers.flaw(view).filter(|_| self.delivered);
-        senders.flaw(view).or_else(of_receivers).or_else(|| self.packets.paired().flaw(view))
+        let Packets { senders, receivers, pairs, .. } = &self.packets;
+        let flaw_of = |ends: &Scope| {
+            let mut ends = ends.clone();
+            if !pairs.is_empty() {
+                ends.narrow(pairs.as_flattened());
+            }
+            ends.flaw(view)
+        };
+        flaw_of(senders).or_else(|| flaw_of(receivers).filter(|_| self.delivered))
     }
 
     fn note_miss(&mut self, seen: &Seen<'_, E>) {

@@ -1,0 +1,143 @@
+//! What each line of a script does: the section "Actions" of `docs/order.md`.
+
+use super::nodes::{BOOT_GAP, Pauser};
+use super::time::Due;
+use super::turns::Input;
+use super::{Model, Outcome};
+use crate::notes::{Look, NodeLook, marker, note};
+use crate::puppet::Act;
+use crate::script::{Line, Node, Script};
+
+impl Model<'_> {
+    pub(super) fn play(&mut self, script: &Script) -> Outcome {
+        self.queue_timed_steps();
+        for (index, line) in script.lines.iter().enumerate() {
+            self.line = index;
+            self.log_held(Some(marker(index)))?;
+            self.play_line(line)?;
+        }
+        self.log_held(Some(marker(script.lines.len())))?;
+        self.end_run()
+    }
+
+    fn play_line(&mut self, line: &Line) -> Outcome {
+        match line {
+            Line::SetLinks(links) => self.links = *links,
+            Line::SetLongestFault(longest) => self.faults.longest = *longest,
+            Line::Allow(faults) => self.faults.allowed = faults.clone(),
+            Line::Calm => self.faults.allowed.clear(),
+            Line::Declare { after, action } => self.declare(*after, action),
+
+            Line::Start(puppet) => {
+                let node = self.add_node(puppet, false)?;
+                self.catch_up()?;
+                self.boot(node)?;
+                self.finish_turn()?;
+            }
+            Line::Background { puppet, after } => {
+                let node = self.add_node(puppet, true)?;
+                if self.node(node).present {
+                    self.queue.add_at(self.now + after, Due::Input(node, Input::Boot));
+                }
+            }
+            Line::Command(node, acts) => self.command(*node, acts)?,
+            Line::Crash(node) => self.crash(*node, None)?,
+            Line::Restart(node) => self.restart(*node)?,
+            Line::Wipe(node) => {
+                self.crash(*node, None)?;
+                self.wipe(*node, false)?;
+            }
+            Line::Relocate(node) => {
+                self.crash(*node, None)?;
+                self.node_mut(*node).moves += 1;
+            }
+            Line::Pause(node) => {
+                self.boot_if_due(*node)?;
+                self.pause(*node, Pauser::Scenario)?;
+            }
+            Line::Resume(node) => {
+                self.catch_up()?;
+                if self.node(*node).paused.is_some() {
+                    self.resume(*node)?;
+                    self.catch_up()?;
+                    self.boot_if_due(*node)?;
+                }
+            }
+            Line::Partition(cut) => _ = self.partition(cut, None)?,
+            Line::Heal => self.heal_all()?,
+
+            Line::Gate { name, treatment, pattern } => self.add_gate(*name, *treatment, pattern),
+            Line::Release(gate) => self.release(*gate)?,
+            Line::ReleaseInAnyOrder(gate) => self.release_in_any_order(*gate)?,
+            Line::ReleaseOnly(gate, pattern) => self.release_only(*gate, pattern)?,
+            Line::Discard(gate) => self.discard(*gate)?,
+
+            Line::RunFor(length) => self.run_for(*length)?,
+            Line::Wait { condition, within } => {
+                let sight = self.wait(condition, *within)?;
+                self.log_held(Some(note(&sight)))?;
+            }
+            Line::Watch { name, condition } => self.add_watch(*name, condition)?,
+            Line::Window(window) => self.add_window(window)?,
+            Line::Monitor(monitor) => self.add_monitor(monitor)?,
+            Line::Look => self.log_held(Some(note(&self.look())))?,
+        }
+        Ok(())
+    }
+
+    fn command(&mut self, node: Node, acts: &[Act]) -> Outcome {
+        self.catch_up()?;
+        self.boot_if_due(node)?;
+        if self.node(node).is_up() {
+            self.give(node, Input::Command { acts: acts.to_vec(), prompt: None })?;
+            self.finish_turn()?;
+        }
+        Ok(())
+    }
+
+    fn restart(&mut self, node: Node) -> Outcome {
+        self.crash(node, None)?;
+        if self.node(node).present {
+            self.catch_up()?;
+            let time = self.node(node).crashed_at.map_or(0, |crash| crash + BOOT_GAP);
+            if time > self.now {
+                self.run_until(time)?;
+            }
+            self.boot(node)?;
+            self.finish_turn()?;
+        }
+        Ok(())
+    }
+
+    /// Boots a node at once if its boot is due now, and has not been put off by a pause.
+    fn boot_if_due(&mut self, node: Node) -> Outcome {
+        if self.node(node).paused.is_none() && self.queue.take_boot_due(node, self.now) {
+            self.catch_up()?;
+            self.boot(node)?;
+            self.finish_turn()?;
+        }
+        Ok(())
+    }
+
+    fn look(&self) -> Look {
+        let node_look = |number| {
+            let node = self.node(number);
+            NodeLook {
+                address: self.address(number).socket_address(),
+                is_up: node.is_up(),
+                is_paused: node.is_up() && node.paused.is_some(),
+                boots: node.boots,
+                published: std::array::from_fn(|name| self.published(number, name, self.checks.facts.len())),
+                cut_from: self.present_nodes().filter(|other| self.network.is_cut(number, *other)).collect(),
+            }
+        };
+        let held = self.gates.iter().filter(|(_, gate)| !gate.held.is_empty()).map(|(name, gate)| {
+            (*name, gate.held.iter().map(|flight| self.network.flights[*flight].datagram).collect())
+        });
+        Look {
+            nodes: self.present_nodes().map(node_look).collect(),
+            held: held.collect(),
+            shown: self.shown_to_monitors(),
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! Waits, watches, monitors and alarms, and the end of a run.
+
+use std::collections::BTreeMap;
+
+use super::conditions::{Fact, Met, Noted, Start, Tracker};
+use super::time::Limit;
+use super::windows::{COULD_NOT_FAIL, Guard};
+use super::{Failure, Model, Outcome};
+use crate::notes::Sight;
+use crate::puppet::Event;
+use crate::script::{Condition, Monitor, Name, Nanos, check_name};
+
+#[derive(Default)]
+pub struct Checks {
+    /// The entries so far that monitors are shown.
+    pub facts: Vec<Noted>,
+    /// How many of them came before the previous wait ended.
+    pub used_up: usize,
+    /// How many of them the observers have been shown.
+    shown: usize,
+    /// In the order in which they were added. A wait that is under way is the last.
+    pub observers: Vec<Observer>,
+    /// The condition of each watch, and the time of its line.
+    pub watched: BTreeMap<Name, (Condition, Nanos)>,
+    /// Whether the scenario has returned.
+    has_returned: bool,
+}
+
+/// Something that is shown every fact, and may set alarms.
+pub enum Observer {
+    /// A watch, or a wait if it has no name.
+    Watch(Option<Name>, Tracker),
+    Met(Option<Name>, Met),
+    Window(Box<Guard>),
+    Monitor(Answers),
+    /// A window that has closed, or an observer that is being shown a fact.
+    Nobody,
+}
+
+/// The state of a [`Monitor`].
+pub struct Answers {
+    line: usize,
+    rule: Monitor,
+    /// The position of the first fact that it read.
+    start: usize,
+    /// How many facts there were when it last read them.
+    position: usize,
+    /// The questions whose alarms are pending, oldest first.
+    questions: Vec<Question>,
+}
+
+struct Question {
+    alarm: Nanos,
+    answered: bool,
+    /// Whether it came before the scenario returned, so that the run must last until its alarm.
+    prolongs_run: bool,
+}
+
+impl Observer {
+    /// How long it keeps the run going once the scenario has returned.
+    fn needs_run_until(&self) -> Option<Nanos> {
+        match self {
+            Self::Window(guard) => guard.end(),
+            Self::Monitor(answers) => {
+                answers.questions.iter().filter(|one| one.prolongs_run).map(|one| one.alarm).max()
+            }
+            _ => None,
+        }
+    }
+
+    fn alarm(&self) -> Option<Nanos> {
+        match self {
+            Self::Watch(_, tracker) => tracker.alarm(),
+            Self::Window(guard) => guard.alarm(),
+            Self::Monitor(answers) => answers.questions.first().map(|question| question.alarm),
+            Self::Met(..) | Self::Nobody => None,
+        }
+    }
+}
+
+impl Model<'_> {
+    /// Shows the new facts to every observer, one at a time.
+    pub(super) fn review(&mut self) -> Outcome {
+        while self.checks.shown < self.checks.facts.len() {
+            self.checks.shown += 1;
+            (0..self.checks.observers.len()).try_for_each(|index| self.update(index, false))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_observer(&mut self, observer: Observer) -> Outcome {
+        self.review()?;
+        self.checks.observers.push(observer);
+        self.update(self.checks.observers.len() - 1, false)
+    }
+
+    /// Lets one observer read up to the present and, if `alarm` is set, sounds its alarm.
+    fn update(&mut self, index: usize, alarm: bool) -> Outcome {
+        let end = self.checks.shown;
+        self.checks.observers[index] =
+            match std::mem::replace(&mut self.checks.observers[index], Observer::Nobody) {
+                Observer::Watch(name, mut tracker) => {
+                    if alarm {
+                        tracker.sound_alarm(self.now);
+                    }
+                    match tracker.follow(self, end) {
+                        Some(met) => Observer::Met(name, met),
+                        None => Observer::Watch(name, tracker),
+                    }
+                }
+                Observer::Window(guard) => {
+                    self.update_window(guard, end, alarm)?.map_or(Observer::Nobody, Observer::Window)
+                }
+                Observer::Monitor(answers) => Observer::Monitor(self.update_monitor(answers, end, alarm)?),
+                finished => finished,
+            };
+        Ok(())
+    }
+
+    pub(super) fn next_alarm(&self) -> Option<Nanos> {
+        self.checks.observers.iter().filter_map(Observer::alarm).min()
+    }
+
+    /// Sounds the first alarm that is due, and says whether there was one.
+    pub(super) fn sound_due_alarm(&mut self) -> Outcome<bool> {
+        let alarms =
+            self.checks.observers.iter().enumerate().filter_map(|(index, one)| Some((one.alarm()?, index)));
+        let Some((_, index)) = alarms.min().filter(|(time, _)| *time <= self.now) else { return Ok(false) };
+        self.review()?;
+        self.update(index, true)?;
+        // The alarm may have met a watch. Those that look at it notice in their turn among this instant's alarms.
+        for later in index + 1..self.checks.observers.len() {
+            if self.checks.observers[later].alarm().is_some_and(|time| time <= self.now) {
+                break;
+            }
+            self.update(later, false)?;
+        }
+        Ok(true)
+    }
+
+    pub(super) fn run_for(&mut self, length: Nanos) -> Outcome {
+        self.run_until(self.now + length)?;
+        self.checks.used_up = self.checks.facts.len();
+        Ok(())
+    }
+
+    pub(super) fn wait(&mut self, condition: &Condition, within: Nanos) -> Outcome<Sight> {
+        if self.says_nothing(condition) && !self.leaves_nodes_out() {
+            return self.fail(Failure { line: self.line, check: None, cause: Some(COULD_NOT_FAIL) });
+        }
+        let deadline = self.now + within;
+        self.add_observer(Observer::Watch(None, Tracker::new(self, condition, Start::Line)))?;
+        loop {
+            if let Some(Observer::Met(_, met)) =
+                self.checks.observers.pop_if(|wait| matches!(wait, Observer::Met(..)))
+            {
+                self.checks.used_up = met.position;
+                return self.log_held(None).map(|()| met.sight);
+            }
+            if !self.step(Limit::Through(deadline))? {
+                return self.fail(Failure { line: self.line, check: None, cause: None });
+            }
+        }
+    }
+
+    pub(super) fn add_watch(&mut self, name: Name, condition: &Condition) -> Outcome {
+        self.checks.watched.insert(name, (condition.clone(), self.now));
+        self.add_observer(Observer::Watch(Some(name), Tracker::new(self, condition, Start::Line)))
+    }
+
+    pub(super) fn watch_result(&self, watch: Name) -> Option<&Met> {
+        self.checks.observers.iter().find_map(|observer| match observer {
+            Observer::Met(name, met) if *name == Some(watch) => Some(met),
+            _ => None,
+        })
+    }
+
+    pub(super) fn add_monitor(&mut self, rule: &Monitor) -> Outcome {
+        let start = self.checks.used_up;
+        let answers = Answers { line: self.line, rule: *rule, start, position: start, questions: Vec::new() };
+        self.add_observer(Observer::Monitor(answers))
+    }
+
+    pub(super) fn shown_to_monitors(&self) -> Vec<usize> {
+        let shown = |observer: &Observer| match observer {
+            Observer::Monitor(answers) => Some(self.checks.facts.len() - answers.start),
+            _ => None,
+        };
+        self.checks.observers.iter().filter_map(shown).collect()
+    }
+
+    fn update_monitor(&mut self, mut answers: Answers, end: usize, alarm: bool) -> Outcome<Answers> {
+        for noted in &self.checks.facts[answers.position..end] {
+            let Fact::Emitted(Event::Value(value)) = noted.fact else { continue };
+            if value == answers.rule.answer {
+                answers.questions.iter_mut().for_each(|question| question.answered = true);
+                answers.questions.retain(|_| !answers.rule.cancels);
+            }
+            if value == answers.rule.question {
+                let alarm = (noted.time + answers.rule.patience).max(self.now);
+                answers.questions.push(Question {
+                    alarm,
+                    answered: false,
+                    prolongs_run: !self.checks.has_returned,
+                });
+            }
+        }
+        answers.position = end;
+        if alarm && !answers.questions.remove(0).answered {
+            let check = Some(check_name(answers.rule.name));
+            return self.fail(Failure { line: answers.line, check, cause: Some("unanswered") });
+        }
+        Ok(answers)
+    }
+
+    /// The section "The end of a run" of `docs/testing.md`.
+    pub(super) fn end_run(&mut self) -> Outcome {
+        self.finish_turn()?;
+        self.checks.has_returned = true;
+        loop {
+            let end =
+                self.checks.observers.iter().filter_map(Observer::needs_run_until).fold(self.now, Nanos::max);
+            if !self.step(Limit::Before(end))? {
+                self.close_remaining_windows()?;
+                return self.check_gates_caught();
+            }
+        }
+    }
+}

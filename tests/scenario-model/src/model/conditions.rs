@@ -1,0 +1,273 @@
+//! When a condition holds: "Conditions" in `docs/testing.md`, and "Waits, watches and windows" in `docs/order.md`.
+
+use std::collections::BTreeMap;
+
+use seedbed_format::log::Datagram;
+
+use super::Model;
+use super::gates::matches;
+use crate::notes::Sight;
+use crate::puppet::Event;
+use crate::script::{Condition, Nanos, Node, Scope, State};
+
+/// What conditions can read of an entry.
+#[derive(Clone, Debug)]
+pub enum Fact {
+    Emitted(Event),
+    /// A datagram and its receiver, which may not have been declared yet.
+    Sent(Datagram, Node),
+    Delivered(Datagram, Node),
+    Published {
+        name: usize,
+        value: u8,
+    },
+    Crashed,
+    /// An event that no condition looks at.
+    Other,
+}
+
+/// A fact, with where and when it happened.
+#[derive(Clone, Debug)]
+pub struct Noted {
+    pub time: Nanos,
+    pub node: Node,
+    pub fact: Fact,
+}
+
+impl Noted {
+    /// The value that it gives to a node's published name, if it concerns that. A crash withdraws the value.
+    fn sets(&self, node: Node, name: usize) -> Option<Option<u8>> {
+        match self.fact {
+            Fact::Published { name: published, value } if (self.node, published) == (node, name) => {
+                Some(Some(value))
+            }
+            Fact::Crashed if self.node == node => Some(None),
+            _ => None,
+        }
+    }
+}
+
+impl Model<'_> {
+    /// A node's published value after this many facts.
+    pub(super) fn published(&self, node: Node, name: usize, position: usize) -> Option<u8> {
+        self.checks.facts[..position].iter().rev().find_map(|noted| noted.sets(node, name)).flatten()
+    }
+}
+
+/// The moment at which a condition held.
+#[derive(Clone, Debug)]
+pub struct Met {
+    /// How many facts had been read.
+    pub position: usize,
+    pub sight: Sight,
+}
+
+/// Where a condition begins to read.
+#[derive(Clone, Copy)]
+pub enum Start {
+    /// At the end of the previous wait.
+    Line,
+    /// After this many facts, where a window was opened.
+    Opener(usize),
+}
+
+impl Start {
+    fn position(self, model: &Model) -> usize {
+        match self {
+            Self::Line => model.checks.used_up,
+            Self::Opener(position) => position,
+        }
+    }
+}
+
+/// A condition that is being followed through the facts, from some position on.
+pub struct Tracker {
+    /// How many facts it has read.
+    pub position: usize,
+    /// The condition holds once each of these has.
+    parts: Vec<Part>,
+    /// Whether it gives what its parts saw.
+    has_output: bool,
+}
+
+/// A condition that is not made of others.
+struct Part {
+    condition: Condition,
+    /// For a part of `each`, the one node that it looks at.
+    only: Option<Node>,
+    sight: Option<Sight>,
+    /// The nodes whose published value is high, and since when.
+    high_since: BTreeMap<Node, Nanos>,
+    /// For each node, the position from which its publications count.
+    counts_from: Vec<usize>,
+    /// Whether any node in scope has had the value at all.
+    had_value: bool,
+}
+
+pub fn in_scope(scope: &Scope, node: Node) -> bool {
+    scope.as_ref().is_none_or(|nodes| nodes.contains(&node))
+}
+
+impl Tracker {
+    pub fn new(model: &Model, condition: &Condition, start: Start) -> Self {
+        let part = |condition: &Condition, only| Part::new(model, condition, only, start);
+        let position = start.position(model);
+        let parts = match condition {
+            Condition::And(one, other) => vec![part(one, None), part(other, None)],
+            Condition::Each(nodes, inner) => nodes
+                .iter()
+                .filter(|node| model.node(**node).present)
+                .map(|node| part(inner, Some(*node)))
+                .collect(),
+            simple => vec![part(simple, None)],
+        };
+        Self { position, parts, has_output: !matches!(condition, Condition::Each(..)) }
+    }
+
+    /// Reads facts until the condition holds, or `end` of them have been read.
+    pub fn follow(&mut self, model: &Model, end: usize) -> Option<Met> {
+        loop {
+            self.parts.iter_mut().for_each(|part| part.check_state(model, self.position));
+            let sights: Option<Vec<_>> = self.parts.iter().map(|part| part.sight.clone()).collect();
+            if let Some(sights) = sights {
+                let both = |one, other| Sight::Both(Box::new(one), Box::new(other));
+                let sight = sights.into_iter().reduce(both).filter(|_| self.has_output);
+                return Some(Met { position: self.position, sight: sight.unwrap_or(Sight::Nothing) });
+            }
+            if self.position >= end {
+                return None;
+            }
+            self.parts.iter_mut().for_each(|part| part.read(model, self.position));
+            self.position += 1;
+        }
+    }
+
+    /// When a `lasting` rule next fires, if nothing happens first.
+    pub fn alarm(&self) -> Option<Nanos> {
+        self.parts.iter().filter_map(|part| Some(part.deadline()?.0)).min()
+    }
+
+    /// Fires the `lasting` rules that are due.
+    pub fn sound_alarm(&mut self, now: Nanos) {
+        for part in &mut self.parts {
+            if let Some((_, node)) = part.deadline().filter(|(deadline, _)| *deadline <= now) {
+                part.sight = Some(Sight::Node(node));
+            }
+        }
+    }
+
+    /// Whether it tests a value that no node in scope has had. The parts of `each` do not count.
+    pub fn lacks_value(&self) -> bool {
+        self.values_seen().any(|(only, seen)| only.is_none() && !seen)
+    }
+
+    /// For each part that tests published values, the node that it is narrowed to and whether it has seen one.
+    pub fn values_seen(&self) -> impl Iterator<Item = (Option<Node>, bool)> {
+        let tests_values = |part: &&Part| matches!(part.condition, Condition::Published(_));
+        self.parts.iter().filter(tests_values).map(|part| (part.only, part.had_value))
+    }
+}
+
+impl Part {
+    fn new(model: &Model, condition: &Condition, only: Option<Node>, start: Start) -> Self {
+        let mut part = Self {
+            condition: condition.clone(),
+            only,
+            sight: None,
+            high_since: BTreeMap::new(),
+            counts_from: Vec::new(),
+            had_value: false,
+        };
+        let Condition::Published(state) = condition else { return part };
+        let facts = &model.checks.facts;
+        for node in 0..model.nodes.len() as Node {
+            let turn = model.node(node).latest_turn;
+            let unread = start.position(model).max(turn);
+            let publishes = |noted: &Noted| noted.sets(node, state.name).flatten().is_some();
+            let (counts_from, value) = match start {
+                Start::Opener(_) if facts[turn..unread].iter().any(publishes) => {
+                    (unread, model.published(node, state.name, unread))
+                }
+                // The unread publications of a node's latest turn take the place of its present value.
+                _ if facts[unread..].iter().any(publishes) => (unread, None),
+                _ => (facts.len(), model.published(node, state.name, facts.len())),
+            };
+            part.counts_from.push(counts_from);
+            part.set_value(state, node, value, model.now);
+        }
+        part
+    }
+
+    /// Checks what does not depend on the latest fact, once `position` facts have been read.
+    fn check_state(&mut self, model: &Model, position: usize) {
+        let sight = match &self.condition {
+            Condition::Published(state) if state.lasting.unwrap_or(0) == 0 => {
+                self.high_since.keys().next().map(|node| Sight::Node(*node))
+            }
+            Condition::Caught(gate, count) => {
+                let caught = model.gates[gate].caught.iter().filter(|sent| **sent <= position).count();
+                (caught as u64 >= *count).then_some(Sight::Nothing)
+            }
+            Condition::HoldsFrom(gate, senders) => {
+                let held = model.gates[gate].held.iter().map(|flight| &model.network.flights[*flight]);
+                let held: Vec<_> = held.filter(|flight| flight.facts_at_send <= position).collect();
+                let holds_from = |sender: &Node| held.iter().any(|flight| flight.datagram.from.0 == *sender);
+                senders.iter().all(holds_from).then_some(Sight::Nothing)
+            }
+            Condition::Watch(watch) => {
+                model.watch_result(*watch).filter(|met| met.position <= position).map(|met| met.sight.clone())
+            }
+            _ => None,
+        };
+        self.sight = self.sight.take().or(sight);
+    }
+
+    fn read(&mut self, model: &Model, position: usize) {
+        let noted @ &Noted { time, node, ref fact } = &model.checks.facts[position];
+        if self.sight.is_some() || self.only.is_some_and(|only| only != node) {
+            return;
+        }
+        let counts = self.counts_from.get(node as usize).is_none_or(|first| position >= *first);
+        match (&self.condition.clone(), fact) {
+            (Condition::Event(value, scope), Fact::Emitted(event))
+                if *event == Event::Value(*value) && in_scope(scope, node) =>
+            {
+                self.sight = Some(Sight::Event(event.clone(), node, time));
+            }
+            (Condition::Sent(pattern), Fact::Sent(datagram, receiver))
+            | (Condition::Delivered(pattern), Fact::Delivered(datagram, receiver))
+                if matches(pattern, datagram, *receiver) =>
+            {
+                self.sight = Some(Sight::Datagram(*datagram));
+            }
+            (Condition::Published(state), _) if counts => {
+                if let Some(value) = noted.sets(node, state.name) {
+                    self.set_value(state, node, value, model.now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn set_value(&mut self, state: &State, node: Node, value: Option<u8>, now: Nanos) {
+        if !in_scope(&state.scope, node) || self.only.is_some_and(|only| only != node) {
+            return;
+        }
+        self.had_value |= value.is_some();
+        if value.is_some_and(|value| value >= state.least) {
+            self.high_since.entry(node).or_insert(now);
+        } else {
+            self.high_since.remove(&node);
+        }
+    }
+
+    /// When its `lasting` rule fires if nothing happens first, and at which node.
+    fn deadline(&self) -> Option<(Nanos, Node)> {
+        let Condition::Published(State { lasting: Some(length), .. }) = self.condition else { return None };
+        self.high_since
+            .iter()
+            .map(|(node, since)| (since + length, *node))
+            .min()
+            .filter(|_| self.sight.is_none())
+    }
+}

@@ -1,0 +1,265 @@
+//! Windows: "Windows" and "What cannot pass" in `docs/testing.md`.
+
+use seedbed_format::log::What;
+
+use super::checks::Observer;
+use super::conditions::{Start, Tracker, in_scope};
+use super::log::Predicted;
+use super::{Failure, Model, Outcome};
+use crate::script::{Condition, Nanos, Node, Pattern, Rule, Scope, Span, Window, check_name};
+
+pub const COULD_NOT_FAIL: &str = "it could not fail";
+const NO_WITNESS: &str = "it had no witness";
+
+/// A window that has not closed.
+pub struct Guard {
+    line: usize,
+    window: Window,
+    /// How long it stays open. `None` is until the run ends.
+    length: Option<Nanos>,
+    phase: Phase,
+}
+
+enum Phase {
+    OpensAt(Nanos),
+    OpensAfter(Tracker),
+    /// The witness is `None` once it has held, or if none is needed.
+    Open {
+        since: Nanos,
+        violation: Tracker,
+        witness: Option<Tracker>,
+    },
+}
+
+impl Guard {
+    /// When it closes, if that is known.
+    pub fn end(&self) -> Option<Nanos> {
+        match self.phase {
+            Phase::OpensAt(start) => Some(start + self.length?),
+            Phase::OpensAfter(_) => None,
+            Phase::Open { since, .. } => Some(since + self.length?),
+        }
+    }
+
+    pub fn alarm(&self) -> Option<Nanos> {
+        match &self.phase {
+            Phase::OpensAt(start) => Some(*start),
+            Phase::OpensAfter(opener) => opener.alarm(),
+            Phase::Open { violation, witness, .. } => {
+                [self.end(), violation.alarm(), witness.as_ref().and_then(Tracker::alarm)]
+                    .into_iter()
+                    .flatten()
+                    .min()
+            }
+        }
+    }
+
+    fn violation(&self) -> Condition {
+        match &self.window.rule {
+            Rule::Never(condition) => condition.clone(),
+            Rule::AlwaysLow(state) => Condition::Published(state.clone()),
+        }
+    }
+
+    /// Its condition, its opener and its witness.
+    fn conditions(&self) -> Vec<Condition> {
+        let opener = if let Span::After(opener, _) = &self.window.span { Some(opener.clone()) } else { None };
+        [Some(self.violation()), opener, self.window.witness.clone()].into_iter().flatten().collect()
+    }
+
+    fn failure(&self, cause: Option<&'static str>) -> Failure {
+        Failure { line: self.line, check: Some(check_name(self.window.name)), cause }
+    }
+}
+
+impl Model<'_> {
+    pub(super) fn add_window(&mut self, window: &Window) -> Outcome {
+        let (phase, length) = match &window.span {
+            Span::During(length) => (Phase::OpensAt(self.now), Some(*length)),
+            Span::Over(from, to) => (Phase::OpensAt(self.now + from), Some(to - from)),
+            Span::Onwards(from) => (Phase::OpensAt(self.now + from), None),
+            Span::After(opener, length) => {
+                (Phase::OpensAfter(Tracker::new(self, opener, Start::Line)), Some(*length))
+            }
+        };
+        let mut guard = Box::new(Guard { line: self.line, window: window.clone(), length, phase });
+        let says_nothing = guard.conditions().iter().any(|condition| self.says_nothing(condition));
+        if length == Some(0) {
+            return self.fail(guard.failure(Some("its window never opened")));
+        }
+        if says_nothing && !self.leaves_nodes_out() {
+            return self.fail(guard.failure(Some(COULD_NOT_FAIL)));
+        }
+        // Shrinking has emptied a group. Such a witness is not needed, and any other such window is left out.
+        guard.window.witness.take_if(|witness| self.says_nothing(witness));
+        if !guard.conditions().iter().any(|condition| self.says_nothing(condition)) {
+            if matches!(guard.phase, Phase::OpensAt(start) if start == self.now) {
+                self.open(&mut guard, Start::Line)?;
+            }
+            self.add_observer(Observer::Window(guard))?;
+        }
+        match window.span {
+            Span::During(length) => self.run_for(length),
+            _ => Ok(()),
+        }
+    }
+
+    fn open(&mut self, guard: &mut Guard, start: Start) -> Outcome {
+        self.log(Predicted::nowhere(What::WindowOpen(check_name(guard.window.name))))?;
+        let track = |condition: &Condition| Tracker::new(self, condition, start);
+        let (violation, witness) = (track(&guard.violation()), guard.window.witness.as_ref().map(track));
+        guard.phase = Phase::Open { since: self.now, violation, witness };
+        Ok(())
+    }
+
+    /// Lets a window read the facts before `end`, and sounds its alarm if `alarm` is set. Returns it unless it has closed.
+    pub(super) fn update_window(
+        &mut self,
+        mut guard: Box<Guard>,
+        end: usize,
+        alarm: bool,
+    ) -> Outcome<Option<Box<Guard>>> {
+        if guard.end() == Some(self.now) && matches!(guard.phase, Phase::Open { .. }) {
+            return if alarm { self.close(&guard).map(|()| None) } else { Ok(Some(guard)) };
+        }
+        let opens_at = match &mut guard.phase {
+            Phase::OpensAt(_) => alarm.then_some(end),
+            Phase::OpensAfter(opener) => {
+                if alarm {
+                    opener.sound_alarm(self.now);
+                }
+                opener.follow(self, end).map(|met| met.position)
+            }
+            Phase::Open { violation, witness, .. } => {
+                if alarm {
+                    witness.iter_mut().chain([violation]).for_each(|tracker| tracker.sound_alarm(self.now));
+                }
+                None
+            }
+        };
+        if let Some(position) = opens_at {
+            self.open(&mut guard, Start::Opener(position))?;
+        }
+        if let Phase::Open { violation, witness, .. } = &mut guard.phase {
+            witness.take_if(|witness| witness.follow(self, end).is_some());
+            if violation.follow(self, end).is_some() {
+                return self.fail(guard.failure(None));
+            }
+        }
+        Ok(Some(guard))
+    }
+
+    /// Closes the windows that have no end, and fails for one that never opened.
+    pub(super) fn close_remaining_windows(&mut self) -> Outcome {
+        let windows: Vec<_> =
+            self.checks.observers.extract_if(.., |one| matches!(one, Observer::Window(_))).collect();
+        for observer in windows {
+            if let Observer::Window(guard) = observer {
+                self.close(&guard)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn close(&mut self, guard: &Guard) -> Outcome {
+        let Phase::Open { since, violation, witness } = &guard.phase else {
+            return self.fail(guard.failure(None));
+        };
+        let forbidden = guard.violation();
+        let each_lacks_value = violation
+            .values_seen()
+            .any(|(only, seen)| !seen && only.is_some_and(|node| self.node(node).is_up()));
+
+        let cause = if ((self.is_vacuous(&forbidden) || each_lacks_value) && !self.leaves_nodes_out())
+            || self.now == *since
+            || self.is_too_early(&forbidden, *since)
+        {
+            COULD_NOT_FAIL
+        } else if witness.is_some() || violation.lacks_value() || self.watch_lacks_value(&forbidden) {
+            NO_WITNESS
+        } else {
+            return self.log_held(Some(check_name(guard.window.name)));
+        };
+        self.fail(guard.failure(Some(cause)))
+    }
+
+    /// Whether a condition that has been followed from `since` has a `lasting` rule that cannot have fired yet.
+    fn is_too_early(&self, condition: &Condition, since: Nanos) -> bool {
+        match condition {
+            Condition::Published(state) => {
+                state.lasting.is_some_and(|length| length > 0 && self.now - since <= length)
+            }
+            Condition::And(one, other) => self.is_too_early(one, since) || self.is_too_early(other, since),
+            Condition::Each(_, inner) => self.is_too_early(inner, since),
+            Condition::Watch(watch) => {
+                let (watched, since) = &self.checks.watched[watch];
+                self.is_too_early(watched, *since)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether a condition has a watch for a value that no node in its scope has had.
+    fn watch_lacks_value(&self, condition: &Condition) -> bool {
+        match condition {
+            Condition::And(one, other) => self.watch_lacks_value(one) || self.watch_lacks_value(other),
+            Condition::Watch(watch) => self.checks.observers.iter().any(|observer| {
+                matches!(observer, Observer::Watch(name, tracker) if *name == Some(*watch) && tracker.lacks_value())
+            }),
+            _ => false,
+        }
+    }
+
+    /// Whether a condition is about no node or no datagram.
+    pub(super) fn says_nothing(&self, condition: &Condition) -> bool {
+        match condition {
+            Condition::And(one, other) => self.says_nothing(one) || self.says_nothing(other),
+            Condition::Each(nodes, inner) => {
+                !nodes.iter().any(|node| self.node(*node).present && looks_at(inner, *node))
+            }
+            Condition::Caught(_, count) => *count == 0,
+            Condition::HoldsFrom(_, senders) => senders.is_empty(),
+            simple => scopes(simple).contains(&Some(Vec::new())),
+        }
+    }
+
+    /// Whether a condition could not have been met by now.
+    fn is_vacuous(&self, condition: &Condition) -> bool {
+        let has_booted = |node: Node| self.node(node).boots > 0;
+        let none_booted =
+            |scope: &Scope| !self.present_nodes().any(|node| in_scope(scope, node) && has_booted(node));
+        match condition {
+            Condition::And(one, other) => self.is_vacuous(one) || self.is_vacuous(other),
+            Condition::Each(nodes, inner) => nodes
+                .iter()
+                .any(|node| self.node(*node).present && !(has_booted(*node) && looks_at(inner, *node))),
+            Condition::Watch(watch) => self.is_vacuous(&self.checks.watched[watch].0),
+            simple => scopes(simple).iter().any(none_booted),
+        }
+    }
+}
+
+/// The scopes that must each have a node for a simple condition to hold. The last is where its events happen.
+fn scopes(condition: &Condition) -> Vec<Scope> {
+    let end = |pattern: &Pattern, nodes: &[Node]| match pattern.between {
+        None => (!nodes.is_empty()).then(|| nodes.to_vec()),
+        Some(ends) => Some(
+            <[Node; 2]>::from(ends)
+                .into_iter()
+                .filter(|end| nodes.is_empty() || nodes.contains(end))
+                .collect(),
+        ),
+    };
+    match condition {
+        Condition::Event(_, scope) => vec![scope.clone()],
+        Condition::Published(state) => vec![state.scope.clone()],
+        Condition::Sent(pattern) => vec![end(pattern, &pattern.from)],
+        Condition::Delivered(pattern) => vec![end(pattern, &pattern.from), end(pattern, &pattern.to)],
+        _ => Vec::new(),
+    }
+}
+
+/// Whether a simple condition can hold at this node.
+fn looks_at(condition: &Condition, node: Node) -> bool {
+    scopes(condition).last().is_some_and(|scope| in_scope(scope, node))
+}

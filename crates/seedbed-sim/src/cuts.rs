@@ -25,7 +25,7 @@ impl Cut {
 
 #[derive(Default)]
 pub(crate) struct Cuts {
-    /// Facts refer to these by index.
+    /// Records refer to these by index.
     pub all: Vec<Cut>,
     /// Oldest first.
     open: Vec<usize>,

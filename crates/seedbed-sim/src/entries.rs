@@ -1,7 +1,7 @@
-//! Turns facts into log entries, for attempts that ask for their log.
+//! Turns records into log entries, for attempts that ask for their log.
 
 use crate::Host;
-use crate::fact::{Deed, Fact, NOBODY};
+use crate::record::{NO_NODE, Record, RecordKind};
 use crate::world::World;
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::{NodeId, VirtualTime};
@@ -23,29 +23,29 @@ impl Entries {
         Self { filter, next_index: 0, boots: BTreeMap::new(), selected: VecDeque::new() }
     }
 
-    /// Takes in the next fact. `message` is its decoded command or event.
-    pub fn push(&mut self, fact: &Fact, message: &dyn Debug, world: &World) {
+    /// Takes in the next record. `message` is its decoded command or event.
+    pub fn push(&mut self, record: &Record, message: &dyn Debug, world: &World) {
         let index = self.next_index;
         self.next_index += 1;
-        if let Deed::Boot(_) = fact.deed {
-            self.boots.entry(fact.node).or_default().push(world.now);
+        if let RecordKind::Boot(_) = record.kind {
+            self.boots.entry(record.node).or_default().push(world.now);
         }
         if !self.filter.indices.contains(&index)
-            || !self.filter.time.contains(&fact.time)
-            || !self.concerns(fact, world)
+            || !self.filter.time.contains(&record.time)
+            || !self.concerns(record, world)
         {
             return;
         }
-        let what = self.describe(fact.deed, message, world);
+        let what = self.describe(record.kind, message, world);
         self.selected.push_back(Entry {
             index,
-            time: fact.time,
-            id: fact.id,
-            cause: fact.cause,
-            node: (fact.node != NOBODY).then_some(fact.node),
-            boot: fact.boot,
+            time: record.time,
+            id: record.id,
+            cause: record.cause,
+            node: (record.node != NO_NODE).then_some(record.node),
+            boot: record.boot,
             peer_boot: self.peer_boot(&what, world.now),
-            decided: fact.decided,
+            decided: record.decided,
             what,
         });
         if self.filter.last.is_some_and(|last| self.selected.len() > last as usize) {
@@ -70,59 +70,61 @@ impl Entries {
         boots.map_or(0, |boots| boots.partition_point(|&booted| booted <= time) as u32)
     }
 
-    fn concerns(&self, fact: &Fact, world: &World) -> bool {
+    fn concerns(&self, record: &Record, world: &World) -> bool {
         let wanted = |node| self.filter.nodes.is_empty() || self.filter.nodes.binary_search(&node).is_ok();
-        match fact.deed {
-            Deed::Send(slot)
-            | Deed::Deliver(slot)
-            | Deed::Lose(slot, _)
-            | Deed::Duplicate(slot)
-            | Deed::Delay(slot, _)
-            | Deed::Hold(slot) => {
+        match record.kind {
+            RecordKind::Send(slot)
+            | RecordKind::Deliver(slot)
+            | RecordKind::Drop(slot, _)
+            | RecordKind::Duplicate(slot)
+            | RecordKind::Delay(slot, _)
+            | RecordKind::Hold(slot) => {
                 let datagram = &world.flights[slot].datagram;
                 wanted(datagram.from) || world.flights[slot].receiver.is_some_and(wanted)
             }
-            _ => fact.node == NOBODY || wanted(fact.node),
+            _ => record.node == NO_NODE || wanted(record.node),
         }
     }
 
-    fn describe(&self, deed: Deed, message: &dyn Debug, world: &World) -> What {
+    fn describe(&self, kind: RecordKind, message: &dyn Debug, world: &World) -> What {
         let datagram = |slot| world.flights[slot].datagram;
         let text = |span| world.log.bytes.text(span).to_owned();
-        match deed {
-            Deed::Send(slot) if self.filter.payloads => {
+        match kind {
+            RecordKind::Send(slot) if self.filter.payloads => {
                 What::Send(datagram(slot), world.flights[slot].payload.clone())
             }
-            Deed::Send(slot) => What::Send(datagram(slot), Vec::new()),
-            Deed::Deliver(slot) => What::Deliver(datagram(slot)),
-            Deed::Lose(slot, loss) => What::Drop(datagram(slot), loss),
-            Deed::Duplicate(slot) => What::Duplicate(datagram(slot)),
-            Deed::Delay(slot, latency) => What::Delay(datagram(slot), latency),
-            Deed::Hold(slot) => What::Hold(datagram(slot)),
-            Deed::Timer(token, peer) => What::Timer(token, peer),
-            Deed::Synced(_) => What::Synced,
-            Deed::Command(_) => What::Command(format!("{message:?}")),
-            Deed::Event(_) => What::Event(format!("{message:?}")),
-            Deed::Publish(name, value, _) => What::Publish(text(name), world.log.bytes.get(value).into()),
-            Deed::Boot(address) => What::Boot(address),
-            Deed::Crash => What::Crash,
-            Deed::Kept(names) => {
+            RecordKind::Send(slot) => What::Send(datagram(slot), Vec::new()),
+            RecordKind::Deliver(slot) => What::Deliver(datagram(slot)),
+            RecordKind::Drop(slot, loss) => What::Drop(datagram(slot), loss),
+            RecordKind::Duplicate(slot) => What::Duplicate(datagram(slot)),
+            RecordKind::Delay(slot, latency) => What::Delay(datagram(slot), latency),
+            RecordKind::Hold(slot) => What::Hold(datagram(slot)),
+            RecordKind::Timer(token, peer) => What::Timer(token, peer),
+            RecordKind::Synced(_) => What::Synced,
+            RecordKind::Command(_) => What::Command(format!("{message:?}")),
+            RecordKind::Event(_) => What::Event(format!("{message:?}")),
+            RecordKind::Publish(name, value, _) => {
+                What::Publish(text(name), world.log.bytes.get(value).into())
+            }
+            RecordKind::Boot(address) => What::Boot(address),
+            RecordKind::Crash => What::Crash,
+            RecordKind::Kept(names) => {
                 let [kept, lost] =
                     postcard::from_bytes(world.log.bytes.get(names)).expect("the world encoded them");
                 What::Kept { kept, lost }
             }
-            Deed::Order(count) => What::Order(count),
-            Deed::Wipe => What::Wipe,
-            Deed::Pause => What::Pause,
-            Deed::Resume => What::Resume,
-            Deed::Partition(index) => {
+            RecordKind::Order(count) => What::Order(count),
+            RecordKind::Wipe => What::Wipe,
+            RecordKind::Pause => What::Pause,
+            RecordKind::Resume => What::Resume,
+            RecordKind::Partition(index) => {
                 let cut = &world.cuts.all[index];
                 What::Partition { from: cut.from.clone(), to: cut.to.clone(), one_way: cut.one_way }
             }
-            Deed::Heal(_) => What::Heal,
-            Deed::WindowOpen(name) => What::WindowOpen(text(name)),
-            Deed::CheckHeld(name) => What::CheckHeld(text(name)),
-            Deed::CheckFailed(name) => What::CheckFailed(text(name)),
+            RecordKind::Heal(_) => What::Heal,
+            RecordKind::WindowOpen(name) => What::WindowOpen(text(name)),
+            RecordKind::CheckHeld(name) => What::CheckHeld(text(name)),
+            RecordKind::CheckFailed(name) => What::CheckFailed(text(name)),
         }
     }
 }

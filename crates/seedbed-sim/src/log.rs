@@ -4,8 +4,8 @@
 //! wait has used it up, and then a little longer, so that a wait that fails can say what it missed.
 
 use crate::bytes::Bytes;
-use crate::fact::{Fact, TAGS};
 use crate::log_hash::LogHash;
+use crate::record::{Record, TAGS};
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -24,7 +24,7 @@ pub(crate) struct Log {
     /// The position just after the entry that monitors are being shown, or were shown last. It goes back while a
     /// new monitor reads the entries from before its line.
     pub shown: Cell<usize>,
-    kept: Vec<Fact>,
+    kept: Vec<Record>,
     /// The position before the first kept entry.
     start: usize,
     /// Where the log and its bytes ended when entries were last forgotten. Those before it are forgotten next.
@@ -50,11 +50,11 @@ impl Log {
 
     /// Adds an entry. `detail` is the last of its four words in the hash.
     #[inline]
-    pub fn push(&mut self, fact: Fact, detail: u64) {
-        let tag = fact.deed.tag();
+    pub fn push(&mut self, record: Record, detail: u64) {
+        let tag = record.kind.tag();
         self.counts[tag] += 1;
-        self.hash.push([tag as u64 | u64::from(fact.node.0) << 32, fact.time.0, fact.id.0, detail]);
-        self.kept.push(fact);
+        self.hash.push([tag as u64 | u64::from(record.node.0) << 32, record.time.0, record.id.0, detail]);
+        self.kept.push(record);
     }
 
     /// The position before the oldest entry that is still kept.
@@ -68,19 +68,19 @@ impl Log {
         self.start + self.kept.len()
     }
 
-    pub fn latest(&self) -> Option<&Fact> {
+    pub fn latest(&self) -> Option<&Record> {
         self.kept.last()
     }
 
     /// The entries between two positions.
     #[inline]
-    pub fn between(&self, positions: Range<usize>) -> &[Fact] {
+    pub fn between(&self, positions: Range<usize>) -> &[Record] {
         &self.kept[positions.start - self.start..positions.end - self.start]
     }
 
     /// The entries that monitors have not been shown.
     #[inline]
-    pub fn unshown(&self) -> &[Fact] {
+    pub fn unshown(&self) -> &[Record] {
         &self.kept[self.shown.get() - self.start..]
     }
 

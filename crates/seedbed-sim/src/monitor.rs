@@ -1,8 +1,8 @@
 //! Monitors see every event of a run, in order. Waits, windows and stock checks are all monitors.
 
 use crate::bytes::Span;
-use crate::fact::{Deed, Fact};
 use crate::message::decode;
+use crate::record::{Record, RecordKind};
 use crate::world::World;
 use crate::{Datagram, Interest, Loss, View};
 use seedbed_format::{Coverage, EventId, Failure, NodeId, VirtualTime};
@@ -102,48 +102,48 @@ impl<'a, E> Seen<'a, E> {
         matches!(self.what, Happening::Commanded).then(|| decode(self.detail))
     }
 
-    /// The fact as monitors see it; `None` for the entries that checks make, and those that only explain a choice.
+    /// The record as monitors see it; `None` for the entries that checks make, and those that only explain a choice.
     #[inline(always)]
-    pub(crate) fn of(fact: &Fact, event: Option<&'a E>, world: &'a World) -> Option<Self> {
+    pub(crate) fn of(record: &Record, event: Option<&'a E>, world: &'a World) -> Option<Self> {
         let datagram = |slot| &world.flights[slot].datagram;
         let payload = |slot| world.flights[slot].payload.as_slice();
         let cut = |index: usize, healed| {
             let cut = &world.cuts.all[index];
             Happening::Partition { from: &cut.from, to: &cut.to, one_way: cut.one_way, healed }
         };
-        let what = match fact.deed {
-            Deed::Send(slot) => Happening::Sent(datagram(slot), payload(slot)),
-            Deed::Deliver(slot) => Happening::Delivered(datagram(slot), payload(slot)),
-            Deed::Lose(slot, loss) => Happening::Lost(datagram(slot), loss),
-            Deed::Duplicate(slot) => Happening::Duplicated(datagram(slot)),
-            Deed::Delay(slot, latency) => Happening::Delayed(datagram(slot), latency),
-            Deed::Hold(slot) => Happening::Held(datagram(slot)),
-            Deed::Timer(_, peer) => Happening::Timer(peer),
-            Deed::Synced(_) => Happening::Synced,
-            Deed::Command(_) => Happening::Commanded,
-            Deed::Event(_) => Happening::Event(event?),
-            Deed::Publish(name, value, _) => {
+        let what = match record.kind {
+            RecordKind::Send(slot) => Happening::Sent(datagram(slot), payload(slot)),
+            RecordKind::Deliver(slot) => Happening::Delivered(datagram(slot), payload(slot)),
+            RecordKind::Drop(slot, loss) => Happening::Lost(datagram(slot), loss),
+            RecordKind::Duplicate(slot) => Happening::Duplicated(datagram(slot)),
+            RecordKind::Delay(slot, latency) => Happening::Delayed(datagram(slot), latency),
+            RecordKind::Hold(slot) => Happening::Held(datagram(slot)),
+            RecordKind::Timer(_, peer) => Happening::Timer(peer),
+            RecordKind::Synced(_) => Happening::Synced,
+            RecordKind::Command(_) => Happening::Commanded,
+            RecordKind::Event(_) => Happening::Event(event?),
+            RecordKind::Publish(name, value, _) => {
                 Happening::Published(world.log.bytes.text(name), world.log.bytes.get(value))
             }
-            Deed::Boot(address) => Happening::Booted(address),
-            Deed::Crash => Happening::Crashed,
-            Deed::Wipe => Happening::Wiped,
-            Deed::Pause => Happening::Paused,
-            Deed::Resume => Happening::Resumed,
-            Deed::Partition(index) => cut(index, false),
-            Deed::Heal(index) => cut(index, true),
-            Deed::WindowOpen(_) | Deed::CheckHeld(_) | Deed::CheckFailed(_) => return None,
-            Deed::Kept(_) | Deed::Order(_) => return None,
+            RecordKind::Boot(address) => Happening::Booted(address),
+            RecordKind::Crash => Happening::Crashed,
+            RecordKind::Wipe => Happening::Wiped,
+            RecordKind::Pause => Happening::Paused,
+            RecordKind::Resume => Happening::Resumed,
+            RecordKind::Partition(index) => cut(index, false),
+            RecordKind::Heal(index) => cut(index, true),
+            RecordKind::WindowOpen(_) | RecordKind::CheckHeld(_) | RecordKind::CheckFailed(_) => return None,
+            RecordKind::Kept(_) | RecordKind::Order(_) => return None,
         };
-        let detail = match fact.deed {
-            Deed::Command(detail) | Deed::Publish(_, _, detail) => world.log.bytes.get(detail),
+        let detail = match record.kind {
+            RecordKind::Command(detail) | RecordKind::Publish(_, _, detail) => world.log.bytes.get(detail),
             _ => &[],
         };
-        Some(Self { detail, ..Self::new(fact, what) })
+        Some(Self { detail, ..Self::new(record, what) })
     }
 
     #[inline]
-    pub(crate) fn new(&Fact { time, id, cause, node, boot, .. }: &Fact, what: Happening<'a, E>) -> Self {
+    pub(crate) fn new(&Record { time, id, cause, node, boot, .. }: &Record, what: Happening<'a, E>) -> Self {
         Self { time, id, cause, node, boot, what, detail: &[] }
     }
 }
@@ -201,7 +201,7 @@ pub(crate) enum Request {
     SetAlarm(Alarm, Purpose),
     CancelAlarm(Alarm),
     Fail(Failure),
-    Log(String, fn(Span) -> Deed),
+    Log(String, fn(Span) -> RecordKind),
     /// Its interests have changed.
     Subscribe(usize),
     Retire(usize),
@@ -254,8 +254,8 @@ impl Review<'_> {
         self.requests.push(Request::Fail(failure));
     }
 
-    pub(crate) fn log(&mut self, check: &str, deed: fn(Span) -> Deed) {
-        self.requests.push(Request::Log(check.into(), deed));
+    pub(crate) fn log(&mut self, check: &str, kind: fn(Span) -> RecordKind) {
+        self.requests.push(Request::Log(check.into(), kind));
     }
 
     /// Has [`Monitor::interests`] asked again before the next event.

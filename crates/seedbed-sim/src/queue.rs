@@ -30,11 +30,11 @@ pub(crate) enum Task {
     /// The flight in this slot arrives.
     Arrive(u32),
     /// A held datagram has waited as long as it may.
-    Unhold,
+    HoldExpires,
     /// The timer that the node gave this number expires.
     Timer(NodeId, u64),
     /// A period's events, which have waited outside the queue, are about to fall due.
-    Sift,
+    Promote,
     Sync(NodeId),
     Boot(NodeId),
     Resume(NodeId),

@@ -1,8 +1,8 @@
 //! Describes the conversation among a few nodes, for the shrinker.
 
 use crate::dice::{Branch, follow};
-use crate::fact::{Deed, Fact, NOBODY};
 use crate::flights::Flight;
+use crate::record::{NO_NODE, Record, RecordKind};
 use crate::world::World;
 use crate::{Datagram, StandIn};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -29,44 +29,57 @@ impl Surveyor {
     }
 
     pub fn covers(&self, node: NodeId) -> bool {
-        node == NOBODY || self.nodes.binary_search(&node).is_ok()
+        node == NO_NODE || self.nodes.binary_search(&node).is_ok()
     }
 
-    /// Takes in a fact that happened at one of the nodes.
-    pub fn observe(&mut self, fact: &Fact, world: &World) {
-        match fact.deed {
-            Deed::Send(slot) => {
+    /// Takes in a record that happened at one of the nodes.
+    pub fn observe(&mut self, record: &Record, world: &World) {
+        match record.kind {
+            RecordKind::Send(slot) => {
                 let flight = &world.flights[slot];
                 let Some(to) = flight.datagram.to.filter(|&to| self.covers(to)) else { return };
                 let label = flight.datagram.label;
-                self.survey.sends.push(Sending { id: fact.id, from: fact.node, to, label, at: world.now });
+                self.survey.sends.push(Sending {
+                    id: record.id,
+                    from: record.node,
+                    to,
+                    label,
+                    at: world.now,
+                });
                 if let Some(arrival) = flight.base_arrival {
                     let fate = Fate::Arrive(Arrival::After(arrival - world.now));
-                    self.survey.latencies.push(Decision::Datagram { id: fact.id, from: fact.node, to, fate });
+                    self.survey.latencies.push(Decision::Datagram {
+                        id: record.id,
+                        from: record.node,
+                        to,
+                        fate,
+                    });
                 }
             }
-            Deed::Deliver(slot) => {
+            RecordKind::Deliver(slot) => {
                 let Flight { datagram: Datagram { from, sent, .. }, arrival, .. } = world.flights[slot];
                 if self.covers(from) {
-                    self.flights.insert(fact.id, arrival - sent);
+                    self.flights.insert(record.id, arrival - sent);
                 } else {
                     self.last_heard.insert(from, world.now);
                 }
             }
-            Deed::Command(_) | Deed::Crash | Deed::Pause | Deed::Partition(_) if fact.decided => {
-                self.moments.insert(fact.id, world.now);
+            RecordKind::Command(_) | RecordKind::Crash | RecordKind::Pause | RecordKind::Partition(_)
+                if record.decided =>
+            {
+                self.moments.insert(record.id, world.now);
             }
             _ => {}
         }
     }
 
-    pub fn add(&mut self, stand_in: StandIn, fact: &Fact, now: VirtualTime) {
+    pub fn add(&mut self, stand_in: StandIn, record: &Record, now: VirtualTime) {
         let (prompt, when) = match stand_in {
-            StandIn::Request(prompt) => (prompt, Trigger::InPlaceOf { event: fact.id, at: now }),
+            StandIn::Request(prompt) => (prompt, Trigger::InPlaceOf { event: record.id, at: now }),
             StandIn::Setup(prompt) => (prompt, Trigger::At(now - Duration::from_nanos(1))),
         };
         if prompt.peer.is_none_or(|peer| self.covers(peer)) {
-            let id = follow(fact.id, Branch::Declared, self.survey.stand_ins.len() as u64);
+            let id = follow(record.id, Branch::Declared, self.survey.stand_ins.len() as u64);
             self.survey.stand_ins.push(Step { id, when, action: Action::Prompt(prompt) });
         }
     }

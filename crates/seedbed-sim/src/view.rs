@@ -91,12 +91,12 @@ impl<'a> View<'a> {
     }
 
     /// Whether the monitor that is being added has still to be shown a crash of the node, or the start of a turn.
-    pub(crate) fn has_unseen_turn(self, node: NodeId) -> bool {
+    pub(crate) fn has_pending_turn(self, node: NodeId) -> bool {
         self.0.nodes[node.index()].latest_turn > self.position()
     }
 
     /// Whether it has still to be shown a value called `name` that the node published in its latest turn.
-    pub(crate) fn has_unseen_value(self, node: NodeId, name: &str) -> bool {
+    pub(crate) fn has_pending_value(self, node: NodeId, name: &str) -> bool {
         let node = &self.0.nodes[node.index()];
         node.published.get(name).is_some_and(|value| value.position > self.position().max(node.latest_turn))
     }
@@ -104,9 +104,9 @@ impl<'a> View<'a> {
     /// The last publication of each value at each node, from this position up to the entry that is being shown.
     pub(crate) fn last_publications<E>(self, since: usize) -> Vec<Seen<'a, E>> {
         let mut last = BTreeMap::new();
-        for fact in self.0.log.between(since..self.position()) {
+        for record in self.0.log.between(since..self.position()) {
             if let Some(seen @ Seen { node, what: Happening::Published(name, _), .. }) =
-                Seen::of(fact, None, self.0)
+                Seen::of(record, None, self.0)
             {
                 last.insert((node, name), seen);
             }

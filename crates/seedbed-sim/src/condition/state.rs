@@ -86,7 +86,7 @@ impl<T: Message> State<T> {
         self.entered = Some(view.now());
         let nodes: Vec<_> = self.scope.nodes(view).collect();
         for node in nodes {
-            if !view.has_unseen_value(node, &self.name)
+            if !view.has_pending_value(node, &self.name)
                 && let Some(value) = view.published(node, &self.name)
             {
                 self.update(node, value);
@@ -149,11 +149,11 @@ impl<E, T: Message> Condition<E> for State<T> {
         if let Some(seen) = seen.filter(|seen| self.scope.contains(seen.node)) {
             match seen.what {
                 Happening::Published(name, value)
-                    if name == self.name && !view.has_unseen_turn(seen.node) =>
+                    if name == self.name && !view.has_pending_turn(seen.node) =>
                 {
                     self.update(seen.node, view.read(seen.node, name, value, seen.detail));
                 }
-                Happening::Crashed if !view.has_unseen_turn(seen.node) => {
+                Happening::Crashed if !view.has_pending_turn(seen.node) => {
                     self.withdraw(seen.node, Standing::Unmet)
                 }
                 _ => {}

@@ -3,33 +3,33 @@
 use super::Sim;
 use super::monitors::Monitors;
 use crate::entries::Entries;
-use crate::fact::{Deed, Fact};
 use crate::message::{decode, with_decoded};
 use crate::prompter::Prompting;
+use crate::record::{Record, RecordKind};
 use crate::survey::Surveyor;
 use crate::world::World;
 use crate::{Happening, Launch, Monitor, Seen, StandIn, View};
 use seedbed_node::Message;
 
 #[inline]
-fn event_of<E: Message>(fact: &Fact, world: &World) -> Option<E> {
-    if let Deed::Event(bytes) = fact.deed { Some(decode(world.log.bytes.get(bytes))) } else { None }
+fn event_of<E: Message>(record: &Record, world: &World) -> Option<E> {
+    if let RecordKind::Event(bytes) = record.kind { Some(decode(world.log.bytes.get(bytes))) } else { None }
 }
 
 /// Everything that watches a run.
-struct Audience<'a, L: Launch> {
+struct Observers<'a, L: Launch> {
     monitors: &'a mut Monitors<L::Event>,
     prompting: &'a mut Prompting<L>,
     entries: &'a mut Option<Entries>,
     surveyor: &'a mut Option<Surveyor>,
 }
 
-impl<L: Launch> Audience<'_, L> {
-    #[inline(always)] // Each of the two callers then keeps only its own kinds of fact.
-    fn show(&mut self, fact: &Fact, event: Option<&L::Event>, world: &World) {
+impl<L: Launch> Observers<'_, L> {
+    #[inline(always)] // Each of the two callers then keeps only its own kinds of record.
+    fn show(&mut self, record: &Record, event: Option<&L::Event>, world: &World) {
         // Decoded whether or not the log is wanted, since decoding runs the user's code.
-        let command = match fact.deed {
-            Deed::Command(bytes) => Some(decode::<L::Command>(world.log.bytes.get(bytes))),
+        let command = match record.kind {
+            RecordKind::Command(bytes) => Some(decode::<L::Command>(world.log.bytes.get(bytes))),
             _ => None,
         };
         if let Some(entries) = self.entries {
@@ -40,26 +40,26 @@ impl<L: Launch> Audience<'_, L> {
                 (None, _, Some(command)) => write!(f, "{command:?}"),
                 (_, None, None) => Ok(()),
             });
-            world.host.run_outside(|| entries.push(fact, &text, world));
+            world.host.run_outside(|| entries.push(record, &text, world));
         }
-        let Some(seen) = Seen::of(fact, event, world) else { return };
-        let mut surveyor = self.surveyor.as_mut().filter(|surveyor| surveyor.covers(fact.node));
+        let Some(seen) = Seen::of(record, event, world) else { return };
+        let mut surveyor = self.surveyor.as_mut().filter(|surveyor| surveyor.covers(record.node));
         if let Some(surveyor) = &mut surveyor {
-            surveyor.observe(fact, world);
+            surveyor.observe(record, world);
         }
         if let Some(prompter) = &mut self.prompting.prompter {
             prompter.observe(&seen, View(world));
-            let natural = self.prompting.natural.as_mut().filter(|_| !world.is_standing_in());
+            let natural = self.prompting.natural.as_mut().filter(|_| !world.is_stand_in_turn());
             if let Happening::Event(event) = seen.what
                 && (surveyor.is_some() || natural.is_some())
                 && let Some(stand_in) =
-                    world.host.run_outside(|| prompter.stand_in(fact.node, event, View(world)))
+                    world.host.run_outside(|| prompter.stand_in(record.node, event, View(world)))
             {
                 if let (Some(natural), StandIn::Request(prompt)) = (natural, &stand_in) {
-                    natural.insert((fact.id, prompt.peer));
+                    natural.insert((record.id, prompt.peer));
                 }
                 if let Some(surveyor) = surveyor {
-                    surveyor.add(stand_in, fact, world.now);
+                    surveyor.add(stand_in, record, world.now);
                 }
             }
         }
@@ -78,50 +78,51 @@ impl<L: Launch> Sim<L> {
         let (view, log) = (View(&self.world), &self.world.log);
         let shown = log.shown.replace(self.used_up);
         self.monitors.add(Box::new(monitor), view);
-        for fact in log.between(self.used_up..shown).iter().take_while(|_| !done()) {
+        for record in log.between(self.used_up..shown).iter().take_while(|_| !done()) {
             log.shown.update(|position| position + 1);
-            if let Some(seen) = Seen::of(fact, event_of(fact, &self.world).as_ref(), &self.world) {
+            if let Some(seen) = Seen::of(record, event_of(record, &self.world).as_ref(), &self.world) {
                 self.monitors.catch_up(&seen, view);
             }
         }
         log.shown.set(shown);
-        self.apply_effects();
+        self.apply_requests();
         self.dispatch();
     }
 
-    /// Shows the new facts to the monitors, the prompter and whoever asked for the log.
+    /// Shows the new records to the monitors, the prompter and whoever asked for the log.
     #[inline]
     pub(super) fn dispatch(&mut self) {
         let watched = self.monitors.need_traffic()
             || self.entries.is_some()
             || self.surveyor.is_some()
             || self.prompting.prompter.is_some();
-        let is_traffic = |fact: &Fact| matches!(fact.deed, Deed::Send(_) | Deed::Deliver(_));
+        let is_traffic =
+            |record: &Record| matches!(record.kind, RecordKind::Send(_) | RecordKind::Deliver(_));
         if watched || !self.world.log.unshown().iter().all(is_traffic) {
-            self.show_facts();
+            self.show_records();
         } else {
             self.world.log.shown.set(self.world.log.end());
         }
     }
 
     #[inline(never)] // So that `dispatch` stays small enough to inline.
-    fn show_facts(&mut self) {
-        while let Some(fact) = self.world.log.unshown().first() {
+    fn show_records(&mut self) {
+        while let Some(record) = self.world.log.unshown().first() {
             self.world.log.shown.update(|position| position + 1);
-            let mut audience = Audience {
+            let mut observers = Observers {
                 monitors: &mut self.monitors,
                 prompting: &mut self.prompting,
                 entries: &mut self.entries,
                 surveyor: &mut self.surveyor,
             };
             let world = &self.world;
-            match fact.deed {
-                Deed::Event(bytes) => {
-                    with_decoded(world.log.bytes.get(bytes), |event| audience.show(fact, Some(event), world))
-                }
-                _ => audience.show(fact, None, world),
+            match record.kind {
+                RecordKind::Event(bytes) => with_decoded(world.log.bytes.get(bytes), |event| {
+                    observers.show(record, Some(event), world)
+                }),
+                _ => observers.show(record, None, world),
             }
-            self.apply_effects();
+            self.apply_requests();
         }
         if let Some(entries) = &mut self.entries {
             entries.flush(&mut *self.world.host, false);
@@ -131,13 +132,13 @@ impl<L: Launch> Sim<L> {
     /// Gives the rest of the log to the host without running any more of the user's checks.
     pub(super) fn finish_log(&mut self) {
         let Some(entries) = &mut self.entries else { return };
-        for fact in self.world.log.unshown() {
-            entries.push(fact, &format_args!("(not decoded)"), &self.world);
+        for record in self.world.log.unshown() {
+            entries.push(record, &format_args!("(not decoded)"), &self.world);
         }
         entries.flush(&mut *self.world.host, true);
     }
 
-    pub(super) fn apply_effects(&mut self) {
-        self.monitors.apply_effects(&mut self.world, &mut self.coverage);
+    pub(super) fn apply_requests(&mut self) {
+        self.monitors.apply_requests(&mut self.world, &mut self.coverage);
     }
 }

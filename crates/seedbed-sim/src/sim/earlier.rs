@@ -1,8 +1,8 @@
 //! The events from just before a wait began, which explain a wait that came too late.
 
 use crate::bytes::{Bytes, Span};
-use crate::fact::{Deed, Fact};
 use crate::message::decode;
+use crate::record::{Record, RecordKind};
 use crate::world::World;
 use crate::{Datagram, Happening, Seen};
 use seedbed_format::VirtualTime;
@@ -14,7 +14,7 @@ pub(super) struct Earlier {
     /// The position of the log at which the present wait began, until the events before it have been copied.
     unsaved: Option<usize>,
     /// Each with its datagram and payload, or else with the node's encoded event.
-    events: Vec<(Fact, Option<Datagram>, Span)>,
+    events: Vec<(Record, Option<Datagram>, Span)>,
     bytes: Bytes,
 }
 
@@ -33,28 +33,32 @@ impl Earlier {
         self.events.clear();
         self.bytes.clear();
         let start = world.log.start();
-        for (position, &fact) in (start..).zip(world.log.between(start..position)) {
-            let (datagram, bytes) = match fact.deed {
-                Deed::Event(event) => (None, world.log.bytes.get(event)),
-                Deed::Send(slot) | Deed::Deliver(slot) if position >= world.log.start_of_datagrams() => {
+        for (position, &record) in (start..).zip(world.log.between(start..position)) {
+            let (datagram, bytes) = match record.kind {
+                RecordKind::Event(event) => (None, world.log.bytes.get(event)),
+                RecordKind::Send(slot) | RecordKind::Deliver(slot)
+                    if position >= world.log.start_of_datagrams() =>
+                {
                     (Some(world.flights[slot].datagram), world.flights[slot].payload.as_slice())
                 }
                 _ => continue,
             };
-            self.events.push((fact, datagram, self.bytes.store(bytes)));
+            self.events.push((record, datagram, self.bytes.store(bytes)));
         }
     }
 
     /// The time of the latest saved event that `meets` accepts. It is shown them from the latest back.
     pub fn find<E: Message>(&self, mut meets: impl FnMut(&Seen<'_, E>) -> bool) -> Option<VirtualTime> {
-        let found = self.events.iter().rfind(|(fact, datagram, span)| {
+        let found = self.events.iter().rfind(|(record, datagram, span)| {
             let bytes = self.bytes.get(*span);
-            match (fact.deed, datagram) {
-                (Deed::Send(_), Some(datagram)) => meets(&Seen::new(fact, Happening::Sent(datagram, bytes))),
-                (_, Some(datagram)) => meets(&Seen::new(fact, Happening::Delivered(datagram, bytes))),
-                (_, None) => meets(&Seen::new(fact, Happening::Event(&decode(bytes)))),
+            match (record.kind, datagram) {
+                (RecordKind::Send(_), Some(datagram)) => {
+                    meets(&Seen::new(record, Happening::Sent(datagram, bytes)))
+                }
+                (_, Some(datagram)) => meets(&Seen::new(record, Happening::Delivered(datagram, bytes))),
+                (_, None) => meets(&Seen::new(record, Happening::Event(&decode(bytes)))),
             }
         });
-        found.map(|(fact, ..)| fact.time)
+        found.map(|(record, ..)| record.time)
     }
 }

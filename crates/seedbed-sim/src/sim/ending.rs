@@ -2,7 +2,7 @@
 
 use super::stepping::Until;
 use super::{Outcome, Sim};
-use crate::fact::{COUNTED, SEND_TAG};
+use crate::record::{COUNTED, SEND_TAG};
 use crate::{Launch, View};
 use seedbed_format::schedule::Decisions;
 use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
@@ -27,7 +27,7 @@ impl<L: Launch> Sim<L> {
             self.run_for(Duration::ZERO)?;
         }
         self.monitors.finish(View(&self.world));
-        self.monitors.apply_effects(&mut self.world, &mut self.coverage);
+        self.monitors.apply_requests(&mut self.world, &mut self.coverage);
         self.dispatch();
         if let Some(gate) = self.world.gates.iter().find(|gate| gate.caught == 0) {
             let message = format!("{}, so the race never formed", gate.why_nothing_was_caught());

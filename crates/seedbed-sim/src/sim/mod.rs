@@ -17,8 +17,8 @@ pub use windows::Window;
 
 use crate::dice::{Branch, follow};
 use crate::entries::Entries;
-use crate::fact::Deed;
 use crate::prompter::Prompting;
+use crate::record::RecordKind;
 use crate::scenario::Stage;
 use crate::survey::Surveyor;
 use crate::world::World;
@@ -191,7 +191,7 @@ impl<L: Launch> Sim<L> {
                 Err(self.fail(name, "it does not hold", message, std::panic::Location::caller().into()))
             }
             None => {
-                self.world.record_check(name, Deed::CheckHeld);
+                self.world.record_check(name, RecordKind::CheckHeld);
                 self.dispatch();
                 Ok(())
             }

@@ -1,7 +1,7 @@
 //! The monitors of a run: who is shown each event, and what they ask for in return.
 //!
 //! A monitor cannot change the world while it looks at it, so what it asks for is collected as
-//! requests. Call [`Monitors::apply_effects`] after showing an event or sounding an alarm.
+//! requests. Call [`Monitors::apply_requests`] after showing an event or sounding an alarm.
 
 use crate::alarms::Alarms;
 use crate::interest::Subscribers;
@@ -17,7 +17,7 @@ pub(super) struct Monitors<E> {
     pub alarms: Alarms,
     requests: Vec<Request>,
     /// The monitors that the latest event was shown to. It is kept for its allocation.
-    audience: Vec<usize>,
+    observers: Vec<usize>,
 }
 
 struct Active<E> {
@@ -27,8 +27,8 @@ struct Active<E> {
 
 impl<E> Default for Monitors<E> {
     fn default() -> Self {
-        let (all, subscribers, alarms, requests, audience) = Default::default();
-        Self { all, subscribers, alarms, requests, audience }
+        let (all, subscribers, alarms, requests, observers) = Default::default();
+        Self { all, subscribers, alarms, requests, observers }
     }
 }
 
@@ -48,9 +48,9 @@ impl<E: 'static> Monitors<E> {
 
     /// Shows an event that has just happened to the monitors that have an interest in it.
     pub fn show(&mut self, seen: &Seen<'_, E>, view: View<'_>) {
-        self.subscribers.find(seen, &mut self.audience);
-        for index in 0..self.audience.len() {
-            self.call(self.audience[index], view, |monitor, review| monitor.observe(seen, review));
+        self.subscribers.find(seen, &mut self.observers);
+        for index in 0..self.observers.len() {
+            self.call(self.observers[index], view, |monitor, review| monitor.observe(seen, review));
         }
     }
 
@@ -91,7 +91,7 @@ impl<E: 'static> Monitors<E> {
     }
 
     /// Does what the monitors have asked for. This may add entries to the log, or fail the run.
-    pub fn apply_effects(&mut self, world: &mut World, coverage: &mut Coverage) {
+    pub fn apply_requests(&mut self, world: &mut World, coverage: &mut Coverage) {
         if self.requests.is_empty() {
             return;
         }
@@ -101,7 +101,7 @@ impl<E: 'static> Monitors<E> {
                 Request::SetAlarm(alarm, purpose) => self.alarms.set(alarm, purpose),
                 Request::CancelAlarm(alarm) => self.alarms.cancel(alarm),
                 Request::Fail(failure) => world.fail(failure),
-                Request::Log(name, deed) if world.conclusion.is_none() => world.record_check(&name, deed),
+                Request::Log(name, kind) if world.conclusion.is_none() => world.record_check(&name, kind),
                 Request::Log(..) => {}
                 Request::Subscribe(number) => self.subscribe(number),
                 Request::Retire(number) => self.retire(number, coverage),

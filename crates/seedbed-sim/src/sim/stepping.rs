@@ -64,7 +64,7 @@ impl<L: Launch> Sim<L> {
                 self.world.set_time(alarm.min(end));
                 if alarm <= end && alarm != VirtualTime::NEVER {
                     self.monitors.sound_alarm(View(&self.world));
-                    self.apply_effects();
+                    self.apply_requests();
                 } else if is_cut_off {
                     self.world.conclusion = Some(Conclusion::Unfinished(format!("cut off at {end}")));
                 } else {

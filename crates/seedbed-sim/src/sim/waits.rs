@@ -3,7 +3,7 @@
 use super::stepping::Until;
 use super::{Outcome, Sim};
 use crate::condition::Alarmed;
-use crate::fact::Deed;
+use crate::record::RecordKind;
 use crate::{Condition, Flaw, Interest, Launch, Monitor, Review, Seen, View};
 use seedbed_format::Location;
 use std::cell::RefCell;
@@ -184,7 +184,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         };
         sim.earlier.end_wait();
         sim.use_up(position);
-        sim.world.record_check(&name, Deed::CheckHeld);
+        sim.world.record_check(&name, RecordKind::CheckHeld);
         sim.dispatch();
         Ok(output)
     }

@@ -2,8 +2,8 @@
 
 use super::{Outcome, Sim};
 use crate::condition::{Alarmed, Unit};
-use crate::fact::Deed;
 use crate::monitor::Purpose;
+use crate::record::RecordKind;
 use crate::{Condition, Flaw, Happening, Interest, Launch, Monitor, Review, Seen, State, View};
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
@@ -162,7 +162,7 @@ impl<E: Message> Guard<E> {
         self.phase = Phase::Open(now);
         review.set_alarm_for(Purpose::WindowEdge, now + self.length, 0);
         review.change_interests();
-        review.log(&self.name, Deed::WindowOpen);
+        review.log(&self.name, RecordKind::WindowOpen);
         self.check(None, review);
     }
 
@@ -210,7 +210,7 @@ impl<E: Message> Guard<E> {
         self.phase = Phase::Closed;
         match self.complaint(review.view) {
             Some((cause, reason)) => self.fail(cause, format!("in the window, {reason}"), Vec::new(), review),
-            None => review.log(&self.name, Deed::CheckHeld),
+            None => review.log(&self.name, RecordKind::CheckHeld),
         }
         review.retire();
     }

@@ -1,7 +1,7 @@
 //! Datagrams that a strategy keeps back until something happens to their pair of nodes.
 
 use super::Move;
-use crate::world::{Cue, Handled, World};
+use crate::world::{Handled, InputKind, World};
 use seedbed_format::schedule::{Arrival, Fate};
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
 
@@ -60,12 +60,12 @@ impl Holds {
     #[inline]
     pub fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
         let Some(peers) = self.peers.get_mut(handled.node.index()) else { return };
-        let (peer, kind) = match handled.cue {
-            Cue::Datagram(slot) => {
+        let (peer, kind) = match handled.input {
+            InputKind::Datagram(slot) => {
                 (Some(world.flights[slot].datagram.from), Some(world.flights[slot].datagram.label.kind))
             }
-            Cue::Timer(_, peer @ Some(_)) => (peer, None),
-            Cue::Boot => (None, None),
+            InputKind::Timer(_, peer @ Some(_)) => (peer, None),
+            InputKind::Boot => (None, None),
             _ => return,
         };
         if peer.is_some_and(|peer| *peers & bit(peer) == 0) {
@@ -80,7 +80,7 @@ impl Holds {
                     Awaited::Timer => kind.is_none(),
                 };
             hold.count -= u64::from(counts && !hold.after_boot);
-            hold.after_boot &= !matches!(handled.cue, Cue::Boot);
+            hold.after_boot &= !matches!(handled.input, InputKind::Boot);
             let over = hold.count == 0 && !hold.after_boot;
             if over {
                 moves.push(Move::Release(hold.datagram));

@@ -5,7 +5,7 @@
 use super::World;
 use crate::Dice;
 use crate::disk::Write;
-use crate::fact::{Deed, NOBODY};
+use crate::record::{NO_NODE, RecordKind};
 use seedbed_format::schedule::{Decision, KeptWrite};
 use seedbed_format::{EventId, NodeId};
 
@@ -32,7 +32,7 @@ impl World {
             writes.map(|(write, _)| write.name.as_str()).collect::<Vec<_>>()
         });
         let names = self.log.bytes.store(&postcard::to_stdvec(&names).expect("names encode"));
-        self.record(crash, None, node, true, Deed::Kept(names));
+        self.record(crash, None, node, true, RecordKind::Kept(names));
         places
     }
 
@@ -62,7 +62,7 @@ impl World {
         };
         self.applied.push(Decision::Order { oldest, first });
         self.applied.unlisted += usize::from(!is_as_listed);
-        self.record(oldest, None, NOBODY, true, Deed::Order(slots.len() as u32));
+        self.record(oldest, None, NO_NODE, true, RecordKind::Order(slots.len() as u32));
     }
 }
 

@@ -3,9 +3,9 @@
 //! A declared step may go beyond the faults that are allowed, so a replay cannot take the schedule's word for it. The
 //! scenario declares its steps in a replay too. The schedule only says which of them are taken.
 
-use super::{Origin, World};
+use super::{StepSource, World};
 use crate::dice::{Branch, follow, mix};
-use crate::fact::NOBODY;
+use crate::record::NO_NODE;
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Action, Step, Trigger};
 use seedbed_format::{EventId, Horizon, NodeId, VirtualTime, Workload};
@@ -37,19 +37,19 @@ impl World {
             }
         }
         let step = Step { id, when: Trigger::At(at.max(self.now + Duration::from_nanos(1))), action };
-        if let Some((step, origin)) = self.form_to_take(step, at) {
-            self.add_step(step, origin);
+        if let Some((step, source)) = self.form_to_take(step, at) {
+            self.add_step(step, source);
         }
     }
 
     /// The form in which a step that has just been declared for `at` is to be taken, if it is.
-    fn form_to_take(&mut self, step: Step, at: VirtualTime) -> Option<(Step, Origin)> {
-        let Some(replay) = &mut self.replay else { return Some((step, Origin::Declared)) };
+    fn form_to_take(&mut self, step: Step, at: VirtualTime) -> Option<(Step, StepSource)> {
+        let Some(replay) = &mut self.replay else { return Some((step, StepSource::Declared)) };
         let Some(listed) = replay.take_listed(&step) else {
             let Horizon { declarations, time } = replay.horizon?;
             let is_beyond = self.declarations.count > declarations || at >= time;
             let is_wanted = replay.control.is_none() || matches!(step.action, Action::Prompt(_));
-            return (is_beyond && is_wanted).then_some((step, Origin::Unlisted));
+            return (is_beyond && is_wanted).then_some((step, StepSource::Unlisted));
         };
         let is_covered = covers(&step.action, &listed.action);
         // Where any workload will do, the shrinker may move a step. It is then no longer the declared one.
@@ -58,9 +58,9 @@ impl World {
         }
         replay.declared.insert(listed.id);
         Some(if is_covered {
-            (Step { when: step.when, ..listed }, Origin::Declared)
+            (Step { when: step.when, ..listed }, StepSource::Declared)
         } else {
-            (step, Origin::Unlisted)
+            (step, StepSource::Unlisted)
         })
     }
 
@@ -77,10 +77,10 @@ impl World {
 /// A hash of the kind of action and the nodes that it concerns.
 fn subject(action: &Action) -> u64 {
     let (kind, node, peer) = match *action {
-        Action::Prompt(ref prompt) => (0, prompt.node, prompt.peer.unwrap_or(NOBODY)),
-        Action::Restart { node, .. } => (1, node, NOBODY),
-        Action::Pause { node, .. } => (2, node, NOBODY),
-        Action::Partition { .. } => (3, NOBODY, NOBODY),
+        Action::Prompt(ref prompt) => (0, prompt.node, prompt.peer.unwrap_or(NO_NODE)),
+        Action::Restart { node, .. } => (1, node, NO_NODE),
+        Action::Pause { node, .. } => (2, node, NO_NODE),
+        Action::Partition { .. } => (3, NO_NODE, NO_NODE),
     };
     mix(mix(kind, node.0.into()), peer.0.into())
 }

@@ -1,7 +1,7 @@
 //! The scenario's gates, which catch the datagrams that match a pattern as they are sent.
 
 use super::World;
-use crate::fact::Deed;
+use crate::record::RecordKind;
 use crate::{Datagram, Gate, Loss, Packets};
 use seedbed_format::Location;
 use std::collections::VecDeque;
@@ -149,7 +149,7 @@ impl World {
         let latency = delay.unwrap_or_default().max(self.links.latency.start);
         if is_held {
             self.flights[slot].earliest = self.earliest_arrival(slot, latency);
-            self.record(id, None, datagram.from, false, Deed::Hold(slot));
+            self.record(id, None, datagram.from, false, RecordKind::Hold(slot));
         } else if delay.is_some() {
             self.delay_by_script(slot, latency);
         } else {

@@ -38,7 +38,7 @@ impl World {
 
     fn waiting_until(&mut self, time: VirtualTime) -> &mut Vec<Due> {
         self.later.waiting.entry(time).or_insert_with(|| {
-            self.queue.push(Due { time, id: self.root, task: Task::Sift });
+            self.queue.push(Due { time, id: self.root, task: Task::Promote });
             Vec::new()
         })
     }

@@ -1,11 +1,11 @@
 //! Nodes' lives: boots and crashes, and the inputs that do not come over the network.
 
 use super::pauses::Waiting;
-use super::{Cue, World};
+use super::{InputKind, World};
 use crate::dice::{Branch, follow};
 use crate::disk::{DiskLog, Survivors};
-use crate::fact::Deed;
 use crate::queue::{Due, Task};
+use crate::record::RecordKind;
 use crate::{Loss, Program, address};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::{BTreeMap, VecDeque};
@@ -115,8 +115,8 @@ impl World {
         (state.up, state.boot_id, state.awaited_boot) = (true, id, None);
         state.boots += 1;
         let address = state.address;
-        self.record(id, None, node, false, Deed::Boot(address));
-        self.start_turn(node, id, id, Cue::Boot);
+        self.record(id, None, node, false, RecordKind::Boot(address));
+        self.start_turn(node, id, id, InputKind::Boot);
     }
 
     /// Takes the rest of the node's turn, its memory, timers, waiting inputs and unsynced writes, and any boot that
@@ -132,7 +132,7 @@ impl World {
         (state.earliest_boot, state.latest_turn) = (self.now + RESTART_TIME, self.log.end() + 1);
         let waiting = std::mem::take(&mut state.waiting);
         self.timers.clear(node);
-        self.record(id, None, node, decided, Deed::Crash);
+        self.record(id, None, node, decided, RecordKind::Crash);
         let unsynced = self.keep_writes(node, id, &unsynced);
         self.processes.crash(node, &Survivors { durable_writes, unsynced });
         for unfinished in self.interrupt_turn(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {
@@ -146,7 +146,7 @@ impl World {
 
     pub fn wipe(&mut self, node: NodeId, id: EventId, decided: bool) {
         self.processes.wipe(node);
-        self.record(id, None, node, decided, Deed::Wipe);
+        self.record(id, None, node, decided, RecordKind::Wipe);
     }
 
     pub fn relocate(&mut self, node: NodeId) {
@@ -160,8 +160,8 @@ impl World {
         let Some(&timer) = self.timers.due(due, node, number) else { return };
         if !self.keep_if_paused(node, || Waiting::Timer(due, number)) {
             self.timers.remove(node, number);
-            self.record(timer.id, Some(timer.cause), node, false, Deed::Timer(timer.token, timer.peer));
-            self.start_turn(node, timer.id, timer.id, Cue::Timer(timer.token, timer.peer));
+            self.record(timer.id, Some(timer.cause), node, false, RecordKind::Timer(timer.token, timer.peer));
+            self.start_turn(node, timer.id, timer.id, InputKind::Timer(timer.token, timer.peer));
         }
     }
 
@@ -174,8 +174,8 @@ impl World {
 
     pub(super) fn report_sync(&mut self, node: NodeId, id: EventId, token: u64) {
         if !self.keep_if_paused(node, || Waiting::Synced { id, token }) {
-            self.record(id, None, node, false, Deed::Synced(token));
-            self.start_turn(node, id, id, Cue::Synced(token));
+            self.record(id, None, node, false, RecordKind::Synced(token));
+            self.start_turn(node, id, id, InputKind::Synced(token));
         }
     }
 
@@ -196,7 +196,7 @@ impl World {
         decided: bool,
     ) {
         let stored = self.log.bytes.store(bytes);
-        self.record(cause, None, node, decided, Deed::Command(stored));
-        self.start_turn(node, id, cause, Cue::Command(stored));
+        self.record(cause, None, node, decided, RecordKind::Command(stored));
+        self.start_turn(node, id, cause, InputKind::Command(stored));
     }
 }

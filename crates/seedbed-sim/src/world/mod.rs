@@ -18,20 +18,20 @@ mod turns;
 
 pub(crate) use gates::{GateState, Treatment};
 pub(crate) use lives::NodeState;
-pub(crate) use steps::{Origin, Prompts};
-pub(crate) use turns::{Cue, Handled};
+pub(crate) use steps::{Prompts, StepSource};
+pub(crate) use turns::{Handled, InputKind};
 
 use crate::applied::Applied;
 use crate::bytes::Span;
 use crate::cuts::Cuts;
 use crate::dice::mix;
-use crate::fact::{Deed, Fact, NOBODY};
 use crate::faults::{Allowance, Faults, Links};
 use crate::flights::{Flight, Flights};
 use crate::local_nodes::LocalNodes;
 use crate::log::Log;
 use crate::log_hash::fold;
 use crate::queue::{Due, Queue, Task};
+use crate::record::{NO_NODE, Record, RecordKind};
 use crate::strategy::{Move, Strategy};
 use crate::timers::Timers;
 use crate::turn::{Effects, Nodes};
@@ -81,7 +81,7 @@ pub(crate) struct World {
     /// The node that has just resumed, until it has handled what waited.
     resumed: Option<NodeId>,
     steps: steps::Steps,
-    siblings: turns::Siblings,
+    effect_ids: turns::EffectIds,
     strategy: RefCell<Box<dyn Strategy>>,
     /// What the strategy has just proposed.
     moves: RefCell<Vec<Move>>,
@@ -118,7 +118,7 @@ impl World {
             later: later::Later::default(),
             resumed: None,
             steps: steps::Steps::default(),
-            siblings: turns::Siblings::default(),
+            effect_ids: turns::EffectIds::default(),
             strategy: RefCell::new(strategy),
             moves: RefCell::default(),
             instant_events: 0,
@@ -161,9 +161,9 @@ impl World {
     fn handle(&mut self, due: Due, prompts: &dyn Prompts) {
         match due.task {
             Task::Arrive(slot) => self.arrive(slot),
-            Task::Unhold => self.release_held(due.id, None),
+            Task::HoldExpires => self.release_held(due.id, None),
             Task::Timer(node, number) => self.fire_timer(due, node, number),
-            Task::Sift => self.sift(due.time),
+            Task::Promote => self.sift(due.time),
             Task::Sync(node) => self.finish_sync(node, due.id),
             Task::Boot(node) => self.boot_if_awaited(node, due.id),
             Task::Resume(node) => self.resume_if_awaited(node, due.id),
@@ -202,41 +202,48 @@ impl World {
     }
 
     /// Adds an entry to the log.
-    #[inline(always)] // Each caller then keeps one arm, and builds its fact in place.
-    pub fn record(&mut self, id: EventId, cause: Option<EventId>, node: NodeId, decided: bool, deed: Deed) {
+    #[inline(always)] // Each caller then keeps one arm, and builds its record in place.
+    pub fn record(
+        &mut self,
+        id: EventId,
+        cause: Option<EventId>,
+        node: NodeId,
+        decided: bool,
+        kind: RecordKind,
+    ) {
         let of = |span: Span| self.log.bytes.get(span);
-        let detail = match deed {
-            Deed::Send(slot) => {
+        let detail = match kind {
+            RecordKind::Send(slot) => {
                 let Flight { datagram, payload, .. } = &self.flights[slot];
                 mix(
                     self.xxh3.hash(payload),
                     address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48,
                 )
             }
-            Deed::Lose(_, loss) => loss as u64,
-            Deed::Delay(_, latency) => latency.as_nanos() as u64,
-            Deed::Timer(token, _) | Deed::Synced(token) => token,
-            Deed::Publish(name, value, _) => fold(fold(0, of(name)), of(value)),
-            Deed::Boot(address) => address::bits(&address),
-            Deed::Command(bytes)
-            | Deed::Kept(bytes)
-            | Deed::Event(bytes)
-            | Deed::WindowOpen(bytes)
-            | Deed::CheckHeld(bytes)
-            | Deed::CheckFailed(bytes) => fold(0, of(bytes)),
+            RecordKind::Drop(_, loss) => loss as u64,
+            RecordKind::Delay(_, latency) => latency.as_nanos() as u64,
+            RecordKind::Timer(token, _) | RecordKind::Synced(token) => token,
+            RecordKind::Publish(name, value, _) => fold(fold(0, of(name)), of(value)),
+            RecordKind::Boot(address) => address::bits(&address),
+            RecordKind::Command(bytes)
+            | RecordKind::Kept(bytes)
+            | RecordKind::Event(bytes)
+            | RecordKind::WindowOpen(bytes)
+            | RecordKind::CheckHeld(bytes)
+            | RecordKind::CheckFailed(bytes) => fold(0, of(bytes)),
             _ => 0,
         };
         if !self.occurrences.awaited.is_empty() {
-            self.note_faults(id, decided, deed);
+            self.note_faults(id, decided, kind);
         }
         let boot = self.nodes.get(node.index()).map_or(0, |node| node.boots);
-        self.log.push(Fact { time: self.now, id, cause, node, boot, decided, deed }, detail);
+        self.log.push(Record { time: self.now, id, cause, node, boot, decided, kind }, detail);
     }
 
     /// Adds an entry about the check called `name`.
-    pub fn record_check(&mut self, name: &str, deed: fn(Span) -> Deed) {
+    pub fn record_check(&mut self, name: &str, kind: fn(Span) -> RecordKind) {
         let name = self.log.bytes.store(name.as_bytes());
-        self.record(self.root, None, NOBODY, false, deed(name));
+        self.record(self.root, None, NO_NODE, false, kind(name));
     }
 
     /// Ends the run with this failure, unless it has ended already.
@@ -244,7 +251,7 @@ impl World {
         if self.conclusion.is_none() {
             let name = self.log.bytes.store(failure.check.as_bytes());
             let cause = self.log.latest().map(|latest| latest.cause.unwrap_or(latest.id));
-            self.record(self.root, cause, NOBODY, false, Deed::CheckFailed(name));
+            self.record(self.root, cause, NO_NODE, false, RecordKind::CheckFailed(name));
             self.conclusion = Some(Conclusion::failed(failure));
         }
     }

@@ -1,11 +1,11 @@
 //! Datagrams in flight: their latency, their fates, and the cuts that they may arrive at.
 
 use super::pauses::Waiting;
-use super::{Cue, Handled, World};
+use super::{Handled, InputKind, World};
 use crate::dice::{Branch, follow, scale};
-use crate::fact::{Deed, NOBODY};
 use crate::order::{Link, Order};
 use crate::queue::Task;
+use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::Move;
 use crate::{Datagram, Faults, Loss};
 use rustc_hash::FxHashMap;
@@ -46,7 +46,7 @@ impl World {
     pub(super) fn send(&mut self, slot: u32, cause: EventId) {
         let flight = &self.flights[slot];
         let (id, from, to) = (flight.id, flight.datagram.from, flight.receiver);
-        self.record(id, Some(cause), from, false, Deed::Send(slot));
+        self.record(id, Some(cause), from, false, RecordKind::Send(slot));
         if self.is_silenced() {
             return self.lose(slot, Loss::Dropped, false);
         }
@@ -120,7 +120,7 @@ impl World {
     #[inline]
     fn link(&self, slot: u32) -> Link {
         let flight = &self.flights[slot];
-        (flight.datagram.from, flight.receiver.unwrap_or(NOBODY))
+        (flight.datagram.from, flight.receiver.unwrap_or(NO_NODE))
     }
 
     /// When a flight that leaves now can arrive, if it takes `latency` and overtakes nothing on a link that keeps
@@ -185,14 +185,14 @@ impl World {
         let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
         let copy_id = follow(id, Branch::Copy, number);
         let copy = self.flights.add(copy_id, datagram, &payload);
-        self.record(copy_id, Some(id), datagram.from, decided, Deed::Duplicate(copy));
+        self.record(copy_id, Some(id), datagram.from, decided, RecordKind::Duplicate(copy));
         copy
     }
 
     /// Gives a flight the strategy's latency. On a link that keeps order, later flights wait behind it.
     fn delay(&mut self, slot: u32, latency: Duration) {
         let (link, mut time) = (self.link(slot), self.now + latency);
-        self.record(self.flights[slot].id, None, link.0, true, Deed::Delay(slot, latency));
+        self.record(self.flights[slot].id, None, link.0, true, RecordKind::Delay(slot, latency));
         if self.keeps_order() {
             time = self.network.order.next(link, self.now, time);
         }
@@ -202,7 +202,7 @@ impl World {
     /// Gives a flight a gate's latency. Only later flights with the same latency wait behind it.
     pub(super) fn delay_by_script(&mut self, slot: u32, latency: Duration) {
         let (link, earliest) = (self.link(slot), self.earliest_arrival(slot, latency));
-        self.record(self.flights[slot].id, None, link.0, false, Deed::Delay(slot, latency));
+        self.record(self.flights[slot].id, None, link.0, false, RecordKind::Delay(slot, latency));
         let last = self.network.delayed.entry((link, latency));
         let time = *last.and_modify(|last| *last = earliest.max(*last + TICK)).or_insert(earliest);
         self.land_at(time, slot);
@@ -210,7 +210,7 @@ impl World {
 
     fn hold_behind(&mut self, slot: u32, event: Option<EventId>, limit: Duration, decided: bool) {
         let (id, from) = (self.flights[slot].id, self.link(slot).0);
-        self.record(id, None, from, decided, Deed::Hold(slot));
+        self.record(id, None, from, decided, RecordKind::Hold(slot));
         self.flights[slot].earliest = self.earliest_arrival(slot, self.links.latency.start);
         let (decision, latest) = (self.applied.len() - 1, self.now + limit);
         self.network.held.insert(id, Held { slot, decision, awaits: event.is_some(), latest });
@@ -218,7 +218,7 @@ impl World {
             self.network.unmet_holds += 1;
             self.network.behind.entry(event).or_default().push(id);
         }
-        self.schedule(latest, id, Task::Unhold);
+        self.schedule(latest, id, Task::HoldExpires);
     }
 
     /// Lets a held datagram arrive as soon as its link allows, because of `by` or because its time is up.
@@ -243,7 +243,7 @@ impl World {
 
     pub fn lose(&mut self, slot: u32, loss: Loss, decided: bool) {
         let Datagram { from, to, .. } = self.flights[slot].datagram;
-        self.record(self.flights[slot].id, None, to.unwrap_or(from), decided, Deed::Lose(slot, loss));
+        self.record(self.flights[slot].id, None, to.unwrap_or(from), decided, RecordKind::Drop(slot, loss));
         self.flights.land(slot);
     }
 
@@ -270,13 +270,13 @@ impl World {
     /// Offers a datagram to a running node. Only the node knows whether anything in it receives on that port.
     #[inline]
     pub(super) fn deliver(&mut self, slot: u32, to: NodeId) {
-        let (id, cue) = (self.flights[slot].id, Cue::Datagram(slot));
-        self.run_node(to, id, cue);
+        let (id, input) = (self.flights[slot].id, InputKind::Datagram(slot));
+        self.run_node(to, id, input);
         if self.effects.refused {
             self.lose(slot, Loss::Unreachable, false);
         } else {
-            self.record(id, None, to, false, Deed::Deliver(slot));
-            self.open_turn(Handled { id, node: to, cue }, false);
+            self.record(id, None, to, false, RecordKind::Deliver(slot));
+            self.open_turn(Handled { id, node: to, input }, false);
         }
     }
 
@@ -289,13 +289,13 @@ impl World {
         decided: bool,
     ) {
         let index = self.cuts.open(id, sides, one_way);
-        self.record(id, None, NOBODY, decided, Deed::Partition(index));
+        self.record(id, None, NO_NODE, decided, RecordKind::Partition(index));
         self.schedule(end, id, Task::Heal);
     }
 
     pub fn heal(&mut self, id: EventId) {
         if let Some(cut) = self.cuts.close(id) {
-            self.record(id, None, NOBODY, false, Deed::Heal(cut));
+            self.record(id, None, NO_NODE, false, RecordKind::Heal(cut));
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Which of the allowed faults have occurred, so that a report can name one that never did.
 
 use super::World;
-use crate::fact::Deed;
+use crate::record::RecordKind;
 use crate::{Faults, Loss};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::{EventId, NodeId};
@@ -46,47 +46,49 @@ impl World {
     }
 
     /// Notes the faults that an entry of the log shows.
-    pub(super) fn note_faults(&mut self, id: EventId, decided: bool, deed: Deed) {
+    pub(super) fn note_faults(&mut self, id: EventId, decided: bool, kind: RecordKind) {
         let awaited = self.occurrences.awaited;
-        if awaited.contains(Faults::REORDER) && self.overtakes(id, deed) {
+        if awaited.contains(Faults::REORDER) && self.overtakes(id, kind) {
             self.occurrences.awaited -= Faults::REORDER;
             self.occurrences.under_way = FxHashMap::default();
         }
         let (held, slowest) = (&mut self.occurrences.held, self.links.latency.end);
-        self.occurrences.awaited -= match deed {
-            Deed::Deliver(slot)
+        self.occurrences.awaited -= match kind {
+            RecordKind::Deliver(slot)
                 if held.remove(&id) && self.now - self.flights[slot].datagram.sent > slowest =>
             {
                 Faults::DELAY
             }
             _ if !decided => return,
-            Deed::Hold(_) if awaited.contains(Faults::DELAY) => {
+            RecordKind::Hold(_) if awaited.contains(Faults::DELAY) => {
                 held.insert(id);
                 return;
             }
-            Deed::Delay(_, latency) if latency > slowest => Faults::DELAY,
-            Deed::Lose(_, Loss::Dropped) => Faults::DROP,
-            Deed::Duplicate(_) => Faults::DUPLICATE,
-            Deed::Pause => Faults::PAUSE,
-            Deed::Partition(_) => Faults::PARTITION,
-            Deed::Crash => Faults::RESTART,
-            Deed::Wipe => Faults::WIPE,
-            Deed::Command(_) => Faults::PROMPT,
+            RecordKind::Delay(_, latency) if latency > slowest => Faults::DELAY,
+            RecordKind::Drop(_, Loss::Dropped) => Faults::DROP,
+            RecordKind::Duplicate(_) => Faults::DUPLICATE,
+            RecordKind::Pause => Faults::PAUSE,
+            RecordKind::Partition(_) => Faults::PARTITION,
+            RecordKind::Crash => Faults::RESTART,
+            RecordKind::Wipe => Faults::WIPE,
+            RecordKind::Command(_) => Faults::PROMPT,
             _ => return,
         };
     }
 
     /// Follows the datagrams along their links, and says whether this one is delivered before an older one.
-    fn overtakes(&mut self, id: EventId, deed: Deed) -> bool {
-        let (Deed::Send(slot) | Deed::Deliver(slot) | Deed::Lose(slot, _)) = deed else { return false };
+    fn overtakes(&mut self, id: EventId, kind: RecordKind) -> bool {
+        let (RecordKind::Send(slot) | RecordKind::Deliver(slot) | RecordKind::Drop(slot, _)) = kind else {
+            return false;
+        };
         let datagram = &self.flights[slot].datagram;
         let link = self.occurrences.under_way.entry((datagram.from, datagram.destination)).or_default();
-        if matches!(deed, Deed::Send(_)) {
+        if matches!(kind, RecordKind::Send(_)) {
             link.push_back(id);
             return false;
         }
         let Some(place) = link.iter().position(|&sent| sent == id) else { return false };
         link.remove(place);
-        place > 0 && matches!(deed, Deed::Deliver(_))
+        place > 0 && matches!(kind, RecordKind::Deliver(_))
     }
 }

@@ -3,8 +3,8 @@
 use super::World;
 use super::turns::InterruptedTurn;
 use crate::dice::{Branch, follow};
-use crate::fact::Deed;
 use crate::queue::{Due, Task};
+use crate::record::RecordKind;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
 /// Something that a node has still to do because it was paused.
@@ -21,7 +21,7 @@ impl World {
     pub fn pause(&mut self, node: NodeId, id: EventId, end: VirtualTime, decided: bool) {
         let resumption = follow(id, Branch::End, 0);
         self.nodes[node.index()].pause = Some(resumption);
-        self.record(id, None, node, decided, Deed::Pause);
+        self.record(id, None, node, decided, RecordKind::Pause);
         self.schedule(end, resumption, Task::Resume(node));
     }
 
@@ -34,7 +34,7 @@ impl World {
         state.paused_by_script = true;
         // Replacing the resumption's id cancels the one that a fault has queued.
         if state.up && state.pause.replace(follow(id, Branch::End, 0)).is_none() {
-            self.record(id, None, node, false, Deed::Pause);
+            self.record(id, None, node, false, RecordKind::Pause);
         }
     }
 
@@ -52,7 +52,7 @@ impl World {
     pub(super) fn resume_if_awaited(&mut self, node: NodeId, id: EventId) {
         if self.nodes[node.index()].pause.take_if(|awaited| *awaited == id).is_some() {
             self.resumed = Some(node);
-            self.record(id, None, node, false, Deed::Resume);
+            self.record(id, None, node, false, RecordKind::Resume);
         }
     }
 

@@ -1,7 +1,7 @@
 //! The parts of a schedule that the world looks up while it replays one. The strategy has the datagrams' fates.
 
 use super::declarations::covers;
-use super::{Origin, World};
+use super::{StepSource, World};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{Attempt, Control, EventId, Horizon, Schedule, VirtualTime};
@@ -54,7 +54,7 @@ impl World {
                         replay.undeclared.insert(step.id, step.clone());
                         replay.by_time.entry(time).or_default().push(step.id);
                     }
-                    self.add_step(step, Origin::Replayed);
+                    self.add_step(step, StepSource::Replayed);
                 }
                 Decision::Kept { writes, .. } => {
                     replay.kept.extend(writes.iter().map(|write| (write.id, writes.len())))

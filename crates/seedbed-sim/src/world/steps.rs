@@ -20,7 +20,7 @@ pub(crate) trait Prompts {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Origin {
+pub(crate) enum StepSource {
     /// By the scenario, which may do as it likes.
     Declared,
     /// Likewise, in a replay whose schedule does not have it.
@@ -38,13 +38,13 @@ pub(super) struct Steps {
     /// Steps that come before everything in the queue.
     pub urgent: VecDeque<u32>,
     /// By number. Numbers are never reused, because they order the steps that share a time and an id.
-    waiting: FxHashMap<u32, Box<(Step, Origin)>>,
+    waiting: FxHashMap<u32, Box<(Step, StepSource)>>,
     added: u32,
     by_event: FxHashMap<EventId, Vec<u32>>,
 }
 
 impl World {
-    pub fn add_step(&mut self, mut step: Step, origin: Origin) {
+    pub fn add_step(&mut self, mut step: Step, source: StepSource) {
         let number = self.steps.added;
         self.steps.added = number.checked_add(1).expect("a run has room for 2^32 steps");
         match step.when {
@@ -57,7 +57,7 @@ impl World {
             Trigger::InPlaceOf { event, at } => self.schedule(at, event, Task::Step(number)),
             Trigger::After { event, .. } => self.steps.by_event.entry(event).or_default().push(number),
         }
-        self.steps.waiting.insert(number, Box::new((step, origin)));
+        self.steps.waiting.insert(number, Box::new((step, source)));
     }
 
     /// Lets the strategy and the waiting decisions react to an event that a node has handled.
@@ -106,50 +106,52 @@ impl World {
         match chosen {
             Move::Fate(_) => unreachable!("a strategy gives fates only when a datagram is sent"),
             Move::Release(id) => self.release_held(id, Some(during)),
-            Move::Step(step) => self.add_step(step, Origin::Chosen),
+            Move::Step(step) => self.add_step(step, StepSource::Chosen),
             Move::Prompt { id, when, node, peer, draw } => {
                 let action = Action::Prompt(Prompt { node, peer, request: Vec::new() });
-                self.add_step(Step { id, when, action }, Origin::Invented(draw));
+                self.add_step(Step { id, when, action }, StepSource::Invented(draw));
             }
             Move::Wake(time) => self.wake_strategy_at(time),
         }
     }
 
-    /// Trims a step to what its origin may do now, and says whether any of it is left.
-    fn admit(&mut self, step: &mut Step, origin: Origin) -> bool {
-        match origin {
-            Origin::Declared | Origin::Unlisted => true,
-            Origin::Replayed
+    /// Trims a step to what its source may do now, and says whether any of it is left.
+    fn admit(&mut self, step: &mut Step, source: StepSource) -> bool {
+        match source {
+            StepSource::Declared | StepSource::Unlisted => true,
+            StepSource::Replayed
                 if self.replay.as_ref().is_some_and(|replay| replay.declared.contains(&step.id)) =>
             {
                 false
             }
-            Origin::Replayed
+            StepSource::Replayed
                 if self.declarations.any_workload && matches!(step.action, Action::Prompt(_)) =>
             {
                 true
             }
-            Origin::Chosen | Origin::Invented(_) | Origin::Replayed => self.allowance.admit(&mut step.action),
+            StepSource::Chosen | StepSource::Invented(_) | StepSource::Replayed => {
+                self.allowance.admit(&mut step.action)
+            }
         }
     }
 
     /// Records a step that takes effect. `wanted` is its action as it was before it was admitted.
-    fn record_step(&mut self, step: Step, origin: Origin, wanted: &Action) {
-        if matches!(origin, Origin::Declared | Origin::Unlisted) && !self.declarations.any_workload {
+    fn record_step(&mut self, step: Step, source: StepSource, wanted: &Action) {
+        if matches!(source, StepSource::Declared | StepSource::Unlisted) && !self.declarations.any_workload {
             self.declarations.taken.insert(step.id);
         }
         if let Some(replay) = &mut self.replay {
             replay.undeclared.remove(&step.id);
-            self.applied.unlisted += usize::from(origin == Origin::Unlisted || step.action != *wanted);
+            self.applied.unlisted += usize::from(source == StepSource::Unlisted || step.action != *wanted);
         }
         self.applied.push(Decision::Step(step));
     }
 
     /// Carries out a step and records it, unless it would do nothing.
     pub(super) fn take_step(&mut self, number: u32, prompts: &dyn Prompts) {
-        let (mut step, origin) = *self.steps.waiting.remove(&number).expect("a step is taken once");
+        let (mut step, source) = *self.steps.waiting.remove(&number).expect("a step is taken once");
         let wanted = step.action.clone();
-        if !self.admit(&mut step, origin) {
+        if !self.admit(&mut step, source) {
             return;
         }
         // A strategy can hear of a peer from a datagram that was sent before the peer was declared.
@@ -157,7 +159,7 @@ impl World {
         {
             return;
         }
-        if let (Origin::Invented(draw), Action::Prompt(prompt)) = (origin, &mut step.action) {
+        if let (StepSource::Invented(draw), Action::Prompt(prompt)) = (source, &mut step.action) {
             let Some(request) = prompts.invent(self, prompt, draw) else { return };
             prompt.request = request;
         }
@@ -172,7 +174,7 @@ impl World {
                 let Some(command) = prompts.command(self, prompt) else { return };
                 let node = prompt.node;
                 // Recorded first, since the node's sends may add decisions of their own.
-                self.record_step(step, origin, &wanted);
+                self.record_step(step, source, &wanted);
                 return self.give_command(node, id, cause, &command, true);
             }
             Action::Restart { node, downtime, wiped, moved }
@@ -198,7 +200,7 @@ impl World {
             }
             _ => return,
         }
-        self.record_step(step, origin, &wanted);
+        self.record_step(step, source, &wanted);
     }
 }
 
@@ -237,7 +239,7 @@ mod tests {
                     Action::Partition { from: vec![node], to: vec![], one_way: false, duration: millis(0) };
                 let step = Step { id: EventId(1), when: Trigger::At(at), action };
                 added.push(Decision::Step(step.clone()));
-                world.add_step(step, Origin::Declared);
+                world.add_step(step, StepSource::Declared);
             }
             while world.step(at + millis(1), &Silent) {}
         }

@@ -5,8 +5,8 @@ use super::lives::Published;
 use crate::bytes::Span;
 use crate::dice::{Branch, follow};
 use crate::disk::Write;
-use crate::fact::Deed;
 use crate::queue::Task;
+use crate::record::RecordKind;
 use crate::timers::Timer;
 use crate::turn::{Boot, Effect, Effects, Turn};
 use crate::{Datagram, Input, address};
@@ -15,7 +15,7 @@ use std::net::SocketAddr;
 
 /// Why a node is called.
 #[derive(Clone, Copy)]
-pub(crate) enum Cue {
+pub(crate) enum InputKind {
     Boot,
     /// The flight in this slot.
     Datagram(u32),
@@ -31,7 +31,7 @@ pub(crate) enum Cue {
 pub(crate) struct Handled {
     pub id: EventId,
     pub node: NodeId,
-    pub cue: Cue,
+    pub input: InputKind,
 }
 
 /// A turn whose input has been logged, and whose effects the world is applying.
@@ -49,18 +49,18 @@ pub(super) struct OpenTurn {
 pub(super) struct InterruptedTurn {
     turn: OpenTurn,
     effects: Effects,
-    siblings: Siblings,
+    effect_ids: EffectIds,
 }
 
 /// Numbers the effects of one cause separately for each peer, so that what a node sends to one peer
 /// keeps its ids when what it sends to another changes.
 #[derive(Default)]
-pub(super) struct Siblings {
+pub(super) struct EffectIds {
     cause: Option<EventId>,
     counts: Vec<(Branch, u32, u32)>,
 }
 
-impl Siblings {
+impl EffectIds {
     #[inline]
     fn next(&mut self, cause: EventId, branch: Branch, peer: Option<NodeId>) -> EventId {
         // Stand-ins for one event follow each other, and so carry on from each other's counts.
@@ -92,25 +92,25 @@ impl World {
     /// Lets a node handle an input that has just been logged. Its effects descend from `cause`, which differs from
     /// `id` only for a stand-in.
     #[inline]
-    pub(super) fn start_turn(&mut self, node: NodeId, id: EventId, cause: EventId, cue: Cue) {
-        self.run_node(node, id, cue);
-        self.open_turn(Handled { id: cause, node, cue }, id != cause);
+    pub(super) fn start_turn(&mut self, node: NodeId, id: EventId, cause: EventId, input: InputKind) {
+        self.run_node(node, id, input);
+        self.open_turn(Handled { id: cause, node, input }, id != cause);
     }
 
     /// Runs the node's code for one input, which leaves its effects in `self.effects`.
     #[inline]
-    pub(super) fn run_node(&mut self, node: NodeId, id: EventId, cue: Cue) {
+    pub(super) fn run_node(&mut self, node: NodeId, id: EventId, input: InputKind) {
         debug_assert!(self.turn.is_none(), "a turn starts only once the previous one is over");
-        let input = match cue {
-            Cue::Boot => Input::Boot,
-            Cue::Datagram(slot) => {
+        let input = match input {
+            InputKind::Boot => Input::Boot,
+            InputKind::Datagram(slot) => {
                 let flight = &self.flights[slot];
                 let Datagram { source, destination, .. } = flight.datagram;
                 Input::Datagram { from: source, to: destination, payload: &flight.payload }
             }
-            Cue::Timer(token, _) => Input::Timer(token),
-            Cue::Synced(token) => Input::Synced(token),
-            Cue::Command(bytes) => Input::Command(self.log.bytes.get(bytes)),
+            InputKind::Timer(token, _) => Input::Timer(token),
+            InputKind::Synced(token) => Input::Synced(token),
+            InputKind::Command(bytes) => Input::Command(self.log.bytes.get(bytes)),
         };
         let state = &self.nodes[node.index()];
         let boot = Boot { number: state.boots, id: state.boot_id, address: state.address };
@@ -149,20 +149,20 @@ impl World {
     }
 
     /// Whether the node whose turn it is was prompted in place of another event.
-    pub fn is_standing_in(&self) -> bool {
+    pub fn is_stand_in_turn(&self) -> bool {
         self.turn.is_some_and(|turn| turn.is_stand_in)
     }
 
     /// Takes the rest of the turn away, if it is this node's.
     pub(super) fn interrupt_turn(&mut self, node: NodeId) -> Option<Box<InterruptedTurn>> {
         let turn = self.turn.take_if(|turn| turn.input.node == node)?;
-        let (effects, siblings) = (std::mem::take(&mut self.effects), std::mem::take(&mut self.siblings));
-        Some(Box::new(InterruptedTurn { turn, effects, siblings }))
+        let (effects, effect_ids) = (std::mem::take(&mut self.effects), std::mem::take(&mut self.effect_ids));
+        Some(Box::new(InterruptedTurn { turn, effects, effect_ids }))
     }
 
     /// Carries on with a turn that was interrupted.
-    pub(super) fn restore_turn(&mut self, InterruptedTurn { turn, effects, siblings }: InterruptedTurn) {
-        (self.turn, self.effects, self.siblings) = (Some(turn), effects, siblings);
+    pub(super) fn restore_turn(&mut self, InterruptedTurn { turn, effects, effect_ids }: InterruptedTurn) {
+        (self.turn, self.effects, self.effect_ids) = (Some(turn), effects, effect_ids);
     }
 
     /// Drops the rest of a turn that was interrupted.
@@ -172,7 +172,7 @@ impl World {
 
     #[inline]
     fn forget_input(&mut self, input: Handled) {
-        if let Cue::Datagram(slot) = input.cue {
+        if let InputKind::Datagram(slot) = input.input {
             self.flights.land(slot);
         }
     }
@@ -196,31 +196,32 @@ impl World {
                 let (to, payload) = (self.node_at(destination), bytes.get(payload));
                 let (length, sent) = (payload.len() as u32, self.now);
                 let datagram = Datagram { from: node, to, source, destination, label, length, sent };
-                let id = self.siblings.next(cause, Branch::Send, address::owner(destination));
+                let id = self.effect_ids.next(cause, Branch::Send, address::owner(destination));
                 let slot = self.flights.add(id, datagram, payload);
                 self.send(slot, cause);
             }
             Effect::SetTimer { number, deadline, token, peer } => {
                 let peer = peer.filter(|peer| peer.index() < self.nodes.len());
-                let (id, deadline) = (self.siblings.next(cause, Branch::Timer, peer), deadline.max(self.now));
+                let (id, deadline) =
+                    (self.effect_ids.next(cause, Branch::Timer, peer), deadline.max(self.now));
                 self.timers.set(node, number, Timer { id, cause, peer, deadline, token });
                 self.schedule(deadline, id, Task::Timer(node, number));
             }
             Effect::CancelTimer(number) => self.timers.remove(node, number),
             Effect::Write { name, value } => {
-                let id = self.siblings.next(cause, Branch::Write, None);
+                let id = self.effect_ids.next(cause, Branch::Write, None);
                 let write =
                     Write { id, name: bytes.text(name).into(), length: bytes.get(value).len() as u64 };
                 self.nodes[node.index()].disk.unsynced.push(write);
             }
             Effect::Sync(token) => {
-                let id = self.siblings.next(cause, Branch::Sync, None);
+                let id = self.effect_ids.next(cause, Branch::Sync, None);
                 self.nodes[node.index()].disk.start_sync(id, token);
                 self.schedule(self.now + self.links.sync, id, Task::Sync(node));
             }
             Effect::Emit(event) => {
                 let event = self.log.bytes.store(bytes.get(event));
-                self.record(cause, Some(cause), node, false, Deed::Event(event));
+                self.record(cause, Some(cause), node, false, RecordKind::Event(event));
             }
             Effect::Publish { name, value, value_type } => {
                 let published = Published {
@@ -231,7 +232,7 @@ impl World {
                 self.nodes[node.index()].published.insert(bytes.text(name).into(), published);
                 let [name, value, value_type] =
                     [name, value, value_type].map(|span| self.log.bytes.store(bytes.get(span)));
-                self.record(cause, Some(cause), node, false, Deed::Publish(name, value, value_type));
+                self.record(cause, Some(cause), node, false, RecordKind::Publish(name, value, value_type));
             }
         }
     }

@@ -18,7 +18,7 @@ use super::outages::{Gaps, Outages};
 use super::ticks::Ticks;
 use super::{Move, Strategy};
 use crate::flights::Flight;
-use crate::world::{Cue, Handled, World};
+use crate::world::{Handled, InputKind, World};
 use crate::{Dice, Faults};
 use seedbed_format::schedule::Fate;
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
@@ -199,7 +199,7 @@ impl Strategy for Guided {
     fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
         self.holds.after(world, handled, moves);
         let unsynced = world.nodes[handled.node.index()].disk.has_unsynced();
-        if !unsynced && matches!(handled.cue, Cue::Datagram(_)) {
+        if !unsynced && matches!(handled.input, InputKind::Datagram(_)) {
             return;
         }
         self.make_room(world.nodes.len());

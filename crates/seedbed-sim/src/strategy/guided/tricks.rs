@@ -6,7 +6,7 @@ use crate::Dice;
 use crate::strategy::Move;
 use crate::strategy::holds::{Awaited, Hold, Holds};
 use crate::timers::Timer;
-use crate::world::{Cue, Handled, World};
+use crate::world::{Handled, InputKind, World};
 use seedbed_format::schedule::{Action, Arrival, Fate, Step, Trigger};
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
 use seedbed_node::{micros, millis};
@@ -147,9 +147,9 @@ impl Tricks<'_> {
 
     /// Reacts to a moment that no datagram marks: a timer, a sync, or writes that are not yet durable.
     pub fn after(&mut self, handled: &Handled, unsynced: bool) {
-        let peer = match handled.cue {
-            Cue::Timer(_, Some(peer)) if self.cast.contains(&peer) => peer,
-            _ if unsynced || matches!(handled.cue, Cue::Synced(_)) => self.partner(handled.node),
+        let peer = match handled.input {
+            InputKind::Timer(_, Some(peer)) if self.cast.contains(&peer) => peer,
+            _ if unsynced || matches!(handled.input, InputKind::Synced(_)) => self.partner(handled.node),
             _ => return,
         };
         if !self.dice.chance(odds::MOMENT, 1000) {

@@ -6,27 +6,27 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-/// Stands for "no node" in a fact.
-pub(crate) const NOBODY: NodeId = NodeId(u32::MAX);
+/// Stands for "no node" in a record.
+pub(crate) const NO_NODE: NodeId = NodeId(u32::MAX);
 
 /// An entry of the log.
 #[derive(Clone, Copy)]
-pub(crate) struct Fact {
+pub(crate) struct Record {
     pub time: VirtualTime,
     pub id: EventId,
     pub cause: Option<EventId>,
     pub node: NodeId,
     pub boot: u32,
     pub decided: bool,
-    pub deed: Deed,
+    pub kind: RecordKind,
 }
 
 /// Datagrams are named by their flight's slot, and cuts by their index.
 #[derive(Clone, Copy)]
-pub(crate) enum Deed {
+pub(crate) enum RecordKind {
     Send(u32),
     Deliver(u32),
-    Lose(u32, Loss),
+    Drop(u32, Loss),
     Duplicate(u32),
     Delay(u32, Duration),
     Hold(u32),
@@ -66,14 +66,14 @@ pub(crate) const COUNTED: [(usize, &str); 8] = [
 pub(crate) const SEND_TAG: usize = 0;
 pub(crate) const TAGS: usize = 23;
 
-impl Deed {
+impl RecordKind {
     /// Its number in the log hash.
     #[inline]
     pub fn tag(&self) -> usize {
         match self {
             Self::Send(_) => SEND_TAG,
             Self::Deliver(_) => 1,
-            Self::Lose(..) => 2,
+            Self::Drop(..) => 2,
             Self::Duplicate(_) => 3,
             Self::Delay(..) => 4,
             Self::Hold(_) => 5,

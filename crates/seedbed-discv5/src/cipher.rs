@@ -1,0 +1,68 @@
+//! The symmetric cryptography of discv5: header masking, message encryption and key derivation.
+
+use aes::Aes128Enc;
+use ctr::Ctr128BE;
+use ctr::cipher::{KeyIvInit, StreamCipher};
+use hkdf::Hkdf;
+use ring::aead::{self, AES_128_GCM, Aad, LessSafeKey, UnboundKey};
+use sha2::Sha256;
+
+use crate::curve::PublicKey;
+use crate::id::Id;
+
+/// An AES-128 key for one direction of a session.
+pub type Key = [u8; 16];
+/// An AES-GCM nonce.
+pub type Nonce = [u8; 12];
+/// The length of the authentication tag that ends an encrypted message.
+pub const TAG_LEN: usize = 16;
+
+/// The AES-CTR key stream that masks one packet's header. Its key is the recipient's id, so it is no secret.
+pub struct Masking(Ctr128BE<Aes128Enc>);
+
+impl Masking {
+    /// The masking of a packet that is sent to `recipient` and starts with `iv`.
+    pub fn new(recipient: &Id, iv: &[u8; 16]) -> Self {
+        let key: &Key = recipient.0.first_chunk().expect("an id is longer than a key");
+        Masking(Ctr128BE::new(key.into(), iv.into()))
+    }
+
+    /// Masks or unmasks the next bytes of the header.
+    pub fn apply(&mut self, bytes: &mut [u8]) {
+        self.0.apply_keystream(bytes);
+    }
+}
+
+/// Encrypts a message with AES-GCM, and appends the tag, which also covers `associated`.
+pub fn encrypt(key: &Key, nonce: &Nonce, associated: &[u8], mut message: Vec<u8>) -> Vec<u8> {
+    let nonce = aead::Nonce::assume_unique_for_key(*nonce);
+    gcm(key)
+        .seal_in_place_append_tag(nonce, Aad::from(associated), &mut message)
+        .expect("a message is far below the length limit of GCM");
+    message
+}
+
+/// Undoes [`encrypt`]. Returns `None` if the tag is wrong.
+pub fn decrypt(key: &Key, nonce: &Nonce, associated: &[u8], ciphertext: &[u8]) -> Option<Vec<u8>> {
+    let nonce = aead::Nonce::assume_unique_for_key(*nonce);
+    let mut message = ciphertext.to_vec();
+    let len = gcm(key).open_in_place(nonce, Aad::from(associated), &mut message).ok()?.len();
+    message.truncate(len);
+    Some(message)
+}
+
+/// The keys that a handshake's initiator and recipient write with, in that order.
+pub fn derive_keys(shared: &PublicKey, challenge_data: &[u8], initiator: &Id, recipient: &Id) -> [Key; 2] {
+    let mut keys = [Key::default(); 2];
+    Hkdf::<Sha256>::new(Some(challenge_data), shared)
+        .expand_multi_info(
+            &[b"discovery v5 key agreement", &initiator.0, &recipient.0],
+            keys.as_flattened_mut(),
+        )
+        .expect("32 bytes is within the output limit of HKDF");
+    keys
+}
+
+fn gcm(key: &Key) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&AES_128_GCM, key).expect("the key has the right length"))
+}

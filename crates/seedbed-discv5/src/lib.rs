@@ -1,0 +1,43 @@
+//! The wire format of discv5 5.1: packets, the messages inside them, node records and session keys.
+//!
+//! The codec keeps no state. Its decoders accept any bytes and never panic.
+//!
+//! ```
+//! use seedbed_discv5::id::Id;
+//! use seedbed_discv5::message::{Body, Message};
+//! use seedbed_discv5::packet::{Auth, Header, Packet};
+//!
+//! let (source, recipient, key) = (Id([1; 32]), Id([2; 32]), [3; 16]);
+//! let header = Header { iv: [4; 16], nonce: [5; 12], auth: Auth::Message { source } };
+//! let ping = Message { request_id: b"1", body: Body::Ping { seq: 7 } };
+//! let datagram = Packet::encrypt(header, &key, &ping).encode(&recipient);
+//!
+//! let plaintext = Packet::decode(&datagram, &recipient)?.decrypt(&key).expect("the key is right");
+//! assert_eq!(Message::decode(&plaintext)?, ping);
+//! # Ok::<(), seedbed_discv5::Malformed>(())
+//! ```
+
+#![forbid(unsafe_code)]
+
+pub mod cipher;
+pub mod curve;
+pub mod id;
+pub mod message;
+pub mod packet;
+pub mod record;
+mod rlp;
+
+/// Why bytes were refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed: {0}")]
+pub struct Malformed(pub &'static str);
+
+impl From<alloy_rlp::Error> for Malformed {
+    fn from(_: alloy_rlp::Error) -> Self {
+        Malformed("not the expected RLP")
+    }
+}
+
+fn require(condition: bool, otherwise: &'static str) -> Result<(), Malformed> {
+    if condition { Ok(()) } else { Err(Malformed(otherwise)) }
+}

@@ -1,0 +1,177 @@
+//! Packets: a masking IV, a header masked with the recipient's id, and an encrypted message.
+//!
+//! To send, call [`Packet::encrypt`] and then [`Packet::encode`]. To receive, call [`Packet::decode`] and then
+//! [`Packet::decrypt`].
+
+use crate::cipher::{self, Key, Masking, Nonce};
+use crate::curve::{PublicKey, Signature};
+use crate::id::Id;
+use crate::message::Message;
+use crate::{Malformed, require};
+
+/// The longest datagram that discv5 allows.
+pub const DATAGRAM_MAX: usize = 1280;
+/// The longest message that fits behind an [`Auth::Message`] header.
+pub const MESSAGE_MAX: usize = DATAGRAM_MAX - FIXED_LEN - size_of::<Id>() - cipher::TAG_LEN;
+
+const DATAGRAM_MIN: usize = 63;
+const IV_LEN: usize = 16;
+/// The IV, protocol, flag, nonce and authdata length.
+const FIXED_LEN: usize = IV_LEN + 23;
+const PROTOCOL: [u8; 8] = *b"discv5\x00\x01";
+/// The lengths of a signature and an ephemeral key in the only identity scheme, "v4".
+const V4_LENGTHS: [u8; 2] = [64, 33];
+
+/// What precedes a packet's message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Header {
+    /// Makes equal headers look different once masked.
+    pub iv: [u8; IV_LEN],
+    /// The message's nonce. A challenge echoes the nonce of the packet that it responds to.
+    pub nonce: Nonce,
+    /// The part that depends on the packet's flag.
+    pub auth: Auth,
+}
+
+/// A header's flag and authdata.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Auth {
+    /// A message within a session, or random bytes that ask for a challenge.
+    Message {
+        /// The sender.
+        source: Id,
+    },
+    /// WHOAREYOU.
+    Challenge {
+        /// Makes this challenge unlike any other.
+        id_nonce: [u8; 16],
+        /// The sequence number that the challenger holds for the recipient, or 0.
+        known_seq: u64,
+    },
+    /// The answer to a challenge.
+    Handshake(Handshake),
+}
+
+/// The authdata that answers a challenge.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Handshake {
+    /// The sender.
+    pub source: Id,
+    /// Proves that the sender holds its node key.
+    pub signature: Signature,
+    /// The sender's half of the key agreement.
+    pub ephemeral: PublicKey,
+    /// The sender's record, or nothing if the challenger has it.
+    pub record: Vec<u8>,
+}
+
+impl Header {
+    /// The IV and the header, not yet masked.
+    fn encode(&self) -> Vec<u8> {
+        let (flag, authdata) = match &self.auth {
+            Auth::Message { source } => (0, source.0.to_vec()),
+            Auth::Challenge { id_nonce, known_seq } => {
+                (1, [&id_nonce[..], &known_seq.to_be_bytes()].concat())
+            }
+            Auth::Handshake(Handshake { source, signature, ephemeral, record }) => {
+                (2, [&source.0[..], &V4_LENGTHS, signature, ephemeral, record].concat())
+            }
+        };
+        let authdata_len = (authdata.len() as u16).to_be_bytes();
+        [&self.iv[..], &PROTOCOL, &[flag], &self.nonce, &authdata_len, &authdata].concat()
+    }
+}
+
+/// A packet, with its header unmasked and its message encrypted.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Packet {
+    /// The decoded header.
+    pub header: Header,
+    /// The IV and the unmasked header. A message's tag covers these bytes. Those of a challenge are the
+    /// "challenge data", which the handshake signs and derives its keys from.
+    pub header_bytes: Vec<u8>,
+    /// The encrypted message and its tag. A challenge has none.
+    pub ciphertext: Vec<u8>,
+}
+
+impl Packet {
+    /// A packet that has `ciphertext` after its header.
+    pub fn new(header: Header, ciphertext: Vec<u8>) -> Self {
+        Packet { header_bytes: header.encode(), header, ciphertext }
+    }
+
+    /// A packet that carries `message`, encrypted with `key` and the header's nonce.
+    pub fn encrypt(header: Header, key: &Key, message: &Message) -> Self {
+        let header_bytes = header.encode();
+        let ciphertext = cipher::encrypt(key, &header.nonce, &header_bytes, message.encode());
+        Packet { header, header_bytes, ciphertext }
+    }
+
+    /// The datagram that takes this packet to `recipient`.
+    pub fn encode(&self, recipient: &Id) -> Vec<u8> {
+        let mut datagram = [&self.header_bytes[..], &self.ciphertext].concat();
+        Masking::new(recipient, &self.header.iv).apply(&mut datagram[IV_LEN..self.header_bytes.len()]);
+        datagram
+    }
+
+    /// Decodes a datagram that was sent to `recipient`.
+    pub fn decode(datagram: &[u8], recipient: &Id) -> Result<Self, Malformed> {
+        require((DATAGRAM_MIN..=DATAGRAM_MAX).contains(&datagram.len()), "a datagram of illegal length")?;
+        let mut masking = Masking::new(recipient, datagram.first_chunk().expect("the length was checked"));
+        let mut fixed = datagram[..FIXED_LEN].to_vec();
+        masking.apply(&mut fixed[IV_LEN..]);
+
+        let authdata_len = u16::from_be_bytes([fixed[FIXED_LEN - 2], fixed[FIXED_LEN - 1]]);
+        let (authdata, ciphertext) = datagram[FIXED_LEN..]
+            .split_at_checked(authdata_len.into())
+            .ok_or(Malformed("a header longer than its datagram"))?;
+        let mut header_bytes = [&fixed, authdata].concat();
+        masking.apply(&mut header_bytes[FIXED_LEN..]);
+
+        let header = read_header(&header_bytes)?;
+        let is_challenge = matches!(header.auth, Auth::Challenge { .. });
+        require(!is_challenge || ciphertext.is_empty(), "a challenge with a message")?;
+        Ok(Packet { header, header_bytes, ciphertext: ciphertext.to_vec() })
+    }
+
+    /// The bytes of the message, if it was encrypted with `key`.
+    pub fn decrypt(&self, key: &Key) -> Option<Vec<u8>> {
+        cipher::decrypt(key, &self.header.nonce, &self.header_bytes, &self.ciphertext)
+    }
+
+    /// The message's authentication tag, if the packet is long enough to have one.
+    pub fn tag(&self) -> Option<[u8; cipher::TAG_LEN]> {
+        self.ciphertext.last_chunk().copied()
+    }
+}
+
+fn read_header(mut bytes: &[u8]) -> Result<Header, Malformed> {
+    let rest = &mut bytes;
+    let iv = take(rest)?;
+    require(take(rest)? == PROTOCOL, "another protocol, or a packet for another node")?;
+    let [flag] = take(rest)?;
+    let nonce = take(rest)?;
+    let _authdata_len: [u8; 2] = take(rest)?;
+    let auth = match flag {
+        0 => Auth::Message { source: Id(take(rest)?) },
+        1 => Auth::Challenge { id_nonce: take(rest)?, known_seq: u64::from_be_bytes(take(rest)?) },
+        2 => {
+            let source = Id(take(rest)?);
+            require(take(rest)? == V4_LENGTHS, "an unknown identity scheme")?;
+            let signature = take(rest)?;
+            let ephemeral = take(rest)?;
+            let record = std::mem::take(rest).to_vec();
+            Auth::Handshake(Handshake { source, signature, ephemeral, record })
+        }
+        _ => return Err(Malformed("an unknown flag")),
+    };
+    require(rest.is_empty(), "authdata too long for its flag")?;
+    Ok(Header { iv, nonce, auth })
+}
+
+/// Removes the first `N` bytes from `bytes`.
+fn take<const N: usize>(bytes: &mut &[u8]) -> Result<[u8; N], Malformed> {
+    let (taken, rest) = bytes.split_first_chunk().ok_or(Malformed("authdata too short for its flag"))?;
+    *bytes = rest;
+    Ok(*taken)
+}

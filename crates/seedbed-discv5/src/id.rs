@@ -9,21 +9,26 @@ use seedbed_node::discovery::{PeerId, PeerTag};
 pub struct Id(pub [u8; 32]);
 
 impl Id {
-    /// The XOR of two ids. Compared as arrays, a smaller distance means a closer node.
-    pub fn distance(&self, other: &Id) -> [u8; 32] {
-        std::array::from_fn(|index| self.0[index] ^ other.0[index])
+    /// The XOR of two ids, as its high and low halves. A smaller distance means a closer node.
+    pub fn distance(&self, other: &Id) -> [u128; 2] {
+        [self.half(0) ^ other.half(0), self.half(1) ^ other.half(1)]
     }
 
     /// The bit length of the XOR of two ids: what FINDNODE calls a distance. 0 for equal ids, else 1 to 256.
     pub fn log_distance(&self, other: &Id) -> u16 {
-        let distance = self.distance(other);
-        let Some(first) = distance.iter().position(|&byte| byte != 0) else { return 0 };
-        256 - 8 * first as u16 - distance[first].leading_zeros() as u16
+        match self.distance(other) {
+            [0, low] => 128 - low.leading_zeros() as u16,
+            [high, _] => 256 - high.leading_zeros() as u16,
+        }
     }
 
     /// The short form by which events name this node.
     pub fn tag(&self) -> PeerTag {
         PeerId(self.0).tag()
+    }
+
+    fn half(&self, index: usize) -> u128 {
+        u128::from_be_bytes(self.0.as_chunks().0[index])
     }
 }
 

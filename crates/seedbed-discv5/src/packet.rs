@@ -68,17 +68,20 @@ pub struct Handshake {
 impl Header {
     /// The IV and the header, not yet masked.
     fn encode(&self) -> Vec<u8> {
-        let (flag, authdata) = match &self.auth {
-            Auth::Message { source } => (0, source.0.to_vec()),
+        match &self.auth {
+            Auth::Message { source } => self.encode_with(0, &source.0),
             Auth::Challenge { id_nonce, known_seq } => {
-                (1, [&id_nonce[..], &known_seq.to_be_bytes()].concat())
+                self.encode_with(1, &[&id_nonce[..], &known_seq.to_be_bytes()].concat())
             }
             Auth::Handshake(Handshake { source, signature, ephemeral, record }) => {
-                (2, [&source.0[..], &V4_LENGTHS, signature, ephemeral, record].concat())
+                self.encode_with(2, &[&source.0[..], &V4_LENGTHS, signature, ephemeral, record].concat())
             }
-        };
+        }
+    }
+
+    fn encode_with(&self, flag: u8, authdata: &[u8]) -> Vec<u8> {
         let authdata_len = (authdata.len() as u16).to_be_bytes();
-        [&self.iv[..], &PROTOCOL, &[flag], &self.nonce, &authdata_len, &authdata].concat()
+        [&self.iv[..], &PROTOCOL, &[flag], &self.nonce, &authdata_len, authdata].concat()
     }
 }
 
@@ -117,8 +120,8 @@ impl Packet {
     /// Decodes a datagram that was sent to `recipient`.
     pub fn decode(datagram: &[u8], recipient: &Id) -> Result<Self, Malformed> {
         require((DATAGRAM_MIN..=DATAGRAM_MAX).contains(&datagram.len()), "a datagram of illegal length")?;
-        let mut masking = Masking::new(recipient, datagram.first_chunk().expect("the length was checked"));
-        let mut fixed = datagram[..FIXED_LEN].to_vec();
+        let mut fixed: [u8; FIXED_LEN] = *datagram.first_chunk().expect("the length was checked");
+        let mut masking = Masking::new(recipient, fixed.first_chunk().expect("a header starts with its IV"));
         masking.apply(&mut fixed[IV_LEN..]);
 
         let authdata_len = u16::from_be_bytes([fixed[FIXED_LEN - 2], fixed[FIXED_LEN - 1]]);

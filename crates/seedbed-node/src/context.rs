@@ -100,26 +100,9 @@ impl<'a, E: Serialize> Context<'a, E> {
         result
     }
 
-    /// [`shared`](Self::shared) for a function whose two inputs commute, such as a key agreement
-    /// named by both public keys.
-    pub fn shared_symmetric<const N: usize>(
-        &mut self,
-        function: &str,
-        [one, other]: [&[u8]; 2],
-        compute: impl FnMut() -> [u8; N],
-    ) -> [u8; N] {
-        self.shared(function, &[one.min(other), one.max(other)], compute)
-    }
-
     /// Offers a result that this node knows without computing it: a signature just made is valid.
     pub fn supply(&mut self, function: &str, inputs: &[&[u8]], result: &[u8]) {
         self.driver.supply(function, inputs, result);
-    }
-
-    /// A result that some node has computed or supplied. The node must behave the same without it.
-    pub fn recall<const N: usize>(&mut self, function: &str, inputs: &[&[u8]]) -> Option<[u8; N]> {
-        let mut result = [0; N];
-        self.driver.recall(function, inputs, &mut result).then_some(result)
     }
 }
 

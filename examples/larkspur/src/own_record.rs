@@ -2,21 +2,20 @@
 //!
 //! A new record is used only once it is on the disk, so no crash can forget a number that a peer has seen.
 
+use seedbed_discv5::curve::KeyPair;
+use seedbed_discv5::record::Record;
 use seedbed_node::discovery::{Event, Identity};
 
-use crate::curve::KeyPair;
-use crate::known::Known;
 use crate::node::Context;
-use crate::wire::record::Record;
-use crate::{Defect, Defects, shared};
+use crate::{Defect, Defects, signatures};
 
 const FILE: &str = "record";
 
 pub struct OwnRecord {
     /// The record that peers are given. There is none until the first of this boot is durable.
-    published: Option<Known>,
+    published: Option<Record>,
     /// The last record written to the disk.
-    newest: Known,
+    newest: Record,
 }
 
 impl OwnRecord {
@@ -26,11 +25,11 @@ impl OwnRecord {
     /// If the identity's payload does not fit in a record.
     pub fn load(cx: &mut Context, key: &KeyPair, identity: &Identity, defects: Defects) -> Self {
         let bytes = cx.read(FILE).unwrap_or_default().to_vec();
-        let stored = shared::verify_record(cx, &bytes).filter(|record| record.id == key.id());
-        let (seq, payload) = match stored.map(|record| record.keep()) {
+        let stored = signatures::verify_record(cx, &bytes).filter(|record| record.id == key.id());
+        let (seq, payload) = match stored {
             Some(stored) if defects.has(Defect::SeqResetOnRestart) => (1, stored.payload().to_vec()),
             Some(stored) if stored.addr == Some(cx.address()) => {
-                let mut own = OwnRecord { published: None, newest: stored.into() };
+                let mut own = OwnRecord { published: None, newest: stored };
                 own.publish(cx);
                 return own;
             }
@@ -39,9 +38,10 @@ impl OwnRecord {
             // ahead of every number that an earlier boot used.
             None => (1 + cx.now().elapsed().as_millis() as u64, identity.payload.clone()),
         };
-        let newest = shared::sign_record(cx, key, seq, &payload).expect("the payload must fit in a record");
+        let newest =
+            Record::sign(key, seq, cx.address(), &payload).expect("the payload must fit in a record");
         save(cx, &newest);
-        OwnRecord { published: None, newest: newest.into() }
+        OwnRecord { published: None, newest }
     }
 
     /// Whether there is a record to give to peers.
@@ -50,15 +50,15 @@ impl OwnRecord {
     }
 
     /// The record to give to peers.
-    pub fn get(&self) -> &Known {
+    pub fn get(&self) -> &Record {
         self.published.as_ref().expect("the node is silent until its record is published")
     }
 
     /// Starts publishing a record with this payload. One that does not fit changes nothing.
     pub fn update(&mut self, cx: &mut Context, key: &KeyPair, payload: &[u8]) {
-        if let Ok(record) = shared::sign_record(cx, key, self.newest.seq + 1, payload) {
+        if let Ok(record) = Record::sign(key, self.newest.seq + 1, cx.address(), payload) {
             save(cx, &record);
-            self.newest = record.into();
+            self.newest = record;
         }
     }
 
@@ -71,11 +71,13 @@ impl OwnRecord {
     }
 
     fn publish(&mut self, cx: &mut Context) {
-        cx.emit(&Event::Published(self.newest.published()));
+        let record = self.newest.to_discovery().expect("a node's own record gives its address");
+        cx.emit(&Event::Published(record));
         self.published = Some(self.newest.clone());
     }
 }
 
+/// Writes the record, and starts a sync whose token is its sequence number.
 fn save(cx: &mut Context, record: &Record) {
     cx.write(FILE, &record.bytes);
     cx.sync(record.seq);

@@ -2,16 +2,14 @@
 //!
 //! Parts carry a total and no index, so a repeated part can be told only by its records.
 
+use seedbed_discv5::cipher::{Key, Nonce};
+use seedbed_discv5::message::PART_RECORD_BYTES_MAX;
+use seedbed_discv5::packet::DATAGRAM_MAX;
+use seedbed_discv5::record::Record;
 use seedbed_node::discovery::Digest;
-use smallvec::SmallVec;
 
-use crate::cipher::{Key, Nonce};
-use crate::known::{self, Known};
 use crate::node::Context;
-use crate::wire::message::{PART_RECORD_BYTES_MAX, Records};
-use crate::wire::packet::DATAGRAM_MAX;
-use crate::wire::record;
-use crate::{Defect, Defects};
+use crate::{Defect, Defects, signatures};
 
 /// The most records in one of our answers.
 pub const ANSWER_RECORDS_MAX: usize = 16;
@@ -19,19 +17,17 @@ pub const ANSWER_RECORDS_MAX: usize = 16;
 const PART_RECORDS_MAX: usize = 4;
 /// go-ethereum reads no more parts than this.
 const PARTS_SENT_MAX: usize = 5;
-/// Sixteen records, one to a part.
+/// The most parts that an answer can need: sixteen records, one to a part.
 const PARTS_READ_MAX: u64 = 16;
 
 /// The records of each part of an answer. An empty answer is one empty part.
-pub fn split<'a>(
-    mut records: &'a [&'a Known],
-    defects: Defects,
-) -> SmallVec<[&'a [&'a Known]; PARTS_SENT_MAX]> {
-    let (records_max, bytes_max) = match defects.has(Defect::OversizeReply) {
-        true => (usize::MAX, DATAGRAM_MAX),
-        false => (PART_RECORDS_MAX, PART_RECORD_BYTES_MAX),
+pub fn split<'a>(mut records: &'a [&'a Record], defects: Defects) -> Vec<&'a [&'a Record]> {
+    let (records_max, bytes_max) = if defects.has(Defect::OversizeReply) {
+        (usize::MAX, DATAGRAM_MAX)
+    } else {
+        (PART_RECORDS_MAX, PART_RECORD_BYTES_MAX)
     };
-    let mut parts = SmallVec::new();
+    let mut parts = Vec::new();
     loop {
         let mut bytes = 0;
         let fitting = records.iter().take(records_max).take_while(|record| {
@@ -50,7 +46,7 @@ pub fn split<'a>(
 /// One NODES message, and how it was encrypted.
 pub struct Part<'a> {
     pub total: u64,
-    pub records: Records<'a>,
+    pub records: Vec<&'a [u8]>,
     pub key: Key,
     pub nonce: Nonce,
 }
@@ -60,8 +56,9 @@ pub struct Part<'a> {
 pub struct Assembly {
     total: u64,
     key: Key,
-    seen: SmallVec<[u64; PART_RECORDS_MAX]>,
-    records: SmallVec<[Known; ANSWER_RECORDS_MAX]>,
+    /// A digest of each part that has been counted.
+    seen: Vec<Digest>,
+    records: Vec<Record>,
 }
 
 impl Assembly {
@@ -70,24 +67,19 @@ impl Assembly {
         // New keys may mean that the responder restarted, and then it answers from another table.
         let rekeyed = part.key != self.key && !defects.has(Defect::PartsMixedAcrossRestart);
         if rekeyed || part.total != self.total {
-            (self.total, self.key) = (part.total, part.key);
-            self.seen.clear();
-            self.records.clear();
+            let records = Vec::with_capacity(ANSWER_RECORDS_MAX);
+            *self = Assembly { total: part.total, key: part.key, seen: Vec::new(), records };
         }
-        // A retried request is answered again under new nonces. Only empty parts have nothing else to go by.
-        let digest = match part.records.0 {
-            [] => Digest::of(&part.nonce).bits(),
-            _ => part
-                .records
-                .iter()
-                .fold(0, |digest: u64, bytes| digest.rotate_left(7) ^ record::fingerprint(bytes)),
+        // A retried request is answered again under new nonces, so a repeated part is recognised by its records.
+        // An empty part has only its nonce.
+        let digest = if part.records.is_empty() {
+            Digest::of(&part.nonce)
+        } else {
+            Digest::of(&part.records.concat())
         };
         if !self.seen.contains(&digest) || defects.has(Defect::DuplicatePartCounted) {
             self.seen.push(digest);
-            part.records
-                .iter()
-                .filter_map(|bytes| known::verify(cx, bytes))
-                .for_each(|record| self.records.push(record));
+            self.records.extend(part.records.iter().filter_map(|bytes| signatures::verify_record(cx, bytes)));
         }
         self.seen.len() as u64 == self.parts_expected(defects)
     }
@@ -98,7 +90,7 @@ impl Assembly {
     }
 
     /// The valid records so far.
-    pub fn records(&self) -> &[Known] {
+    pub fn records(&self) -> &[Record] {
         &self.records
     }
 

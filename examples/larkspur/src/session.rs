@@ -1,32 +1,27 @@
-//! What the node shares with one peer at one address: the keys of their last two handshakes.
+//! Sessions. A session holds the keys of the last two handshakes with one peer at one address.
 //!
-//! Two are kept because handshakes can cross, and each side then finishes with the other's. Requests go under
-//! the newer keys; a peer that lacks them sends a challenge, which repairs the session.
+//! Two are kept because both sides can start a handshake at once, and each then finishes with the other's keys.
+//! Requests use the newer keys. A peer that lacks them sends a challenge, which repairs the session.
 
-use std::net::{IpAddr, SocketAddr};
+use std::collections::HashMap;
+use std::net::SocketAddr;
 
+use seedbed_discv5::cipher::{Key, Nonce};
+use seedbed_discv5::id::Id;
+use seedbed_discv5::packet::Packet;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::RequestId;
 
-use crate::cipher::{Key, Nonce};
-use crate::id::Id;
-use crate::wire::packet::Packet;
 use crate::{Defect, Defects};
+
+/// Beyond this many sessions, the one that has been idle longest is forgotten.
+const SESSIONS_MAX: usize = 4096;
 
 /// A node at an address. The same node at another address must shake hands again.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Peer {
     pub id: Id,
     pub addr: SocketAddr,
-}
-
-/// An address as one word, for quick searches. IPv6 addresses can share one.
-#[inline]
-pub fn address_bits(addr: SocketAddr) -> u64 {
-    let ip = match addr.ip() {
-        IpAddr::V4(ip) => ip.to_bits().into(),
-        IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64 ^ ip.to_bits() as u64,
-    };
-    ip.rotate_left(16) ^ u64::from(addr.port())
 }
 
 /// Which end of a handshake this node was.
@@ -41,8 +36,10 @@ pub enum Role {
 pub struct Keys {
     pub write: Key,
     pub read: Key,
-    /// The last nonce used: a count, then bytes of the challenge that tell it from other sessions' nonces.
-    pub nonce: Nonce,
+    /// How many messages have been encrypted with `write`.
+    written: u64,
+    /// Random bytes from the challenge, which make this session's nonces differ from those of others.
+    nonce_suffix: [u8; 6],
     /// Whether the peer is known to hold these keys.
     confirmed: bool,
 }
@@ -51,52 +48,56 @@ impl Keys {
     pub fn new(role: Role, [initiator, recipient]: [Key; 2], id_nonce: &[u8; 16]) -> Self {
         let (write, read) =
             if role == Role::Initiator { (initiator, recipient) } else { (recipient, initiator) };
-        let mut nonce = Nonce::default();
-        nonce[6..].copy_from_slice(&id_nonce[..6]);
-        Keys { write, read, nonce, confirmed: role == Role::Recipient }
+        let nonce_suffix = *id_nonce.first_chunk().expect("an id-nonce has 16 bytes");
+        Keys { write, read, written: 0, nonce_suffix, confirmed: role == Role::Recipient }
     }
 
-    /// A nonce that these keys have never used.
+    /// A nonce that these keys have never used: a 48-bit count, then the suffix.
     pub fn next_nonce(&mut self) -> Nonce {
-        // Written as a whole word, since it is read back at once.
-        let start = self.nonce.first_chunk_mut().expect("a nonce has 12 bytes");
-        *start = u64::from_be_bytes(*start).wrapping_add(1 << 16).to_be_bytes();
-        self.nonce
+        self.written += 1;
+        let mut nonce = Nonce::default();
+        nonce[..6].copy_from_slice(&self.written.to_be_bytes()[2..]);
+        nonce[6..].copy_from_slice(&self.nonce_suffix);
+        nonce
     }
 }
 
 #[derive(Default)]
 pub struct Session {
     pub current: Option<Keys>,
-    /// Boxed, since most sessions have had one handshake.
-    previous: Option<Box<Keys>>,
+    previous: Option<Keys>,
     /// The request that has sent an opener. Others wait for its handshake.
     pub opening: Option<RequestId>,
     /// Whether the peer's last packet could not be read, so that it may be writing under keys that we lack.
-    pub out_of_step: bool,
+    pub out_of_sync: bool,
     /// How many handshakes there have been.
     pub handshakes: u32,
+    used_at: VirtualTime,
 }
 
 impl Session {
-    /// Takes on the keys of a handshake.
+    /// Makes the keys of a new handshake the current ones.
     pub fn install(&mut self, keys: Keys, defects: Defects) {
         let replaced = self.current.replace(keys);
         if !defects.has(Defect::CrossedHandshakeKeys) {
-            self.previous = replaced.map(Box::new);
+            self.previous = replaced;
         }
-        (self.opening, self.out_of_step) = (None, false);
+        self.opening = None;
+        self.out_of_sync = false;
         self.handshakes = self.handshakes.wrapping_add(1);
     }
 
-    /// Decrypts a packet into `message`, and returns the key that did it.
-    pub fn open(&mut self, packet: &Packet, message: &mut Vec<u8>) -> Option<Key> {
-        let mut held = self.current.iter_mut().chain(self.previous.as_deref_mut());
-        let keys = held.find(|keys| packet.open(&keys.read, message));
-        self.out_of_step = keys.is_none();
-        let keys = keys?;
-        keys.confirmed = true;
-        Some(keys.read)
+    /// Decrypts a packet with either handshake's keys. Returns the message and the key that worked.
+    pub fn decrypt(&mut self, packet: &Packet) -> Option<(Vec<u8>, Key)> {
+        for keys in self.current.iter_mut().chain(&mut self.previous) {
+            if let Some(message) = packet.decrypt(&keys.read) {
+                keys.confirmed = true;
+                self.out_of_sync = false;
+                return Some((message, keys.read));
+            }
+        }
+        self.out_of_sync = true;
+        None
     }
 
     /// Whether we answered a challenge and have not yet heard that the answer was accepted.
@@ -106,6 +107,60 @@ impl Session {
 
     /// The keys to answer under. An answer cannot be challenged and sent again, so the peer must hold them.
     pub fn answering_keys(&mut self) -> Option<&mut Keys> {
-        self.current.iter_mut().chain(self.previous.as_deref_mut()).find(|keys| keys.confirmed)
+        self.current.iter_mut().chain(&mut self.previous).find(|keys| keys.confirmed)
+    }
+}
+
+/// All of a node's sessions.
+#[derive(Default)]
+pub struct Sessions(HashMap<Peer, Session>);
+
+impl Sessions {
+    /// The session with `peer`, if there is one. This counts as using it.
+    pub fn get(&mut self, peer: &Peer, now: VirtualTime) -> Option<&mut Session> {
+        let session = self.0.get_mut(peer)?;
+        session.used_at = now;
+        Some(session)
+    }
+
+    /// The session with `peer`. If there is none, one without keys is created.
+    pub fn get_or_create(&mut self, peer: Peer, now: VirtualTime) -> &mut Session {
+        if self.0.len() == SESSIONS_MAX && !self.0.contains_key(&peer) {
+            let (&idlest, _) = self
+                .0
+                .iter()
+                .min_by_key(|&(peer, session)| (session.used_at, peer))
+                .expect("the map is full");
+            self.0.remove(&idlest);
+        }
+        let session = self.0.entry(peer).or_default();
+        session.used_at = now;
+        session
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::{IpAddr, Ipv6Addr};
+
+    use super::*;
+
+    /// Four peers share each address.
+    fn peer(number: u32) -> Peer {
+        let ip: IpAddr = if number % 8 < 4 { [127, 0, 0, 1].into() } else { Ipv6Addr::LOCALHOST.into() };
+        Peer { id: Id([number as u8; 32]), addr: (ip, (number / 8) as u16).into() }
+    }
+
+    #[test]
+    fn each_peer_keeps_its_own_session_until_it_is_the_idlest_of_too_many() {
+        let (mut sessions, count) = (Sessions::default(), SESSIONS_MAX as u32 + 10);
+        for number in 0..count {
+            sessions.get_or_create(peer(number), VirtualTime(number.into())).handshakes = number;
+            sessions.get(&peer(0), VirtualTime(number.into())).expect("it is in use");
+        }
+        for number in 0..count {
+            let found = sessions.get(&peer(number), VirtualTime::NEVER).map(|session| session.handshakes);
+            assert_eq!(found, (!(1..=10).contains(&number)).then_some(number));
+        }
     }
 }

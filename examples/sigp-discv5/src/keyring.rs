@@ -3,10 +3,10 @@
 //! A handshake's keys come from the initiator's ephemeral secret, which never leaves the crate, or from the
 //! recipient's node key. So to read its own sessions, an initiator needs its peers' keys.
 
-use larkspur::curve::KeyPair;
-use larkspur::id::Id;
 use seedbed::discovery::{Identity, Record, identity_of};
 use seedbed::{Launch, NodeId, Sim};
+use seedbed_discv5::curve::KeyPair;
+use seedbed_discv5::id::Id;
 use serde::{Deserialize, Serialize};
 
 use crate::Config;

@@ -2,10 +2,10 @@
 
 use alloy_rlp::{Header, PayloadView};
 use enr::k256::ecdsa::VerifyingKey;
-use larkspur::curve::KeyPair;
-use larkspur::wire::record::Record as Signed;
 use seedbed::discovery::{Digest, Event, Identity, PeerId, Record, RecordTag};
 use seedbed::{Link, TokioNode};
+use seedbed_discv5::curve::KeyPair;
+use seedbed_discv5::record::Record as Signed;
 
 const FILE: &str = "record";
 
@@ -57,7 +57,7 @@ pub async fn publish<T: TokioNode<Event = Event>>(
 ) -> Vec<u8> {
     let (file, addr) = (link.read(FILE), link.address());
     let (seq, payload) =
-        match file.as_deref().map(|bytes| Signed::verify(bytes).expect("it was stored whole").keep()) {
+        match file.as_deref().map(|bytes| Signed::verify(bytes).expect("it was stored whole")) {
             None => (1, identity.payload.clone()),
             Some(old) => {
                 let changed = payload.is_some() || old.addr != Some(addr);

@@ -2,9 +2,9 @@
 //!
 //! Nothing is ever forgotten, so a message is readable whichever of its keys the node has chosen to keep.
 
-use larkspur::cipher::{Key, derive_keys};
-use larkspur::curve::KeyPair;
-use larkspur::wire::packet::{Handshake, Packet};
+use seedbed_discv5::cipher::{Key, derive_keys};
+use seedbed_discv5::curve::KeyPair;
+use seedbed_discv5::packet::{Handshake, Packet};
 
 /// The keys of one handshake.
 struct Session {
@@ -14,9 +14,10 @@ struct Session {
     offered: bool,
 }
 
-/// A key that opened a message.
+/// A decrypted message, and its key.
 pub(crate) struct Opened {
     pub key: Key,
+    pub message: Vec<u8>,
     /// Whether this is the node's first message under a handshake of its peer's, which shows that it accepted it.
     pub accepts: bool,
 }
@@ -29,23 +30,17 @@ pub(crate) struct Sessions {
 }
 
 impl Sessions {
-    pub fn challenge(&mut self, packet: &Packet<'_>) {
+    pub fn challenge(&mut self, packet: &Packet) {
         self.challenges.push(packet.header_bytes.to_vec());
     }
 
     /// Adds the keys of a handshake that answers a known challenge. `inbound` says that the node is its recipient.
-    pub fn handshake(
-        &mut self,
-        packet: &Packet<'_>,
-        handshake: &Handshake<'_>,
-        recipient: &KeyPair,
-        inbound: bool,
-    ) {
-        let Some(shared) = recipient.agree(handshake.ephemeral) else { return };
-        let (id, mut scratch) = (recipient.id(), Vec::new());
+    pub fn handshake(&mut self, packet: &Packet, handshake: &Handshake, recipient: &KeyPair, inbound: bool) {
+        let Some(shared) = recipient.agree(&handshake.ephemeral) else { return };
+        let id = recipient.id();
         let mut candidates =
             self.challenges.iter().rev().map(|data| derive_keys(&shared, data, &handshake.source, &id));
-        if let Some(keys) = candidates.find(|[initiator, _]| packet.open(initiator, &mut scratch)) {
+        if let Some(keys) = candidates.find(|[initiator, _]| packet.decrypt(initiator).is_some()) {
             let own = keys[usize::from(inbound)];
             if self.sessions.iter().all(|known| known.own != own) {
                 self.sessions.push(Session { own, offered: inbound });
@@ -53,9 +48,11 @@ impl Sessions {
         }
     }
 
-    /// Decrypts a packet that the node is sending into `message`.
-    pub fn open(&mut self, packet: &Packet<'_>, message: &mut Vec<u8>) -> Option<Opened> {
-        let session = self.sessions.iter_mut().rfind(|session| packet.open(&session.own, message))?;
-        Some(Opened { key: session.own, accepts: std::mem::take(&mut session.offered) })
+    /// Decrypts a packet that the node is sending.
+    pub fn open(&mut self, packet: &Packet) -> Option<Opened> {
+        self.sessions.iter_mut().rev().find_map(|session| {
+            let message = packet.decrypt(&session.own)?;
+            Some(Opened { key: session.own, message, accepts: std::mem::take(&mut session.offered) })
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! A classifier that reads a node's datagrams, with the reference node's codec.
+//! A classifier that reads a node's datagrams.
 //!
 //! It labels each, and reports what the crate's API does not show: answers, accepted handshakes and nonces. It sees
 //! only bytes, so it is the same for every release, and cannot take the crate's word for anything.
@@ -6,13 +6,12 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
-use larkspur::cipher::{Masking, TAG_LEN};
-use larkspur::curve::KeyPair;
-use larkspur::id::Id;
-use larkspur::wire::message::{Body, Message};
-use larkspur::wire::packet::{Auth, Packet};
 use seedbed::discovery::{Digest, Event, PeerId, PeerTag, RecordTag, kind};
 use seedbed::{Classifier, Label, Link, TokioNode};
+use seedbed_discv5::curve::KeyPair;
+use seedbed_discv5::id::Id;
+use seedbed_discv5::message::{Body, Message};
+use seedbed_discv5::packet::{Auth, Packet};
 
 use crate::records::Summary;
 use crate::sessions::Sessions;
@@ -22,7 +21,7 @@ use crate::{Config, Keyring};
 pub struct Tap<T> {
     link: Link<T>,
     key: KeyPair,
-    masking: Masking,
+    id: Id,
     keyring: Keyring,
     /// Who was last addressed where. A header can be read only with its recipient's id.
     recipients: HashMap<SocketAddr, Id>,
@@ -35,14 +34,20 @@ impl<T: TokioNode<Event = Event>> Tap<T> {
     /// The tap for a node with this configuration.
     pub fn new(link: Link<T>, config: &Config) -> Self {
         let (key, keyring) = (KeyPair::new(config.identity.secret), config.keyring.clone());
-        let (masking, recipients, sessions) = (Masking::new(&key.id()), HashMap::new(), HashMap::new());
-        Tap { link, key, masking, keyring, recipients, sessions, parts: Vec::new() }
+        Tap {
+            link,
+            id: key.id(),
+            key,
+            keyring,
+            recipients: HashMap::new(),
+            sessions: HashMap::new(),
+            parts: Vec::new(),
+        }
     }
 
     fn recipient(&mut self, to: SocketAddr, datagram: &[u8]) -> Option<Id> {
-        let mut scratch = Vec::new();
         let mut candidates = self.recipients.get(&to).copied().into_iter().chain(self.keyring.ids());
-        let id = candidates.find(|id| Packet::unmask(datagram, &Masking::new(id), &mut scratch).is_ok())?;
+        let id = candidates.find(|id| Packet::decode(datagram, id).is_ok())?;
         drop(candidates);
         self.recipients.insert(to, id);
         Some(id)
@@ -50,8 +55,8 @@ impl<T: TokioNode<Event = Event>> Tap<T> {
 
     /// `None` for a datagram to a node that is not on the keyring.
     fn read(&mut self, to: SocketAddr, datagram: &[u8]) -> Option<Label> {
-        let (recipient, mut header, mut plain) = (self.recipient(to, datagram)?, Vec::new(), Vec::new());
-        let packet = Packet::unmask(datagram, &Masking::new(&recipient), &mut header).ok()?;
+        let recipient = self.recipient(to, datagram)?;
+        let packet = Packet::decode(datagram, &recipient).ok()?;
         let sessions = self.sessions.entry(to).or_default();
         match &packet.header.auth {
             Auth::Challenge { .. } => {
@@ -63,15 +68,15 @@ impl<T: TokioNode<Event = Event>> Tap<T> {
             }
             Auth::Message { .. } => {}
         }
-        let Some(opened) = sessions.open(&packet, &mut plain) else { return Some(kind::Opener.into()) };
+        let Some(opened) = sessions.open(&packet) else { return Some(kind::Opener.into()) };
         let peer = PeerId(recipient.0).tag();
         if opened.accepts {
             self.link.emit(&Event::HandshakeAccepted { peer });
         }
-        let tag = *datagram.last_chunk::<TAG_LEN>()?.first_chunk()?;
+        let tag = *packet.tag()?.first_chunk()?;
         self.link.emit(&Event::Encrypted { key: Digest::of(&opened.key), nonce: packet.header.nonce, tag });
 
-        let label = self.message(peer, Message::decode(&plain).ok()?);
+        let label = self.message(peer, Message::decode(&opened.message).ok()?);
         let is_handshake = matches!(packet.header.auth, Auth::Handshake(_));
         Some(if is_handshake { Label { kind: kind::Handshake, ..label } } else { label })
     }
@@ -111,8 +116,7 @@ impl<T: TokioNode<Event = Event>> Classifier for Tap<T> {
     }
 
     fn received(&mut self, from: SocketAddr, payload: &[u8]) {
-        let mut header = Vec::new();
-        let Ok(packet) = Packet::unmask(payload, &self.masking, &mut header) else { return };
+        let Ok(packet) = Packet::decode(payload, &self.id) else { return };
         let sessions = self.sessions.entry(from).or_default();
         match &packet.header.auth {
             Auth::Challenge { .. } => sessions.challenge(&packet),

@@ -108,7 +108,7 @@ impl Node for Puppet {
             }
             Command::Add([one, other]) => {
                 let mut computed = false;
-                let [sum] = cx.shared_symmetric("sum", [&[one], &[other]], || {
+                let [sum] = cx.shared("sum", &[&[one], &[other]], || {
                     computed = true;
                     [one + other]
                 });

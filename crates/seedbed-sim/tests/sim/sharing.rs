@@ -11,11 +11,12 @@ fn adds(sim: &mut Sim<Puppet>, node: NodeId, terms: [u8; 2], computed: bool) -> 
 }
 
 #[test]
-fn a_symmetric_result_serves_its_inputs_in_either_order_and_no_others() {
+fn a_result_serves_its_own_inputs_and_no_others() {
     passes(|sim| {
         let (ada, bob) = pair(sim);
         adds(sim, ada, [1, 2], true)?;
-        adds(sim, bob, [2, 1], false)?;
+        adds(sim, bob, [1, 2], false)?;
+        adds(sim, bob, [2, 1], true)?;
         adds(sim, bob, [1, 3], true)?;
         adds(sim, bob, [2, 2], true)
     });

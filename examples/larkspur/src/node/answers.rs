@@ -1,23 +1,21 @@
 //! Answering peers' requests. Every copy of a request is answered, at the address that it came from.
 
-use arrayvec::ArrayVec;
+use seedbed_discv5::id::Id;
+use seedbed_discv5::message::{Body, Message};
+use seedbed_discv5::packet::Auth;
+use seedbed_discv5::record::Record;
 use seedbed_node::Label;
 use seedbed_node::discovery::{Digest, Event, RecordTags, kind};
 
 use super::{Context, Larkspur};
-use crate::bucket::Bucket;
-use crate::id::Id;
-use crate::known::Known;
-use crate::outgoing::Writer;
 use crate::parts::ANSWER_RECORDS_MAX;
 use crate::session::{Peer, Session};
-use crate::wire::message::{Body, Distances, Message, encode_nodes};
-use crate::wire::packet::Auth;
+use crate::table::Table;
 use crate::{Defect, outgoing, parts};
 
 impl Larkspur {
     pub(super) fn answer_ping(&mut self, cx: &mut Context, peer: Peer, request_id: &[u8]) {
-        let body = Body::Pong { seq: self.seq_to_state(&peer.id), observed: peer.addr };
+        let body = Body::Pong { seq: self.seq_to_send(&peer.id), observed: peer.addr };
         self.answer_whole(cx, peer, &Message { request_id, body });
     }
 
@@ -31,57 +29,57 @@ impl Larkspur {
         cx: &mut Context,
         peer: Peer,
         request_id: &[u8],
-        asked: Distances,
+        distances: &[u64],
     ) {
-        let distances = asked.iter().filter(|&distance| distance <= 256);
-        let bucket = |distance: u64| self.table.bucket_at(distance as u16);
-        let mut records = ArrayVec::<&Known, ANSWER_RECORDS_MAX>::new();
-        let mut served = [false; 257];
-        for distance in distances {
-            let room = ANSWER_RECORDS_MAX - records.len();
-            if room == 0 || std::mem::replace(&mut served[distance as usize], true) {
-                continue;
-            }
-            match distance {
-                0 => records.push(self.record.get()),
-                _ => records.extend(bucket(distance).into_iter().flat_map(Bucket::live).take(room)),
-            }
-        }
+        let records = records_at(&self.table, self.record.get(), distances);
         let parts = parts::split(&records, self.defects);
         let total =
             if records.is_empty() && self.defects.has(Defect::ZeroTotalHang) { 0 } else { parts.len() };
 
         let Some(keys) = self.sessions.get(&peer, cx.now()).and_then(Session::answering_keys) else { return };
-        report(
-            cx,
-            peer,
-            request_id,
-            records[..parts.iter().map(|part| part.len()).sum()].iter().map(|record| record.tag()).collect(),
-        );
-        let mut writer = Writer::new(&peer.id, keys);
+        report(cx, peer, request_id, parts.iter().copied().flatten().map(|record| record.tag()).collect());
         for (number, part) in (1..).zip(&parts) {
-            let datagram = writer.seal_with(cx, Auth::Message { source: self.id }, |out| {
-                encode_nodes(out, request_id, total as u64, part.iter().map(|record| &record.bytes[..]));
-            });
-            cx.send(peer.addr, datagram, Label::new(kind::Nodes).part(number, parts.len() as u8));
+            let records = part.iter().map(|record| &record.bytes[..]).collect();
+            let message = Message { request_id, body: Body::Nodes { total: total as u64, records } };
+            let packet = outgoing::encrypt(cx, keys, Auth::Message { source: self.id }, &message);
+            outgoing::send(cx, &peer, &packet, Label::new(kind::Nodes).part(number, parts.len() as u8));
         }
     }
 
     /// The sequence number to put in a PING or PONG for `peer`.
-    pub(super) fn seq_to_state(&self, peer: &Id) -> u64 {
+    pub(super) fn seq_to_send(&self, peer: &Id) -> u64 {
         if self.defects.has(Defect::PongWrongSeq) {
             return self.table.get(peer).map_or(0, |record| record.seq);
         }
         self.record.get().seq
     }
 
+    /// Sends an answer that is never split into parts.
     fn answer_whole(&mut self, cx: &mut Context, peer: Peer, message: &Message) {
         let Some(keys) = self.sessions.get(&peer, cx.now()).and_then(Session::answering_keys) else { return };
         report(cx, peer, message.request_id, RecordTags::default());
-        let mut writer = Writer::new(&peer.id, keys);
-        let datagram = writer.seal(cx, Auth::Message { source: self.id }, message);
-        cx.send(peer.addr, datagram, outgoing::label(&message.body));
+        let packet = outgoing::encrypt(cx, keys, Auth::Message { source: self.id }, message);
+        outgoing::send(cx, &peer, &packet, outgoing::label(&message.body));
     }
+}
+
+/// The records that answer a FINDNODE. Distance 0 means the node's own, and a repeated distance counts once.
+fn records_at<'a>(table: &'a Table, own: &'a Record, distances: &[u64]) -> Vec<&'a Record> {
+    let mut records = Vec::with_capacity(ANSWER_RECORDS_MAX);
+    for (index, &distance) in distances.iter().enumerate() {
+        match distance {
+            _ if distances[..index].contains(&distance) => {}
+            0 => records.push(own),
+            1..=256 => {
+                records.extend(table.live_at(distance as u16).take(ANSWER_RECORDS_MAX - records.len()))
+            }
+            _ => {}
+        }
+        if records.len() == ANSWER_RECORDS_MAX {
+            break;
+        }
+    }
+    records
 }
 
 fn report(cx: &mut Context, peer: Peer, request_id: &[u8], records: RecordTags) {

@@ -1,66 +1,64 @@
 //! Both ends of the handshake: issuing a challenge, answering one, and accepting the answer.
 //!
-//! Only a valid answer or the clock ends a challenge, so no stale or forged packet can spoil a handshake.
+//! A challenge ends only when it is validly answered or expires, so no stale or forged packet can spoil a handshake.
 
 use std::net::SocketAddr;
 
+use seedbed_discv5::cipher::{self, Nonce};
+use seedbed_discv5::curve::{self, KeyPair};
+use seedbed_discv5::packet::{Auth, Handshake, Header, Packet};
+use seedbed_discv5::record::Record;
 use seedbed_node::Label;
 use seedbed_node::discovery::{Event, kind};
 use sha2::{Digest, Sha256};
 
 use super::{Context, Larkspur};
 use crate::challenge::Challenge;
-use crate::cipher::Nonce;
-use crate::known::{self, Known};
-use crate::outgoing::Writer;
-use crate::scratch::{Purpose, Scratch};
 use crate::session::{Keys, Peer, Role};
-use crate::shared::Exchange;
-use crate::wire::packet::{Auth, Handshake, Header, Packet};
-use crate::{Defect, outgoing};
+use crate::{Defect, outgoing, signatures};
 
 /// Bounds the work that a peer can cause with challenges to one request.
 const CHALLENGES_ANSWERED_MAX: usize = 4;
 
-/// A challenge that a request answered, and the datagram that did so.
-pub struct Answered {
-    challenge: Vec<u8>,
-    handshake: Vec<u8>,
+/// A challenge that a request answered, and the handshake that it answered with.
+pub struct AnsweredChallenge {
+    challenge_data: Vec<u8>,
+    handshake: Packet,
     keys: Keys,
 }
 
 /// What a valid handshake establishes.
 struct Accepted {
     keys: Keys,
-    record: Known,
-    message: Scratch,
+    record: Record,
+    message: Vec<u8>,
 }
 
 impl Larkspur {
     /// Challenges the sender of a packet that could not be read.
-    pub(super) fn challenge(&mut self, cx: &mut Context, peer: Peer, nonce: Nonce) {
+    pub(super) fn send_challenge(&mut self, cx: &mut Context, peer: Peer, nonce: Nonce) {
         if let Some(outstanding) = self.challenges.get(&peer, cx.now()) {
             if self.defects.has(Defect::ChallengeNotResent) {
                 return;
             }
-            // The peer may be answering it already, so it stands. It may also have been lost, so it goes again.
+            // Keep the challenge, since the peer may be answering it. Send it again, since it may have been lost.
             if !self.defects.has(Defect::ChallengeOverwritten) {
-                return outgoing::send_challenge(cx, &peer, outstanding.data);
+                return outgoing::send(cx, &peer, &outstanding.packet, kind::Challenge);
             }
         }
         if !self.challenges.has_room() {
             return;
         }
-        let known = self.table.get(&peer.id).cloned();
+        let known_record = self.table.get(&peer.id).cloned();
         let [iv, id_nonce] = self.challenge_randomness(cx, &peer);
-        let auth = Auth::Challenge { id_nonce, known_seq: known.as_ref().map_or(0, |record| record.seq) };
-        let mut header = Scratch::take(Purpose::Datagram);
-        Header { iv, nonce, auth }.write(&mut header);
-        let data = header[..].try_into().expect("a challenge has a fixed length");
-        outgoing::send_challenge(cx, &peer, data);
-        self.challenges.insert(Challenge { peer, issued_at: cx.now(), id_nonce, data, known });
+        let known_seq = known_record.as_ref().map_or(0, |record| record.seq);
+        let packet =
+            Packet::new(Header { iv, nonce, auth: Auth::Challenge { id_nonce, known_seq } }, Vec::new());
+        outgoing::send(cx, &peer, &packet, kind::Challenge);
+        self.challenges.insert(Challenge { peer, issued_at: cx.now(), id_nonce, packet, known_record });
     }
 
+    /// A new challenge's IV and id-nonce.
     fn challenge_randomness(&mut self, cx: &mut Context, peer: &Peer) -> [[u8; 16]; 2] {
         if self.defects.has(Defect::ChallengeRepeatedAfterRestart) {
             let count = self.sessions.get(peer, cx.now()).map_or(0, |session| session.handshakes);
@@ -80,56 +78,65 @@ impl Larkspur {
         id_nonce: &[u8; 16],
         known_seq: u64,
     ) {
-        let nonce = &packet.header.nonce;
-        let drawn =
-            self.requests.near(from).find(|(_, request)| request.drew(from, nonce)).map(|(index, _)| index);
-        let forgets = self.defects.has(Defect::ParallelOpeners);
-        let heir = || self.requests.iter_mut().position(|request| !forgets && request.takes_on(from, nonce));
-        let Some(index) = drawn.or_else(heir) else { return };
+        let Some(index) = self.challenged_request(from, &packet.header.nonce) else { return };
         let request = &mut self.requests[index];
-        let (peer, data) = (request.peer, packet.header_bytes);
+        let peer = request.peer;
+        let challenge_data = &packet.header_bytes;
         let label = Label::new(kind::Handshake).request(request.id.0);
-        // A repeated challenge may mean that our answer was lost. If it was only slow, a different answer
-        // would leave us with keys that the peer never accepts. And each new answer sends every other request
-        // again, which draws more challenges: copies of two, arriving in turn, would multiply without end.
-        if let Some(answered) = request.answered.iter().find(|answered| answered.challenge == data) {
+
+        // A repeated challenge may mean that our handshake was lost, so we send the same one again. If it was only
+        // slow, a new one would leave us with keys that the peer never accepts. A new one would also resend every
+        // other request, which provokes more challenges, so that two arriving in turn would multiply without end.
+        let is_same = |answered: &AnsweredChallenge| answered.challenge_data == *challenge_data;
+        if let Some(answered) = request.answered.iter().find(|answered| is_same(answered)) {
             if self.defects.has(Defect::EarlierAnswerRewindsNonce)
-                && request.answered.last().is_some_and(|last| last.challenge != data)
+                && !request.answered.last().is_some_and(is_same)
             {
-                self.sessions.get_or_begin(peer, cx.now()).install(answered.keys.clone(), self.defects);
+                self.sessions.get_or_create(peer, cx.now()).install(answered.keys.clone(), self.defects);
             }
-            return cx.send(from, &answered.handshake, label);
+            return outgoing::send(cx, &peer, &answered.handshake, label);
         }
         if request.answered.len() == CHALLENGES_ANSWERED_MAX {
             return;
         }
 
-        let secret = cx.random();
+        let ephemeral = KeyPair::new(cx.random());
+        let Some(secret) = ephemeral.agree(&request.record.key) else { return };
+        let keys = cipher::derive_keys(&secret, challenge_data, &self.id, &peer.id);
+        let mut keys = Keys::new(Role::Initiator, keys, id_nonce);
+        let proof = curve::identity_proof(challenge_data, &ephemeral.public(), &peer.id);
         let own = self.record.get();
-        let exchange = Exchange {
-            initiator: (&self.id, &own.key),
-            recipient: (&peer.id, &request.record.key),
-            challenge: data,
-        };
-        let Some((ephemeral, signature, keys)) = &exchange.initiate(cx, &self.key, secret) else { return };
-        let mut keys = Keys::new(Role::Initiator, *keys, id_nonce);
-        let record = if known_seq < own.seq { &own.bytes[..] } else { &[] };
-        let auth = Auth::Handshake(Handshake { source: self.id, signature, ephemeral, record });
-        let mut scratch = Scratch::take(Purpose::Distances);
-        let handshake =
-            Writer::new(&peer.id, &mut keys).seal(cx, auth, &request.message(&mut scratch)).to_vec();
-        cx.send(from, &handshake, label);
-        request.answered.reserve_exact(1);
-        request.answered.push(Answered { challenge: data.to_vec(), handshake, keys: keys.clone() });
+        let auth = Auth::Handshake(Handshake {
+            source: self.id,
+            signature: signatures::sign(cx, &self.key, &proof),
+            ephemeral: ephemeral.public(),
+            record: if known_seq < own.seq { own.bytes.clone() } else { Vec::new() },
+        });
+        let handshake = outgoing::encrypt(cx, &mut keys, auth, &request.message());
+        outgoing::send(cx, &peer, &handshake, label);
+        request.answered.push(AnsweredChallenge {
+            challenge_data: challenge_data.clone(),
+            handshake,
+            keys: keys.clone(),
+        });
 
         let carried = request.id;
-        let session = self.sessions.get_or_begin(peer, cx.now());
+        let session = self.sessions.get_or_create(peer, cx.now());
         if session.current.is_some() && self.defects.has(Defect::ZeroWaitNeverEnds) {
             request.round_timer(cx);
         }
         session.install(keys, self.defects);
-        // Whatever else was sent to this peer was as unreadable as the packet that it challenged.
+        // The peer cannot have read our other requests either, so send them under the new keys.
         self.transmit_each(cx, peer, |request| request.id != carried);
+    }
+
+    /// The position of the request that should answer a challenge from `from` that echoes `nonce`.
+    fn challenged_request(&mut self, from: SocketAddr, nonce: &Nonce) -> Option<usize> {
+        let sender = self.requests.iter().position(|request| request.has_sent(from, nonce));
+        if sender.is_some() || self.defects.has(Defect::ParallelOpeners) {
+            return sender;
+        }
+        self.requests.iter_mut().position(|request| request.adopts_challenge(from, nonce))
     }
 
     /// Accepts a valid answer to our challenge, and handles the message inside.
@@ -146,14 +153,15 @@ impl Larkspur {
         }
         let Some(Accepted { keys, record, message }) = accepted else { return };
         cx.emit(&Event::HandshakeAccepted { peer: peer.id.tag() });
-        let session = self.sessions.get_or_begin(peer, cx.now());
-        let (crossed, key) = (session.is_unconfirmed(), keys.read);
+        let session = self.sessions.get_or_create(peer, cx.now());
+        let crossed = session.is_unconfirmed();
+        let key = keys.read;
         session.install(keys, self.defects);
         // The challenge went to this address and was answered, which proves as much as a ping would.
         if record.addr == Some(peer.addr) {
             self.table.add_live(cx, &record);
         } else {
-            self.table.hear_of(cx, &record);
+            self.table.update(cx, &record);
         }
         if crossed && self.defects.has(Defect::RequestStranded) {
             self.restart_partial(cx, peer);
@@ -169,23 +177,24 @@ impl Larkspur {
         packet: &Packet,
         handshake: &Handshake,
     ) -> Option<Accepted> {
-        let Challenge { data, id_nonce, known, .. } = self.challenges.get(&peer, cx.now())?;
-        let has_moved = known.as_ref().is_some_and(|known| known.addr != Some(peer.addr));
+        let challenge = self.challenges.get(&peer, cx.now())?;
+        let challenge_data = &challenge.packet.header_bytes;
+        let has_moved = challenge.known_record.as_ref().is_some_and(|known| known.addr != Some(peer.addr));
         if has_moved && self.defects.has(Defect::MovedPeerIgnored) {
             return None;
         }
-        let record = match handshake.record {
-            [] => known.clone()?,
-            attached => known::verify(cx, attached).filter(|record| record.id == peer.id)?,
+        let record = match &handshake.record[..] {
+            [] => challenge.known_record.clone()?,
+            attached => signatures::verify_record(cx, attached).filter(|record| record.id == peer.id)?,
         };
-        let exchange = Exchange {
-            initiator: (&peer.id, &record.key),
-            recipient: (&self.id, &self.record.get().key),
-            challenge: data,
-        };
-        let keys = exchange.accept(cx, &self.key, handshake.ephemeral, handshake.signature)?;
-        let keys = Keys::new(Role::Recipient, keys, id_nonce);
-        let mut message = Scratch::take(Purpose::Message);
-        packet.open(&keys.read, &mut message).then_some(Accepted { keys, record, message })
+        let proof = curve::identity_proof(challenge_data, &handshake.ephemeral, &self.id);
+        if !signatures::verify(cx, &record.key, &proof, &handshake.signature) {
+            return None;
+        }
+        let secret = self.key.agree(&handshake.ephemeral)?;
+        let keys = cipher::derive_keys(&secret, challenge_data, &peer.id, &self.id);
+        let keys = Keys::new(Role::Recipient, keys, &challenge.id_nonce);
+        let message = packet.decrypt(&keys.read)?;
+        Some(Accepted { keys, record, message })
     }
 }

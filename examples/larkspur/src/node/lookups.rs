@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
+use seedbed_discv5::id::Id;
+use seedbed_discv5::record::Record;
 use seedbed_node::discovery::{Event, LookupId, Origin, Query, Ticket};
 use seedbed_node::secs;
 
 use super::requests::{REQUEST_DEADLINE, Request};
 use super::{Context, Larkspur};
-use crate::id::Id;
-use crate::known::Known;
 use crate::lookup::{LOOKUP_SIZE, Lookup};
 
 pub const LOOKUP_DEADLINE: Duration = secs(20);
@@ -21,13 +21,17 @@ impl Larkspur {
         let id = LookupId(self.lookups_started);
         cx.emit(&Event::LookupStarted { lookup: id, ticket, target: target.tag() });
         let mut lookup = Lookup::new(id, target, cx.now() + (LOOKUP_DEADLINE - REQUEST_DEADLINE));
-        // Silent entries are asked too: after a partition they are the only way back.
-        self.table.closest(&target, LOOKUP_SIZE).for_each(|record| lookup.offer(record));
-        if self.table.live().nth(LOOKUP_SIZE - 1).is_none() {
-            self.entry_points(cx).iter().for_each(|record| lookup.offer(record));
+        // Entries that are not live are asked too, since after a partition they are the only way back.
+        for record in self.table.closest(&target, LOOKUP_SIZE) {
+            lookup.add_candidate(record);
+        }
+        if self.table.live().count() < LOOKUP_SIZE {
+            for record in self.entry_points(cx) {
+                lookup.add_candidate(&record);
+            }
         }
         self.lookups.push(lookup);
-        self.advance(cx, self.lookups.len() - 1);
+        self.advance_lookup(cx, self.lookups.len() - 1);
     }
 
     /// The position of the lookup that made `request`, if one did and still runs.
@@ -36,15 +40,16 @@ impl Larkspur {
     }
 
     /// Gives a lookup the records that `asked` answered with, or its failure to answer.
-    pub(super) fn inform_lookup(&mut self, index: usize, asked: &Known, reply: Option<&[&Known]>) {
+    pub(super) fn inform_lookup(&mut self, index: usize, asked: &Record, reply: Option<&[&Record]>) {
         let lookup = &mut self.lookups[index];
-        lookup.settle(asked, reply.is_some());
+        lookup.note_outcome(asked, reply.is_some());
         for record in reply.unwrap_or_default().iter().filter(|record| record.id != self.id) {
-            lookup.offer(record);
+            lookup.add_candidate(record);
         }
     }
 
-    pub(super) fn advance(&mut self, cx: &mut Context, index: usize) {
+    /// Starts the requests that a lookup can make now, and ends it if none is left.
+    pub(super) fn advance_lookup(&mut self, cx: &mut Context, index: usize) {
         while let Some(record) = self.lookups[index].next_to_ask(cx.now()) {
             let lookup = &self.lookups[index];
             let query = Query::FindNodes(lookup.distances(&record.id));

@@ -5,55 +5,51 @@
 mod answers;
 mod handshakes;
 mod lookups;
-mod open;
 mod requests;
 mod upkeep;
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use seedbed_discv5::cipher::{Key, Nonce};
+use seedbed_discv5::curve::KeyPair;
+use seedbed_discv5::id::Id;
+use seedbed_discv5::message::{Body, Message};
+use seedbed_discv5::packet::{Auth, Packet};
+use seedbed_discv5::record::Record;
 use seedbed_node::discovery::{self, Command, DiscoveryConfig, Event, Identity, Origin, Profile, Reports};
 use seedbed_node::{Node, VirtualTime};
 
 use self::lookups::LOOKUP_DEADLINE;
-use self::open::OpenRequests;
-use self::requests::REQUEST_DEADLINE;
+use self::requests::{REQUEST_DEADLINE, Request};
 use self::upkeep::{PING_TIMER, REFRESH_TIMER};
 use crate::challenge::{CHALLENGE_LIFETIME, Challenges};
-use crate::cipher::{Key, Masking, Nonce};
-use crate::curve::KeyPair;
-use crate::id::Id;
 use crate::lookup::{LOOKUP_SIZE, Lookup};
 use crate::own_record::OwnRecord;
 use crate::parts::Part;
-use crate::scratch::{Purpose, Scratch};
-use crate::session::Peer;
-use crate::sessions::Sessions;
+use crate::session::{Peer, Sessions};
 use crate::table::Table;
-use crate::wire::message::{Body, Message};
-use crate::wire::packet::{Auth, Packet};
-use crate::wire::record::Record;
-use crate::{Config, Defects, known, shared};
+use crate::{Config, Defects, signatures};
 
 pub type Context<'a> = seedbed_node::Context<'a, Event>;
 
 /// A discv5 5.1 node.
-// What few datagrams need is boxed, so that the rest is quick to fetch.
 pub struct Larkspur {
-    config: Box<Config>,
+    config: Config,
     defects: Defects,
-    key: Box<KeyPair>,
+    key: KeyPair,
     id: Id,
-    masking: Masking,
     record: OwnRecord,
     table: Table,
     sessions: Sessions,
     challenges: Challenges,
-    requests: OpenRequests,
+    /// The open requests, oldest first. There are only a few for each lookup, so they need no index.
+    requests: Vec<Request>,
     requests_started: u32,
     lookups: Vec<Lookup>,
     lookups_started: u32,
     /// Peers that broke the protocol, and until when they are ignored.
-    bans: Vec<(Id, VirtualTime)>,
+    bans: BTreeMap<Id, VirtualTime>,
     /// Commands that came before the record was published.
     deferred: Vec<Command>,
 }
@@ -64,27 +60,26 @@ impl Node for Larkspur {
     type Event = Event;
 
     fn boot(config: &Config, cx: &mut Context) -> Self {
-        let key = shared::node_key(cx, config.identity.secret);
+        let key = KeyPair::new(config.identity.secret);
         let id = key.id();
         let mut node = Larkspur {
-            config: config.clone().into(),
+            config: config.clone(),
             defects: config.defects,
             id,
-            masking: Masking::new(&id),
             record: OwnRecord::load(cx, &key, &config.identity, config.defects),
-            key: key.into(),
+            key,
             table: Table::new(id, config.defects),
             sessions: Sessions::default(),
             challenges: Challenges::new(config.defects),
-            requests: OpenRequests::default(),
+            requests: Vec::new(),
             requests_started: 0,
             lookups: Vec::new(),
             lookups_started: 0,
-            bans: Vec::new(),
+            bans: BTreeMap::new(),
             deferred: Vec::new(),
         };
         if node.record.is_published() {
-            node.begin(cx);
+            node.start(cx);
         }
         node
     }
@@ -93,17 +88,16 @@ impl Node for Larkspur {
         if !self.record.is_published() {
             return;
         }
-        let mut header = Scratch::take(Purpose::Header);
-        let Ok(packet) = Packet::unmask(datagram, &self.masking, &mut header) else { return };
-        match packet.header.auth {
-            Auth::Message { source } if !self.is_banned(&source, cx.now()) => {
-                self.on_packet(cx, Peer { id: source, addr: from }, &packet);
+        let Ok(packet) = Packet::decode(datagram, &self.id) else { return };
+        match &packet.header.auth {
+            Auth::Message { source } if !self.is_banned(source, cx.now()) => {
+                self.on_packet(cx, Peer { id: *source, addr: from }, &packet);
             }
             Auth::Handshake(handshake) if !self.is_banned(&handshake.source, cx.now()) => {
-                self.on_handshake(cx, Peer { id: handshake.source, addr: from }, &packet, &handshake);
+                self.on_handshake(cx, Peer { id: handshake.source, addr: from }, &packet, handshake);
             }
             Auth::Challenge { id_nonce, known_seq } => {
-                self.on_challenge(cx, from, &packet, &id_nonce, known_seq)
+                self.on_challenge(cx, from, &packet, id_nonce, *known_seq)
             }
             Auth::Message { .. } | Auth::Handshake(_) => {}
         }
@@ -121,7 +115,7 @@ impl Node for Larkspur {
         let was_silent = !self.record.is_published();
         self.record.on_synced(cx, token, self.defects);
         if was_silent && self.record.is_published() {
-            self.begin(cx);
+            self.start(cx);
         }
     }
 
@@ -131,7 +125,7 @@ impl Node for Larkspur {
         }
         match command {
             Command::Request { ticket, to, query } => {
-                if let Some(record) = known::verify(cx, &to.bytes) {
+                if let Some(record) = signatures::verify_record(cx, &to.bytes) {
                     self.start_request(cx, record, to.addr, query, Origin::Command(ticket));
                 }
             }
@@ -161,13 +155,13 @@ impl DiscoveryConfig for Config {
 
     fn first_record(identity: &Identity, addr: SocketAddr) -> discovery::Record {
         let record = Record::sign(&KeyPair::new(identity.secret), 1, addr, &identity.payload);
-        record.expect("the payload must fit in a record").published()
+        record.expect("the payload must fit in a record").to_discovery().expect("it was given an address")
     }
 }
 
 impl Larkspur {
-    /// Starts work, once there is a record to show.
-    fn begin(&mut self, cx: &mut Context) {
+    /// Joins the network. It is called once the node's own record has been published.
+    fn start(&mut self, cx: &mut Context) {
         self.start_upkeep(cx);
         learn(cx, &mut self.table, &self.config.stored);
         for command in std::mem::take(&mut self.deferred) {
@@ -176,14 +170,13 @@ impl Larkspur {
     }
 
     fn is_banned(&self, id: &Id, now: VirtualTime) -> bool {
-        self.bans.iter().any(|(banned, until)| banned == id && now < *until)
+        self.bans.get(id).is_some_and(|&until| now < until)
     }
 
     fn on_packet(&mut self, cx: &mut Context, peer: Peer, packet: &Packet) {
-        let mut message = Scratch::take(Purpose::Message);
-        match self.sessions.get(&peer, cx.now()).and_then(|session| session.open(packet, &mut message)) {
-            Some(key) => self.on_message(cx, peer, &message, key, packet.header.nonce),
-            None => self.challenge(cx, peer, packet.header.nonce),
+        match self.sessions.get(&peer, cx.now()).and_then(|session| session.decrypt(packet)) {
+            Some((message, key)) => self.on_message(cx, peer, &message, key, packet.header.nonce),
+            None => self.send_challenge(cx, peer, packet.header.nonce),
         }
     }
 
@@ -194,7 +187,7 @@ impl Larkspur {
                 self.answer_ping(cx, peer, request_id);
                 self.fetch_if_newer(cx, peer, seq);
             }
-            Body::FindNode(distances) => self.answer_find_node(cx, peer, request_id, distances),
+            Body::FindNode(distances) => self.answer_find_node(cx, peer, request_id, &distances),
             Body::TalkRequest { .. } => self.answer_talk(cx, peer, request_id),
             Body::Pong { seq, .. } => {
                 self.on_whole_reply(cx, peer, request_id, &discovery::Query::Ping);
@@ -208,9 +201,10 @@ impl Larkspur {
     }
 }
 
+/// Stores the valid records as if their owners had just answered.
 fn learn(cx: &mut Context, table: &mut Table, records: &[discovery::Record]) {
     for record in records {
-        if let Some(record) = known::verify(cx, &record.bytes) {
+        if let Some(record) = signatures::verify_record(cx, &record.bytes) {
             table.add_live(cx, &record);
         }
     }

@@ -5,67 +5,65 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use seedbed_discv5::cipher::Nonce;
+use seedbed_discv5::message::{Body, Message};
+use seedbed_discv5::packet::Auth;
+use seedbed_discv5::record::Record;
 use seedbed_node::discovery::{Digest, Event, Origin, Query, RecordTags, Reply, RequestId};
 use seedbed_node::{TimerId, VirtualTime, millis, secs};
-use smallvec::SmallVec;
 
-use super::handshakes::Answered;
+use super::handshakes::AnsweredChallenge;
 use super::{Context, Larkspur};
-use crate::cipher::Nonce;
-use crate::known::Known;
-use crate::outgoing::Writer;
-use crate::parts::{ANSWER_RECORDS_MAX, Assembly, Part};
-use crate::scratch::{Purpose, Scratch};
+use crate::parts::{Assembly, Part};
 use crate::session::Peer;
-use crate::wire::message::{Body, Distances, Message};
-use crate::wire::packet::Auth;
 use crate::{Defect, outgoing};
 
 const ATTEMPTS: u32 = 3;
 const ATTEMPT_TIMEOUT: Duration = millis(500);
 pub const REQUEST_DEADLINE: Duration = ATTEMPT_TIMEOUT.saturating_mul(ATTEMPTS);
+/// How long a peer is ignored after it sends records that were not asked for.
 const BAN: Duration = secs(60);
 
 pub struct Request {
     pub id: RequestId,
     pub peer: Peer,
-    /// The record that the request was addressed from.
-    pub record: Known,
+    /// The peer's record, as it was when the request started.
+    pub record: Record,
     pub origin: Origin,
-    pub answered: Vec<Answered>,
+    pub answered: Vec<AnsweredChallenge>,
     query: Query,
-    pub wire_id: [u8; 8],
-    /// The sequence number that a PING states.
+    wire_id: [u8; 8],
+    /// The sequence number that a PING carries.
     seq: u64,
     started_at: VirtualTime,
     attempt: u32,
     timer: TimerId,
     /// The nonce of every packet sent for it. A challenge that is sent again still echoes the first.
-    nonces: SmallVec<[Nonce; 1]>,
-    /// The nonce in the latest challenge from the peer that no request drew, and the attempt that first met it.
-    stray: Option<(Nonce, u32)>,
+    nonces: Vec<Nonce>,
+    /// The nonce of the peer's latest challenge that matched no request, and the attempt during which it first came.
+    unmatched: Option<(Nonce, u32)>,
     parts: Assembly,
 }
 
 impl Request {
-    /// Whether a challenge from `from` that echoes `nonce` is meant for this request.
-    pub fn drew(&self, from: SocketAddr, nonce: &Nonce) -> bool {
-        self.peer.addr == from && self.nonces.contains(nonce)
+    /// Whether this request has sent a packet with `nonce` to `addr`.
+    pub fn has_sent(&self, addr: SocketAddr, nonce: &Nonce) -> bool {
+        self.peer.addr == addr && self.nonces.contains(nonce)
     }
 
-    /// Whether to answer a challenge that no request drew: yes, if an earlier attempt met it too.
+    /// Notes a challenge that matches no open request, and says whether this request should answer it. It should if
+    /// the same challenge also came during an earlier attempt.
     ///
-    /// A peer repeats its challenge until it expires, even one drawn by an answer or by a request that has
-    /// ended. Ignoring it would fail this request, whose last opener might then draw the challenge that fails
-    /// the next.
-    pub fn takes_on(&mut self, from: SocketAddr, nonce: &Nonce) -> bool {
+    /// A peer repeats its challenge until it expires, even if the request that provoked it has ended. If we went on
+    /// ignoring it, this request would fail, and its last opener could provoke a challenge that fails the next one.
+    pub fn adopts_challenge(&mut self, from: SocketAddr, nonce: &Nonce) -> bool {
         if self.peer.addr != from {
             return false;
         }
-        match self.stray {
-            Some((stray, attempt)) if stray == *nonce => attempt < self.attempt,
+        match self.unmatched {
+            Some((unmatched, attempt)) if unmatched == *nonce => attempt < self.attempt,
             _ => {
-                self.stray = Some((*nonce, self.attempt));
+                self.unmatched = Some((*nonce, self.attempt));
                 false
             }
         }
@@ -76,10 +74,10 @@ impl Request {
         self.nonces.is_empty()
     }
 
-    pub fn message<'a>(&'a self, scratch: &'a mut Vec<u8>) -> Message<'a> {
+    pub fn message(&self) -> Message<'_> {
         let body = match &self.query {
             Query::Ping => Body::Ping { seq: self.seq },
-            Query::FindNodes(distances) => Body::FindNode(Distances::encode(distances, scratch)),
+            Query::FindNodes(distances) => Body::FindNode(distances.iter().copied().map(u64::from).collect()),
             Query::Talk => Body::TalkRequest { protocol: b"larkspur", request: &[] },
         };
         Message { request_id: &self.wire_id, body }
@@ -108,7 +106,7 @@ impl Larkspur {
     pub(super) fn start_request(
         &mut self,
         cx: &mut Context,
-        record: Known,
+        record: Record,
         addr: SocketAddr,
         query: Query,
         origin: Origin,
@@ -123,20 +121,18 @@ impl Larkspur {
         } else {
             cx.random()
         };
-        let started = Event::RequestStarted {
+        cx.emit(&Event::RequestStarted {
             request: id,
             origin,
             peer: record.id.tag(),
             to: addr,
-            query,
+            query: query.clone(),
             wire_id: Some(Digest::of(&wire_id)),
-        };
-        cx.emit(&started);
-        let Event::RequestStarted { query, .. } = started else { unreachable!("it was just built") };
-        self.requests.push(Box::new(Request {
+        });
+        self.requests.push(Request {
             id,
             peer: Peer { id: record.id, addr },
-            seq: if query == Query::Ping { self.seq_to_state(&record.id) } else { 0 },
+            seq: if query == Query::Ping { self.seq_to_send(&record.id) } else { 0 },
             record,
             origin,
             answered: Vec::new(),
@@ -145,17 +141,16 @@ impl Larkspur {
             started_at: cx.now(),
             attempt: 1,
             timer: cx.set_peer_timer(addr, ATTEMPT_TIMEOUT, id.0.into()),
-            nonces: SmallVec::new(),
-            stray: None,
+            nonces: Vec::new(),
+            unmatched: None,
             parts: Assembly::default(),
-        }));
+        });
         self.transmit(cx, self.requests.len() - 1);
     }
 
     /// Sends each of the requests to `peer` that `chosen` picks.
     pub(super) fn transmit_each(&mut self, cx: &mut Context, peer: Peer, chosen: impl Fn(&Request) -> bool) {
-        let near: SmallVec<[usize; 4]> = self.requests.near(peer.addr).map(|(index, _)| index).collect();
-        for index in near {
+        for index in 0..self.requests.len() {
             if self.requests[index].peer == peer && chosen(&self.requests[index]) {
                 self.transmit(cx, index);
             }
@@ -166,24 +161,22 @@ impl Larkspur {
     fn transmit(&mut self, cx: &mut Context, index: usize) {
         let request = &self.requests[index];
         let (id, peer) = (request.id, request.peer);
-        let session = self.sessions.get_or_begin(peer, cx.now());
-        // The peer can read us but we cannot read it: only a new handshake ends that.
-        let start_over = session.out_of_step && request.attempt > 1;
+        let session = self.sessions.get_or_create(peer, cx.now());
+        // If we could not read the peer's last packet, a retry asks for a new handshake.
+        let start_over = session.out_of_sync && request.attempt > 1;
         let nonce = if let Some(keys) = session.current.as_mut().filter(|_| !start_over) {
-            let mut scratch = Scratch::take(Purpose::Distances);
-            let message = request.message(&mut scratch);
-            let mut writer = Writer::new(&peer.id, keys);
-            let datagram = writer.seal(cx, Auth::Message { source: self.id }, &message);
-            cx.send(peer.addr, datagram, outgoing::label(&message.body).request(id.0));
-            writer.last_nonce()
+            let message = request.message();
+            let packet = outgoing::encrypt(cx, keys, Auth::Message { source: self.id }, &message);
+            outgoing::send(cx, &peer, &packet, outgoing::label(&message.body).request(id.0));
+            packet.header.nonce
         } else if self.defects.has(Defect::ParallelOpeners) {
             self.requests
                 .iter_mut()
                 .filter(|other| other.peer == peer)
                 .for_each(|other| other.nonces.clear());
-            outgoing::send_opener(cx, self.id, &peer, id.0)
+            outgoing::send_opener(cx, self.id, &peer, id)
         } else if *session.opening.get_or_insert(id) == id {
-            outgoing::send_opener(cx, self.id, &peer, id.0)
+            outgoing::send_opener(cx, self.id, &peer, id)
         } else {
             return;
         };
@@ -205,9 +198,10 @@ impl Larkspur {
         let request = &mut self.requests[index];
         request.attempt += 1;
         if request.attempt <= ATTEMPTS {
-            let wait = match self.defects.has(Defect::LateTimerWaitsAgain) {
-                true => request.attempt_ends_at().elapsed().abs_diff(cx.now().elapsed()),
-                false => ATTEMPT_TIMEOUT,
+            let wait = if self.defects.has(Defect::LateTimerWaitsAgain) {
+                request.attempt_ends_at().elapsed().abs_diff(cx.now().elapsed())
+            } else {
+                ATTEMPT_TIMEOUT
             };
             request.set_timer(cx, wait);
             return self.transmit(cx, index);
@@ -222,10 +216,15 @@ impl Larkspur {
         }
     }
 
+    /// The position of the open request to `peer` that has this id on the wire.
+    fn find_request(&self, peer: Peer, wire_id: &[u8]) -> Option<usize> {
+        self.requests.iter().position(|request| request.wire_id == wire_id && request.peer == peer)
+    }
+
     /// Handles a reply that comes in one piece, to a request that asked `query`.
     pub(super) fn on_whole_reply(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], query: &Query) {
         if let Some(index) =
-            self.requests.position(peer, wire_id).filter(|&index| self.requests[index].query == *query)
+            self.find_request(peer, wire_id).filter(|&index| self.requests[index].query == *query)
         {
             let asked = &self.requests[index].record;
             if self.defects.has(Defect::PongRestoresAddress)
@@ -239,7 +238,7 @@ impl Larkspur {
     }
 
     pub(super) fn on_part(&mut self, cx: &mut Context, peer: Peer, wire_id: &[u8], mut part: Part) {
-        let Some(index) = self.requests.position(peer, wire_id) else { return };
+        let Some(index) = self.find_request(peer, wire_id) else { return };
         if self.defects.has(Defect::PartsDatedOnArrival)
             && let Some(newest) =
                 self.sessions.get(&peer, cx.now()).and_then(|session| session.current.as_ref())
@@ -274,12 +273,15 @@ impl Larkspur {
         };
         cx.emit(&Event::RequestEnded { request: request.id, reply });
 
-        match request.record.addr == Some(request.peer.addr) {
-            true if was_answered => self.table.add_live(cx, &request.record),
-            true => self.table.note_failure(cx, &request.record),
-            false => {}
+        // The outcome says something about the record only if the request went to the address in it.
+        if request.record.addr == Some(request.peer.addr) {
+            if was_answered {
+                self.table.add_live(cx, &request.record);
+            } else {
+                self.table.note_failure(cx, &request.record);
+            }
         }
-        records.iter().for_each(|record| self.table.hear_of(cx, record));
+        records.iter().for_each(|record| self.table.update(cx, record));
         if request.origin == Origin::Upkeep && self.defects.has(Defect::FetchedRecordOverwrites) {
             records.iter().for_each(|record| self.table.overwrite(cx, record));
         }
@@ -287,7 +289,7 @@ impl Larkspur {
             self.stop_opening(cx, request);
         }
         if let Some(lookup) = lookup {
-            self.advance(cx, lookup);
+            self.advance_lookup(cx, lookup);
         }
     }
 
@@ -299,14 +301,10 @@ impl Larkspur {
         }
     }
 
-    /// The records of a reply that were asked for. Sending others earns a ban.
-    fn valid_records<'a>(
-        &mut self,
-        cx: &mut Context,
-        request: &'a Request,
-    ) -> SmallVec<[&'a Known; ANSWER_RECORDS_MAX]> {
-        let Query::FindNodes(asked) = &request.query else { return SmallVec::new() };
-        let mut records = SmallVec::new();
+    /// The records of a reply that were asked for. A peer that sends any other is banned.
+    fn valid_records<'a>(&mut self, cx: &mut Context, request: &'a Request) -> Vec<&'a Record> {
+        let Query::FindNodes(asked) = &request.query else { return Vec::new() };
+        let mut records = Vec::with_capacity(request.parts.records().len());
         let mut is_honest = true;
         for record in request.parts.records() {
             let distance = request.peer.id.log_distance(&record.id);
@@ -318,8 +316,8 @@ impl Larkspur {
             }
         }
         if !is_honest {
-            self.bans.retain(|&(_, until)| until > cx.now());
-            self.bans.push((request.peer.id, cx.now() + BAN));
+            self.bans.retain(|_, until| *until > cx.now());
+            self.bans.insert(request.peer.id, cx.now() + BAN);
         }
         records
     }

@@ -1,33 +1,33 @@
-//! What the node does unasked: joining, pinging, refreshing its table and fetching newer records.
+//! Periodic work: joining, pinging, refreshing its table and fetching newer records.
 
 use std::time::Duration;
 
+use seedbed_discv5::id::Id;
+use seedbed_discv5::record::{self, Record};
 use seedbed_node::discovery::{Origin, Query};
 
 use super::{Context, Larkspur};
-use crate::id::Id;
-use crate::known::{self, Known};
 use crate::session::Peer;
-use crate::wire::message::Records;
+use crate::signatures;
 
 // Requests use their 32-bit ids as timer tokens.
 pub const PING_TIMER: u64 = 1 << 32;
 pub const REFRESH_TIMER: u64 = PING_TIMER + 1;
 
 const PEERS_FILE: &str = "peers";
-/// Nothing waits for this sync. The own record's use its sequence number, which is never 0.
+/// The token of the sync that saves the peers. Syncs of the node's own record use its sequence number, which is never 0.
 const PEERS_SYNC: u64 = 0;
 const PEERS_SAVED_MAX: usize = 8;
 
 impl Larkspur {
     pub(super) fn start_upkeep(&mut self, cx: &mut Context) {
-        set_spread_timer(cx, self.config.ping_interval, PING_TIMER);
-        set_spread_timer(cx, self.config.refresh_interval, REFRESH_TIMER);
+        set_jittered_timer(cx, self.config.ping_interval, PING_TIMER);
+        set_jittered_timer(cx, self.config.refresh_interval, REFRESH_TIMER);
         self.start_lookup(cx, self.id, None);
     }
 
     pub(super) fn on_ping_timer(&mut self, cx: &mut Context) {
-        set_spread_timer(cx, self.config.ping_interval, PING_TIMER);
+        set_jittered_timer(cx, self.config.ping_interval, PING_TIMER);
         if let Some(record) = self.table.next_to_ping(cx.now()) {
             let addr = record.addr.expect("the table takes only records that give an address");
             self.start_request(cx, record, addr, Query::Ping, Origin::Liveness);
@@ -39,7 +39,7 @@ impl Larkspur {
     }
 
     pub(super) fn on_refresh_timer(&mut self, cx: &mut Context) {
-        set_spread_timer(cx, self.config.refresh_interval, REFRESH_TIMER);
+        set_jittered_timer(cx, self.config.refresh_interval, REFRESH_TIMER);
         self.save_peers(cx);
         // A random target fills the far buckets, and the node's own id the near ones.
         let target = Id(cx.random());
@@ -65,17 +65,19 @@ impl Larkspur {
     }
 
     /// The bootnodes and the saved peers.
-    pub(super) fn entry_points(&self, cx: &mut Context) -> Vec<Known> {
+    pub(super) fn entry_points(&self, cx: &mut Context) -> Vec<Record> {
         let saved = cx.read(PEERS_FILE).unwrap_or_default().to_vec();
         let bootnodes = self.config.bootnodes.iter().map(|record| &record.bytes[..]);
-        let records = bootnodes.chain(Records(&saved).iter()).filter_map(|bytes| known::verify(cx, bytes));
+        let records = bootnodes
+            .chain(record::separate(&saved))
+            .filter_map(|bytes| signatures::verify_record(cx, bytes));
         records.filter(|record| record.id != self.id).collect()
     }
 }
 
 /// Sets a timer for between a half and one and a half intervals, so that nodes that boot together drift apart.
-fn set_spread_timer(cx: &mut Context, interval: Option<Duration>, token: u64) {
+fn set_jittered_timer(cx: &mut Context, interval: Option<Duration>, token: u64) {
     let Some(interval) = interval else { return };
-    let share = u32::from(u16::from_be_bytes(cx.random()));
-    cx.set_timer((interval / 2).saturating_add(interval / (1 << 16) * share), token);
+    let fraction = u32::from(u16::from_be_bytes(cx.random()));
+    cx.set_timer((interval / 2).saturating_add(interval / (1 << 16) * fraction), token);
 }

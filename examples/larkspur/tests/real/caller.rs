@@ -2,11 +2,11 @@
 
 use std::net::{SocketAddr, UdpSocket};
 
-use larkspur::cipher::{self, Cipher, Key, Masking};
-use larkspur::curve::{self, KeyPair};
-use larkspur::wire::message::{Body, Message};
-use larkspur::wire::packet::{self, Auth, Handshake, Header, Packet};
-use larkspur::wire::record::Record;
+use seedbed_discv5::cipher::{self, Key};
+use seedbed_discv5::curve::{self, KeyPair};
+use seedbed_discv5::message::{Body, Message};
+use seedbed_discv5::packet::{Auth, Handshake, Header, Packet};
+use seedbed_discv5::record::Record;
 use seedbed_node::secs;
 
 use crate::running::Running;
@@ -35,7 +35,7 @@ impl Caller {
     pub fn new(number: u8, node: &Running) -> Caller {
         let (socket, key) = (bind(), KeyPair::new([number; 32]));
         let record = Record::sign(&key, 1, socket.local_addr().unwrap(), &[]).unwrap();
-        let node = Record::verify(&node.record.bytes).unwrap().keep();
+        let node = Record::verify(&node.record.bytes).unwrap();
         Caller { socket, key, record, node, keys: [[0; 16]; 2], sent: 0, message: Vec::new() }
     }
 
@@ -64,42 +64,37 @@ impl Caller {
     /// Sends a ping, and returns the data of the challenge that must follow.
     pub fn draw_challenge(&mut self) -> Vec<u8> {
         self.send(&PING);
-        self.next_packet(|packet| {
-            assert!(matches!(packet.header.auth, Auth::Challenge { .. }), "{packet:?}");
-            packet.header_bytes.to_vec()
-        })
+        let packet = self.next_packet();
+        assert!(matches!(packet.header.auth, Auth::Challenge { .. }), "{packet:?}");
+        packet.header_bytes
     }
 
     pub fn answer(&mut self, challenge: &[u8], message: &Message) {
         let (ephemeral, record) = (KeyPair::new([self.sent; 32]), self.record.clone());
         let shared = ephemeral.agree(&self.node.key).unwrap();
         self.keys = cipher::derive_keys(&shared, challenge, &record.id, &self.node.id);
-        let ephemeral = &ephemeral.public();
-        let signature = &self.key.sign(&curve::identity_proof(challenge, ephemeral, &self.node.id));
-        let handshake = Handshake { source: record.id, signature, ephemeral, record: &record.bytes };
+        let ephemeral = ephemeral.public();
+        let signature = self.key.sign(&curve::identity_proof(challenge, &ephemeral, &self.node.id));
+        let handshake = Handshake { source: record.id, signature, ephemeral, record: record.bytes };
         self.send_with(Auth::Handshake(handshake), message);
     }
 
     /// The next message, which must be under the latest keys.
     pub fn receive(&mut self) -> Message<'_> {
-        let mut message = Vec::new();
-        assert!(self.next_packet(|packet| packet.open(&self.keys[1], &mut message)));
-        self.message = message;
+        self.message = self.next_packet().decrypt(&self.keys[1]).unwrap();
         Message::decode(&self.message).unwrap()
     }
 
     fn send_with(&mut self, auth: Auth, message: &Message) {
         self.sent += 1;
-        let (nonce, mut datagram) = ([self.sent; 12], Vec::new());
-        Header { iv: [self.sent; 16], nonce, auth }.write(&mut datagram);
-        packet::seal(&mut datagram, &Cipher::new(&self.keys[0]), &nonce, message);
-        packet::mask(&mut datagram, &Masking::new(&self.node.id));
+        let header = Header { iv: [self.sent; 16], nonce: [self.sent; 12], auth };
+        let datagram = Packet::encrypt(header, &self.keys[0], message).encode(&self.node.id);
         self.socket.send_to(&datagram, self.node.addr.unwrap()).unwrap();
     }
 
-    fn next_packet<T>(&self, read: impl FnOnce(&Packet) -> T) -> T {
-        let (mut datagram, mut scratch) = ([0; 2000], Default::default());
+    fn next_packet(&self) -> Packet {
+        let mut datagram = [0; 2000];
         let len = self.socket.recv(&mut datagram).unwrap();
-        read(&Packet::unmask(&datagram[..len], &Masking::new(&self.record.id), &mut scratch).unwrap())
+        Packet::decode(&datagram[..len], &self.record.id).unwrap()
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! Silence is shown by sending a ping afterwards: its pong must be the next packet.
 
-use larkspur::id::Id;
-use larkspur::wire::message::{Body, Distances, Message};
+use seedbed_discv5::id::Id;
+use seedbed_discv5::message::{Body, Message};
 use tempfile::TempDir;
 
 use crate::caller::{Caller, PING};
@@ -18,12 +18,12 @@ fn start() -> (Running, TempDir) {
 fn find_node(caller: &mut Caller, distances: &[u16]) -> Vec<Vec<Vec<u8>>> {
     caller.send(&Message {
         request_id: b"find",
-        body: Body::FindNode(Distances::encode(distances, &mut Vec::new())),
+        body: Body::FindNode(distances.iter().copied().map(u64::from).collect()),
     });
     let mut parts = Vec::new();
     loop {
         let Body::Nodes { total, records } = caller.receive().body else { panic!("expected NODES") };
-        parts.push(records.iter().map(<[u8]>::to_vec).collect());
+        parts.push(records.into_iter().map(<[u8]>::to_vec).collect());
         if parts.len() as u64 == total {
             return parts;
         }

@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use larkspur::id::Id;
 use seedbed::discovery::{Command, Event, Kit, Record};
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
+use seedbed_discv5::id::Id;
 
 use crate::Discv5;
 

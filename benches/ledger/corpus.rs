@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::Result;
 use bytes::Bytes;
 use seedbed_format::encoding::compact;
-use seedbed_format::{Digest, Outcome, Plan, Verdict};
+use seedbed_format::{Digest, Plan, RunOutcome, Verdict};
 use seedbed_runner::{Build, Jobs, Options};
 
 /// By run. Verdicts stay encoded, in a fifth of the memory.
@@ -45,7 +45,8 @@ impl Corpus {
 
     /// How many results there are of each kind, and how large.
     pub fn describe(&self) -> String {
-        let (passes, others) = (0..self.len()).partition(|&run| self.verdict(run).outcome == Outcome::Pass);
+        let (passes, others) =
+            (0..self.len()).partition(|&run| self.verdict(run).outcome == RunOutcome::Pass);
         let sizes = |runs: Vec<u64>| {
             let mean = |size: fn(&(Bytes, Bytes)) -> usize| {
                 runs.iter().map(|&run| size(&self.0[run as usize])).sum::<usize>() / runs.len().max(1)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use seedbed_format::protocol::Origin;
+use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Setting, Suite, Trace, Which};
 use seedbed_report::say;
 use seedbed_runner::{Build, Error, Features, Options, Runner, Target};
@@ -104,7 +104,7 @@ impl BuildArgs {
 }
 
 /// Where `build` got the scenario of `trace`.
-pub fn origin(build: &Build, trace: &Trace) -> Result<Origin, Error> {
+pub fn origin(build: &Build, trace: &Trace) -> Result<BuildOrigin, Error> {
     Ok(Runner::start(build, Options::default())?.scenario(&trace.run.scenario)?.origin.clone())
 }
 

@@ -12,7 +12,7 @@ use anyhow::Context;
 use seedbed_fleet::local::remove_abandoned_clusters;
 use seedbed_format::{Digest, Trace};
 use seedbed_report::Reporter;
-use seedbed_runner::{Build, Judged};
+use seedbed_runner::{Build, JudgedRun};
 
 use crate::args::OUT_DEFAULT;
 
@@ -71,7 +71,7 @@ impl OutFolder {
     }
 
     /// Saves a run's file, with its build beside it, and returns the file's path.
-    pub fn save(&self, judged: &Judged, build: &Build) -> anyhow::Result<PathBuf> {
+    pub fn save(&self, judged: &JudgedRun, build: &Build) -> anyhow::Result<PathBuf> {
         self.will_write(&self.path.join(judged.trace.file_name(judged.verdict.checksum)))?;
         self.will_write(&Build::kept_path(&self.path, build.digest()))?;
         Ok(build.save_with(&judged.trace, &self.path)?)

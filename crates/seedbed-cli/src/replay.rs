@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use seedbed_format::{End, Ending, Outcome, Trace};
+use seedbed_format::{Ending, Evidence, RunOutcome, Trace};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
 use seedbed_runner::{Adapted, Build, Package, Runner, Target};
@@ -43,8 +43,8 @@ impl Args {
         }
         let (trace, mut runner) = self.stored.open()?;
         match trace.outcome() {
-            Outcome::Pass | Outcome::Fail => self.replay(&trace, &mut runner, json),
-            Outcome::Diverged | Outcome::Inconclusive => self.rerun(trace, &mut runner, json),
+            RunOutcome::Pass | RunOutcome::Fail => self.replay(&trace, &mut runner, json),
+            RunOutcome::Diverged | RunOutcome::Inconclusive => self.rerun(trace, &mut runner, json),
         }
     }
 
@@ -58,12 +58,12 @@ impl Args {
                     "DIVERGED the replay has another event log than the file\n\n{}",
                     difference(divergence)
                 ));
-                Outcome::Diverged
+                RunOutcome::Diverged
             }
             None => {
                 say(&story(trace, Some(&self.stored.file)));
                 let what = match (trace.outcome(), self.stored.shrunk) {
-                    (Outcome::Pass, _) => "the run passes",
+                    (RunOutcome::Pass, _) => "the run passes",
                     (_, true) => "the shrunk schedule fails",
                     (_, false) => "the original schedule fails",
                 };
@@ -88,8 +88,11 @@ impl Args {
             say(&format!("Not reproduced. This time:\n\n{}", story(&again.trace, None)));
         }
         // One quiet execution does not undo a divergence.
-        let outcome =
-            if matches!(trace.end, End::Diverged(_)) { Outcome::Diverged } else { again.verdict.outcome };
+        let outcome = if matches!(trace.evidence, Evidence::Diverged(_)) {
+            RunOutcome::Diverged
+        } else {
+            again.verdict.outcome
+        };
         if json {
             let check = again.verdict.failure().map(|failure| failure.check.as_str());
             let log_hash = again.verdict.log_hash;

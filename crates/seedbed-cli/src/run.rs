@@ -9,9 +9,9 @@ use std::thread;
 
 use anyhow::ensure;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use seedbed_format::{Outcome, Plan, Seeds, Series, Strategy};
+use seedbed_format::{Plan, RunOutcome, Seeds, Series, Strategy};
 use seedbed_report::{Output, Reporter, Saved, Tally};
-use seedbed_runner::{Build, Error, Jobs, Judged, Options};
+use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 use tokio::sync::mpsc;
 
 use crate::args::{BuildArgs, LimitArgs, SetArgs};
@@ -81,12 +81,12 @@ impl Args {
         let jobs = Jobs { count, fail_fast: self.fail_fast };
         let mut reporter = Reporter::start(tally, Output { sweep: None, json, folder: folder.for_reports() });
         let ended = execute_until_stopped(jobs, &build, self.limits.options(), plan, |number, judged| {
-            let Judged { verdict, trace, unfinished, .. } = &judged;
+            let JudgedRun { verdict, trace, unfinished, .. } = &judged;
             unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
-            let wanted = self.traces || verdict.outcome != Outcome::Pass;
+            let wanted = self.traces || verdict.outcome != RunOutcome::Pass;
             let file = wanted.then(|| folder.save(&judged, &build)).transpose()?;
             reporter.verdict(Saved { number, run: &trace.run, verdict, artifact: file.as_deref() })?;
-            if let (Some(file), Outcome::Pass) = (file, verdict.outcome) {
+            if let (Some(file), RunOutcome::Pass) = (file, verdict.outcome) {
                 reporter.say(&format!("PASS seed {}: {}", trace.run.seed, file.display()));
             }
             Ok(())
@@ -113,7 +113,7 @@ async fn execute_until_stopped(
     build: &Build,
     options: Options,
     plan: Plan,
-    mut on_verdict: impl FnMut(u64, Judged) -> anyhow::Result<()>,
+    mut on_verdict: impl FnMut(u64, JudgedRun) -> anyhow::Result<()>,
 ) -> anyhow::Result<Ended> {
     let mut stop = pin!(stop_signal()?);
     let (build, (sender, mut verdicts)) = (build.clone(), mpsc::channel(jobs.count.get()));

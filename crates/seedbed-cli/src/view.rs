@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use seedbed_format::log::Filter;
-use seedbed_format::{End, Trace, Which, write_whole};
+use seedbed_format::{Evidence, Trace, Which, write_whole};
 use seedbed_report::view::{EVENTS_MAX, Excerpt, Timeline, page};
 use seedbed_report::{json, say};
 use seedbed_runner::Runner;
@@ -42,14 +42,14 @@ impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let trace = Trace::read(&self.file)?;
         let start = || anyhow::Ok(self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?);
-        let mut timelines = match &trace.end {
-            End::Passed(_) => vec![self.timeline(&mut start()?, &trace, Which::Original)?],
-            End::Failed(_) => {
+        let mut timelines = match &trace.evidence {
+            Evidence::Passed(_) => vec![self.timeline(&mut start()?, &trace, Which::Original)?],
+            Evidence::Failed(_) => {
                 let mut runner = start()?;
                 let shrunk = self.timeline(&mut runner, &trace, Which::Shrunk)?;
                 vec![shrunk, self.timeline(&mut runner, &trace, Which::Original)?]
             }
-            End::Diverged(_) | End::Inconclusive(_) => Timeline::stored(&trace),
+            Evidence::Diverged(_) | Evidence::Inconclusive(_) => Timeline::stored(&trace),
         };
         timelines.retain(|timeline| !timeline.is_empty());
         if timelines.is_empty() {

@@ -11,7 +11,7 @@ use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{AuditFinding, SweepId};
 use seedbed_fleet::protocol::work::{AuditStage, FromWorker, Job, JobReport, JobResult, Lease, ToWorker};
 use seedbed_fleet::wire::{Connection, LeaderStatus, Service};
-use seedbed_format::{Digest, End, Outcome, Seeds, Series, Trace};
+use seedbed_format::{Digest, Evidence, RunOutcome, Seeds, Series, Trace};
 use seedbed_runner::{Build, Options, Runner, Target};
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
@@ -172,7 +172,7 @@ impl Leader {
 #[track_caller]
 fn passed(result: JobResult) -> Trace {
     let JobResult::Verdict { verdict, trace } = result else { panic!("not a verdict: {result:?}") };
-    assert_eq!((verdict.outcome, verdict.checksum), (Outcome::Pass, Digest::of(&trace)));
+    assert_eq!((verdict.outcome, verdict.checksum), (RunOutcome::Pass, Digest::of(&trace)));
     Trace::decode(&trace).unwrap()
 }
 
@@ -235,7 +235,7 @@ async fn an_audit_tells_a_true_trace_from_a_false_one() {
     };
     assert!(matches!(leader.have_done(audit(&trace)).await, JobResult::Audited(AuditFinding::Match)));
 
-    let End::Passed(log) = &mut trace.end else { unreachable!() };
+    let Evidence::Passed(log) = &mut trace.evidence else { unreachable!() };
     let true_hash = std::mem::take(&mut log.hash);
     let result = leader.have_done(audit(&trace)).await;
     assert!(

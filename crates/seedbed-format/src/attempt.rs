@@ -190,7 +190,7 @@ pub enum Workload {
     },
 }
 
-/// What an attempt found.
+/// What one attempt found. It is not yet a verdict, since a failure counts only after it has been replayed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Conclusion {
     /// The scenario returned and every window closed.

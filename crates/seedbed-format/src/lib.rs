@@ -1,7 +1,11 @@
 //! The data that seedbed stores and exchanges.
 //!
-//! Data flows one way: a [`Run`] is tried in an [`Attempt`], which has an [`Ending`]; that becomes
-//! a trace and a [`Verdict`]. Records are stored with the names of their fields and variants, so renaming one
+//! A [`Run`] is executed in one or more [`Attempt`]s. The build answers each with an [`Ending`], which holds the
+//! log's hash and the [`Conclusion`] of that attempt alone. The runner compares the endings, for example those of a
+//! failure and its replay, and decides the [`RunOutcome`]. It then writes two records: a [`Trace`], whose
+//! [`Evidence`] lets anyone check that outcome, and a [`Verdict`], which is the summary that reports read.
+//!
+//! Records are stored with the names of their fields and variants, so renaming one
 //! changes a stored format. [`encoding`] has the rules, and `docs/formats.md` says how to add to a record.
 
 #![forbid(unsafe_code)]
@@ -41,6 +45,6 @@ pub use setting::{Seeds, Setting, SettingError};
 pub use stored::StoredSchedule;
 pub use suggest::{suggest, suggest_scenario};
 pub use suite::{Suite, SuiteError};
-pub use trace::{End, LogSummary, Trace};
+pub use trace::{Evidence, LogSummary, Trace};
 pub use vec1::Vec1;
-pub use verdict::{FailureSummary, Outcome, Shrunk, Verdict};
+pub use verdict::{FailureSummary, RunOutcome, Shrunk, Verdict};

@@ -69,12 +69,12 @@ pub struct ScenarioListing {
     /// Its parameters, in the order declared.
     pub parameters: Vec<Parameter>,
     /// Where cargo compiled it.
-    pub origin: Origin,
+    pub origin: BuildOrigin,
 }
 
 /// Where a scenario was compiled, so that commands can compile it again without being told.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Origin {
+pub struct BuildOrigin {
     /// The package, unless it was compiled without cargo.
     pub package: Option<String>,
     /// The name of the test target's crate.
@@ -149,14 +149,14 @@ pub enum Reply {
     /// The ending. It counts only if the report says that the process finished.
     Ending(Box<Ending>),
     /// The last message.
-    Report(Report),
+    Report(ProcessReport),
     /// The build cannot read the request, for this reason, and has executed nothing.
     Refused(String),
 }
 
 /// How an attempt's process ended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Report {
+pub struct ProcessReport {
     /// What it used.
     pub usage: Usage,
     /// Why there is no ending, if there is none.
@@ -198,7 +198,7 @@ pub struct AttemptResult {
     pub ending: Result<Ending, Unfinished>,
     /// What the process used.
     pub usage: Usage,
-    /// As in [`Report::output`].
+    /// As in [`ProcessReport::output`].
     pub output: String,
 }
 
@@ -285,7 +285,7 @@ pub fn receive_result(
         match reply {
             Reply::Entries(entries) => entries.into_iter().for_each(&mut on_entry),
             Reply::Ending(sent) => ending = Ok(*sent),
-            Reply::Report(Report { usage, unfinished, output }) => {
+            Reply::Report(ProcessReport { usage, unfinished, output }) => {
                 return Ok(AttemptResult { ending: unfinished.map_or(ending, Err), usage, output });
             }
             Reply::Refused(why) => return Err(ProtocolError::Refused(why)),
@@ -364,7 +364,7 @@ mod tests {
     }
 
     fn report(unfinished: Option<Unfinished>) -> Vec<u8> {
-        frame(&Reply::Report(Report { usage: Usage::default(), unfinished, output: String::new() }))
+        frame(&Reply::Report(ProcessReport { usage: Usage::default(), unfinished, output: String::new() }))
     }
 
     #[test]

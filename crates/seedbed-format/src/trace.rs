@@ -10,8 +10,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, FailureSummary, Outcome, Reproduction, Run,
-    Vec1, Verdict, VirtualTime, Which,
+    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, FailureSummary, Reproduction, Run,
+    RunOutcome, Vec1, Verdict, VirtualTime, Which,
 };
 
 /// The file of one run. That of a failed or diverged run is its artifact.
@@ -21,13 +21,14 @@ pub struct Trace {
     pub build: Digest,
     /// The run.
     pub run: Run,
-    /// How it ended.
-    pub end: End,
+    /// How it ended, and what shows this.
+    #[serde(rename = "end")]
+    pub evidence: Evidence,
 }
 
-/// How a run ended, with the evidence for each outcome.
+/// What a trace stores to support its run's outcome. There is one variant for each [`RunOutcome`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum End {
+pub enum Evidence {
     /// Every check held.
     Passed(LogSummary),
     /// Checks failed. There is an artifact for each distinct failure, in the order in which they happened.
@@ -38,14 +39,14 @@ pub enum End {
     Inconclusive(Vec<String>),
 }
 
-impl End {
-    /// The end of a run that had one failure.
+impl Evidence {
+    /// The evidence of a run that had one failure.
     pub fn failed(artifact: Artifact) -> Self {
         Self::Failed(Vec1::new(artifact))
     }
 }
 
-/// What stands in for an event log.
+/// The hashes and totals of an event log, which are stored in place of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogSummary {
     /// The hash of the whole log.
@@ -71,29 +72,29 @@ impl From<&Ending> for LogSummary {
 
 impl Trace {
     /// The run's outcome.
-    pub fn outcome(&self) -> Outcome {
-        match self.end {
-            End::Passed(_) => Outcome::Pass,
-            End::Failed(_) => Outcome::Fail,
-            End::Diverged(_) => Outcome::Diverged,
-            End::Inconclusive(_) => Outcome::Inconclusive,
+    pub fn outcome(&self) -> RunOutcome {
+        match self.evidence {
+            Evidence::Passed(_) => RunOutcome::Pass,
+            Evidence::Failed(_) => RunOutcome::Fail,
+            Evidence::Diverged(_) => RunOutcome::Diverged,
+            Evidence::Inconclusive(_) => RunOutcome::Inconclusive,
         }
     }
 
     /// The log of the run's own attempt, if it finished.
     pub fn log(&self) -> Option<&LogSummary> {
-        match &self.end {
-            End::Passed(log) => Some(log),
-            End::Failed(artifacts) => Some(&artifacts.first().original.log),
-            End::Diverged(divergence) => Some(&divergence.first.log),
-            End::Inconclusive(_) => None,
+        match &self.evidence {
+            Evidence::Passed(log) => Some(log),
+            Evidence::Failed(artifacts) => Some(&artifacts.first().original.log),
+            Evidence::Diverged(divergence) => Some(&divergence.first.log),
+            Evidence::Inconclusive(_) => None,
         }
     }
 
     /// The schedules and last events of each failure. There are none unless the run failed.
     pub fn artifacts(&self) -> &[Artifact] {
-        match &self.end {
-            End::Failed(artifacts) => artifacts,
+        match &self.evidence {
+            Evidence::Failed(artifacts) => artifacts,
             _ => &[],
         }
     }
@@ -105,8 +106,8 @@ impl Trace {
 
     /// The same, to change it.
     pub fn artifact_mut(&mut self) -> Option<&mut Artifact> {
-        match &mut self.end {
-            End::Failed(artifacts) => Some(artifacts.first_mut()),
+        match &mut self.evidence {
+            Evidence::Failed(artifacts) => Some(artifacts.first_mut()),
             _ => None,
         }
     }
@@ -144,8 +145,8 @@ impl Trace {
             cpu: Duration::ZERO,
             shrink_cpu: Duration::ZERO,
             memory: 0,
-            attempts: match &self.end {
-                End::Inconclusive(reasons) => reasons.len() as u32,
+            attempts: match &self.evidence {
+                Evidence::Inconclusive(reasons) => reasons.len() as u32,
                 _ => 1,
             },
             failures: self.failures(),

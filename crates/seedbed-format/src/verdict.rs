@@ -6,10 +6,10 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
 
-/// The four verdicts.
+/// Which of the four verdicts a run has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Outcome {
+pub enum RunOutcome {
     /// Every check held.
     Pass,
     /// A check failed, and both schedules of the artifact reproduce it.
@@ -20,7 +20,7 @@ pub enum Outcome {
     Inconclusive,
 }
 
-impl fmt::Display for Outcome {
+impl fmt::Display for RunOutcome {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Self::Pass => "pass",
@@ -35,7 +35,7 @@ impl fmt::Display for Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Verdict {
     /// The result.
-    pub outcome: Outcome,
+    pub outcome: RunOutcome,
     /// The hash of the event log; `None` when inconclusive.
     pub log_hash: Option<Digest>,
     /// The digest of the run's trace or artifact file.

@@ -11,7 +11,9 @@ use proptest::test_runner::RngSeed;
 use seedbed_format::encoding::compact;
 use seedbed_format::log::What;
 use seedbed_format::schedule::{Decision, Fate};
-use seedbed_format::{DecodeError, Digest, End, NodeId, Outcome, Plan, Shrunk, Strategy, Suite, Trace};
+use seedbed_format::{
+    DecodeError, Digest, Evidence, NodeId, Plan, RunOutcome, Shrunk, Strategy, Suite, Trace,
+};
 
 const PASS: &[u8] = include_bytes!("samples/pass.seedbed");
 const FAIL: &[u8] = include_bytes!("samples/fail.seedbed");
@@ -35,7 +37,7 @@ fn resealed(file: &[u8], edit: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
 #[test]
 fn each_sample_is_written_without_loss_and_supports_only_its_own_verdict() {
     let traces = SAMPLES.map(|file| Trace::decode(file).unwrap());
-    let outcomes = [Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive];
+    let outcomes = [RunOutcome::Pass, RunOutcome::Fail, RunOutcome::Diverged, RunOutcome::Inconclusive];
     for (trace, outcome) in traces.iter().zip(outcomes) {
         let (verdict, written) = trace.verdict();
         assert_eq!((verdict.outcome, verdict.checksum), (outcome, Digest::of(&written)));
@@ -62,9 +64,9 @@ fn the_samples_still_mean_what_they_meant() {
     assert_eq!(artifact.last_events.last().unwrap().what, What::CheckFailed("answered-once".into()));
 
     assert!(
-        matches!(diverged.end, End::Diverged(found) if found.at.is_some() && found.first.description == "the run")
+        matches!(diverged.evidence, Evidence::Diverged(found) if found.at.is_some() && found.first.description == "the run")
     );
-    assert!(matches!(inconclusive.end, End::Inconclusive(reasons) if reasons.len() == 3));
+    assert!(matches!(inconclusive.evidence, Evidence::Inconclusive(reasons) if reasons.len() == 3));
 }
 
 #[test]

@@ -10,8 +10,8 @@ use seedbed_format::log::{Filter, What};
 use seedbed_format::protocol::{self, ProtocolError, Terms, Version};
 use seedbed_format::schedule::Decision;
 use seedbed_format::{
-    Attempt, Choices, Coverage, End, Ending, EventId, Horizon, Outcome, Schedule, Seeds, Series, Strategy,
-    Trace, Verdict,
+    Attempt, Choices, Coverage, Ending, EventId, Evidence, Horizon, RunOutcome, Schedule, Seeds, Series,
+    Strategy, Trace, Verdict,
 };
 use serde::Serialize;
 
@@ -123,7 +123,7 @@ fn a_version_1_verdict_is_read_with_a_list_of_one_failure() {
     let failure = expected.failure().map(|one| (&one.check, &one.cause, &one.message, one.shrunk));
     let coverage = (&expected.coverage.reached, 0u8, 0u8);
     let stored = (
-        Outcome::Fail,
+        RunOutcome::Fail,
         log_hash,
         checksum,
         nodes,
@@ -144,7 +144,7 @@ fn a_verdict_lists_every_failure_of_its_trace() {
     let (first_only, _) = trace.verdict();
     let mut second = trace.artifact().unwrap().clone();
     second.shrunk.failure.check = "another".into();
-    let End::Failed(artifacts) = &mut trace.end else { panic!("{trace:?}") };
+    let Evidence::Failed(artifacts) = &mut trace.evidence else { panic!("{trace:?}") };
     artifacts.push(second);
 
     let (verdict, file) = trace.verdict();

@@ -1,6 +1,6 @@
 //! The scenarios of a build, gathered by the linker.
 
-use seedbed_format::protocol::{Origin, ScenarioListing};
+use seedbed_format::protocol::{BuildOrigin, ScenarioListing};
 use seedbed_sim::Scenario;
 
 /// Everything that [`register!`](crate::register) has added, in no particular order.
@@ -22,7 +22,7 @@ impl Registered {
     fn listing(&self) -> ScenarioListing {
         let Scenario { name, parameters, .. } = (self.scenario)();
         let target = self.module.split("::").next().unwrap_or_default().into();
-        let origin = Origin { package: self.package.map(Into::into), target, debug: self.debug };
+        let origin = BuildOrigin { package: self.package.map(Into::into), target, debug: self.debug };
         ScenarioListing { name: name.into(), parameters: parameters(), origin }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! `cargo bench -p seedbed-report >/dev/null` includes printing every JSON line and writing the files.
 
-use seedbed_format::{Coverage, Digest, FailureSummary, Outcome, Run, Shrunk, Strategy, Verdict};
+use seedbed_format::{Coverage, Digest, FailureSummary, Run, RunOutcome, Shrunk, Strategy, Verdict};
 use seedbed_report::{Output, Reporter, Saved, Tally};
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ fn main() -> std::io::Result<()> {
     let coverage =
         Coverage { reached: named("race", 20), exercised: named("check", 12), ..Coverage::default() };
     let pass = Verdict {
-        outcome: Outcome::Pass,
+        outcome: RunOutcome::Pass,
         log_hash: Some(Digest::default()),
         checksum: Digest::default(),
         nodes: 64,
@@ -28,7 +28,7 @@ fn main() -> std::io::Result<()> {
     let shrunk = Shrunk { nodes: 2, decisions: 3 };
     let failure =
         FailureSummary { check: "check".into(), cause: "cause".into(), message: "message".into(), shrunk };
-    let fail = Verdict { outcome: Outcome::Fail, failures: vec![failure], ..pass.clone() };
+    let fail = Verdict { outcome: RunOutcome::Fail, failures: vec![failure], ..pass.clone() };
     let run = Run {
         scenario: "network".into(),
         parameters: Default::default(),

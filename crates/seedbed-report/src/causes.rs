@@ -15,7 +15,7 @@ pub(crate) fn link(entries: &[Entry]) -> Vec<Option<usize>> {
                 begun.get(&entry.id)
             }
             What::Duplicate(_) => entry.cause.and_then(|cause| begun.get(&cause)),
-            // A missed deadline names whatever happened last, which had no part in it.
+            // The log gives a missed deadline the previous event as its cause, but that event did not cause it.
             What::CheckFailed(_) => entry
                 .cause
                 .and_then(|cause| handled.get(&cause))

@@ -1,9 +1,9 @@
 //! The closing report, as plain text. What needs attention comes last, next to the prompt.
 
-use crate::tally::{Example, Group};
+use crate::tally::{Example, FailureGroup};
 use crate::text::{counted, grouped, printable, rounded};
 use crate::{Audits, Status, Tally};
-use seedbed_format::Outcome;
+use seedbed_format::RunOutcome;
 use std::fmt;
 
 /// How many entries of one list a terminal gets.
@@ -56,7 +56,7 @@ impl Tally {
     /// The listed runs that diverged or were inconclusive.
     pub(crate) fn undecided(&self) -> Vec<&Example> {
         let listed = self.scenarios.values().flat_map(|scenario| &scenario.listed);
-        listed.filter(|example| example.outcome != Outcome::Fail).collect()
+        listed.filter(|example| example.outcome != RunOutcome::Fail).collect()
     }
 
     fn write_coverage(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -117,7 +117,7 @@ impl fmt::Display for Tally {
     }
 }
 
-fn write_group(f: &mut fmt::Formatter<'_>, group: &Group) -> fmt::Result {
+fn write_group(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result {
     writeln!(f, "FAIL {} ({})", printable(&group.title()), counted(group.runs, "run"))?;
     writeln!(f, "  {}", printable(group.smallest.message()))?;
     writeln!(f, "  smallest: {}", printable(&group.smallest.title()))?;

@@ -5,7 +5,7 @@
 use crate::wording::{kind, payload, peer};
 use crate::{Names, Saved, Tally};
 use seedbed_format::log::Entry;
-use seedbed_format::{Digest, Outcome, Shrunk};
+use seedbed_format::{Digest, RunOutcome, Shrunk};
 use serde::Serialize;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -30,7 +30,7 @@ pub struct VerdictLine<'a> {
     run: u64,
     scenario: &'a str,
     seed: String,
-    outcome: Outcome,
+    outcome: RunOutcome,
     #[serde(flatten)]
     failure: Option<FailureFields<'a>>,
     log_hash: Option<String>,

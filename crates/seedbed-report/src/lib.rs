@@ -11,7 +11,6 @@
 #[cfg(feature = "cli")]
 mod capture;
 mod causes;
-mod chatter;
 mod closing;
 #[cfg(feature = "cli")]
 mod files;
@@ -21,6 +20,7 @@ pub mod json;
 mod progress;
 #[cfg(feature = "cli")]
 mod reporter;
+mod routine;
 mod status;
 mod story;
 mod tally;

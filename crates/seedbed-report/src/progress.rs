@@ -30,7 +30,7 @@ impl Progress {
         let bar = ProgressBar::new(tally.planned).with_style(style).with_finish(ProgressFinish::AndClear);
         let (alive, ended) = mpsc::channel();
         if bar.is_hidden() {
-            // A thread, because a stalled sweep, which sends no verdicts, must show up in a log too.
+            // A thread prints the lines, so that they still appear when the sweep has stalled and no verdict arrives.
             let bar = bar.clone();
             thread::spawn(move || {
                 while ended.recv_timeout(LINE_INTERVAL) == Err(RecvTimeoutError::Timeout) {

@@ -1,12 +1,12 @@
 //! Everything that a command prints and writes about a sweep, from the first verdict to the last.
 
-use crate::files::{self, Plots, Smallest};
+use crate::files::{self, OpenedArtifact, Plots};
 use crate::json::{self, SummaryLine, VerdictLine};
 use crate::progress::{Progress, say};
 use crate::tally::Example;
 use crate::text::printable;
 use crate::{Audits, Saved, Status, Tally, story};
-use seedbed_format::Outcome;
+use seedbed_format::RunOutcome;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -63,9 +63,9 @@ impl Reporter {
         self.progress.update(&self.tally);
         self.plots.add(self.started.elapsed(), saved.verdict);
         let news = match saved.verdict.outcome {
-            Outcome::Pass => false,
-            Outcome::Fail => self.tally.groups.len() > groups,
-            Outcome::Diverged | Outcome::Inconclusive => true,
+            RunOutcome::Pass => false,
+            RunOutcome::Fail => self.tally.groups.len() > groups,
+            RunOutcome::Diverged | RunOutcome::Inconclusive => true,
         };
         if news && self.announced < ANNOUNCED_MAX {
             self.announced += 1;
@@ -108,16 +108,24 @@ impl Reporter {
     pub fn finish(self) -> io::Result<Status> {
         let Self { tally, output, progress, started, plots, .. } = self;
         drop(progress);
-        let (elapsed, smallest) = (started.elapsed(), Smallest::read(&tally));
-        for Smallest { trace, file, .. } in smallest.iter().take(STORIES_MAX) {
+        let (elapsed, smallest) = (started.elapsed(), OpenedArtifact::read(&tally));
+        for OpenedArtifact { trace, file, .. } in smallest.iter().take(STORIES_MAX) {
             say(&format!("\n{}", story(trace, Some(file))));
         }
         say(&format!("\n{tally}"));
         let sweep = output.sweep.as_deref();
         // The reports come first, so that a script that has read the summary line finds them.
         let written = output.folder.as_ref().map_or(Ok(()), |folder| {
-            files::Sweep { id: sweep, tally: &tally, elapsed, plots: &plots, smallest: &smallest }
-                .write(folder)?;
+            files::write_reports(
+                &files::SweepResults {
+                    id: sweep,
+                    tally: &tally,
+                    elapsed,
+                    plots: &plots,
+                    smallest: &smallest,
+                },
+                folder,
+            )?;
             say(&printable(&format!("Report: {}", folder.join(files::HTML).display())));
             Ok(())
         });

@@ -1,6 +1,6 @@
 //! The exit statuses that verdicts lead to.
 
-use seedbed_format::Outcome;
+use seedbed_format::RunOutcome;
 use std::process::ExitCode;
 
 /// How a command that judged runs ends. Of several, the greatest wins.
@@ -38,13 +38,13 @@ impl Status {
     }
 }
 
-impl From<Outcome> for Status {
-    fn from(outcome: Outcome) -> Self {
+impl From<RunOutcome> for Status {
+    fn from(outcome: RunOutcome) -> Self {
         match outcome {
-            Outcome::Pass => Self::Passed,
-            Outcome::Fail => Self::Failed,
-            Outcome::Diverged => Self::Diverged,
-            Outcome::Inconclusive => Self::Inconclusive,
+            RunOutcome::Pass => Self::Passed,
+            RunOutcome::Fail => Self::Failed,
+            RunOutcome::Diverged => Self::Diverged,
+            RunOutcome::Inconclusive => Self::Inconclusive,
         }
     }
 }

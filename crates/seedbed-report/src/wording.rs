@@ -8,7 +8,7 @@ use std::fmt::{self, Display, Write};
 
 /// The most nodes that a list names.
 const LISTED_MAX: usize = 4;
-/// What fills a log's column of names, and the space after it.
+/// Spaces as wide as the log's column of names and the gap after it, for padding.
 const WHO_COLUMN: &str = "                       ";
 
 /// The scenario's names for a run's nodes.
@@ -59,7 +59,8 @@ impl Names {
         }
     }
 
-    /// Where an entry happened; for a datagram, both ends. `send` tells an arrival of version 1 which boot sent it.
+    /// Where an entry happened; for a datagram, both ends. An arrival in a version 1 log lacks the sender's boot, which
+    /// is then taken from `send`.
     pub(crate) fn who(&self, entry: &Entry, send: Option<&Entry>) -> String {
         written(|out| self.write_who(out, entry, send))
     }
@@ -137,8 +138,8 @@ impl Names {
             What::CheckHeld(check) => write!(out, "check held: {check}"),
             What::CheckFailed(check) => write!(out, "check failed: {check}"),
         }?;
-        // Nearly every line is plain already.
-        if !out[start..].bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~')) {
+        // Only a line with something other than printable ASCII can need escaping.
+        if !out[start..].bytes().all(|byte| matches!(byte, b' '..=b'~')) {
             let raw = out.split_off(start);
             out.push_str(&printable(&raw));
         }

@@ -13,7 +13,7 @@
  * @property {string} text
  * @property {number | null} cause Index of the event that caused it; for an arrival or a drop, the send.
  * @property {boolean} decision Whether the schedule chose it.
- * @property {boolean} chatter Whether it is a node's routine output, or traffic for a node that was left out.
+ * @property {boolean} routine Whether it is a node's routine output, or traffic for a node that was left out.
  * @property {[string, string][]} details
  */
 

@@ -1,7 +1,7 @@
 // The failure page's state and controls. The state lives in the address's fragment, so every view is a link.
 /* global Diagram, ROW, ancestry, formatTime, pickLanes, pickRows */
 
-/** @typedef {{timeline: Timeline, scope: Scope, chatter: boolean, selected: number}} State */
+/** @typedef {{timeline: Timeline, scope: Scope, routine: boolean, selected: number}} State */
 
 /** Up to this many nodes, the page opens on every event. */
 const FEW_NODES = 5;
@@ -45,22 +45,22 @@ function parseState(fragment) {
   };
   const show = query.get("show");
   const pair = query.getAll("node").map((name) => timeline.nodes.indexOf(name));
-  const active = new Set(timeline.events.flatMap(({ node, chatter }) => (chatter || node === null ? [] : [node])));
+  const active = new Set(timeline.events.flatMap(({ node, routine }) => (routine || node === null ? [] : [node])));
   const narrow = active.size > FEW_NODES && timeline.concerned.length > 0;
   /** @type {Scope} */
   let scope = { show: narrow ? "concerned" : "all" };
   if (show === "all" || show === "concerned") scope = { show };
   if (show === "causes") scope = { show, of: eventNamed("of") };
   if (show === "pair" && pair.length === 2 && !pair.includes(-1)) scope = { show, pair };
-  return { timeline, scope, chatter: query.has("chatter"), selected: eventNamed("event") };
+  return { timeline, scope, routine: query.has("routine"), selected: eventNamed("event") };
 }
 
 /** @param {State} state */
-function fragmentOf({ timeline, scope, chatter, selected }) {
+function fragmentOf({ timeline, scope, routine, selected }) {
   const query = new URLSearchParams({ schedule: timeline.name, show: scope.show });
   if (scope.show === "causes") query.set("of", String(timeline.events[scope.of].position));
   if (scope.show === "pair") for (const node of scope.pair) query.append("node", timeline.nodes[node]);
-  if (chatter) query.set("chatter", "on");
+  if (routine) query.set("routine", "on");
   query.set("event", String(timeline.events[selected].position));
   return `#${query}`;
 }
@@ -70,12 +70,12 @@ function fragmentOf({ timeline, scope, chatter, selected }) {
  * @param {State} next
  */
 function layOut(next) {
-  const { timeline, scope, chatter, selected } = next;
+  const { timeline, scope, routine, selected } = next;
   if (timeline !== state?.timeline) {
     for (const select of pairSelects) select.replaceChildren(...timeline.nodes.map((name) => withText("option", name)));
   }
   state = next;
-  const wanted = pickRows(timeline, scope).filter((index) => chatter || !timeline.events[index].chatter);
+  const wanted = pickRows(timeline, scope).filter((index) => routine || !timeline.events[index].routine);
   const rows = [...new Set([...wanted, selected])].sort((a, b) => a - b);
   const favoured = scope.show === "pair" ? scope.pair : timeline.concerned;
   diagram = new Diagram(timeline, rows, pickLanes(timeline, rows, favoured));
@@ -88,7 +88,7 @@ function layOut(next) {
     const { schedule, show } = button.dataset;
     if (schedule || show) button.setAttribute("aria-pressed", String(schedule === timeline.name || show === scope.show));
   }
-  byId("chatter").setAttribute("aria-pressed", String(chatter));
+  byId("routine").setAttribute("aria-pressed", String(routine));
   scroller.scrollTop = diagram.y(selected) - scroller.clientHeight / 2;
   select(selected);
 }
@@ -157,8 +157,8 @@ function switchTo(schedule) {
   layOut(parseState(`schedule=${schedule}`));
 }
 
-function toggleChatter() {
-  layOut({ ...state, chatter: !state.chatter });
+function toggleRoutine() {
+  layOut({ ...state, routine: !state.routine });
 }
 
 /** @param {number | null} index */
@@ -179,7 +179,7 @@ const keys = [
   ["ArrowLeft", ({ cause }) => selectIfAny(cause)],
   ["ArrowRight", () => selectIfAny(state.timeline.events.findIndex(({ cause }) => cause === state.selected))],
   ["d", () => selectIfAny(diagram.rows.findLast((at) => at < state.selected && state.timeline.events[at].decision) ?? null)],
-  ["c", toggleChatter],
+  ["c", toggleRoutine],
   ["p", ({ node, peer }) => node !== null && follow([node, peer ?? node])],
   ["s", () => switchTo(timelines[(timelines.indexOf(state.timeline) + 1) % timelines.length].name)],
 ];
@@ -198,7 +198,7 @@ byId("controls").addEventListener("click", ({ target }) => {
   if (show === "pair") follow(pairSelects.map((end) => end.selectedIndex));
 });
 byId("controls").addEventListener("change", () => follow(pairSelects.map((end) => end.selectedIndex)));
-byId("chatter").addEventListener("click", toggleChatter);
+byId("routine").addEventListener("click", toggleRoutine);
 byId("diagram").addEventListener("click", ({ target }) => {
   const row = /** @type {Element} */ (target).closest("[data-index]");
   if (row) select(Number(row.getAttribute("data-index")));

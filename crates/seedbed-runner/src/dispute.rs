@@ -1,12 +1,13 @@
 //! Audits, and the search for the first event at which two machines disagree.
 //!
-//! An audit is one attempt, so that a mismatch is known at once. Its first differing event takes longer:
-//! each machine may give its own log every time, and then neither can find it alone. A [`Dispute`] goes back
-//! and forth between them instead, in three small messages however long the logs are.
+//! The author is the machine that gave a run's verdict, and the auditor is another that repeats the run. An audit is
+//! one attempt, so a mismatch is known at once. Finding the first event that differs is harder. Each machine may
+//! repeat its own log every time, and then neither can see the difference alone. So they pass a [`Dispute`] back
+//! and forth, in three small messages however long the logs are.
 //!
-//! 1. The dissenter hashes the window that the checkpoints chose, in blocks.
+//! 1. The auditor hashes the window that the checkpoints chose, in blocks.
 //! 2. The author finds the first block that differs in its own log, and keeps its entries.
-//! 3. The dissenter compares those with its own.
+//! 3. The auditor compares those with its own.
 //!
 //! A machine that does not repeat its own log ends the exchange, and looks for the difference by itself.
 
@@ -17,11 +18,12 @@ use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Choices, Digest, Divergence, Run, Trace};
 use serde::{Deserialize, Serialize};
 
-use crate::divergence::{Pinpoint, Seen};
+use crate::divergence::{Execution, keep_first_difference};
 use crate::runner::On;
 use crate::{Error, Runner};
 
-/// The window of a 15-million-event run then takes 250 KB to describe, and a block about 100 KB.
+/// How many log entries are hashed together. For a run of 15 million events, the hashes of a window then take
+/// 250 KB, and the entries of one block about 100 KB.
 const BLOCK_ENTRIES: u64 = 256;
 
 /// Two different logs of one run, and how far the search for their first difference has come.
@@ -29,49 +31,52 @@ const BLOCK_ENTRIES: u64 = 256;
 pub struct Dispute {
     /// What is known so far. The author's side is the first.
     pub divergence: Divergence,
-    next: Option<Step>,
+    next: Option<DisputeStep>,
 }
 
 /// One of the two machines of a dispute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Party {
+pub enum DisputeRole {
     /// The one that gave the verdict.
     Author,
-    /// The one that gave another log.
-    Dissenter,
+    /// The one that repeated the run and got another log.
+    Auditor,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Step {
+enum DisputeStep {
     HashBlocks,
-    FindBlock { dissenters: Vec<Digest> },
+    FindBlock {
+        #[serde(rename = "dissenters")]
+        auditor_hashes: Vec<Digest>,
+    },
     FindEntry,
 }
 
 impl Dispute {
-    /// Who should [`pursue`](Runner::pursue) it next, unless the search has ended.
-    pub fn turn(&self) -> Option<Party> {
+    /// Who should call [`Runner::continue_dispute`] next, unless the search has ended.
+    pub fn turn(&self) -> Option<DisputeRole> {
         self.next.as_ref().map(|step| match step {
-            Step::FindBlock { .. } => Party::Author,
-            Step::HashBlocks | Step::FindEntry => Party::Dissenter,
+            DisputeStep::FindBlock { .. } => DisputeRole::Author,
+            DisputeStep::HashBlocks | DisputeStep::FindEntry => DisputeRole::Auditor,
         })
     }
 }
 
 impl Runner {
-    /// Repeats a trace's run from its seed. If the event log differs, this machine is the dissenter.
+    /// Repeats a trace's run from its seed. If the event log differs, this machine is the auditor.
     pub fn audit(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
         self.check_build(trace)?;
         let log =
             trace.log().ok_or_else(|| Error::Input("an inconclusive run has no log to audit".into()))?;
         let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
-        let audit = Seen::new("its audit", &attempt, &self.attempt(&attempt, drop)?);
-        let divergence = Seen::new("the run", &attempt, log.clone()).divergence_from(&audit);
-        Ok(divergence.map(|divergence| Dispute { divergence, next: Some(Step::HashBlocks) }))
+        let audit = Execution::new("its audit", &attempt, &self.attempt(&attempt, drop)?);
+        let divergence = Execution::new("the run", &attempt, log.clone()).divergence_from(&audit);
+        Ok(divergence.map(|divergence| Dispute { divergence, next: Some(DisputeStep::HashBlocks) }))
     }
 
     /// Takes the next step in a dispute about `run`. It ends after three at most, whoever takes them.
-    pub fn pursue(&mut self, run: &Run, dispute: Dispute) -> Result<Dispute, Error> {
+    pub fn continue_dispute(&mut self, run: &Run, dispute: Dispute) -> Result<Dispute, Error> {
         let Dispute { mut divergence, next: Some(step) } = dispute else { return Ok(dispute) };
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let next = match self.step(&attempt, &mut divergence, step) {
@@ -81,27 +86,34 @@ impl Runner {
         Ok(Dispute { divergence, next })
     }
 
-    fn step(&mut self, attempt: &Attempt, found: &mut Divergence, step: Step) -> Result<Option<Step>, Error> {
+    fn step(
+        &mut self,
+        attempt: &Attempt,
+        found: &mut Divergence,
+        step: DisputeStep,
+    ) -> Result<Option<DisputeStep>, Error> {
         match step {
-            Step::HashBlocks => {
-                let dissenters = self.hash_blocks(attempt, found.second.log.hash, &found.window)?;
-                Ok(Some(Step::FindBlock { dissenters }))
+            DisputeStep::HashBlocks => {
+                let auditor_hashes = self.hash_blocks(attempt, found.second.log.hash, &found.window)?;
+                Ok(Some(DisputeStep::FindBlock { auditor_hashes }))
             }
-            Step::FindBlock { dissenters } => {
-                let authors = self.hash_blocks(attempt, found.first.log.hash, &found.window)?;
-                let agreed = authors.iter().zip(&dissenters).take_while(|(one, other)| one == other).count();
+            DisputeStep::FindBlock { auditor_hashes } => {
+                let author_hashes = self.hash_blocks(attempt, found.first.log.hash, &found.window)?;
+                let agreed =
+                    author_hashes.iter().zip(&auditor_hashes).take_while(|(one, other)| one == other).count();
                 let start = found.window.end.min(found.window.start + agreed as u64 * BLOCK_ENTRIES);
                 let block = start..found.window.end.min(start + BLOCK_ENTRIES);
                 let (ending, entries) = self.log_window(On::First, attempt, &block)?;
                 expect_log(found.first.log.hash, ending.log_hash)?;
                 (found.window, found.first.entries, found.participants) =
                     (block, entries, ending.participants);
-                Ok(Some(Step::FindEntry))
+                Ok(Some(DisputeStep::FindEntry))
             }
-            Step::FindEntry => {
+            DisputeStep::FindEntry => {
                 let (ending, entries) = self.log_window(On::First, attempt, &found.window)?;
                 expect_log(found.second.log.hash, ending.log_hash)?;
-                found.pinpoint(&found.first.entries.clone(), &entries);
+                let authored = found.first.entries.clone();
+                keep_first_difference(found, &authored, &entries);
                 Ok(None)
             }
         }

@@ -1,8 +1,8 @@
 //! Finds where two attempts that should have had one event log first differ.
 //!
-//! Attempts keep no log, only checkpoints, and an attempt that has diverged cannot be had again. So
+//! Attempts keep no log, only checkpoints, and one that has diverged may never happen again. So
 //! the checkpoints choose a window, both attempts are executed afresh with that window logged, and
-//! the fresh pair is compared. It may part somewhere else, in which case its own checkpoints choose
+//! the fresh pair is compared. Its logs may differ elsewhere, in which case its own checkpoints choose
 //! the next window. The verdict rests on the first mismatch, whether or not any pair repeats it.
 
 use std::ops::Range;
@@ -13,7 +13,7 @@ use seedbed_format::{Attempt, Divergence, Ending, LogSummary, Side};
 use crate::runner::On;
 use crate::{Error, Runner};
 
-/// How many fresh pairs may be spent on catching the difference with logs on.
+/// How many fresh pairs of attempts are logged, at most, in the hope that the difference recurs.
 const PAIRS: usize = 6;
 /// Entries kept on either side of the first difference.
 const CONTEXT: usize = 20;
@@ -22,19 +22,19 @@ const UNLOCATED_ENTRIES_MAX: usize = 20_000;
 
 /// An attempt, and the event log that it had.
 #[derive(Debug)]
-pub(crate) struct Seen {
+pub(crate) struct Execution {
     description: &'static str,
     pub(crate) attempt: Attempt,
     pub(crate) log: LogSummary,
 }
 
-impl Seen {
+impl Execution {
     pub(crate) fn new(description: &'static str, attempt: &Attempt, log: impl Into<LogSummary>) -> Self {
         Self { description, attempt: attempt.clone(), log: log.into() }
     }
 
     /// What the hashes and checkpoints say of how a later attempt's log differs, if it does.
-    pub(crate) fn divergence_from(&self, second: &Seen) -> Option<Divergence> {
+    pub(crate) fn divergence_from(&self, second: &Execution) -> Option<Divergence> {
         (self.log.hash != second.log.hash).then(|| Divergence {
             first: self.side(),
             second: second.side(),
@@ -51,7 +51,11 @@ impl Seen {
 
 impl Runner {
     /// Describes how the logs of two attempts differ, if they do.
-    pub(crate) fn compare(&mut self, first: &Seen, second: &Seen) -> Result<Option<Box<Divergence>>, Error> {
+    pub(crate) fn compare(
+        &mut self,
+        first: &Execution,
+        second: &Execution,
+    ) -> Result<Option<Box<Divergence>>, Error> {
         let Some(mut divergence) = first.divergence_from(second) else { return Ok(None) };
         match self.locate(&mut divergence, &first.attempt, &second.attempt) {
             Ok(()) | Err(Error::Unfinished(_)) => Ok(Some(Box::new(divergence))),
@@ -80,13 +84,13 @@ impl Runner {
                 }
                 continue;
             }
-            let parted = window(&(&one).into(), &(&other).into());
+            let differing = window(&(&one).into(), &(&other).into());
             // A difference seen among the logged entries is the first only if all before them agree.
-            if logged.start <= parted.start && divergence.pinpoint(&ones, &others) {
-                divergence.window = parted;
+            if logged.start <= differing.start && keep_first_difference(divergence, &ones, &others) {
+                divergence.window = differing;
                 return Ok(());
             }
-            logged = parted;
+            logged = differing;
         }
         Ok(())
     }
@@ -107,29 +111,22 @@ impl Runner {
     }
 }
 
-/// Narrows a divergence down to one entry.
-pub(crate) trait Pinpoint {
-    /// Keeps the entries around the first difference between two stretches of log that start at the
-    /// same position. Returns whether there is one.
-    fn pinpoint(&mut self, first: &[Entry], second: &[Entry]) -> bool;
-}
-
-impl Pinpoint for Divergence {
-    fn pinpoint(&mut self, first: &[Entry], second: &[Entry]) -> bool {
-        // Whether an entry came from the schedule is a note for readers, and is not hashed.
-        let same =
-            |(one, other): &(&Entry, &Entry)| **one == Entry { decided: one.decided, ..(*other).clone() };
-        let agreed = first.iter().zip(second).take_while(same).count();
-        let Some(differing) = first.get(agreed).or(second.get(agreed)) else {
-            return false;
-        };
-        let around = |entries: &[Entry]| {
-            entries[agreed.saturating_sub(CONTEXT)..entries.len().min(agreed + CONTEXT + 1)].to_vec()
-        };
-        self.at = Some(differing.index);
-        (self.first.entries, self.second.entries) = (around(first), around(second));
-        true
-    }
+/// Compares two stretches of log that start at the same position, and stores the entries around their first
+/// difference in `divergence`. Returns whether there is a difference.
+pub(crate) fn keep_first_difference(divergence: &mut Divergence, first: &[Entry], second: &[Entry]) -> bool {
+    // Whether an entry came from the schedule is a note for readers, and is not hashed.
+    let same = |(one, other): &(&Entry, &Entry)| **one == Entry { decided: one.decided, ..(*other).clone() };
+    let agreed = first.iter().zip(second).take_while(same).count();
+    let Some(differing) = first.get(agreed).or(second.get(agreed)) else {
+        return false;
+    };
+    let around = |entries: &[Entry]| {
+        entries[agreed.saturating_sub(CONTEXT)..entries.len().min(agreed + CONTEXT + 1)].to_vec()
+    };
+    divergence.at = Some(differing.index);
+    divergence.first.entries = around(first);
+    divergence.second.entries = around(second);
+    true
 }
 
 /// The positions among which two different logs first differ.

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::thread;
 
-use seedbed_format::{Outcome, Plan};
+use seedbed_format::{Plan, RunOutcome};
 
 use crate::repeats::Repeats;
-use crate::{Build, Cancel, Error, Judged, Options, Runner};
+use crate::{Build, Cancel, Error, JudgedRun, Options, Runner};
 
 /// How to work through a plan.
 #[derive(Clone, Copy, Debug)]
@@ -29,7 +29,7 @@ impl Jobs {
         build: &Build,
         options: &Options,
         plan: &Plan,
-        mut on_verdict: impl FnMut(u64, Judged) -> Result<(), E>,
+        mut on_verdict: impl FnMut(u64, JudgedRun) -> Result<(), E>,
     ) -> Result<(), E> {
         let options = &Options { cancel: Cancel::default(), ..options.clone() };
         let next = &AtomicU64::new(0);
@@ -72,7 +72,7 @@ impl Jobs {
 
         thread::scope(|scope| {
             for sender in std::iter::repeat_n(sender, self.count.get().min(plan.len() as usize)) {
-                // Nobody listens for an error once the collector has returned.
+                // A send fails only after the collector has returned, and then its result is no longer wanted.
                 scope.spawn(move || {
                     job(&sender).or_else(|error: Error| sender.send(Err(error)).map_err(drop))
                 });
@@ -83,7 +83,7 @@ impl Jobs {
         })
     }
 
-    fn stops_at(self, judged: &Judged) -> bool {
-        self.fail_fast && judged.verdict.outcome != Outcome::Pass
+    fn stops_at(self, judged: &JudgedRun) -> bool {
+        self.fail_fast && judged.verdict.outcome != RunOutcome::Pass
     }
 }

@@ -10,24 +10,24 @@ use std::time::Duration;
 use seedbed_format::log::Filter;
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, End, Ending, Failure, Reproduction, Run, StoredSchedule, Trace,
-    Verdict,
+    Artifact, Attempt, Choices, Conclusion, Ending, Evidence, Failure, Reproduction, Run, StoredSchedule,
+    Trace, Verdict,
 };
 
-use crate::divergence::Seen;
+use crate::divergence::Execution;
 use crate::runner::On;
 use crate::shrink::{first_survey, shrink};
-use crate::{Alarm, Error, Runner, Tries};
+use crate::{Error, FailureAlarm, Runner, Tries};
 
 /// How much of the shrunk schedule's event log an artifact keeps.
 const LAST_EVENTS: u32 = 1000;
 
-/// With more nodes than this left, bystanders would fill that space, so only the nodes concerned get it.
-const CROWD: u32 = 8;
+/// If more nodes than this remain, an artifact keeps only the events of those that the failure names.
+const NODES_LOGGED_MAX: u32 = 8;
 
-/// A run's verdict and its evidence.
+/// A run that has a verdict, with the trace that supports it.
 #[derive(Clone, Debug)]
-pub struct Judged {
+pub struct JudgedRun {
     /// The verdict.
     pub verdict: Verdict,
     /// The trace or artifact.
@@ -38,7 +38,7 @@ pub struct Judged {
     pub unfinished: Vec<String>,
 }
 
-impl From<Trace> for Judged {
+impl From<Trace> for JudgedRun {
     fn from(trace: Trace) -> Self {
         let (verdict, file) = trace.verdict();
         Self { verdict, trace, file, unfinished: Vec::new() }
@@ -47,7 +47,7 @@ impl From<Trace> for Judged {
 
 impl Runner {
     /// Executes `run` to a verdict, which is `inconclusive` if none of [`TRIES`](crate::TRIES) tries finishes.
-    pub fn run(&mut self, run: &Run) -> Result<Judged, Error> {
+    pub fn run(&mut self, run: &Run) -> Result<JudgedRun, Error> {
         let mut tries = Tries::default();
         let mut cpu = Duration::ZERO;
         while !tries.exhausted() {
@@ -61,7 +61,7 @@ impl Runner {
             match admitted {
                 Ok(judged) => {
                     let verdict = Verdict { attempts: tries.reasons.len() as u32 + 1, ..judged.verdict };
-                    return Ok(Judged { verdict, unfinished: tries.reasons, ..judged });
+                    return Ok(JudgedRun { verdict, unfinished: tries.reasons, ..judged });
                 }
                 Err(Error::Unfinished(reason)) => tries.reasons.push(reason),
                 Err(error) => return Err(error),
@@ -69,42 +69,46 @@ impl Runner {
             cpu += self.usage.cpu;
         }
         let unfinished = tries.reasons.clone();
-        let judged = Judged::from(self.trace(run, tries.end()));
-        Ok(Judged { verdict: Verdict { cpu, ..judged.verdict }, unfinished, ..judged })
+        let judged = JudgedRun::from(self.trace(run, tries.evidence()));
+        Ok(JudgedRun { verdict: Verdict { cpu, ..judged.verdict }, unfinished, ..judged })
     }
 
     /// Tries once to execute `run` to a verdict. A try that hangs or dies is [`Error::Unfinished`].
-    pub fn try_run(&mut self, run: &Run) -> Result<Judged, Error> {
+    pub fn try_run(&mut self, run: &Run) -> Result<JudgedRun, Error> {
         self.try_run_with_alarm(run, |_| {})
     }
 
     /// Like [`try_run`](Self::try_run), and calls `on_alarm` as soon as the verdict cannot be a pass. That is
     /// before replaying, shrinking or locating a divergence, which take far longer than the run.
-    pub fn try_run_with_alarm(&mut self, run: &Run, on_alarm: impl FnOnce(&Alarm)) -> Result<Judged, Error> {
+    pub fn try_run_with_alarm(
+        &mut self,
+        run: &Run,
+        on_alarm: impl FnOnce(&FailureAlarm),
+    ) -> Result<JudgedRun, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         self.usage = Usage::default();
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let ending = self.attempt(&attempt, drop)?;
         let cpu = self.usage.cpu;
 
-        let seen = Seen::new("the run", &attempt, &ending);
-        let end = match ending.conclusion.failure() {
-            None if self.withheld().is_empty() => End::Passed(seen.log),
+        let execution = Execution::new("the run", &attempt, &ending);
+        let evidence = match ending.conclusion.failure() {
+            None if self.withheld().is_empty() => Evidence::Passed(execution.log),
             None => {
                 let again = self.attempt_on(On::Second, &attempt, &mut drop)?;
                 if again.log_hash != ending.log_hash {
-                    on_alarm(&Alarm { check: None, log_hash: ending.log_hash });
+                    on_alarm(&FailureAlarm { check: None, log_hash: ending.log_hash });
                 }
-                let divergence = self.compare(&seen, &Seen::new("its repeat", &attempt, &again))?;
-                divergence.map_or(End::Passed(seen.log), End::Diverged)
+                let divergence = self.compare(&execution, &Execution::new("its repeat", &attempt, &again))?;
+                divergence.map_or(Evidence::Passed(execution.log), Evidence::Diverged)
             }
             Some(failure) => {
-                let alarm = Alarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
+                let alarm = FailureAlarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
                 on_alarm(&alarm);
                 // A replay also has to load its schedule, so a run that barely met the limit needs a longer one.
                 let limit = self.options.terms.limits.cpu;
                 self.options.terms.limits.cpu = limit.max(cpu.saturating_mul(2));
-                let confirmed = self.confirm(&seen, &ending, failure);
+                let confirmed = self.confirm(&execution, &ending, failure);
                 self.options.terms.limits.cpu = limit;
                 confirmed.map_err(|error| match error {
                     Error::Unfinished(why) => {
@@ -115,7 +119,7 @@ impl Runner {
             }
         };
 
-        let mut judged = Judged::from(self.trace(run, end));
+        let mut judged = JudgedRun::from(self.trace(run, evidence));
         judged.verdict = Verdict {
             cpu,
             shrink_cpu: self.usage.cpu - cpu,
@@ -126,21 +130,28 @@ impl Runner {
         Ok(judged)
     }
 
-    pub(crate) fn trace(&self, run: &Run, end: End) -> Trace {
-        Trace { build: self.build.digest(), run: run.clone(), end }
+    pub(crate) fn trace(&self, run: &Run, evidence: Evidence) -> Trace {
+        Trace { build: self.build.digest(), run: run.clone(), evidence }
     }
 
     /// Replays a failure, shrinks it, and replays the result.
-    fn confirm(&mut self, seen: &Seen, failed: &Ending, failure: &Failure) -> Result<End, Error> {
+    fn confirm(
+        &mut self,
+        execution: &Execution,
+        failed: &Ending,
+        failure: &Failure,
+    ) -> Result<Evidence, Error> {
         let recorded =
             failed.schedule.as_ref().ok_or_else(|| Error::Unfinished("no schedule was recorded".into()))?;
-        let run = &seen.attempt.run;
+        let run = &execution.attempt.run;
         let replay = Attempt::new(run.clone(), Choices::Recorded(recorded.clone()));
         // Shrinking begins by replaying the whole run too, and one execution serves both.
         let replay = Attempt { survey: first_survey(failed), ..replay };
         let replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
-        if let Some(divergence) = self.compare(seen, &Seen::new("its replay", &replay, &replayed))? {
-            return Ok(End::Diverged(divergence));
+        if let Some(divergence) =
+            self.compare(execution, &Execution::new("its replay", &replay, &replayed))?
+        {
+            return Ok(Evidence::Diverged(divergence));
         }
 
         let budget = self.options.shrink_budget;
@@ -154,65 +165,69 @@ impl Runner {
         };
         let schedule = shrink(run, failed, budget, &mut try_candidate)?;
 
-        // Only the strategy's own schedule can be regenerated, so it replaces one that is too long to store.
+        // A shrunk schedule that is too long to store gives way to the original, which the seed can regenerate.
         let stalled = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
         let schedule = if stalled { recorded.clone() } else { schedule };
         let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
-        let end = match self
-            .twice(&Attempt::new(run.clone(), Choices::Recorded(schedule)), "the shrunk schedule")
+        let evidence = match self
+            .execute_twice(&Attempt::new(run.clone(), Choices::Recorded(schedule)), "the shrunk schedule")
         {
-            Ok((_, end)) => end,
+            Ok((_, evidence)) => evidence,
             // The original has been replayed, so the failure stands without a shrunk schedule.
-            Err(Error::Unfinished(_)) => return Ok(End::failed(Artifact::of_one(original, Vec::new()))),
+            Err(Error::Unfinished(_)) => return Ok(Evidence::failed(Artifact::of_one(original, Vec::new()))),
             Err(error) => return Err(error),
         };
-        match end {
-            End::Failed(artifacts) if artifacts.first().shrunk.failure.check == original.failure.check => {
+        match evidence {
+            Evidence::Failed(artifacts)
+                if artifacts.first().shrunk.failure.check == original.failure.check =>
+            {
                 let (Artifact { shrunk, last_events, .. }, _) = artifacts.split_off_first();
                 let shrunk = if stalled { original.clone() } else { shrunk };
-                Ok(End::failed(Artifact { original, shrunk, last_events }))
+                Ok(Evidence::failed(Artifact { original, shrunk, last_events }))
             }
-            End::Diverged(_) => Ok(end),
-            // A leak misled the shrinker. Another try of the run might pass, and hide both the leak
-            // and the failure, so the recorded schedule decides.
+            Evidence::Diverged(_) => Ok(evidence),
+            // The shrunk schedule no longer fails as it did for the shrinker, so the node is not deterministic.
+            // Another try of the run might pass and hide the failure, so the recorded schedule decides.
             _ => {
-                let (ending, end) =
-                    self.twice(&Attempt { survey: None, ..replay.clone() }, "the recorded schedule")?;
-                let divergence = self.compare(seen, &Seen::new("its replay", &replay, &ending))?;
-                Ok(divergence.map_or(end, End::Diverged))
+                let (ending, evidence) =
+                    self.execute_twice(&Attempt { survey: None, ..replay.clone() }, "the recorded schedule")?;
+                let divergence = self.compare(execution, &Execution::new("its replay", &replay, &ending))?;
+                Ok(divergence.map_or(evidence, Evidence::Diverged))
             }
         }
     }
 
     /// Executes a replay on both servers. If it fails, the decisions that took effect are both schedules of the
     /// resulting artifact.
-    pub(crate) fn twice(
+    pub(crate) fn execute_twice(
         &mut self,
         attempt: &Attempt,
         description: &'static str,
-    ) -> Result<(Ending, End), Error> {
+    ) -> Result<(Ending, Evidence), Error> {
         let ending = self.attempt(attempt, drop)?;
         let mut last_events = Vec::new();
         let logged = Attempt { log: last_events_of(&ending), ..attempt.clone() };
         let again = self.attempt_on(On::Second, &logged, &mut |entry| last_events.push(entry))?;
-        let seen = Seen::new(description, attempt, &ending);
-        let end = match (self.compare(&seen, &Seen::new("its replay", attempt, &again))?, &ending.conclusion)
-        {
-            (Some(divergence), _) => End::Diverged(divergence),
+        let execution = Execution::new(description, attempt, &ending);
+        let evidence = match (
+            self.compare(&execution, &Execution::new("its replay", attempt, &again))?,
+            &ending.conclusion,
+        ) {
+            (Some(divergence), _) => Evidence::Diverged(divergence),
             (None, Conclusion::Failed(failures)) => {
                 let schedule = ending.schedule.clone().expect("a failed attempt reports its schedule");
                 let shrunk = Reproduction::new(StoredSchedule::Whole(schedule), &ending, failures.first());
-                End::failed(Artifact::of_one(shrunk, last_events))
+                Evidence::failed(Artifact::of_one(shrunk, last_events))
             }
-            (None, _) => End::Passed(seen.log),
+            (None, _) => Evidence::Passed(execution.log),
         };
-        Ok((ending, end))
+        Ok((ending, evidence))
     }
 }
 
 /// Which entries an artifact keeps of a failure's log.
 fn last_events_of(ending: &Ending) -> Option<Filter> {
     let failure = ending.conclusion.failure()?;
-    let nodes = if ending.nodes > CROWD { failure.nodes.clone() } else { Vec::new() };
+    let nodes = if ending.nodes > NODES_LOGGED_MAX { failure.nodes.clone() } else { Vec::new() };
     Some(Filter { nodes, last: Some(LAST_EVENTS), ..Filter::default() })
 }

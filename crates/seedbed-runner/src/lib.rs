@@ -34,12 +34,12 @@ mod tries;
 
 pub use build::Build;
 pub use cargo::{Features, Package, Target};
-pub use dispute::{Dispute, Party};
+pub use dispute::{Dispute, DisputeRole};
 pub use error::Error;
 pub use jobs::Jobs;
-pub use judge::Judged;
+pub use judge::JudgedRun;
 pub use regressions::Regressions;
 pub use replay::{Adapted, Replay, Staleness};
 pub use runner::{Options, Runner};
 pub use server::Cancel;
-pub use tries::{Alarm, TRIES, Tries};
+pub use tries::{FailureAlarm, TRIES, Tries};

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use seedbed_format::{Artifact, End, Trace, Which};
+use seedbed_format::{Artifact, Evidence, Trace, Which};
 
 use crate::Error;
 use crate::replay::only_failures;
@@ -32,8 +32,8 @@ impl Regressions {
     /// [restored](crate::Runner::restore), since the file will outlive its build.
     pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
-        let end = End::failed(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() });
-        let kept = Trace { build: trace.build, run: trace.run.clone(), end };
+        let evidence = Evidence::failed(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() });
+        let kept = Trace { build: trace.build, run: trace.run.clone(), evidence };
         if kept.digested(Which::Shrunk).is_some() || kept.encode().len() > Trace::BYTES_MAX {
             return Err(Error::Input(format!(
                 "shrinking left {} decisions, which are too many to keep; find the failure in a smaller run",

@@ -6,17 +6,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use seedbed_format::{Attempt, Choices, End, Ending, Outcome, Run, Verdict};
+use seedbed_format::{Attempt, Choices, Ending, Evidence, Run, RunOutcome, Verdict};
 
-use crate::divergence::Seen;
+use crate::divergence::Execution;
 use crate::runner::On;
-use crate::{Error, Judged, Runner, Tries};
+use crate::{Error, JudgedRun, Runner, Tries};
 
 /// The first run, and one in this many after it, is repeated whatever that costs.
-const EVERY: u64 = 20;
+const REPEAT_EVERY: u64 = 20;
 
 /// Every run is repeated until the plan has used this much processor time, which covers most tests in full.
-const ALL_FOR: Duration = Duration::from_millis(500);
+const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
 
 /// Chooses which of a plan's passes to repeat. The threads that execute the plan share it.
 pub(crate) struct Repeats {
@@ -31,7 +31,7 @@ impl Repeats {
     }
 
     /// Executes the run at `index` to a verdict, and repeats it if it passes and is chosen.
-    pub(crate) fn run(&self, runner: &mut Runner, index: u64, run: &Run) -> Result<Judged, Error> {
+    pub(crate) fn run(&self, runner: &mut Runner, index: u64, run: &Run) -> Result<JudgedRun, Error> {
         let (judged, repeat) = if index == 0 && self.has_spare_core {
             runner.run_beside_repeat(run)?
         } else {
@@ -39,7 +39,7 @@ impl Repeats {
         };
         let micros = judged.verdict.cpu.as_micros() as u64;
         let spent = Duration::from_micros(self.spent_micros.fetch_add(micros, Ordering::Relaxed) + micros);
-        if index.is_multiple_of(EVERY) || spent < ALL_FOR {
+        if index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR {
             runner.check_pass(judged, repeat)
         } else {
             Ok(judged)
@@ -49,7 +49,7 @@ impl Repeats {
 
 impl Runner {
     /// Executes `run` to a verdict, and once more at the same time. The repeat is `None` if it did not finish.
-    fn run_beside_repeat(&mut self, run: &Run) -> Result<(Judged, Option<Ending>), Error> {
+    fn run_beside_repeat(&mut self, run: &Run) -> Result<(JudgedRun, Option<Ending>), Error> {
         let mut other = Runner::start(&self.build, self.options.clone())?;
         thread::scope(|scope| {
             let repeat = scope.spawn(|| other.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop));
@@ -64,8 +64,12 @@ impl Runner {
 
     /// Compares a pass with a repeat of its run, which is executed now unless it is given. The verdict becomes
     /// `diverged` if their logs differ, and `inconclusive` if no repeat finishes. Any other verdict is left as it is.
-    pub(crate) fn check_pass(&mut self, judged: Judged, mut repeat: Option<Ending>) -> Result<Judged, Error> {
-        let Some(log) = judged.trace.log().filter(|_| judged.verdict.outcome == Outcome::Pass) else {
+    pub(crate) fn check_pass(
+        &mut self,
+        judged: JudgedRun,
+        mut repeat: Option<Ending>,
+    ) -> Result<JudgedRun, Error> {
+        let Some(log) = judged.trace.log().filter(|_| judged.verdict.outcome == RunOutcome::Pass) else {
             return Ok(judged);
         };
         let attempt = Attempt::new(judged.trace.run.clone(), Choices::Strategy);
@@ -80,16 +84,16 @@ impl Runner {
             }
         }
         let unfinished = [&judged.unfinished[..], &tries.reasons].concat();
-        let first = Seen::new("the run", &attempt, log.clone());
-        let end = match repeat {
-            Some(repeat) => match self.compare(&first, &Seen::new("its repeat", &attempt, &repeat))? {
-                Some(divergence) => End::Diverged(divergence),
-                None => return Ok(Judged { unfinished, ..judged }),
+        let first = Execution::new("the run", &attempt, log.clone());
+        let evidence = match repeat {
+            Some(repeat) => match self.compare(&first, &Execution::new("its repeat", &attempt, &repeat))? {
+                Some(divergence) => Evidence::Diverged(divergence),
+                None => return Ok(JudgedRun { unfinished, ..judged }),
             },
-            None => tries.end(),
+            None => tries.evidence(),
         };
-        let changed = Judged::from(self.trace(&attempt.run, end));
+        let changed = JudgedRun::from(self.trace(&attempt.run, evidence));
         let Verdict { cpu, memory, coverage, .. } = judged.verdict;
-        Ok(Judged { verdict: Verdict { cpu, memory, coverage, ..changed.verdict }, unfinished, ..changed })
+        Ok(JudgedRun { verdict: Verdict { cpu, memory, coverage, ..changed.verdict }, unfinished, ..changed })
     }
 }

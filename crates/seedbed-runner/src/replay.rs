@@ -11,15 +11,15 @@ use std::collections::BTreeMap;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::protocol::Version;
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Divergence, End, Ending, Failure, Horizon, LogSummary, Participant,
+    Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Failure, Horizon, LogSummary, Participant,
     Reproduction, Schedule, StoredSchedule, Trace, VirtualTime, Which,
 };
 
 pub use self::stale::Staleness;
 use crate::dispute::expect_log;
-use crate::divergence::Seen;
+use crate::divergence::Execution;
 use crate::runner::On;
-use crate::{Error, Judged, Runner};
+use crate::{Error, JudgedRun, Runner};
 
 /// What a replay showed.
 #[derive(Clone, Debug)]
@@ -74,8 +74,8 @@ impl Runner {
     fn replay_attempt(&mut self, attempt: &Attempt, log: &LogSummary) -> Result<Replay, Error> {
         let ending = self.attempt(attempt, drop)?;
         let output = std::mem::take(&mut self.output);
-        let saved = Seen::new("the trace", attempt, log.clone());
-        let divergence = self.compare(&saved, &Seen::new("this replay", attempt, &ending))?;
+        let saved = Execution::new("the trace", attempt, log.clone());
+        let divergence = self.compare(&saved, &Execution::new("this replay", attempt, &ending))?;
         Ok(Replay { ending, divergence, output })
     }
 
@@ -157,15 +157,17 @@ impl Runner {
         let choices = Choices::Recorded(self.schedule(trace, recorded)?);
         let horizon = recorded.horizon.filter(|_| self.version() != Version::First);
         let attempt = Attempt { horizon, ..Attempt::new(run.clone(), choices) };
-        let (ending, end) = self.twice(&attempt, "the adapted schedule")?;
+        let (ending, evidence) = self.execute_twice(&attempt, "the adapted schedule")?;
         self.print_attempt(&attempt, Some(ending.log_hash))?;
-        let passes = match &end {
-            End::Passed(_) => true,
-            End::Failed(_) => self.fails_for_want_of_nodes(&attempt, &ending, &recorded.failure)?,
+        let passes = match &evidence {
+            Evidence::Passed(_) => true,
+            Evidence::Failed(_) => {
+                self.fails_because_nodes_are_missing(&attempt, &ending, &recorded.failure)?
+            }
             _ => false,
         };
         if !passes {
-            return Ok(Adapted::Fail(ending, Box::new(self.trace(&run, end))));
+            return Ok(Adapted::Fail(ending, Box::new(self.trace(&run, evidence))));
         }
         Ok(match self.staleness(artifact, which, &attempt, &ending)? {
             Some(why) => Adapted::Stale(ending, why),
@@ -176,7 +178,7 @@ impl Runner {
     /// Whether an adapted schedule failed another check than its own, and only because it leaves nodes out.
     ///
     /// While the bug ended every attempt early, the shrinker could not learn which nodes the later checks need.
-    fn fails_for_want_of_nodes(
+    fn fails_because_nodes_are_missing(
         &mut self,
         adapted: &Attempt,
         ending: &Ending,
@@ -195,7 +197,7 @@ impl Runner {
     }
 
     /// Executes the run of a diverged or inconclusive trace anew, and repeats it if it passes.
-    pub fn rerun(&mut self, trace: &Trace) -> Result<Judged, Error> {
+    pub fn rerun(&mut self, trace: &Trace) -> Result<JudgedRun, Error> {
         self.check_build(trace)?;
         let judged = self.run(&trace.run)?;
         self.check_pass(judged, None)
@@ -213,14 +215,14 @@ impl Runner {
         which: Which,
     ) -> Result<(Attempt, &'t LogSummary), Error> {
         self.check_build(trace)?;
-        let (choices, log) = match (&trace.end, which) {
-            (End::Failed(artifacts), _) => {
+        let (choices, log) = match (&trace.evidence, which) {
+            (Evidence::Failed(artifacts), _) => {
                 let reproduction = artifacts.first().get(which);
                 (Choices::Recorded(self.schedule(trace, reproduction)?), &reproduction.log)
             }
-            (End::Passed(log), Which::Original) => (Choices::Strategy, log),
-            (End::Passed(_), Which::Shrunk) => return Err(only_failures(trace, "a shrunk schedule")),
-            (End::Diverged(_) | End::Inconclusive(_), _) => {
+            (Evidence::Passed(log), Which::Original) => (Choices::Strategy, log),
+            (Evidence::Passed(_), Which::Shrunk) => return Err(only_failures(trace, "a shrunk schedule")),
+            (Evidence::Diverged(_) | Evidence::Inconclusive(_), _) => {
                 return Err(Error::Input(format!(
                     "the run's verdict is `{}`, so its event log cannot be regenerated; \
                      `seedbed replay` shows what the file holds",
@@ -232,7 +234,8 @@ impl Runner {
     }
 }
 
-/// Where it is known which entries will be the last, says so. The build then need not describe the others.
+/// Turns a request for the last entries into one for their positions, where those are known. The build then need
+/// not describe the earlier entries.
 fn narrowed(filter: Filter, log: &LogSummary) -> Filter {
     let whole = Filter { last: filter.last, payloads: filter.payloads, ..Filter::default() };
     match filter.last {

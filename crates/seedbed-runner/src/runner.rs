@@ -70,7 +70,7 @@ pub struct Runner {
 impl Runner {
     /// Starts `build`, and learns its scenarios.
     pub fn start(build: &Build, options: Options) -> Result<Self, Error> {
-        let (server, hello) = Server::start(build, &options)?;
+        let (server, hello) = Server::start(build, &options.wrapper, &options.cancel)?;
         let version = server.version();
         let servers = [Some(server), None];
         Ok(Self {
@@ -102,7 +102,7 @@ impl Runner {
         })
     }
 
-    /// The guards that this kernel withholds. If there are any, every run is repeated.
+    /// The guards against nondeterminism that this kernel does not allow. If there are any, every run is repeated.
     pub fn withheld(&self) -> &[Guard] {
         &self.hello.withheld
     }
@@ -177,12 +177,12 @@ impl Runner {
     ) -> Result<Ending, Error> {
         let mut server = match self.servers[on as usize].take() {
             Some(server) => server,
-            None => Server::start(&self.build, &self.options)?.0,
+            None => Server::start(&self.build, &self.options.wrapper, &self.options.cancel)?.0,
         };
         let result = server.execute(terms, attempt, on_entry);
         self.options.cancel.check()?;
         let result = result.map_err(|error| match error {
-            // Another try would meet the same misunderstanding.
+            // The build and the runner do not understand each other, so another try would fail too.
             ProtocolError::Refused(_) | ProtocolError::Malformed(_) => {
                 Error::Protocol(self.build.path().into(), error)
             }
@@ -192,12 +192,12 @@ impl Runner {
         self.usage.cpu += result.usage.cpu;
         self.usage.peak_memory = self.usage.peak_memory.max(result.usage.peak_memory);
         self.output = result.output;
-        result.ending.map_err(|why| Error::Unfinished(format!("{why}{}", last_words(&self.output))))
+        result.ending.map_err(|why| Error::Unfinished(format!("{why}{}", last_line_clause(&self.output))))
     }
 }
 
-/// A dying process often says why in its last line.
-fn last_words(output: &str) -> String {
+/// A clause that quotes the last line of `output`, where a process that died often says why.
+fn last_line_clause(output: &str) -> String {
     let line = output.lines().rfind(|line| !line.trim().is_empty());
     line.map(|line| format!("; its last output was `{line:.200}`")).unwrap_or_default()
 }

@@ -1,5 +1,6 @@
 //! One running copy of a build, which forks a process for each attempt.
 
+use std::ffi::OsString;
 use std::io::BufReader;
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
@@ -8,16 +9,16 @@ use seedbed_format::Attempt;
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, AttemptResult, Hello, ProtocolError, Terms, Version};
 
-use crate::{Build, Error, Options};
+use crate::{Build, Error};
 
-/// Stops, from any thread, every runner whose [`Options`] hold a clone of it.
+/// Stops, from any thread, every runner whose [`Options`](crate::Options) hold a clone of it.
 ///
-/// Cancelling is for good: those runners answer [`Error::Cancelled`] from then on.
+/// Cancelling cannot be undone: those runners answer [`Error::Cancelled`] from then on.
 #[derive(Clone, Debug, Default)]
-pub struct Cancel(Arc<Mutex<Watched>>);
+pub struct Cancel(Arc<Mutex<CancelState>>);
 
 #[derive(Debug, Default)]
-struct Watched {
+struct CancelState {
     cancelled: bool,
     processes: Vec<Weak<Mutex<Child>>>,
 }
@@ -51,8 +52,12 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub(crate) fn start(build: &Build, options: &Options) -> Result<(Self, Hello), Error> {
-        let mut words = options.wrapper.iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
+    pub(crate) fn start(
+        build: &Build,
+        wrapper: &[OsString],
+        cancel: &Cancel,
+    ) -> Result<(Self, Hello), Error> {
+        let mut words = wrapper.iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
         let mut process = Command::new(words.next().expect("the build is always there"))
             .args(words)
             // A build ignores this. Any other test executable lists its tests instead of running them.
@@ -68,10 +73,10 @@ impl Server {
             process: Arc::new(Mutex::new(process)),
             version: Version::Current,
         };
-        options.cancel.watch(&server.process);
-        options.cancel.check()?;
+        cancel.watch(&server.process);
+        cancel.check()?;
         let hello = protocol::receive_hello(&mut server.replies);
-        options.cancel.check()?;
+        cancel.check()?;
         build.check_unchanged()?;
         match hello {
             Ok((hello, version)) => {
@@ -102,7 +107,7 @@ impl Server {
 impl Drop for Server {
     fn drop(&mut self) {
         end(&self.process);
-        // Waiting leaves no zombie, and adds the attempts' processor time to this process's children's.
+        // Waiting leaves no zombie, and lets tools such as `time` count the attempts' processor time.
         let _ = lock(&self.process).wait();
     }
 }
@@ -112,7 +117,7 @@ fn end(process: &Mutex<Child>) {
     let _ = lock(process).kill();
 }
 
-/// Nothing that these locks guard can be left half changed.
+/// Locks `mutex` even if it is poisoned, since a panic cannot leave these values half changed.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

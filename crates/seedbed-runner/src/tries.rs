@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use seedbed_format::{Digest, End, Outcome};
+use seedbed_format::{Digest, Evidence, RunOutcome};
 use serde::{Deserialize, Serialize};
 
 /// How often a run may hang or die before its verdict is `inconclusive`.
@@ -10,14 +10,14 @@ pub const TRIES: u32 = 3;
 
 /// Early notice that a run cannot pass. It is raised before replaying and shrinking, which may not finish.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Alarm {
+pub struct FailureAlarm {
     /// The check that failed. `None` means that the run passed, and its repeat had another event log.
     pub check: Option<String>,
     /// The hash of the run's event log.
     pub log_hash: Digest,
 }
 
-impl fmt::Display for Alarm {
+impl fmt::Display for FailureAlarm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.check {
             Some(check) => write!(f, "the check `{check}` failed"),
@@ -32,12 +32,12 @@ pub struct Tries {
     /// Why each did not finish.
     pub reasons: Vec<String>,
     /// The first alarm that any of them raised.
-    pub alarm: Option<Alarm>,
+    pub alarm: Option<FailureAlarm>,
 }
 
 impl Tries {
     /// The tries that ended for these reasons.
-    pub fn new(reasons: Vec<String>, alarm: Option<Alarm>) -> Self {
+    pub fn new(reasons: Vec<String>, alarm: Option<FailureAlarm>) -> Self {
         Self { reasons, alarm }
     }
 
@@ -48,24 +48,24 @@ impl Tries {
 
     /// Checks that a later try's outcome may be the run's verdict. A pass may not after an alarm, since it would hide
     /// what was found. That try counts as unfinished, for the reason returned.
-    pub fn admit(&self, outcome: Outcome) -> Result<(), String> {
+    pub fn admit(&self, outcome: RunOutcome) -> Result<(), String> {
         match &self.alarm {
-            Some(alarm) if outcome == Outcome::Pass => {
+            Some(alarm) if outcome == RunOutcome::Pass => {
                 Err(format!("it passed, but in an earlier try {alarm}, so the run is not deterministic"))
             }
             _ => Ok(()),
         }
     }
 
-    /// The end of a run whose tries are exhausted. It names the check that failed, if one did.
-    pub fn end(mut self) -> End {
+    /// The evidence of a run whose tries are exhausted. It names the check that failed, if one did.
+    pub fn evidence(mut self) -> Evidence {
         if let Some(alarm) = self.alarm.map(|alarm| alarm.to_string())
             && !self.reasons.iter().any(|reason| reason.contains(&alarm))
         {
             // The try that raised the alarm was lost with its worker, so it left no reason of its own.
             self.reasons.insert(0, format!("{alarm}, but this was never confirmed"));
         }
-        End::Inconclusive(self.reasons)
+        Evidence::Inconclusive(self.reasons)
     }
 }
 
@@ -73,22 +73,24 @@ impl Tries {
 mod tests {
     use super::*;
 
-    fn alarm() -> Option<Alarm> {
-        Some(Alarm { check: Some("answered-once".into()), log_hash: Digest::default() })
+    fn alarm() -> Option<FailureAlarm> {
+        Some(FailureAlarm { check: Some("answered-once".into()), log_hash: Digest::default() })
     }
 
     #[test]
     fn only_a_pass_after_an_alarm_is_refused() {
         let (quiet, alarmed) = (Tries::default(), Tries::new(Vec::new(), alarm()));
-        assert_eq!(quiet.admit(Outcome::Pass), Ok(()));
-        assert_eq!(alarmed.admit(Outcome::Fail), Ok(()));
-        assert_eq!(alarmed.admit(Outcome::Diverged), Ok(()));
-        assert!(alarmed.admit(Outcome::Pass).unwrap_err().contains("`answered-once`"));
+        assert_eq!(quiet.admit(RunOutcome::Pass), Ok(()));
+        assert_eq!(alarmed.admit(RunOutcome::Fail), Ok(()));
+        assert_eq!(alarmed.admit(RunOutcome::Diverged), Ok(()));
+        assert!(alarmed.admit(RunOutcome::Pass).unwrap_err().contains("`answered-once`"));
     }
 
     #[test]
-    fn the_end_names_a_check_that_no_reason_does() {
-        let End::Inconclusive(reasons) = Tries::new(vec!["it hung".into()], alarm()).end() else { panic!() };
+    fn the_evidence_names_a_check_that_no_reason_does() {
+        let Evidence::Inconclusive(reasons) = Tries::new(vec!["it hung".into()], alarm()).evidence() else {
+            panic!()
+        };
         assert_eq!(reasons, ["the check `answered-once` failed, but this was never confirmed", "it hung"]);
     }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use seedbed_fleet::client::{Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::ledger::{AuditFinding, SavedVerdict, Sweep, SweepId, SweepState};
-use seedbed_format::{Outcome, Plan, Trace};
+use seedbed_format::{Plan, RunOutcome, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Tally, say};
 use seedbed_runner::Build;
 
@@ -155,7 +155,7 @@ fn report_update(
     for saved in &update.verdicts {
         let mut verdict = saved.verdict.unpack()?;
         // An inconclusive verdict counts its attempts itself.
-        if verdict.outcome != Outcome::Inconclusive {
+        if verdict.outcome != RunOutcome::Inconclusive {
             verdict.attempts += saved.unfinished_attempts;
         }
         let run = plan.run(saved.run).expect("the ledger saves only planned runs");
@@ -188,7 +188,7 @@ impl Files<'_> {
     ) -> anyhow::Result<HashMap<u64, PathBuf>> {
         let directory = self.folder.path();
         let wanted: Vec<_> =
-            update.verdicts.iter().filter(|saved| saved.verdict.outcome != Outcome::Pass).collect();
+            update.verdicts.iter().filter(|saved| saved.verdict.outcome != RunOutcome::Pass).collect();
         if !wanted.is_empty() {
             self.keep_build(client, &update.sweep).await?;
         }

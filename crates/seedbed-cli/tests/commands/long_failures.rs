@@ -48,5 +48,5 @@ fn confirming_a_long_failure_never_expands_its_decisions() {
     let decisions = failed.trace.artifact().unwrap().original.schedule.decisions();
     let bytes_each = (failed.verdict.memory - passed.verdict.memory) / decisions;
     // It takes 240 at most. Expanding the schedule that a replay is given, or the one that it reports, adds 100.
-    assert!(decisions > 100_000 && bytes_each < 300, "{bytes_each} bytes for each of {decisions} decisions");
+    assert!(decisions > 100_000 && bytes_each < 270, "{bytes_each} bytes for each of {decisions} decisions");
 }

@@ -1,6 +1,6 @@
 //! Repeating passes, and failures whose replay does not finish.
 
-use seedbed_format::{Outcome, Seeds, Series};
+use seedbed_format::{RunOutcome, Seeds, Series};
 use seedbed_runner::{Build, Options, Runner};
 
 use crate::fixture::Project;
@@ -28,7 +28,7 @@ fn a_failure_that_cannot_be_replayed_names_its_check() {
     let project = Project::new();
     let judged =
         runner_that_cannot_replay(&project).run(&Series::new("wordy", Seeds::only(0)).run(0)).unwrap();
-    assert_eq!((judged.verdict.outcome, judged.unfinished.len()), (Outcome::Inconclusive, 3));
+    assert_eq!((judged.verdict.outcome, judged.unfinished.len()), (RunOutcome::Inconclusive, 3));
     assert!(seedbed_report::story(&judged.trace, None).contains("the check `brief` failed"));
 }
 
@@ -39,8 +39,8 @@ fn no_try_passes_after_one_that_failed() {
     let run = Series::new("coin", Seeds::only(0)).run(0);
     // Three runs in eight fail at first and pass later, so 100 runs all but surely have one.
     let failed_then_passed = (0..100).map(|_| runner.run(&run).unwrap()).find(|judged| {
-        assert_eq!(judged.verdict.outcome == Outcome::Pass, judged.unfinished.is_empty());
+        assert_eq!(judged.verdict.outcome == RunOutcome::Pass, judged.unfinished.is_empty());
         judged.unfinished.iter().any(|reason| reason.starts_with("it passed, but"))
     });
-    assert_eq!(failed_then_passed.unwrap().verdict.outcome, Outcome::Inconclusive);
+    assert_eq!(failed_then_passed.unwrap().verdict.outcome, RunOutcome::Inconclusive);
 }

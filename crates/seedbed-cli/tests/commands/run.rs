@@ -3,8 +3,8 @@
 use std::fs;
 
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter, TargetArch};
-use seedbed_format::{Digest, End, Outcome, Seeds, Series, Trace};
-use seedbed_runner::{Build, Error, Options, Party, Runner};
+use seedbed_format::{Digest, Evidence, RunOutcome, Seeds, Series, Trace};
+use seedbed_runner::{Build, DisputeRole, Error, Options, Runner};
 
 use crate::fixture::Project;
 
@@ -41,7 +41,7 @@ fn the_fixed_node_passes_and_its_trace_is_small() {
     let verdict = project.run("duplicate --seed 7 --set fixed=true --traces").exits(0).last("verdict");
     let file = fs::read(project.path(verdict["artifact"].as_str().unwrap())).unwrap();
     assert_eq!(verdict["checksum"], Digest::of(&file).to_string());
-    assert!(file.len() < 400, "{} bytes", file.len());
+    assert!(file.len() < 320, "{} bytes", file.len());
 }
 
 #[test]
@@ -73,7 +73,7 @@ fn a_failure_that_does_not_replay_is_a_divergence_with_its_first_difference() {
     let verdict = project.run("leak --seed 1").exits(107).says("bob").last("verdict");
 
     let trace = Trace::read(&project.path(verdict["artifact"].as_str().unwrap())).unwrap();
-    let End::Diverged(divergence) = trace.end else { panic!("{trace:?}") };
+    let Evidence::Diverged(divergence) = trace.evidence else { panic!("{trace:?}") };
     let [one, other] = [divergence.first, divergence.second]
         .map(|side| side.entries.into_iter().find(|entry| Some(entry.index) == divergence.at).unwrap());
     assert_eq!(one.what.datagram().unwrap().label.kind.name(), "Answer");
@@ -90,11 +90,11 @@ fn an_audit_catches_a_leak_in_a_run_that_passed_and_clears_a_sound_one() {
         let mut run = Series::new(scenario, Seeds::only(1)).run(1);
         run.parameters.insert(name.into(), value.into());
         let passed = runner.try_run(&run).unwrap();
-        assert_eq!(passed.verdict.outcome, Outcome::Pass);
+        assert_eq!(passed.verdict.outcome, RunOutcome::Pass);
         runner.audit(&passed.trace).unwrap()
     };
     assert!(audit("duplicate", "fixed", "true").is_none());
-    assert_eq!(audit("leak", "fails", "false").unwrap().turn(), Some(Party::Dissenter));
+    assert_eq!(audit("leak", "fails", "false").unwrap().turn(), Some(DisputeRole::Auditor));
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn a_kernel_that_withholds_a_guard_is_named_and_every_pass_is_repeated() {
         let mut runner =
             Runner::start(&Build::open(&project.path("build")).unwrap(), Options::default()).unwrap();
         let leaky = Series::new("leaks_and_passes", Seeds::only(1)).run(1);
-        assert_eq!(runner.try_run(&leaky).unwrap().verdict.outcome, Outcome::Diverged);
+        assert_eq!(runner.try_run(&leaky).unwrap().verdict.outcome, RunOutcome::Diverged);
     };
     std::thread::spawn(in_a_container).join().unwrap();
 }

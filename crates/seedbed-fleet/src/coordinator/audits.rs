@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use metrics::counter;
 use seedbed_format::Verdict;
-use seedbed_runner::{Dispute, Party};
+use seedbed_runner::{Dispute, DisputeRole};
 use tokio::time::sleep;
 
 use super::parties::Parties;
@@ -67,8 +67,8 @@ impl ResultWriter<'_> {
         let parties =
             self.term.ledger.read_local(move |view| Parties::read(view, sweep, run)).await.ok()??;
         match turn {
-            Party::Author => Some(parties.author),
-            Party::Dissenter => parties.auditor,
+            DisputeRole::Author => Some(parties.author),
+            DisputeRole::Auditor => parties.auditor,
         }
     }
 

@@ -9,8 +9,8 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use seedbed_format::Outcome;
-use seedbed_runner::{Alarm, TRIES};
+use seedbed_format::RunOutcome;
+use seedbed_runner::{FailureAlarm, TRIES};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::sessions::WorkerName;
@@ -87,7 +87,7 @@ async fn sweeps_of(term: &Term, reports: &[JobReport]) -> Vec<Option<Arc<Submiss
 
 /// Records that a worker has seen a run fail or diverge. It returns once that is durable, so that the worker's next
 /// report cannot overtake it.
-pub(super) async fn note_alarm(term: &Term, worker: &WorkerName, job: Job, mut alarm: Alarm) {
+pub(super) async fn note_alarm(term: &Term, worker: &WorkerName, job: Job, mut alarm: FailureAlarm) {
     term.with_state(|state, now| state.dispatcher.alarm(worker.location.worker, job, now));
     alarm.check.iter_mut().for_each(|check| clip(check, REASON_BYTES_MAX));
     let raised = RaisedAlarm { alarm, worker: worker.name.to_string(), by_audit: job.is_audit() };
@@ -155,7 +155,7 @@ fn discard_contradicted_passes(term: &Term, worker: &WorkerName, reports: &mut V
     let key = worker.location.worker;
     term.with_state(|state, now| {
         let contradicted = reports.extract_if(.., |JobReport { job, result }| {
-            matches!(result, JobResult::Verdict { verdict, .. } if verdict.outcome == Outcome::Pass)
+            matches!(result, JobResult::Verdict { verdict, .. } if verdict.outcome == RunOutcome::Pass)
                 && state.dispatcher.discard_contradicted_pass(key, *job, now)
         });
         let jobs: Vec<Job> = contradicted.map(|report| report.job).collect();

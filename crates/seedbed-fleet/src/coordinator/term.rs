@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use metrics::gauge;
-use seedbed_format::Outcome;
+use seedbed_format::RunOutcome;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -206,7 +206,7 @@ impl Term {
                 let (plan, saved) = (view.plan(sweep.id)?, sweep.totals.saved());
                 for cursor in (0..saved).step_by(saved.div_ceil(RECALLED_VERDICTS).max(1) as usize) {
                     let verdicts = view.verdicts(sweep.id, cursor, 1)?.into_iter();
-                    let finished = verdicts.filter(|saved| saved.verdict.outcome != Outcome::Inconclusive);
+                    let finished = verdicts.filter(|saved| saved.verdict.outcome != RunOutcome::Inconclusive);
                     samples.extend(
                         finished
                             .filter_map(|saved| Some((plan.run(saved.run)?, saved.verdict.unpack().ok()?))),

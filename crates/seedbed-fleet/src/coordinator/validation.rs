@@ -1,6 +1,6 @@
 //! Checks that a worker's report is a true result of its job, before anything is saved.
 
-use seedbed_format::{Digest, Outcome, Trace, Verdict};
+use seedbed_format::{Digest, RunOutcome, Trace, Verdict};
 
 use super::submission::Submission;
 use crate::ledger::AuditFinding;
@@ -28,7 +28,7 @@ pub(super) fn validate(JobReport { job, result }: &mut JobReport, submission: &S
 /// Whether `file` is a trace of this very run that says what `verdict` says.
 fn is_evidence(file: &[u8], verdict: &Verdict, job: Job, submission: &Submission) -> bool {
     // A worker may not report `inconclusive`, because only the leader knows when a run's tries are used up.
-    verdict.outcome != Outcome::Inconclusive
+    verdict.outcome != RunOutcome::Inconclusive
         && verdict.checksum == Digest::of(file)
         && Trace::decode(file).is_ok_and(|trace| {
             trace.build == submission.sweep.spec.build

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures_util::future::join_all;
 use metrics::counter;
-use seedbed_format::{Outcome, Trace, Verdict};
+use seedbed_format::{RunOutcome, Trace, Verdict};
 use seedbed_runner::{Dispute, TRIES, Tries};
 
 use super::sessions::WorkerName;
@@ -45,7 +45,7 @@ impl ResultWriter<'_> {
     pub(super) async fn record_verdict(&self, verdict: Verdict, file: Bytes) -> NextAction {
         let answer = self.save(verdict, file).await;
         let Err(refusal @ Refusal::PassAfterAlarm(_)) = answer else { return self.conclude(answer) };
-        let reason = self.tries().await.ok().and_then(|tries| tries.admit(Outcome::Pass).err());
+        let reason = self.tries().await.ok().and_then(|tries| tries.admit(RunOutcome::Pass).err());
         match self.retry(fastrand::u64(..), reason.unwrap_or(refusal.to_string()), true).await {
             NextAction::Requeue => NextAction::Reopen,
             next => next,
@@ -120,7 +120,7 @@ impl ResultWriter<'_> {
         let trace = Trace {
             build: submission.sweep.spec.build,
             run: submission.plan.run(job.run).ok_or(Refusal::NoSuchRun(job.run))?,
-            end: self.tries().await?.end(),
+            evidence: self.tries().await?.evidence(),
         };
         let (verdict, file) = trace.verdict();
         self.save(verdict, file.into()).await

@@ -6,8 +6,8 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Outcome, Verdict};
-use seedbed_runner::Alarm;
+use seedbed_format::{Digest, RunOutcome, Verdict};
+use seedbed_runner::FailureAlarm;
 use serde::{Deserialize, Serialize};
 
 use super::StoreError;
@@ -138,7 +138,7 @@ impl SweepTotals {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PackedVerdict {
     /// As in the verdict.
-    pub outcome: Outcome,
+    pub outcome: RunOutcome,
     /// As in the verdict.
     pub log_hash: Option<Digest>,
     /// As in the verdict.
@@ -163,8 +163,8 @@ impl From<Verdict> for PackedVerdict {
 }
 
 /// Whether another attempt must give the same log hash.
-pub(crate) fn is_repeatable(outcome: Outcome) -> bool {
-    matches!(outcome, Outcome::Pass | Outcome::Fail)
+pub(crate) fn is_repeatable(outcome: RunOutcome) -> bool {
+    matches!(outcome, RunOutcome::Pass | RunOutcome::Fail)
 }
 
 /// A verdict as the ledger keeps it.
@@ -199,7 +199,7 @@ pub struct UnfinishedAttempt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RaisedAlarm {
     /// What it saw.
-    pub alarm: Alarm,
+    pub alarm: FailureAlarm,
     /// The worker.
     pub worker: String,
     /// Whether the attempt was an audit. Its alarm then contradicts a pass, but does not prevent one.

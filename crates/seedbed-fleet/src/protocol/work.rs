@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Outcome, Run, Verdict};
-use seedbed_runner::{Alarm, Dispute};
+use seedbed_format::{Digest, Run, RunOutcome, Verdict};
+use seedbed_runner::{Dispute, FailureAlarm};
 use serde::{Deserialize, Serialize};
 
 use crate::builds::{BuildSource, Manifest};
@@ -36,7 +36,7 @@ pub fn cut_to_fit(verdict: &mut Verdict) {
         let coverage = &mut verdict.coverage;
         coverage.reached.remove(NAMES_CUT);
         let mut removed = halve(&mut coverage.reached);
-        if verdict.outcome != Outcome::Pass {
+        if verdict.outcome != RunOutcome::Pass {
             removed += halve(&mut coverage.exercised) + halve(&mut coverage.sometimes);
         }
         if removed == 0 {
@@ -114,7 +114,7 @@ pub enum FromWorker {
         last_source_failed: bool,
     },
     /// A running job has failed or diverged, and its report will follow. No later attempt may pass it.
-    Alarm(Job, Alarm),
+    Alarm(Job, FailureAlarm),
 }
 
 /// A worker's description of itself.

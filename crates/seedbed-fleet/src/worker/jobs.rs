@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet, VecDeque};
 
 use seedbed_format::Digest;
-use seedbed_runner::Alarm;
+use seedbed_runner::FailureAlarm;
 
 use super::Capacity;
 use crate::protocol::work::{Job, JobReport, JobResult, Lease};
@@ -31,7 +31,7 @@ pub(super) struct HeldJobs {
     reports: BTreeMap<Job, JobReport>,
     report_bytes: usize,
     /// Each is kept until its job is cancelled or its report is confirmed.
-    alarms: BTreeMap<Job, Alarm>,
+    alarms: BTreeMap<Job, FailureAlarm>,
 }
 
 struct Running {
@@ -102,14 +102,14 @@ impl HeldJobs {
     }
 
     /// Notes that a job has failed or diverged, if it is still running.
-    pub fn alarm(&mut self, job: Job, alarm: Alarm) {
+    pub fn alarm(&mut self, job: Job, alarm: FailureAlarm) {
         if self.under_way.contains(&job) {
             self.alarms.insert(job, alarm);
         }
     }
 
     /// The alarms that a new leader may not know of.
-    pub fn alarms(&self) -> impl Iterator<Item = (Job, Alarm)> {
+    pub fn alarms(&self) -> impl Iterator<Item = (Job, FailureAlarm)> {
         self.alarms.iter().map(|(&job, alarm)| (job, alarm.clone()))
     }
 
@@ -170,7 +170,7 @@ pub(super) fn size_of_report(report: &JobReport) -> usize {
 mod tests {
     use std::time::Duration;
 
-    use seedbed_format::{End, Seeds, Series, Trace};
+    use seedbed_format::{Evidence, Seeds, Series, Trace};
 
     use super::*;
     use crate::ledger::SweepId;
@@ -197,7 +197,7 @@ mod tests {
 
     fn verdict(trace_bytes: usize) -> JobResult {
         let (verdict, _) =
-            Trace { build: HERE, run: lease(0, 0).run, end: End::Inconclusive(vec![]) }.verdict();
+            Trace { build: HERE, run: lease(0, 0).run, evidence: Evidence::Inconclusive(vec![]) }.verdict();
         JobResult::Verdict { verdict: verdict.into(), trace: vec![0; trace_bytes].into() }
     }
 

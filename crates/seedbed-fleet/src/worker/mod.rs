@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use seedbed_runner::Alarm;
+use seedbed_runner::FailureAlarm;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
@@ -112,7 +112,7 @@ struct Worker {
     jobs: Arc<Mutex<HeldJobs>>,
     local_builds: LocalBuilds,
     slots: Vec<Slot>,
-    alarms: mpsc::UnboundedReceiver<(Job, Alarm)>,
+    alarms: mpsc::UnboundedReceiver<(Job, FailureAlarm)>,
     finished: mpsc::UnboundedReceiver<(SlotId, Lease, JobResult)>,
     /// Verdicts that slots have recorded in `jobs` themselves. One may be sent twice, if a session begins meanwhile.
     gathered: mpsc::UnboundedReceiver<JobReport>,
@@ -195,7 +195,7 @@ impl Worker {
         }
     }
 
-    fn raise(&self, job: Job, alarm: Alarm) {
+    fn raise(&self, job: Job, alarm: FailureAlarm) {
         self.jobs().alarm(job, alarm.clone());
         self.link.send(FromWorker::Alarm(job, alarm));
     }

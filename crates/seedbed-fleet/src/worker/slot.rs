@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use seedbed_format::Trace;
 use seedbed_format::protocol::{Limits, Terms};
-use seedbed_runner::{Alarm, Cancel, Dispute, Error, Options, Runner};
+use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
 
 use super::local_builds::ReadyBuild;
 use crate::ledger::AuditFinding;
@@ -36,7 +36,7 @@ impl Slot {
     /// which may answer with another lease for the same build. A run that fails or diverges is first passed to `alarm`.
     pub fn new(
         wrapper: Vec<OsString>,
-        alarm: impl Fn(Job, Alarm) + Send + 'static,
+        alarm: impl Fn(Job, FailureAlarm) + Send + 'static,
         done: impl Fn(Lease, JobResult) -> Option<Lease> + Send + 'static,
     ) -> Self {
         let (tasks, inbox) = mpsc::channel::<SlotTask>();
@@ -113,7 +113,7 @@ fn execute(
     kept: &mut Option<Started>,
     task: &SlotTask,
     wrapper: &[OsString],
-    alarm: impl FnOnce(&Alarm),
+    alarm: impl FnOnce(&FailureAlarm),
 ) -> JobResult {
     let attempt = || {
         let mut started = match kept.take().filter(|started| started.suits(task)) {
@@ -122,9 +122,9 @@ fn execute(
         };
         let result = match &task.lease.audited {
             Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved)?,
-            Some(AuditStage::Dispute(dispute)) => {
-                JobResult::Disputed(started.runner.pursue(&task.lease.run, Dispute::clone(dispute))?.into())
-            }
+            Some(AuditStage::Dispute(dispute)) => JobResult::Disputed(
+                started.runner.continue_dispute(&task.lease.run, Dispute::clone(dispute))?.into(),
+            ),
             None => run(&mut started.runner, &task.lease, alarm)?,
         };
         *kept = Some(started);
@@ -146,7 +146,7 @@ fn execute(
     }
 }
 
-fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce(&Alarm)) -> Result<JobResult, Error> {
+fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce(&FailureAlarm)) -> Result<JobResult, Error> {
     let mut judged = runner.try_run_with_alarm(&lease.run, alarm)?;
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());

@@ -3,7 +3,7 @@
 use seedbed_fleet::client::ReadUntil;
 use seedbed_fleet::ledger::{SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{JobResult, VERDICT_BYTES_MAX, cut_to_fit};
-use seedbed_format::{Outcome, Verdict};
+use seedbed_format::{RunOutcome, Verdict};
 
 use crate::fixture::{Cluster, failed, passed, story, unfinished};
 
@@ -21,7 +21,7 @@ fn a_failure_that_was_not_confirmed_cannot_pass_on_another_worker_under_another_
 
         let update = cluster.worker("other").await.pass_during(cluster.read(sweep, ReadUntil::Ended)).await;
 
-        assert_eq!(update.verdicts[0].verdict.outcome, Outcome::Inconclusive);
+        assert_eq!(update.verdicts[0].verdict.outcome, RunOutcome::Inconclusive);
         let naming = update.unfinished.iter().filter(|attempt| attempt.reason.contains("`the-real-bug`"));
         assert_eq!(naming.count(), 2, "{:?}", update.unfinished);
     });
@@ -101,7 +101,7 @@ fn names_are_cut_from_a_verdict_unless_they_decide_whether_a_pass_is_green() {
             assert!(verdict.coverage.reached.keys().any(|name| name.starts_with("names cut")));
             *verdict
         };
-        assert_eq!(cut(failed(&lease)).outcome, Outcome::Fail);
+        assert_eq!(cut(failed(&lease)).outcome, RunOutcome::Fail);
         assert_eq!(cut(passed(&lease, "log")).coverage.exercised.len(), 20_000);
     });
 }

@@ -9,8 +9,8 @@ use seedbed_fleet::coordinator;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
-use seedbed_format::{Digest, Divergence, End, LogSummary, Plan, Series, Side, Trace, VirtualTime};
-use seedbed_runner::Alarm;
+use seedbed_format::{Digest, Divergence, Evidence, LogSummary, Plan, Series, Side, Trace, VirtualTime};
+use seedbed_runner::FailureAlarm;
 use tempfile::TempDir;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -196,7 +196,8 @@ impl Worker {
 
     /// Says that a run has failed or diverged, and that its report will follow.
     pub fn raise_alarm(&self, lease: &Lease) {
-        let alarm = Alarm { check: Some("the-real-bug".into()), log_hash: Digest::of(b"a failing log") };
+        let alarm =
+            FailureAlarm { check: Some("the-real-bug".into()), log_hash: Digest::of(b"a failing log") };
         self.link.send(FromWorker::Alarm(lease.job, alarm));
     }
 
@@ -225,13 +226,13 @@ impl Worker {
 
 /// A pass whose event log is `log`.
 pub fn passed(lease: &Lease, log: &str) -> JobResult {
-    ended(lease, End::Passed(summary(log)))
+    ended(lease, Evidence::Passed(summary(log)))
 }
 
 /// A failure, always with the same event log.
 pub fn failed(lease: &Lease) -> JobResult {
     let sample = include_bytes!("../../../seedbed-format/tests/samples/fail.seedbed");
-    ended(lease, Trace::decode(sample).unwrap().end)
+    ended(lease, Trace::decode(sample).unwrap().evidence)
 }
 
 /// A divergence whose first difference was not found.
@@ -239,7 +240,7 @@ pub fn diverged(lease: &Lease) -> JobResult {
     let [first, second] =
         ["one", "other"].map(|log| Side { description: log.into(), log: summary(log), entries: vec![] });
     let divergence = Divergence { first, second, window: 0..1, at: None, participants: vec![] };
-    ended(lease, End::Diverged(divergence.into()))
+    ended(lease, Evidence::Diverged(divergence.into()))
 }
 
 fn summary(log: &str) -> LogSummary {
@@ -247,8 +248,8 @@ fn summary(log: &str) -> LogSummary {
     LogSummary { hash, checkpoints: vec![], events: 1, datagrams: 1, nodes: 1, time: VirtualTime::default() }
 }
 
-fn ended(lease: &Lease, end: End) -> JobResult {
-    let (verdict, file) = Trace { build: lease.build, run: lease.run.clone(), end }.verdict();
+fn ended(lease: &Lease, evidence: Evidence) -> JobResult {
+    let (verdict, file) = Trace { build: lease.build, run: lease.run.clone(), evidence }.verdict();
     JobResult::Verdict { verdict: verdict.into(), trace: file.into() }
 }
 

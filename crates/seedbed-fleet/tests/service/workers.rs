@@ -1,7 +1,7 @@
 use seedbed_fleet::client::ReadUntil;
 use seedbed_fleet::ledger::{AuditFinding, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::work::{AuditStage, JobResult, Lease};
-use seedbed_format::{Digest, End, Outcome, Trace};
+use seedbed_format::{Digest, Evidence, RunOutcome, Trace};
 
 use crate::fixture::{Cluster, Worker, diverged, failed, passed, story, unfinished};
 
@@ -56,10 +56,10 @@ fn a_run_that_dies_three_times_closes_as_inconclusive_with_its_reasons() {
         }
 
         let update = cluster.read(sweep, ReadUntil::Ended).await;
-        assert_eq!(update.verdicts[0].verdict.outcome, Outcome::Inconclusive);
+        assert_eq!(update.verdicts[0].verdict.outcome, RunOutcome::Inconclusive);
         let files = cluster.client().traces_of(sweep, &[&update.verdicts[0]]).await.unwrap();
         let reasons = (1..=4).map(|id| format!("reason {id}")).collect();
-        assert_eq!(Trace::decode(&files[0]).unwrap().end, End::Inconclusive(reasons));
+        assert_eq!(Trace::decode(&files[0]).unwrap().evidence, Evidence::Inconclusive(reasons));
     });
 }
 
@@ -92,7 +92,7 @@ fn a_verdict_needs_a_trace_of_its_own_run_that_agrees_with_it() {
         let other_build = Lease { build: Digest::of(b"other"), ..lease.clone() };
         let JobResult::Verdict { verdict, trace } = passed(&lease, "log") else { unreachable!() };
         let mut flipped = verdict.clone();
-        flipped.outcome = Outcome::Fail;
+        flipped.outcome = RunOutcome::Fail;
 
         for forged in [
             passed(&other_seed, "log"),

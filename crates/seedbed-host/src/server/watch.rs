@@ -7,7 +7,7 @@ use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 use std::{fs::File, mem};
 
-use seedbed_format::protocol::{self, Limits, Report, Terms, Unfinished, Usage};
+use seedbed_format::protocol::{self, Limits, ProcessReport, Terms, Unfinished, Usage};
 
 use super::child::Child;
 use crate::seal::stop;
@@ -18,7 +18,11 @@ const OUTPUT_TAIL: usize = 16 << 10;
 const CHUNK: usize = 64 << 10;
 
 /// Passes the child's whole frames on to `replies`. Returns the last few, unsent, and the report.
-pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::Result<(Vec<u8>, Report)> {
+pub(super) fn watch(
+    mut child: Child,
+    terms: &Terms,
+    replies: &mut File,
+) -> io::Result<(Vec<u8>, ProcessReport)> {
     let (mut frames, mut output, mut unshown) = (Vec::new(), Vec::new(), Vec::<u8>::new());
     let (mut meter, mut sampled, mut over_limit) = (Meter::default(), Instant::now(), None);
     // A pipe's closed end shows as a hang-up whatever is asked for, so `replies` asks for nothing.
@@ -73,7 +77,7 @@ pub(super) fn watch(mut child: Child, terms: &Terms, replies: &mut File) -> io::
         }
         _ => over_limit.or_else(|| Some(Unfinished::Died(format!("its process ended with {status}")))),
     };
-    Ok((frames, Report { usage, unfinished, output }))
+    Ok((frames, ProcessReport { usage, unfinished, output }))
 }
 
 /// Copies whole lines of the child's output to stderr.

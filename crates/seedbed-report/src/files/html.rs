@@ -1,7 +1,7 @@
 //! The sweep's HTML report. It has no scripts, and the template escapes all that it is given.
 
-use super::Sweep;
 use super::plots::Plot;
+use super::results::SweepResults;
 use crate::tally::Example;
 use crate::text::{counted, grouped, rounded};
 use crate::{Status, Tally, Totals, story};
@@ -9,9 +9,9 @@ use askama::Template;
 
 #[derive(Template)]
 #[template(path = "report.html")]
-struct Report<'a> {
+struct ReportPage<'a> {
     style: &'static str,
-    sweep: &'a Sweep<'a>,
+    sweep: &'a SweepResults<'a>,
     tally: &'a Tally,
     /// Each outcome's name and count. They add up to the number planned.
     totals: Vec<(String, u64)>,
@@ -30,7 +30,7 @@ struct Finding {
     page: Option<String>,
 }
 
-pub(super) fn render(sweep: &Sweep<'_>) -> String {
+pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let tally = sweep.tally;
     let totals = Totals { diverged: tally.diverged(), ..tally.totals };
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
@@ -52,7 +52,7 @@ pub(super) fn render(sweep: &Sweep<'_>) -> String {
     });
     let undecided =
         tally.undecided().into_iter().map(|example| finding(example, example.title(), String::new()));
-    let report = Report {
+    let report = ReportPage {
         style: concat!(include_str!("../../web/page.css"), include_str!("../../web/report.css")),
         sweep,
         tally,

@@ -4,13 +4,13 @@
 //! The file is green only when the exit status is 0. Whatever is inconclusive or pending is an
 //! `<error>`, because tools show `<skipped>` as green.
 
-use super::Sweep;
-use crate::tally::{Example, Scenario};
+use super::results::SweepResults;
+use crate::tally::{Example, ScenarioTally};
 use crate::text::{counted, printable};
 use crate::{Status, Tally, story};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
-pub(super) fn render(sweep: &Sweep<'_>) -> String {
+pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let mut report =
         Report::new(sweep.id.map_or("seedbed".into(), |id| format!("seedbed sweep {}", printable(id))));
     report.set_time(sweep.elapsed);
@@ -30,7 +30,7 @@ pub(super) fn render(sweep: &Sweep<'_>) -> String {
     report.to_string().expect("writing to memory does not fail")
 }
 
-fn cases(sweep: &Sweep<'_>, name: &str, scenario: &Scenario) -> Vec<TestCase> {
+fn cases(sweep: &SweepResults<'_>, name: &str, scenario: &ScenarioTally) -> Vec<TestCase> {
     let mut cases = Vec::new();
     if scenario.totals.pass > 0 {
         // Tools follow a case by its name from night to night, so the count is not part of it.
@@ -51,7 +51,7 @@ fn cases(sweep: &Sweep<'_>, name: &str, scenario: &Scenario) -> Vec<TestCase> {
     cases
 }
 
-fn run_case(sweep: &Sweep<'_>, example: &Example) -> TestCase {
+fn run_case(sweep: &SweepResults<'_>, example: &Example) -> TestCase {
     let message = match &example.failure {
         Some(failure) => format!("{}: {}", failure.check, failure.message),
         None => example.outcome.to_string(),
@@ -66,7 +66,7 @@ fn run_case(sweep: &Sweep<'_>, example: &Example) -> TestCase {
     case
 }
 
-/// What belongs to no one scenario.
+/// The cases that concern the whole sweep rather than one scenario.
 fn sweep_cases(tally: &Tally) -> Vec<TestCase> {
     let mismatch = |(number, difference): &(u64, String)| {
         red(&format!("audit of run {number}"), Status::Diverged, "it gave another hash", difference)

@@ -1,13 +1,13 @@
-//! A Markdown summary for a CI job's page. Lists are cut, openly, to stay far below GitHub's 1 MiB.
+//! A Markdown summary for a CI job's page. Long lists are cut short, with a note, to stay far below GitHub's 1 MiB.
 
-use super::Sweep;
+use super::results::SweepResults;
 use crate::Status;
 use crate::text::{clipped, grouped, printable, rounded};
 
 const ROWS_MAX: usize = 50;
 const CELL_LENGTH_MAX: usize = 300;
 
-pub(super) fn render(sweep: &Sweep<'_>) -> String {
+pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let tally = sweep.tally;
     let mut text = format!("## {} {}\n\n", tally.status().word(), tally.headline());
     let id = sweep.id.map(|id| format!("Sweep {}. ", code(id))).unwrap_or_default();
@@ -20,7 +20,7 @@ pub(super) fn render(sweep: &Sweep<'_>) -> String {
         let example = &group.smallest;
         [grouped(group.runs), code(&group.title()), code(&example.title()), code(&example.command())]
     });
-    text += &table("Failures", ["Runs", "Cause", "Smallest example", "Command"], groups);
+    text += &table("Failures", ["Runs", "Cause", "OpenedArtifact example", "Command"], groups);
     let pairs = |(scenario, name)| [code(scenario), code(name)];
     text += &table("Unmet `sometimes`", ["Scenario", "Name"], tally.unmet().into_iter().map(pairs));
     let undecided = tally

@@ -5,25 +5,20 @@ mod html;
 mod junit;
 mod markdown;
 mod plots;
+mod results;
 
 pub(crate) use plots::Plots;
+pub(crate) use results::{OpenedArtifact, SweepResults};
 
-use crate::progress::say;
-use crate::text::printable;
-use crate::{Tally, view};
-use seedbed_format::Trace;
+use crate::view;
 use std::path::Path;
-use std::time::Duration;
 use std::{fs, io};
 
 pub(crate) const HTML: &str = "report.html";
 const JUNIT: &str = "junit.xml";
 const MARKDOWN: &str = "summary.md";
 
-/// How many artifacts are opened, to tell their stories.
-const OPENED_MAX: usize = 50;
-
-/// Removes every file in `folder` that [`Sweep::write`] makes.
+/// Removes every file in `folder` that [`write_reports`] makes.
 pub(crate) fn remove_reports(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
@@ -35,7 +30,7 @@ pub(crate) fn remove_reports(folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether a file is named like a run's page, and has the policy that every such page declares.
+/// Whether a file is named like a run's page, and has the content security policy that every such page declares.
 fn is_page(name: &str, path: &Path) -> bool {
     const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'";
     let number = name.strip_prefix("run-").and_then(|rest| rest.strip_suffix(".html"));
@@ -43,63 +38,21 @@ fn is_page(name: &str, path: &Path) -> bool {
         && fs::read_to_string(path).is_ok_and(|page| page.contains(POLICY))
 }
 
-/// The artifact of a group's smallest example, or of a run that diverged.
-pub(crate) struct Smallest<'a> {
-    pub number: u64,
-    pub file: &'a Path,
-    pub trace: Trace,
-}
-
-impl<'a> Smallest<'a> {
-    /// Reads those that are on this machine. One that cannot be read costs its story, not the report.
-    pub fn read(tally: &'a Tally) -> Vec<Self> {
-        let examples =
-            tally.groups.sorted().into_iter().map(|group| &group.smallest).chain(tally.undecided());
-        let files = examples.filter_map(|example| Some((example.number, example.artifact.as_deref()?)));
-        let read = |(number, file)| {
-            let trace = Trace::read(file).inspect_err(|error| say(&printable(&format!("warning: {error}"))));
-            Some(Self { number, file, trace: trace.ok()? })
-        };
-        files.take(OPENED_MAX).filter_map(read).collect()
-    }
-
-    /// The name of its page, if it has events to show. It is made of nothing that a user chose.
-    fn page_name(&self) -> Option<String> {
-        (!view::Timeline::stored(&self.trace).is_empty()).then(|| format!("run-{}.html", self.number))
-    }
-}
-
-/// All that the files say.
-pub(crate) struct Sweep<'a> {
-    pub id: Option<&'a str>,
-    pub tally: &'a Tally,
-    /// Wall time, as this command saw it.
-    pub elapsed: Duration,
-    pub plots: &'a Plots,
-    pub smallest: &'a [Smallest<'a>],
-}
-
-impl Sweep<'_> {
-    /// Writes every file into `folder`, which is made if need be.
-    pub fn write(&self, folder: &Path) -> io::Result<()> {
-        let write = |name: &str, text: String| {
-            let path = folder.join(name);
-            fs::create_dir_all(folder).and_then(|()| fs::write(&path, text)).map_err(|error| {
-                io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()))
-            })
-        };
-        for smallest in self.smallest {
-            if let Some(name) = smallest.page_name() {
-                let timelines = view::Timeline::stored(&smallest.trace);
-                write(&name, view::page(&smallest.trace, smallest.file, &timelines))?;
-            }
+/// Writes every file into `folder`, which is made if need be.
+pub(crate) fn write_reports(sweep: &SweepResults<'_>, folder: &Path) -> io::Result<()> {
+    let write = |name: &str, text: String| {
+        let path = folder.join(name);
+        fs::create_dir_all(folder).and_then(|()| fs::write(&path, text)).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot write {}: {error}", path.display()))
+        })
+    };
+    for smallest in sweep.smallest {
+        if let Some(name) = smallest.page_name() {
+            let timelines = view::Timeline::stored(&smallest.trace);
+            write(&name, view::page(&smallest.trace, smallest.file, &timelines))?;
         }
-        write(JUNIT, junit::render(self))?;
-        write(MARKDOWN, markdown::render(self))?;
-        write(HTML, html::render(self))
     }
-
-    fn smallest_of(&self, number: u64) -> Option<&Smallest<'_>> {
-        self.smallest.iter().find(|smallest| smallest.number == number)
-    }
+    write(JUNIT, junit::render(sweep))?;
+    write(MARKDOWN, markdown::render(sweep))?;
+    write(HTML, html::render(sweep))
 }

@@ -14,7 +14,7 @@ const SAMPLES_MAX: usize = 512;
 pub(crate) struct Plots {
     verdicts: u64,
     latest: Duration,
-    /// When every `1 << thinning`th verdict came.
+    /// The times of evenly spaced verdicts: one in every 2^`thinning`.
     samples: Vec<Duration>,
     thinning: u32,
     /// Runs by the base-2 logarithm of their processor time in milliseconds, rounded up.

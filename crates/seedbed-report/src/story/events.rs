@@ -2,7 +2,7 @@
 
 use crate::text::{clipped, counted};
 use crate::wording::{Names, is_arrival, peer};
-use crate::{causes, chatter};
+use crate::{causes, routine};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{Artifact, Failure};
 use std::cmp::Reverse;
@@ -14,13 +14,13 @@ const LINE_LENGTH_MAX: usize = 100;
 /// How many datagrams still in flight get a note.
 const NOTES_MAX: usize = 3;
 
-/// How much an entry adds to the story. When there are too many, the oldest of the least go first.
+/// How much an entry adds to the story. When there are too many, the lightest are dropped, the oldest first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Weight {
     /// It happened among the nodes that the failure names.
-    Setting,
+    Context,
     /// It is a fault, or on the chain of causes that ends in the failure.
-    Plot,
+    Cause,
     /// It is one of a few decisions, or the failure itself.
     Essential,
 }
@@ -62,7 +62,7 @@ pub(super) fn tell(artifact: &Artifact) -> String {
 /// The positions of the entries to show, in order.
 fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<usize> {
     let chain: HashSet<_> = std::iter::successors(entries.len().checked_sub(1), |&at| links[at]).collect();
-    let chatter = chatter::mark(entries, links, &failure.nodes);
+    let routine = routine::mark(entries, links, &failure.nodes);
     let actors: HashSet<_> = chain.iter().filter_map(|&at| entries[at].node).collect();
     let idle = idle_timers(entries, links);
     // Where shrinking left many decisions, most have nothing to do with the failure.
@@ -70,26 +70,26 @@ fn choose(entries: &[Entry], links: &[Option<usize>], failure: &Failure) -> Vec<
     let weigh = |at: usize| match &entries[at].what {
         What::CheckFailed(_) => Some(Weight::Essential),
         _ if entries[at].decided && few_decisions => Some(Weight::Essential),
-        // A datagram is told once, where it arrives. Bookkeeping is not told at all.
+        // A datagram is shown once, where it arrives. A check that held is not shown.
         What::Send(..) | What::CheckHeld(_) => None,
-        _ if chatter[at] => None,
+        _ if routine[at] => None,
         What::WindowOpen(check) => {
-            (*check == failure.check && entries[at].time.0 > 0).then_some(Weight::Plot)
+            (*check == failure.check && entries[at].time.0 > 0).then_some(Weight::Cause)
         }
         What::Boot(_) if entries[at].boot <= 1 => None,
-        _ if chain.contains(&at) => Some(Weight::Plot),
+        _ if chain.contains(&at) => Some(Weight::Cause),
         _ if idle.contains(&at) => None,
-        // One end of a race is on the chain of causes. What began the other is often asked of the same node.
+        // Only one side of a race is on the chain of causes. A command to one of its nodes often began the other.
         What::Command(_) if entries[at].node.is_some_and(|node| actors.contains(&node)) => {
-            Some(Weight::Setting)
+            Some(Weight::Context)
         }
         _ if !concerns(failure, &entries[at]) => None,
         What::Synced => None,
         What::Event(_) if links[at].is_some_and(|activation| !concerns(failure, &entries[activation])) => {
             None
         }
-        What::Deliver(_) | What::Timer(..) | What::Command(_) | What::Event(_) => Some(Weight::Setting),
-        _ => Some(Weight::Plot),
+        What::Deliver(_) | What::Timer(..) | What::Command(_) | What::Event(_) => Some(Weight::Context),
+        _ => Some(Weight::Cause),
     };
     let mut weighed: Vec<_> = (0..entries.len()).filter_map(|at| Some((weigh(at)?, at))).collect();
     weighed.sort_by_key(|&rank| Reverse(rank));
@@ -107,7 +107,7 @@ fn idle_timers(entries: &[Entry], links: &[Option<usize>]) -> HashSet<usize> {
     causes_of(true).difference(&causes_of(false)).copied().filter(|&at| is_timer(at)).collect()
 }
 
-/// Whether an entry stays among the nodes that the failure names. A lone node keeps all its traffic.
+/// Whether an entry involves only nodes that the failure names. If it names one node, any peer will do.
 fn concerns(failure: &Failure, entry: &Entry) -> bool {
     let named = |node| failure.nodes.is_empty() || failure.nodes.contains(&node);
     entry.node.is_none_or(named) && (failure.nodes.len() == 1 || peer(entry).is_none_or(named))

@@ -9,7 +9,7 @@ pub use divergence::difference;
 
 use crate::Status;
 use crate::text::{command, counted, printable, run_title};
-use seedbed_format::{Artifact, End, Failure, Location, Trace};
+use seedbed_format::{Artifact, Evidence, Failure, Location, Trace};
 use std::path::Path;
 use std::{env, fs};
 
@@ -17,13 +17,13 @@ use std::{env, fs};
 pub fn story(trace: &Trace, file: Option<&Path>) -> String {
     let mut text =
         format!("{} {}\n\n", Status::from(trace.outcome()).word(), printable(&run_title(&trace.run)));
-    match &trace.end {
-        End::Passed(log) => {
+    match &trace.evidence {
+        Evidence::Passed(log) => {
             text += &format!("{} in {} of virtual time.\n", counted(log.events, "event"), log.time)
         }
-        End::Failed(artifacts) => text.extend(artifacts.iter().map(failure)),
-        End::Diverged(divergence) => text += &difference(divergence),
-        End::Inconclusive(reasons) => {
+        Evidence::Failed(artifacts) => text.extend(artifacts.iter().map(failure)),
+        Evidence::Diverged(divergence) => text += &difference(divergence),
+        Evidence::Inconclusive(reasons) => {
             for (reason, attempt) in reasons.iter().zip(1..) {
                 text += &format!("  attempt {attempt} did not finish: {}\n", printable(reason));
             }
@@ -46,12 +46,12 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
 /// What can be done with a trace's file: a name and a command for each.
 pub(crate) fn commands(trace: &Trace, file: &Path) -> Vec<(&'static str, String)> {
     let (replay, view) = (command("replay", file), format!("{} --out failure.html", command("view", file)));
-    match trace.end {
-        End::Failed(_) => {
+    match trace.evidence {
+        Evidence::Failed(_) => {
             vec![("replay", format!("{replay} --shrunk")), ("view", view), ("keep", command("keep", file))]
         }
-        End::Diverged(_) => vec![("view", view)],
-        End::Passed(_) | End::Inconclusive(_) => vec![("replay", replay)],
+        Evidence::Diverged(_) => vec![("view", view)],
+        Evidence::Passed(_) | Evidence::Inconclusive(_) => vec![("replay", replay)],
     }
 }
 

@@ -2,15 +2,17 @@
 //!
 //! The example does not depend on the order in which verdicts arrive.
 
-use super::{MESSAGE_MAX, Saved};
+use super::saved::Saved;
 use crate::text::{clipped, command, counted, shell_word};
-use seedbed_format::{FailureSummary, Outcome, Run};
+use seedbed_format::{FailureSummary, Run, RunOutcome};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
-/// A cause that includes a name or a time would otherwise make a group of every failure.
+/// The most characters kept of one message.
+pub(super) const MESSAGE_MAX: usize = 2000;
+/// The most groups that are kept. Without a limit, a cause that includes a name or a time would make one for each run.
 const GROUPS_MAX: usize = 1000;
 
 /// A run that did not pass.
@@ -18,7 +20,7 @@ const GROUPS_MAX: usize = 1000;
 pub(crate) struct Example {
     pub number: u64,
     pub run: Run,
-    pub outcome: Outcome,
+    pub outcome: RunOutcome,
     /// The processor time of its own attempt.
     #[cfg_attr(not(feature = "cli"), expect(dead_code))]
     pub cpu: Duration,
@@ -63,7 +65,7 @@ impl Example {
     /// The command that shows it again: a replay if the artifact is here, otherwise the run itself.
     pub fn command(&self) -> String {
         match &self.artifact {
-            Some(path) if self.outcome == Outcome::Fail => format!("{} --shrunk", command("replay", path)),
+            Some(path) if self.outcome == RunOutcome::Fail => format!("{} --shrunk", command("replay", path)),
             Some(path) => command("replay", path),
             None => {
                 let Run { scenario, parameters, strategy, seed } = &self.run;
@@ -77,27 +79,27 @@ impl Example {
 
 /// The failures that share a check and a cause.
 #[derive(Debug)]
-pub(crate) struct Group {
+pub(crate) struct FailureGroup {
     pub check: String,
     pub cause: String,
     pub runs: u64,
     pub smallest: Example,
 }
 
-impl Group {
+impl FailureGroup {
     pub fn title(&self) -> String {
         if self.cause.is_empty() { self.check.clone() } else { format!("{}: {}", self.check, self.cause) }
     }
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Groups {
-    by_cause: BTreeMap<(String, String), Group>,
+pub(crate) struct FailureGroups {
+    by_cause: BTreeMap<(String, String), FailureGroup>,
     /// Failures whose group would have been one too many.
     pub ungrouped: u64,
 }
 
-impl Groups {
+impl FailureGroups {
     pub fn add(&mut self, saved: Saved<'_>) {
         let Some(failure) = saved.verdict.failure() else { return };
         let key = (failure.check.clone(), failure.cause.clone());
@@ -113,7 +115,7 @@ impl Groups {
             None if full => self.ungrouped += 1,
             None => {
                 let (check, cause) = key.clone();
-                self.by_cause.insert(key, Group { check, cause, runs: 1, smallest: saved.into() });
+                self.by_cause.insert(key, FailureGroup { check, cause, runs: 1, smallest: saved.into() });
             }
         }
     }
@@ -124,7 +126,7 @@ impl Groups {
     }
 
     /// The groups, the commonest first.
-    pub fn sorted(&self) -> Vec<&Group> {
+    pub fn sorted(&self) -> Vec<&FailureGroup> {
         let mut groups: Vec<_> = self.by_cause.values().collect();
         groups.sort_by_key(|group| Reverse(group.runs));
         groups

@@ -6,37 +6,23 @@
 
 mod coverage;
 mod groups;
+mod saved;
 
 pub(crate) use coverage::Reached;
-pub(crate) use groups::{Example, Group};
+pub(crate) use groups::{Example, FailureGroup};
+pub use saved::Saved;
 
 use crate::Status;
 use crate::text::clipped;
-use groups::Groups;
-use seedbed_format::{Outcome, Run, Verdict};
+use groups::{FailureGroups, MESSAGE_MAX};
+use seedbed_format::RunOutcome;
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
 
 /// How many runs that did not pass are listed one by one, for each scenario.
 const LISTED_MAX: usize = 1000;
 /// How many distinct reasons for unfinished attempts, and how many audit mismatches, are kept.
 const KEPT_MAX: usize = 100;
-/// The most characters kept of one message.
-const MESSAGE_MAX: usize = 2000;
-
-/// A verdict and the run that it belongs to.
-#[derive(Clone, Copy, Debug)]
-pub struct Saved<'a> {
-    /// The run's place in the suite, from 0.
-    pub number: u64,
-    /// The run.
-    pub run: &'a Run,
-    /// Its verdict.
-    pub verdict: &'a Verdict,
-    /// Where its artifact is on this machine, if it has one here.
-    pub artifact: Option<&'a Path>,
-}
 
 /// How many runs have each verdict.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,21 +44,21 @@ impl Totals {
     }
 
     /// The count of each outcome.
-    pub fn by_outcome(&self) -> [(Outcome, u64); 4] {
+    pub fn by_outcome(&self) -> [(RunOutcome, u64); 4] {
         [
-            (Outcome::Pass, self.pass),
-            (Outcome::Fail, self.fail),
-            (Outcome::Diverged, self.diverged),
-            (Outcome::Inconclusive, self.inconclusive),
+            (RunOutcome::Pass, self.pass),
+            (RunOutcome::Fail, self.fail),
+            (RunOutcome::Diverged, self.diverged),
+            (RunOutcome::Inconclusive, self.inconclusive),
         ]
     }
 
-    fn add(&mut self, outcome: Outcome) {
+    fn add(&mut self, outcome: RunOutcome) {
         *match outcome {
-            Outcome::Pass => &mut self.pass,
-            Outcome::Fail => &mut self.fail,
-            Outcome::Diverged => &mut self.diverged,
-            Outcome::Inconclusive => &mut self.inconclusive,
+            RunOutcome::Pass => &mut self.pass,
+            RunOutcome::Fail => &mut self.fail,
+            RunOutcome::Diverged => &mut self.diverged,
+            RunOutcome::Inconclusive => &mut self.inconclusive,
         } += 1;
     }
 }
@@ -90,7 +76,7 @@ pub struct Audits {
 
 /// One scenario's share of the sweep.
 #[derive(Debug, Default)]
-pub(crate) struct Scenario {
+pub(crate) struct ScenarioTally {
     pub totals: Totals,
     pub cpu: Duration,
     /// The share of `cpu` that went to passes.
@@ -102,7 +88,7 @@ pub(crate) struct Scenario {
 
 /// The attempts that were left unfinished for one reason.
 #[derive(Debug)]
-pub(crate) struct Unfinished {
+pub(crate) struct UnfinishedAttempts {
     pub attempts: u64,
     pub first_run: u64,
 }
@@ -112,9 +98,9 @@ pub(crate) struct Unfinished {
 pub struct Tally {
     pub(crate) planned: u64,
     pub(crate) totals: Totals,
-    pub(crate) scenarios: BTreeMap<String, Scenario>,
-    pub(crate) groups: Groups,
-    pub(crate) unfinished: BTreeMap<String, Unfinished>,
+    pub(crate) scenarios: BTreeMap<String, ScenarioTally>,
+    pub(crate) groups: FailureGroups,
+    pub(crate) unfinished: BTreeMap<String, UnfinishedAttempts>,
     pub(crate) audits: Audits,
     pub(crate) mismatch_count: u64,
     /// The first mismatches: each run's number and the difference.
@@ -157,14 +143,14 @@ impl Tally {
         self.cpu += verdict.cpu;
         self.shrink_cpu += verdict.shrink_cpu;
         self.groups.add(saved);
-        let scenario = slot(&mut self.scenarios, &run.scenario);
+        let scenario = self.scenarios.entry(run.scenario.clone()).or_default();
         scenario.totals.add(verdict.outcome);
         scenario.cpu += verdict.cpu;
-        if verdict.outcome == Outcome::Pass {
+        if verdict.outcome == RunOutcome::Pass {
             scenario.passing_cpu += verdict.cpu;
         }
         scenario.coverage.add(&verdict.coverage);
-        if verdict.outcome != Outcome::Pass && scenario.listed.len() < LISTED_MAX {
+        if verdict.outcome != RunOutcome::Pass && scenario.listed.len() < LISTED_MAX {
             scenario.listed.push(saved.into());
         }
         true
@@ -176,7 +162,10 @@ impl Tally {
         if self.unfinished.len() >= KEPT_MAX && !self.unfinished.contains_key(&reason) {
             reason = "other reasons".into();
         }
-        self.unfinished.entry(reason).or_insert(Unfinished { attempts: 0, first_run: number }).attempts += 1;
+        self.unfinished
+            .entry(reason)
+            .or_insert(UnfinishedAttempts { attempts: 0, first_run: number })
+            .attempts += 1;
     }
 
     /// Replaces the counts of audits.
@@ -266,12 +255,4 @@ impl Tally {
             .flat_map(|(scenario, of)| names(&of.coverage).into_iter().map(|name| (scenario.as_str(), name)))
             .collect()
     }
-}
-
-/// The value for `name`. Unlike `entry`, it copies the name only when that is new.
-fn slot<'a, T: Default>(map: &'a mut BTreeMap<String, T>, name: &str) -> &'a mut T {
-    if !map.contains_key(name) {
-        map.insert(name.into(), T::default());
-    }
-    map.get_mut(name).expect("it was just inserted")
 }

@@ -2,10 +2,10 @@
 
 use crate::text::{clipped, counted, grouped, to_the_microsecond};
 use crate::wording::{Names, is_arrival, kind, payload, peer};
-use crate::{causes, chatter};
+use crate::{causes, routine};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{
-    Divergence, End, LogSummary, NodeId, Participant, Reproduction, Side, Trace, VirtualTime,
+    Divergence, Evidence, LogSummary, NodeId, Participant, Reproduction, Side, Trace, VirtualTime,
 };
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -19,11 +19,11 @@ const TEXT_LENGTH_MAX: usize = 2000;
 pub struct Excerpt {
     check: Option<String>,
     entries: VecDeque<Entry>,
-    windows: Vec<Window>,
+    windows: Vec<ShadedWindow>,
 }
 
 #[derive(Debug, Serialize)]
-struct Window {
+struct ShadedWindow {
     start: u64,
     end: u64,
 }
@@ -39,7 +39,7 @@ impl Excerpt {
         let never = micros(VirtualTime::NEVER);
         match &entry.what {
             What::WindowOpen(check) if self.check.as_ref() == Some(check) => {
-                self.windows.push(Window { start: micros(entry.time), end: never });
+                self.windows.push(ShadedWindow { start: micros(entry.time), end: never });
             }
             What::CheckHeld(check) if self.check.as_ref() == Some(check) => {
                 if let Some(open) = self.windows.iter_mut().rfind(|window| window.end == never) {
@@ -71,7 +71,7 @@ pub struct Timeline {
     nodes: Vec<String>,
     concerned: Vec<usize>,
     events: Vec<Event>,
-    windows: Vec<Window>,
+    windows: Vec<ShadedWindow>,
 }
 
 #[derive(Debug, Serialize)]
@@ -85,7 +85,7 @@ struct Event {
     text: String,
     cause: Option<usize>,
     decision: bool,
-    chatter: bool,
+    routine: bool,
     details: Vec<(&'static str, String)>,
 }
 
@@ -103,7 +103,7 @@ impl Timeline {
         let nodes: BTreeSet<_> = present.chain(concerned.iter().copied()).collect();
         let lanes: BTreeMap<_, _> = nodes.iter().copied().zip(0..).collect();
         let links = causes::link(&entries);
-        let chatter = chatter::mark(&entries, &links, concerned);
+        let routine = routine::mark(&entries, &links, concerned);
         let event = |at: usize| {
             let (entry, cause) = (&entries[at], links[at]);
             let earlier = cause.map(|cause| &entries[cause]);
@@ -117,7 +117,7 @@ impl Timeline {
                 text: clipped(&names.what_after(entry, earlier), TEXT_LENGTH_MAX),
                 cause,
                 decision: entry.decided,
-                chatter: chatter[at]
+                routine: routine[at]
                     || [entry.node, peer(entry)].into_iter().flatten().any(|node| names.is_absent(node)),
                 details: details(entry, earlier),
             }
@@ -150,17 +150,17 @@ impl Timeline {
 
     /// The timelines that need no build: a failure's last events, or both sides of a divergence.
     pub fn stored(trace: &Trace) -> Vec<Self> {
-        let mut timelines = match &trace.end {
-            End::Failed(artifacts) => {
+        let mut timelines = match &trace.evidence {
+            Evidence::Failed(artifacts) => {
                 let artifact = artifacts.first();
                 let excerpt = Excerpt::of(Some(&artifact.shrunk.failure.check), &artifact.last_events);
                 vec![Self::of_failure("shrunk", &artifact.shrunk, excerpt)]
             }
-            End::Diverged(divergence) => vec![
+            Evidence::Diverged(divergence) => vec![
                 Self::of_side("first", divergence, &divergence.first),
                 Self::of_side("second", divergence, &divergence.second),
             ],
-            End::Passed(_) | End::Inconclusive(_) => Vec::new(),
+            Evidence::Passed(_) | Evidence::Inconclusive(_) => Vec::new(),
         };
         timelines.retain(|timeline| !timeline.is_empty());
         timelines

@@ -168,24 +168,24 @@ pub fn participants(bystanders: u32, word: &str) -> Vec<Participant> {
     names.zip(0..).map(|(name, id)| Participant { id: NodeId(id), name, removable: id > 1 }).collect()
 }
 
-pub fn trace(scenario: &str, seed: u64, end: End) -> Trace {
+pub fn trace(scenario: &str, seed: u64, evidence: Evidence) -> Trace {
     let run =
         Run { scenario: scenario.into(), parameters: Default::default(), strategy: Strategy::Guided, seed };
-    Trace { build: Digest::of(b"build"), run, end }
+    Trace { build: Digest::of(b"build"), run, evidence }
 }
 
 /// The race, found among 500 nodes and shrunk to these many bystanders.
-pub fn failed(word: &str, bystanders: u32) -> End {
+pub fn failed(word: &str, bystanders: u32) -> Evidence {
     let ((original, _), (shrunk, log)) = (race(498, word), race(bystanders, word));
-    End::failed(Artifact { original, shrunk, last_events: log.entries })
+    Evidence::failed(Artifact { original, shrunk, last_events: log.entries })
 }
 
-pub fn passed() -> End {
-    End::Passed(Log::default().summary(2))
+pub fn passed() -> Evidence {
+    Evidence::Passed(Log::default().summary(2))
 }
 
 /// Two attempts in which Ada's second datagram has different bytes.
-pub fn diverged() -> End {
+pub fn diverged() -> Evidence {
     let [first, second] = [("the run", 0xaa), ("its replay", 0xbb)].map(|(description, byte)| {
         let mut log = Log::default();
         log.boot(ADA);
@@ -196,7 +196,7 @@ pub fn diverged() -> End {
         let summary = LogSummary { hash: Digest([byte; 32]), ..log.summary(2) };
         Side { description: description.into(), log: summary, entries: log.entries }
     });
-    End::Diverged(Box::new(Divergence {
+    Evidence::Diverged(Box::new(Divergence {
         first,
         second,
         window: 0..3,
@@ -210,15 +210,15 @@ pub fn diverged() -> End {
 pub fn report_eventful_sweep(folder: &Path, word: &str) {
     let output = Output { sweep: Some(word.into()), json: false, folder: Some(folder.into()) };
     let mut reporter = Reporter::start(Tally::new(100), output);
-    let inconclusive = End::Inconclusive(vec![word.into()]);
+    let inconclusive = Evidence::Inconclusive(vec![word.into()]);
     let ends = [failed(word, 3), failed(word, 0), failed("other", 0), diverged(), inconclusive];
-    for (end, number) in ends.into_iter().chain(vec![passed(); 94]).zip(0..) {
-        let trace = trace(word, number, end);
+    for (evidence, number) in ends.into_iter().chain(vec![passed(); 94]).zip(0..) {
+        let trace = trace(word, number, evidence);
         let (mut verdict, _) = trace.verdict();
         verdict.cpu = Duration::from_millis(number * number);
         verdict.coverage.reached.insert(word.into(), number % 2);
         verdict.coverage.exercised.insert(word.into(), 0);
-        let file = (verdict.outcome != Outcome::Pass).then(|| trace.save_in(folder).unwrap());
+        let file = (verdict.outcome != RunOutcome::Pass).then(|| trace.save_in(folder).unwrap());
         reporter
             .verdict(Saved { number, run: &trace.run, verdict: &verdict, artifact: file.as_deref() })
             .unwrap();

@@ -3,24 +3,24 @@
 use crate::fixture::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use seedbed_format::{Digest, End, FailureSummary, Outcome, Shrunk, Verdict};
+use seedbed_format::{Digest, Evidence, FailureSummary, RunOutcome, Shrunk, Verdict};
 use seedbed_report::json::{ReplayLine, SummaryLine, VerdictLine};
 use seedbed_report::{Audits, Saved, Status, Tally};
 use serde_json::{json, to_value};
 use std::path::Path;
 
-fn verdict(outcome: Outcome) -> Verdict {
+fn verdict(outcome: RunOutcome) -> Verdict {
     Verdict { outcome, ..trace("", 0, passed()).verdict().0 }
 }
 
 fn failure(cause: &str, nodes: u32) -> Verdict {
     let shrunk = Shrunk { nodes, decisions: 1 };
     let failure = FailureSummary { check: "check".into(), cause: cause.into(), message: "so".into(), shrunk };
-    Verdict { failures: vec![failure], ..verdict(Outcome::Fail) }
+    Verdict { failures: vec![failure], ..verdict(RunOutcome::Fail) }
 }
 
 fn sometimes(held: bool) -> Verdict {
-    let mut verdict = verdict(Outcome::Pass);
+    let mut verdict = verdict(RunOutcome::Pass);
     verdict.coverage.sometimes.insert("retried".into(), held);
     verdict
 }
@@ -40,17 +40,18 @@ fn tally_of(planned: u64, verdicts: &[Verdict]) -> Tally {
 
 #[test]
 fn the_worst_verdict_sets_the_exit_status() {
-    let worsening = [Outcome::Pass, Outcome::Inconclusive, Outcome::Fail, Outcome::Diverged].map(verdict);
+    let worsening =
+        [RunOutcome::Pass, RunOutcome::Inconclusive, RunOutcome::Fail, RunOutcome::Diverged].map(verdict);
     let codes = [1, 2, 3, 4].map(|count| tally_of(count as u64, &worsening[..count]).status().code());
     assert_eq!(codes, [0, 106, 100, 107]);
 }
 
 #[test]
 fn passes_are_not_green_until_every_run_and_audit_agrees() {
-    let mut tally = tally_of(2, &[verdict(Outcome::Pass)]);
+    let mut tally = tally_of(2, &[verdict(RunOutcome::Pass)]);
     assert_eq!(tally.status(), Status::Inconclusive);
 
-    record(&mut tally, 1, "network", &verdict(Outcome::Pass));
+    record(&mut tally, 1, "network", &verdict(RunOutcome::Pass));
     tally.unfinished(1, "the worker was lost");
     assert_eq!(tally.status(), Status::Passed);
 
@@ -79,7 +80,7 @@ fn a_sometimes_must_hold_in_one_run_of_its_own_scenario() {
 
 #[test]
 fn the_closing_report_names_each_cause_and_what_was_never_exercised() {
-    let mut pass = verdict(Outcome::Pass);
+    let mut pass = verdict(RunOutcome::Pass);
     pass.coverage.reached.insert("crossed handshakes".into(), 1200);
     pass.coverage.exercised.extend([("idle".into(), 0), ("busy".into(), 5)]);
     pass.coverage.faults.extend([("prompt".into(), false), ("restart".into(), true)]);
@@ -111,8 +112,8 @@ fn failures_beyond_the_limit_on_groups_are_still_counted() {
 
 #[test]
 fn json_lines_keep_the_names_that_scripts_rely_on() {
-    let line = |end| {
-        let trace = trace("network", u64::MAX, end);
+    let line = |evidence| {
+        let trace = trace("network", u64::MAX, evidence);
         let (verdict, file) = trace.verdict();
         let artifact = verdict.failure().map(|_| Path::new("out/a.seedbed"));
         let line =
@@ -133,7 +134,7 @@ fn json_lines_keep_the_names_that_scripts_rely_on() {
             "check": "reply-whole", "nodes": 500, "datagrams": 9, "cpu_s": 0.0, "attempts": 1,
             "artifact": "out/a.seedbed", "shrunk": {"nodes": 2, "decisions": 2}}),
     );
-    has(line(End::Inconclusive(vec![])), json!({"outcome": "inconclusive", "log_hash": null}));
+    has(line(Evidence::Inconclusive(vec![])), json!({"outcome": "inconclusive", "log_hash": null}));
     assert!(["check", "shrunk", "artifact"].iter().all(|name| line(passed()).get(name).is_none()));
     has(
         to_value(SummaryLine::new(Some("s"), &tally_of(1, &[sometimes(false)]))).unwrap(),
@@ -156,7 +157,7 @@ proptest! {
         sizes in prop::collection::vec(0..4u32, 100),
         arrivals in Just((0..200u64).collect::<Vec<_>>()).prop_shuffle(),
     ) {
-        let of_size = |&size: &u32| if size == 0 { verdict(Outcome::Pass) } else { failure(&(size % 2).to_string(), size) };
+        let of_size = |&size: &u32| if size == 0 { verdict(RunOutcome::Pass) } else { failure(&(size % 2).to_string(), size) };
         let verdicts: Vec<_> = sizes.iter().map(of_size).collect();
         let mut tally = Tally::new(100);
         let arrive = |&arrival: &u64| record(&mut tally, arrival / 2, "network", &verdicts[arrival as usize / 2]);

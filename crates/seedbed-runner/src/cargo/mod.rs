@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::{env, fs};
 
-use seedbed_format::protocol::{Origin, ProtocolError};
+use seedbed_format::protocol::{BuildOrigin, ProtocolError};
 use seedbed_format::suggest;
 use serde::Deserialize;
 
@@ -27,8 +27,8 @@ pub struct Target {
     pub debug: bool,
 }
 
-impl From<Origin> for Target {
-    fn from(Origin { package, target, debug }: Origin) -> Self {
+impl From<BuildOrigin> for Target {
+    fn from(BuildOrigin { package, target, debug }: BuildOrigin) -> Self {
         Self { package, test: Some(target), debug }
     }
 }
@@ -85,12 +85,12 @@ struct Metadata {
 #[derive(Deserialize)]
 struct Compiled {
     target: CargoTarget,
-    profile: Profile,
+    profile: CargoProfile,
     executable: PathBuf,
 }
 
 #[derive(Deserialize)]
-struct Profile {
+struct CargoProfile {
     test: bool,
 }
 
@@ -181,7 +181,7 @@ impl Target {
         command.args(["--package", &package.name]).args(selection).args(features.flags());
         if !self.debug {
             command.args(profile::flags(&package.workspace_manifest()?, |name| env::var(name).ok()));
-            // The build reads this as it is compiled, and reports it in `Origin::debug`.
+            // The build reads this as it is compiled, and reports it in `BuildOrigin::debug`.
             command.env("SEEDBED_OPTIMISED", "1");
         }
         let output = output(&mut command)?;

@@ -3,7 +3,7 @@
 //! To print a log line is to run more of the node's code, which may change the run. So no other
 //! attempt is given the log filter, and this one only has its hash compared.
 
-use seedbed_format::{Attempt, Choices, Digest, End, Trace};
+use seedbed_format::{Attempt, Choices, Digest, Evidence, Trace};
 
 use crate::runner::On;
 use crate::{Error, Runner};
@@ -14,8 +14,8 @@ const CHANGED: &str = "warning: printing these log lines changed the run, so the
 impl Runner {
     /// Executes the run of `trace` again to print its nodes' logs, if the options have a log filter.
     pub fn print_run(&mut self, trace: &Trace) -> Result<(), Error> {
-        let hash = match &trace.end {
-            End::Passed(log) => Some(log.hash),
+        let hash = match &trace.evidence {
+            Evidence::Passed(log) => Some(log.hash),
             _ => trace.artifact().map(|artifact| artifact.original.log.hash),
         };
         self.print_attempt(&Attempt::new(trace.run.clone(), Choices::Strategy), hash)

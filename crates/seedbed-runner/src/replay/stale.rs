@@ -95,7 +95,7 @@ fn named_events(decision: &Decision) -> [Option<EventId>; 2] {
     }
 }
 
-/// Whether two datagrams play the same part. Their contents and times may differ.
+/// Whether two datagrams have the same place in the conversation. Their contents and times may differ.
 fn is_alike(one: &Datagram, other: &Datagram) -> bool {
     (one.from, one.to, one.label.kind, one.label.part)
         == (other.from, other.to, other.label.kind, other.label.part)

@@ -1,78 +1,33 @@
 //! Finding out how much of a failure can go without its bug going too.
 //!
-//! A smaller schedule can fail the same check for a reason of its own. A wait for three replies is missed once only
-//! two peers are left, and it would be missed on correct code as well. So before anything is removed, controls ask
-//! two questions. Does the run pass without its faults? Then every candidate must pass without its own. Does the same
-//! check fail when the nodes merely stop hearing from each other? Then it may fail for want of a peer, even one that
-//! the faulty code never turns to, and no node may go.
+//! A smaller schedule can fail the same check for another reason. A wait for three replies times out once only two
+//! peers are left, even on correct code. So the shrinker first makes control attempts, which have no faults, to
+//! answer two questions.
+//!
+//! 1. Does the run pass without its faults? If so, every candidate must also pass without its faults.
+//! 2. Does the same check fail when all datagrams are lost from some moment on? If so, a missing peer is enough to
+//!    fail it, and no node may be removed.
 
-use super::trial::{Case, Trials};
+use super::case::Case;
+use super::constraints::{Baseline, Needs};
+use super::trials::Trials;
 use seedbed_format::schedule::{Action, Decision, Step};
-use seedbed_format::{Conclusion, NodeId, Schedule, VirtualTime, Workload};
+use seedbed_format::{Conclusion, NodeId, VirtualTime, Workload};
 use std::collections::BTreeSet;
 
 /// The causes with which the simulator's own checks say that something did not happen in time.
 const OVERDUE: [&str; 4] =
     ["the deadline passed", "it had no witness", "its window never opened", "a gate caught nothing"];
-/// The checks that a correct node passes whatever company it has.
+/// The checks that a correct node passes whichever other nodes are present.
 const UNCONDITIONAL: [&str; 2] = ["no-panic", "no-escape"];
-/// How many times the moment at which the silence begins is refined.
-const SILENCES: usize = 10;
-
-/// What a control keeps of a schedule. It keeps no fault.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Baseline {
-    DeclaredPrompts,
-    AllPrompts,
-}
-
-impl Baseline {
-    pub fn of(self, case: &Case) -> Schedule {
-        let kept = |decision: &Decision| match decision {
-            Decision::Order { oldest, .. } => Some(Decision::Order { oldest: *oldest, first: Vec::new() }),
-            _ if is_prompt(decision) && (self == Self::AllPrompts || case.declares(decision)) => {
-                Some(decision.clone())
-            }
-            _ => None,
-        };
-        let Schedule { latency, absent, decisions } = &case.schedule;
-        Schedule {
-            latency: *latency,
-            absent: absent.clone(),
-            decisions: decisions.stream().filter_map(|decision| kept(&decision)).collect(),
-        }
-    }
-}
-
-/// What correct code may need in order to pass.
-#[derive(Clone, Default)]
-pub(super) struct Needs {
-    nodes: BTreeSet<NodeId>,
-    declared_prompts: bool,
-    chosen_prompts: bool,
-    declared_faults: bool,
-}
-
-impl Needs {
-    pub fn node(&self, node: NodeId) -> bool {
-        self.nodes.contains(&node)
-    }
-
-    pub fn decision(&self, case: &Case, decision: &Decision) -> bool {
-        match (is_prompt(decision), case.declares(decision)) {
-            (true, true) => self.declared_prompts,
-            (true, false) => self.chosen_prompts,
-            (false, true) => self.declared_faults,
-            (false, false) => false,
-        }
-    }
-}
+/// How many steps of bisection look for the moment from which datagrams are lost.
+const BISECTIONS: usize = 10;
 
 /// How the shrinker may change a failure.
-pub(super) enum Latitude {
+pub(super) enum AllowedChanges {
     /// It may look for any schedule that fails in the same way.
     Anything,
-    /// It may only delete, and must leave these things.
+    /// It may only delete, and must keep these nodes and decisions.
     Deletion(Needs),
 }
 
@@ -80,7 +35,7 @@ pub(super) enum Latitude {
 pub(super) fn examine<E>(
     trials: &mut Trials<'_, E>,
     original: &Case,
-) -> Result<(Latitude, Option<Baseline>), E> {
+) -> Result<(AllowedChanges, Option<Baseline>), E> {
     let is_overdue = OVERDUE.contains(&original.failure.cause.as_str());
     let everything = Needs {
         nodes: original.present().into_iter().collect(),
@@ -90,29 +45,29 @@ pub(super) fn examine<E>(
     };
     match original.workload {
         // A version 1 build has no controls, and would take a step wherever it was moved to.
-        None if is_overdue => return Ok((Latitude::Deletion(everything), None)),
-        None => return Ok((Latitude::Deletion(Needs::default()), None)),
-        Some(Workload::Any) if !is_overdue => return Ok((Latitude::Anything, None)),
+        None if is_overdue => return Ok((AllowedChanges::Deletion(everything), None)),
+        None => return Ok((AllowedChanges::Deletion(Needs::default()), None)),
+        Some(Workload::Any) if !is_overdue => return Ok((AllowedChanges::Anything, None)),
         Some(_) => {}
     }
 
     let passing = passing_baselines(trials, original)?;
     let (least, most) = (passing.first().copied(), passing.last().copied());
     if passing.is_empty() && UNCONDITIONAL.contains(&original.failure.check.as_str()) {
-        return Ok((Latitude::Anything, None));
+        return Ok((AllowedChanges::Anything, None));
     }
     let needs_peers = is_overdue || fails_in_silence(trials, original, most.unwrap_or(Baseline::AllPrompts))?;
     Ok(match (needs_peers, least) {
-        (false, Some(_)) => (Latitude::Anything, most),
+        (false, Some(_)) => (AllowedChanges::Anything, most),
         (true, Some(baseline)) => {
             let chosen_prompts = baseline == Baseline::AllPrompts;
-            (Latitude::Deletion(Needs { chosen_prompts, declared_faults: false, ..everything }), least)
+            (AllowedChanges::Deletion(Needs { chosen_prompts, declared_faults: false, ..everything }), least)
         }
-        (true, None) => (Latitude::Deletion(everything), None),
-        // No control could tell if a prompt that sets the scene were missing.
+        (true, None) => (AllowedChanges::Deletion(everything), None),
+        // No control passes, so nothing would reveal that a deleted prompt had set up what the check expects.
         (false, None) => {
             let needs = Needs { nodes: prompted_nodes(original), declared_prompts: true, ..Needs::default() };
-            (Latitude::Deletion(needs), None)
+            (AllowedChanges::Deletion(needs), None)
         }
     })
 }
@@ -134,7 +89,7 @@ fn passing_baselines<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<Vec<B
 fn fails_in_silence<E>(trials: &mut Trials<'_, E>, case: &Case, baseline: Baseline) -> Result<bool, E> {
     let (mut too_early, mut late_enough, mut fails) = (VirtualTime::ZERO, case.time, true);
     let mut start = too_early;
-    for _ in 0..=SILENCES {
+    for _ in 0..=BISECTIONS {
         let Some(ending) = trials.control(case, baseline, start)? else { return Ok(true) };
         let is_same = trials.is_same_failure(&ending);
         if is_same || ending.conclusion == Conclusion::Passed || ending.time > case.time {
@@ -158,8 +113,4 @@ fn prompted_nodes(case: &Case) -> BTreeSet<NodeId> {
         _ => [None, None],
     });
     concerned.flatten().collect()
-}
-
-fn is_prompt(decision: &Decision) -> bool {
-    matches!(decision, Decision::Step(Step { action: Action::Prompt(_), .. }))
 }

@@ -1,8 +1,9 @@
 //! Removing decisions, and making those that remain plainer and earlier.
 
+use super::case::Case;
 use super::deletion;
 use super::draft::time_of;
-use super::trial::{Case, Trials};
+use super::trials::Trials;
 use seedbed_format::schedule::{Action, Decision, Step};
 use seedbed_format::{Schedule, VirtualTime};
 use std::time::Duration;
@@ -56,7 +57,7 @@ fn plainer(decision: &Decision, nth: usize) -> Option<Decision> {
 }
 
 /// Drops the idle time before the steps.
-pub(super) fn hasten<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
+pub(super) fn move_earlier<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
     let mut seconds = first_time(&mut case.schedule).map_or(0, |time| time.elapsed().as_secs());
     while seconds > 0 {
         let mut schedule = case.schedule.clone();

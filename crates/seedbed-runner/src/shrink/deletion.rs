@@ -1,13 +1,14 @@
 //! Deleting ever smaller chunks of a list, after Zeller and Hildebrandt's ddmin (2002).
 
-use super::trial::{Case, Trials};
+use super::case::Case;
+use super::trials::Trials;
 use seedbed_format::Schedule;
 
 /// Deletes items until no single one can go. `items` lists those of a case that may go, and `without` gives
 /// its schedule less some of them.
 ///
 /// Chunks go from the front, since old history is the likeliest to be irrelevant. One deletion
-/// can take other items with it, so the list is measured afresh each time.
+/// can take other items with it, so the list is made again each time.
 pub(super) fn delete<T, E>(
     trials: &mut Trials<'_, E>,
     mut case: Case,

@@ -1,7 +1,6 @@
 //! A conversation as a list of timed decisions, which can be cut and retimed without regard to ids.
 
-use super::nodes::{absent_but, confined};
-use super::trial::Case;
+use super::case::{Case, absent_except, without_nodes};
 use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{NodeId, Schedule, Sending, Sketch, Survey, VirtualTime};
 use std::collections::BTreeMap;
@@ -38,8 +37,8 @@ impl Draft {
         Self { decisions, sends: survey.sends.clone(), latency: *latency, absent: absent.clone(), untimed }
     }
 
-    /// Lets the steps that followed an event at once do so again, which no plain time can express.
-    pub fn tie(&mut self, case: &Case) {
+    /// Restores the trigger of each step that came directly after an event, since a time cannot say "directly after".
+    pub fn restore_triggers(&mut self, case: &Case) {
         let immediate = case.schedule.decisions.stream().filter_map(|decision| match decision {
             Decision::Step(Step {
                 id, when: when @ Trigger::After { delay: Duration::ZERO, .. }, ..
@@ -56,10 +55,10 @@ impl Draft {
 
     /// Leaves out every other background node of the case.
     pub fn keep(&mut self, case: &Case, kept: &[NodeId]) {
-        self.absent = absent_but(case, kept);
+        self.absent = absent_except(case, kept);
         let decisions = std::mem::take(&mut self.decisions).into_iter();
         self.decisions =
-            decisions.filter_map(|(at, each)| Some((at, confined(each, &self.absent)?))).collect();
+            decisions.filter_map(|(at, each)| Some((at, without_nodes(each, &self.absent)?))).collect();
         self.sends
             .retain(|send| [send.from, send.to].iter().all(|node| self.absent.binary_search(node).is_err()));
     }
@@ -71,7 +70,7 @@ impl Draft {
     }
 
     /// Makes everything from `start` on happen earlier.
-    pub fn hasten(&mut self, start: VirtualTime, by: Duration) {
+    pub fn move_earlier(&mut self, start: VirtualTime, by: Duration) {
         for (at, decision) in self.decisions.iter_mut().filter(|(at, _)| *at >= start) {
             move_to(*at - by, at, decision);
         }

@@ -1,7 +1,7 @@
 //! The random edits that make one step of the walk. An edit that finds nothing to work on does nothing.
 
+use super::case::Case;
 use super::draft::{Draft, move_to, time_of};
-use super::trial::Case;
 use fastrand::Rng;
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{Sketch, Survey, VirtualTime};
@@ -11,7 +11,7 @@ use std::time::Duration;
 /// How many removals and other changes a step makes. One pair is drawn.
 const EDITS: [(u8, u8); 10] =
     [(1, 0), (1, 0), (1, 1), (1, 1), (1, 2), (2, 0), (2, 1), (0, 1), (0, 1), (0, 2)];
-/// The further a schedule is beyond this many decisions, the more steps only remove a stretch of it.
+/// Beyond this many decisions, a step may just remove a stretch of them. The longer the schedule, the likelier that is.
 const FEW: usize = 30;
 
 /// A random variation on a case, given a survey of all its nodes.
@@ -38,10 +38,10 @@ impl Editor<'_> {
             (0..removals).for_each(|_| _ = self.remove());
         }
         if self.rng.bool() {
-            self.draft.tie(self.case);
+            self.draft.restore_triggers(self.case);
         }
         if self.rng.bool() {
-            // With nothing else expected, a decision passes to the first datagram that comes near.
+            // Expect only the datagrams that decisions name. Each decision then goes to the first similar datagram.
             let concerned = |(_, decision): &(_, Decision)| match decision {
                 Decision::Datagram { id, .. }
                 | Decision::Step(Step { when: Trigger::After { event: id, .. }, .. }) => Some(*id),
@@ -69,7 +69,8 @@ impl Editor<'_> {
         let index = if self.rng.bool() { 0 } else { self.index()? };
         let start = self.draft.decisions.get(index)?.0;
         self.draft.begin_at(start);
-        // The nodes' own timers will not fire at the same points of it.
+        // The nodes' timers will now fire at other points of the conversation, so prompts replace none, half or all
+        // of the requests that the nodes made by themselves.
         let (before, share) = (self.span() / 8, self.rng.u8(..3));
         let stand_ins = self.survey.stand_ins.iter().cloned().map(Decision::Step);
         let dated = stand_ins.filter_map(|mut step| Some((*time_of(&mut step)?, step)));
@@ -77,7 +78,7 @@ impl Editor<'_> {
             .decisions
             .extend(dated.filter(|(at, _)| *at + before >= start && self.rng.u8(..2) < share));
         let idle = start - (VirtualTime::ZERO + before + 4 * self.span());
-        self.draft.hasten(VirtualTime::ZERO, idle);
+        self.draft.move_earlier(VirtualTime::ZERO, idle);
         Some(())
     }
 
@@ -99,7 +100,7 @@ impl Editor<'_> {
                     decisions.remove(index)
                     && self.rng.bool()
                 {
-                    self.draft.hasten(at + delay, delay.saturating_sub(self.draft.latency?));
+                    self.draft.move_earlier(at + delay, delay.saturating_sub(self.draft.latency?));
                 }
             }
         }
@@ -113,16 +114,16 @@ impl Editor<'_> {
         Some(())
     }
 
-    /// Makes an edit that need not make the schedule lighter.
+    /// Makes an edit that need not make the schedule smaller.
     fn change(&mut self) -> Option<()> {
         let index = self.index()?;
         let at = self.draft.decisions[index].0;
         let gap = at - index.checked_sub(1).map_or(VirtualTime::ZERO, |index| self.draft.decisions[index].0);
         match self.rng.u8(..10) {
-            0 => self.draft.hasten(at, gap * self.rng.u32(1..16) / 16),
+            0 => self.draft.move_earlier(at, gap * self.rng.u32(1..16) / 16),
             1 => {
                 let by = self.span().min(gap);
-                self.draft.hasten(at, by);
+                self.draft.move_earlier(at, by);
             }
             2 => self.prompt_directly()?,
             3 | 4 => self.reassign(index)?,
@@ -174,7 +175,7 @@ impl Editor<'_> {
                     Fate::Duplicate(arrival) => Fate::Arrive(arrival),
                 }
             }
-            // Faults only get shorter, and below only earlier, since that makes a story easier to read.
+            // A fault only gets shorter (here) or earlier (in the next arm), which makes the failure easier to read.
             Decision::Step(Step {
                 action:
                     Action::Restart { downtime: Some(duration), .. }

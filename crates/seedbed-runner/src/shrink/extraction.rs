@@ -1,11 +1,12 @@
 //! Taking the end of a conversation out of the history and the network that led to it.
 //!
 //! Plain deletion stalls once behaviour depends on routing tables: without the others, the nodes
-//! that failed never talk. So prompts stand in for whatever led them to, and every datagram between
-//! them is asked to arrive when it did.
+//! that failed never talk. So prompts replace whatever made them talk, and every datagram between
+//! them is made to arrive when it did.
 
+use super::case::Case;
 use super::draft::Draft;
-use super::trial::{Case, Trials};
+use super::trials::Trials;
 use seedbed_format::schedule::{Action, Decision, Prompt, Step};
 use seedbed_format::{NodeId, Sketch, Survey};
 use std::collections::BTreeSet;
@@ -36,8 +37,8 @@ pub(super) fn extract<E>(
         }
         _ => true,
     });
-    let mut tied = whole.clone();
-    tied.tie(case);
+    let mut triggered = whole.clone();
+    triggered.restore_triggers(case);
 
     let (mut lookback, mut tried) = (LOOKBACK_MIN, 0);
     while tried < whole.decisions.len() && !trials.is_spent() {
@@ -48,16 +49,18 @@ pub(super) fn extract<E>(
             continue;
         }
         tried = whole.decisions.len() - earlier;
-        // One request from before gives the pair the session that they had.
-        let greeting =
+        // The nodes may have had a session by then. Keeping one earlier request sets it up again.
+        let earlier_request =
             whole.decisions[..earlier].iter().rfind(|(at, each)| *at + SLACK < start && is_request(each));
         let mut sketches: Vec<Sketch> = Vec::new();
-        for (draft, drop_others) in [(&whole, false), (&tied, false), (&direct, false), (&direct, true)] {
-            for greeting in [None, greeting] {
+        for (draft, drop_others) in [(&whole, false), (&triggered, false), (&direct, false), (&direct, true)]
+        {
+            for earlier_request in [None, earlier_request] {
                 let mut draft = draft.clone();
                 draft.begin_at(start);
-                draft.decisions.extend(greeting.cloned());
-                let sketch = Sketch { drop_others: drop_others && greeting.is_none(), ..draft.sketch(SLACK) };
+                draft.decisions.extend(earlier_request.cloned());
+                let sketch =
+                    Sketch { drop_others: drop_others && earlier_request.is_none(), ..draft.sketch(SLACK) };
                 if !sketches.contains(&sketch) {
                     sketches.push(sketch);
                 }

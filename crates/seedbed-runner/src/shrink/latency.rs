@@ -1,7 +1,8 @@
 //! Replacing the seeded latency with a constant, so that no delay or reordering hides in the seed.
 
+use super::case::Case;
 use super::decisions;
-use super::trial::{Case, Trials};
+use super::trials::Trials;
 use seedbed_format::schedule::{Arrival, Decision, Fate};
 use seedbed_format::{Schedule, Survey};
 use std::time::Duration;

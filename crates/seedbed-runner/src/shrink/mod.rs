@@ -5,7 +5,12 @@
 //! Every candidate is confirmed by an attempt, and what is kept is the schedule that this attempt
 //! really applied, so decisions that lost their event vanish by themselves. The budget is counted
 //! in simulated events, and random edits follow the run's seed: the result is the same on every machine.
+//!
+//! The passes run one after another. Each may spend only a share of what is left of the budget, so that one which
+//! gets nowhere cannot starve the later ones. What a pass does not spend stays in the budget.
 
+mod case;
+mod constraints;
 mod control;
 mod decisions;
 mod deletion;
@@ -15,28 +20,31 @@ mod extraction;
 mod latency;
 mod nodes;
 mod search;
-mod trial;
-mod wander;
+mod trials;
+mod walk;
 
-use control::Latitude;
+use case::Case;
+use control::AllowedChanges;
 use fastrand::Rng;
 pub(crate) use nodes::first_survey;
 use search::Search;
 use seedbed_format::{Attempt, Ending, NodeId, Run, Schedule};
-use trial::{Case, Trials};
-use wander::wander;
+use trials::{LAST_PASS, MAIN_PASS, ORDINARY_PASS, QUICK_PASS, Trials};
+use walk::walk;
 
 /// A result this small is easy to read, so no more of the budget goes on looking for another.
 const READABLE_NODES: u32 = 5;
 const READABLE_DECISIONS: usize = 12;
-/// How many times another is looked for, and for how many events each time.
-const SECOND_OPINIONS: usize = 3;
-const SECOND_OPINION_EVENTS: u64 = 700_000;
-/// Deleting decisions stops after this many events, or replays if that is more. The walk does better from there.
+/// While the result is larger than that, the shrinker starts again from another instance of the failure, this often.
+const RESTARTS: usize = 3;
+/// How many events each restart may spend on finding that instance.
+const RESTART_SEARCH_EVENTS: u64 = 700_000;
+/// The first deletion of decisions stops after this many events, or after this many replays if that is more. From
+/// there the random walk gains more for each event.
 const DELETION_EVENTS: u64 = 300_000;
 const DELETION_REPLAYS: u64 = 100;
-/// How many events the walk may go without a gain, for each pair of decisions that remains.
-const PATIENCE: u64 = 3000;
+/// How many events the random walk may spend without a gain, for each pair of decisions that remains.
+const WALK_EVENTS_PER_PAIR: u64 = 3000;
 
 /// The smallest schedule found that fails as `failed` did. `attempt` gives `None` for one that did not finish.
 pub(crate) fn shrink<E>(
@@ -47,26 +55,27 @@ pub(crate) fn shrink<E>(
 ) -> Result<Schedule, E> {
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
-    let latitude;
-    (latitude, trials.baseline) = control::examine(trials, &original)?;
-    let best = match latitude {
-        Latitude::Anything => {
+    let (allowed, baseline) = control::examine(trials, &original)?;
+    trials.baseline = baseline;
+    let best = match allowed {
+        AllowedChanges::Anything => {
             smallest(trials, original, first_survey(failed), &mut Rng::with_seed(run.seed))?
         }
-        Latitude::Deletion(needs) => {
+        AllowedChanges::Deletion(needs) => {
             trials.needs = needs;
-            pruned(trials, original)?
+            delete_only(trials, original)?
         }
     };
     Ok(best.schedule)
 }
 
 /// The case without the nodes and decisions that it can spare. Nothing is added, and nothing is made slower.
-fn pruned<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
-    case = trials.within(trials.events / 4, |trials| nodes::delete(trials, case))?;
-    case = trials.within(trials.events / 4 * 3, |trials| decisions::delete(trials, case))?;
-    case = trials.within(trials.events / 2, |trials| nodes::delete(trials, case))?;
-    case = trials.within(trials.events / 2, |trials| latency::make_constant(trials, case, latency::least))?;
+fn delete_only<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
+    case = trials.within_share(QUICK_PASS, |trials| nodes::delete(trials, case))?;
+    case = trials.within_share(MAIN_PASS, |trials| decisions::delete(trials, case))?;
+    case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
+    case =
+        trials.within_share(ORDINARY_PASS, |trials| latency::make_constant(trials, case, latency::least))?;
     case = decisions::delete(trials, case)?;
     decisions::simplify(trials, case)
 }
@@ -80,15 +89,15 @@ fn smallest<E>(
 ) -> Result<Case, E> {
     let search = &mut Search::default();
     let mut best =
-        nodes::narrow(trials, search, original, suspects).and_then(|case| polish(trials, case, rng))?;
-    for _ in 0..SECOND_OPINIONS {
+        nodes::narrow(trials, search, original, suspects).and_then(|case| reduce(trials, case, rng))?;
+    for _ in 0..RESTARTS {
         if is_readable(&best) {
             break;
         }
-        let found = trials.within(SECOND_OPINION_EVENTS, |trials| search.next(trials, &best))?;
-        // With no other instance to start from, the walk has another go at this one.
-        let another = polish(trials, found.unwrap_or_else(|| best.clone()), rng)?;
-        if another.weight() < best.weight() {
+        let found = trials.within(RESTART_SEARCH_EVENTS, |trials| search.next(trials, &best))?;
+        // If the search found no other instance, the best one is reduced again, with other random edits.
+        let another = reduce(trials, found.unwrap_or_else(|| best.clone()), rng)?;
+        if another.size() < best.size() {
             best = another;
         }
     }
@@ -100,26 +109,28 @@ fn is_readable(case: &Case) -> bool {
         && case.schedule.decisions.len() <= READABLE_DECISIONS
 }
 
-/// A short schedule has few neighbours to try, and little to gain.
-fn patience(case: &Case) -> u64 {
-    case.schedule.decisions.len().min(READABLE_DECISIONS + 2).pow(2) as u64 * PATIENCE
+/// How many events the random walk may spend without a gain. A short schedule gets fewer, since it has few
+/// variations to try.
+fn walk_limit(case: &Case) -> u64 {
+    case.schedule.decisions.len().min(READABLE_DECISIONS + 2).pow(2) as u64 * WALK_EVENTS_PER_PAIR
 }
 
-fn polish<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut Rng) -> Result<Case, E> {
-    case = trials.within(trials.events / 2, |trials| nodes::delete(trials, case))?;
-    let share = DELETION_EVENTS.max(DELETION_REPLAYS * case.events).min(trials.events / 2);
+/// Applies every pass to one instance of the failure.
+fn reduce<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut Rng) -> Result<Case, E> {
+    case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
+    let share = DELETION_EVENTS.max(DELETION_REPLAYS * case.events).min(trials.budget / 2);
     case = trials.within(share, |trials| decisions::delete(trials, case))?;
-    case = trials.within(trials.events / 2, |trials| nodes::delete(trials, case))?;
-    // Listing every latency is costly while the run is long.
+    case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
+    // Making the latency constant may list every datagram, which is costly in a long run. So a walk shortens it first.
     if case.schedule.latency.is_none() && !is_readable(&case) {
-        let until_readable = |case: &Case| if is_readable(case) { 0 } else { patience(case) / 2 };
-        case = trials.within(trials.events / 4 * 3, |trials| wander(trials, case, rng, until_readable))?;
+        let until_readable = |case: &Case| if is_readable(case) { 0 } else { walk_limit(case) / 2 };
+        case = trials.within_share(MAIN_PASS, |trials| walk(trials, case, rng, until_readable))?;
     }
     case =
-        trials.within(trials.events / 4, |trials| latency::make_constant(trials, case, latency::typical))?;
-    case = trials.within(trials.events / 8 * 7, |trials| wander(trials, case, rng, patience))?;
+        trials.within_share(QUICK_PASS, |trials| latency::make_constant(trials, case, latency::typical))?;
+    case = trials.within_share(LAST_PASS, |trials| walk(trials, case, rng, walk_limit))?;
     case = nodes::delete(trials, case)?;
     case = decisions::delete(trials, case)?;
     case = decisions::simplify(trials, case)?;
-    decisions::hasten(trials, case)
+    decisions::move_earlier(trials, case)
 }

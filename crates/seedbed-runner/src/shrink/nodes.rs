@@ -1,10 +1,10 @@
 //! Removing background nodes: nearly all at once if that works, and otherwise by deletion.
 
+use super::case::{Case, absent_except, without_nodes};
 use super::deletion;
 use super::extraction::extract;
 use super::search::Search;
-use super::trial::{Case, Trials};
-use seedbed_format::schedule::{Action, Decision};
+use super::trials::{ORDINARY_PASS, QUICK_PASS, Trials};
 use seedbed_format::{Ending, NodeId, Schedule};
 
 /// With this few removable nodes, deletion is as quick as anything.
@@ -31,7 +31,7 @@ pub(super) fn narrow<E>(
     let Some(suspects) = suspects else { return Ok(case) };
     let Some(survey) = trials.survey(&case, &suspects)? else { return Ok(case) };
     if let Some(small) =
-        trials.within(trials.events / 4, |trials| extract(trials, &case, &suspects, &survey))?
+        trials.within_share(QUICK_PASS, |trials| extract(trials, &case, &suspects, &survey))?
     {
         return Ok(small);
     }
@@ -50,15 +50,15 @@ pub(super) fn narrow<E>(
         return Ok(case);
     };
     for count in CONTACTS {
-        let share = trials.events / 32 * count.min(8) as u64;
+        // More nodes make each attempt dearer, so each contact adds 1/32 of the budget, up to a quarter.
+        let share = trials.budget / 32 * count.min(8) as u64;
         if let Some(small) =
             trials.within(share, |trials| extract(trials, &case, &with_contacts(count), &wider))?
         {
             return Ok(small);
         }
     }
-    let share = trials.events / 2;
-    Ok(trials.within(share, |trials| search.next(trials, &case))?.unwrap_or(case))
+    Ok(trials.within_share(ORDINARY_PASS, |trials| search.next(trials, &case))?.unwrap_or(case))
 }
 
 pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
@@ -71,38 +71,10 @@ pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, 
     })
 }
 
-/// The nodes that are left out once only `kept` remain of the background.
-pub(super) fn absent_but(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {
-    let removed = case.removable.iter().filter(|node| !kept.contains(node));
-    let mut absent: Vec<_> = case.schedule.absent.iter().chain(removed).copied().collect();
-    absent.sort_unstable();
-    absent
-}
-
 /// The case's schedule with every other background node left out.
 fn keeping(case: &Case, kept: &[NodeId]) -> Schedule {
-    let absent = absent_but(case, kept);
+    let absent = absent_except(case, kept);
     let decisions =
-        case.schedule.decisions.stream().filter_map(|decision| confined(decision, &absent)).collect();
+        case.schedule.decisions.stream().filter_map(|decision| without_nodes(decision, &absent)).collect();
     Schedule { latency: case.schedule.latency, absent, decisions }
-}
-
-/// What is left of a decision once these nodes are gone.
-pub(super) fn confined(mut decision: Decision, absent: &[NodeId]) -> Option<Decision> {
-    let present = |node: &NodeId| absent.binary_search(node).is_err();
-    let applies = match &mut decision {
-        Decision::Datagram { from, to, .. } => present(from) && present(to),
-        Decision::Kept { node, .. } => present(node),
-        Decision::Order { .. } => true,
-        Decision::Step(step) => match &mut step.action {
-            Action::Prompt(prompt) => present(&prompt.node) && prompt.peer.as_ref().is_none_or(present),
-            Action::Restart { node, .. } | Action::Pause { node, .. } => present(node),
-            Action::Partition { from, to, .. } => {
-                from.retain(present);
-                to.retain(present);
-                !from.is_empty() && !to.is_empty()
-            }
-        },
-    };
-    applies.then_some(decision)
 }

@@ -1,15 +1,16 @@
 //! Finding the same failure afresh among a few nodes, which is cheap because they are few.
 //!
-//! A failure late in a run drags a long history with it, so most attempts are cut short. Each
-//! doubling of their length gets the same share of time, since nothing says how long is enough.
+//! A failure that comes late in a run has a long schedule, so short attempts are preferred. But nothing says how long
+//! is enough. So half of the attempts have the least length, a quarter are twice as long, and so on.
 
-use super::nodes::absent_but;
-use super::trial::{Case, Trials};
+use super::case::{Case, absent_except};
+use super::trials::Trials;
 use seedbed_format::Schedule;
 use std::time::Duration;
 
 const LENGTH_MIN: Duration = Duration::from_secs(6);
-/// How many nodes join the failing ones, in turn. Its length is odd so that each meets every length of run.
+/// How many nodes join the failing ones, in successive attempts. The list has an odd length, so that each of
+/// its entries is tried with every length of attempt.
 const OTHERS: [usize; 5] = [0, 1, 0, 2, 3];
 
 /// Remembers which attempts have been made.
@@ -27,13 +28,13 @@ impl Search {
             let count = suspects.len().max(2) + OTHERS[self.salt as usize % OTHERS.len()];
             // The first nodes declared are the likeliest to start early, and to be those that the others start from.
             let others = case.removable.iter().filter(|node| !suspects.contains(node));
-            // A suspect may join too late for a short run.
+            // A node that the failure names may start too late for a short attempt, so every third prefers the others.
             let spared = if self.salt.is_multiple_of(3) { suspects.len() } else { 0 };
             let kept: Vec<_> =
                 suspects.iter().skip(spared).chain(others).chain(suspects).take(count).copied().collect();
             let network = Schedule {
                 latency: case.schedule.latency,
-                absent: absent_but(case, &kept),
+                absent: absent_except(case, &kept),
                 decisions: Vec::new().into(),
             };
             let length = LENGTH_MIN * (1 << self.salt.trailing_zeros());

@@ -17,7 +17,7 @@ pub(super) struct Violation {
 
 /// A check's wish to look at a node again. A run does not end while one is pending.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) struct Alarm {
+pub(super) struct CheckAlarm {
     pub at: VirtualTime,
     pub check: Check,
     pub node: NodeId,
@@ -30,8 +30,8 @@ pub(super) struct Alarm {
 pub(super) struct Findings {
     pub violation: Option<Violation>,
     /// The alarms that have been set, and those that have been cancelled, since the simulator was last told.
-    pub alarms_set: Vec<Alarm>,
-    pub alarms_cancelled: Vec<Alarm>,
+    pub alarms_set: Vec<CheckAlarm>,
+    pub alarms_cancelled: Vec<CheckAlarm>,
     serial: u32,
     exercised: [u64; Rule::ALL.len()],
 }
@@ -47,12 +47,12 @@ impl Findings {
         self.exercised[rule as usize]
     }
 
-    pub fn set_alarm(&mut self, check: Check, node: NodeId, at: VirtualTime) -> Alarm {
+    pub fn set_alarm(&mut self, check: Check, node: NodeId, at: VirtualTime) -> CheckAlarm {
         self.serial = self.serial.wrapping_add(1);
-        *self.alarms_set.push_mut(Alarm { at, check, node, serial: self.serial })
+        *self.alarms_set.push_mut(CheckAlarm { at, check, node, serial: self.serial })
     }
 
-    pub fn cancel_alarm(&mut self, alarm: Alarm) {
+    pub fn cancel_alarm(&mut self, alarm: CheckAlarm) {
         self.alarms_cancelled.push(alarm);
     }
 

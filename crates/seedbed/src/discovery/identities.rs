@@ -3,7 +3,7 @@
 //! An identity depends only on the seed and the node's id, so it survives shrinking. Keys and records cost real
 //! cryptography, and are made only when something asks for them.
 
-use super::history::PerNode;
+use super::history::NodeMap;
 use seedbed_node::discovery::{Identity, PAYLOAD_LIMIT, Record};
 use seedbed_sim::{Dice, Launch, NodeId, Sim};
 use std::net::SocketAddr;
@@ -19,7 +19,7 @@ struct Declared {
 
 pub(super) struct Identities {
     dice: Dice,
-    declared: PerNode<Option<Declared>>,
+    declared: NodeMap<Option<Declared>>,
 }
 
 /// A random identity. One in four has a padded record, so that replies split in different places.
@@ -38,7 +38,7 @@ pub fn identity_of<L: Launch>(sim: &Sim<L>, node: NodeId) -> Identity {
 
 impl Identities {
     pub fn new<L: Launch>(sim: &Sim<L>) -> Identities {
-        Identities { dice: sim.dice("identities"), declared: PerNode::default() }
+        Identities { dice: sim.dice("identities"), declared: NodeMap::default() }
     }
 
     pub fn declare_identity(&mut self, node: NodeId, first_addr: SocketAddr, signer: Signer) {

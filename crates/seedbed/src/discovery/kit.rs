@@ -5,7 +5,7 @@ use super::identities::{self, Identities, Signer};
 use super::judge::Judge;
 use super::monitor::KitMonitor;
 use super::pending::{PendingRequest, Ticketed};
-use super::prompts::Prompts;
+use super::prompts::KitPrompter;
 use super::rules::Rule;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{
@@ -47,10 +47,10 @@ impl State {
     }
 }
 
-type Declare<L> = dyn Fn(&mut Kit<'_, L>, &[Record], VirtualTime) -> Option<NodeId>;
+type StartNode<L> = dyn Fn(&mut Kit<'_, L>, &[Record], VirtualTime) -> Option<NodeId>;
 
 /// One type of node and how to configure it, for a network whose simulation is a `Sim<L>`.
-pub struct NodeType<L: DiscoveryNode>(Box<Declare<L>>);
+pub struct NodeType<L: DiscoveryNode>(Box<StartNode<L>>);
 
 impl<L: DiscoveryNode> NodeType<L> {
     /// Nodes of type `M`, each configured from its identity and its bootnodes.
@@ -90,7 +90,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
             State { judge: Judge::new(checks), demanded: Vec::new(), identities: Identities::new(sim) };
         let shared = Rc::new(RefCell::new(state));
         sim.monitor(KitMonitor::new(Rc::clone(&shared)));
-        sim.prompter(Prompts(Rc::clone(&shared)));
+        sim.prompter(KitPrompter(Rc::clone(&shared)));
         Kit { sim, shared, tickets: 0, strangers: 0 }
     }
 

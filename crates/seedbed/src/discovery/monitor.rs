@@ -4,7 +4,7 @@
 //! latency can be. A latency within that range is no excuse, even when a hold or a schedule dictates it.
 
 use super::checks::Check;
-use super::findings::{Alarm, Violation};
+use super::findings::{CheckAlarm, Violation};
 use super::judge::Judge;
 use super::kit::{Shared, State};
 use super::observation::{MemberDatagram, Observation};
@@ -146,7 +146,7 @@ fn disturb(judge: &mut Judge, datagram: &seedbed_sim::Datagram, lost: bool) {
 }
 
 /// The simulator's token for an alarm. Node numbers have 16 bits.
-fn token(alarm: Alarm) -> u64 {
+fn token(alarm: CheckAlarm) -> u64 {
     u64::from(alarm.serial) << 32 | (alarm.check as u64) << 16 | u64::from(alarm.node.0)
 }
 

@@ -6,7 +6,7 @@
 use super::kit::{DiscoveryNode, Kit, NodeType};
 use super::parameters::Network;
 use super::rules::Rule;
-use super::workload::{PROBING, Workload};
+use super::workload::{PROBING, WorkloadGenerator};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Dice, Outcome, Sim};
 use std::time::Duration;
@@ -53,10 +53,16 @@ impl Network {
         }
         let calm = kit.shared.borrow().judge.history.calm();
         let calm = (self.calm > 0).then_some(calm);
-        let workload =
-            Workload { network: self, nodes: &nodes, begin, last_fault, calm, dice: kit.dice("workload") };
+        let workload = WorkloadGenerator {
+            network: self,
+            nodes: &nodes,
+            begin,
+            last_fault,
+            calm,
+            dice: kit.dice("workload"),
+        };
         // The faults do not depend on which nodes a schedule leaves out, so a replay finds them declared.
-        Workload { nodes: &everyone, dice: kit.dice("outages"), ..workload }
+        WorkloadGenerator { nodes: &everyone, dice: kit.dice("outages"), ..workload }
             .declare_faults(&mut |at, action| kit.declare(at, action));
         workload.declare_prompts(&mut |at, action| kit.declare(at, action));
 

@@ -59,9 +59,9 @@ impl Work {
     }
 }
 
-pub(super) struct Prompts(pub Shared);
+pub(super) struct KitPrompter(pub Shared);
 
-impl<L: DiscoveryNode> Prompter<L> for Prompts {
+impl<L: DiscoveryNode> Prompter<L> for KitPrompter {
     fn command(&self, prompt: &Prompt, _: View<'_>) -> Option<Command> {
         let state = &mut *self.0.borrow_mut();
         let peer = prompt.peer.filter(|&peer| peer != prompt.node);

@@ -41,7 +41,7 @@ impl Zipf {
     }
 }
 
-pub(super) struct Workload<'a> {
+pub(super) struct WorkloadGenerator<'a> {
     pub network: &'a Network,
     /// The nodes that take part, and when each first boots.
     pub nodes: &'a [(NodeId, VirtualTime)],
@@ -53,7 +53,7 @@ pub(super) struct Workload<'a> {
     pub dice: Dice,
 }
 
-impl Workload<'_> {
+impl WorkloadGenerator<'_> {
     pub fn declare_faults(mut self, declare: &mut Declare<'_>) {
         if !self.nodes.is_empty() && self.begin < self.last_fault {
             self.churn(declare);
@@ -188,7 +188,7 @@ mod tests {
         for count in 0..40 {
             let nodes: Vec<_> =
                 (0..count).map(|index| (NodeId(3 * index), begin + millis(200) * index)).collect();
-            let workload = || Workload {
+            let workload = || WorkloadGenerator {
                 network,
                 nodes: &nodes,
                 begin,

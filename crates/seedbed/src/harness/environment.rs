@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::thread;
 
-use seedbed_format::protocol::Origin;
+use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Seeds, suggest};
 use seedbed_runner::{Build, Options, Runner};
 
@@ -25,7 +25,7 @@ const JOBS_DEFAULT_MAX: NonZeroUsize = NonZeroUsize::new(4).unwrap();
 pub(super) struct Environment {
     pub build: Build,
     /// Of each scenario, by name.
-    pub origins: BTreeMap<String, Origin>,
+    pub origins: BTreeMap<String, BuildOrigin>,
     pub kept: Kept,
     /// Where artifacts go.
     pub out: PathBuf,

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
 
-use seedbed_format::protocol::Origin;
-use seedbed_format::{Outcome, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
+use seedbed_format::protocol::BuildOrigin;
+use seedbed_format::{Parameter, Plan, RunOutcome, Seeds, Series, Strategy, Trace, Which};
 use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
-use seedbed_runner::{Adapted, Error, Jobs, Judged, Options, Runner};
+use seedbed_runner::{Adapted, Error, Jobs, JudgedRun, Options, Runner};
 
 use environment::Environment;
 use kept::Kept;
@@ -119,13 +119,13 @@ impl Test {
         environment: &Environment,
         seeds: Seeds,
         strategy: Strategy,
-    ) -> Result<(Tally, Option<Judged>), Red> {
+    ) -> Result<(Tally, Option<JudgedRun>), Red> {
         let plan = Plan::new(vec![Series { strategy, ..Series::new(self.scenario, seeds) }])?;
         let (mut tally, mut stopped_at) = (Tally::new(plan.len()), None);
         let jobs = Jobs { count: environment.jobs, fail_fast: true };
         jobs.execute(&environment.build, &Options::from_environment(), &plan, |number, judged| {
             tally.record(Saved { number, run: &judged.trace.run, verdict: &judged.verdict, artifact: None });
-            stopped_at = Some(judged).filter(|judged| judged.verdict.outcome != Outcome::Pass);
+            stopped_at = Some(judged).filter(|judged| judged.verdict.outcome != RunOutcome::Pass);
             Ok::<_, Error>(())
         })?;
         Ok((tally, stopped_at))
@@ -136,9 +136,9 @@ impl Test {
         environment: &Environment,
         path: &str,
         tally: &Tally,
-        stopped_at: Option<Judged>,
+        stopped_at: Option<JudgedRun>,
     ) -> Result<(), Red> {
-        if let Some(Judged { trace, .. }) = stopped_at {
+        if let Some(JudgedRun { trace, .. }) = stopped_at {
             let (story, rerun) =
                 (self.tell(environment, &trace)?, self.rerun(environment, path, trace.run.seed));
             return Err(Red(format!(
@@ -157,7 +157,7 @@ impl Test {
         }
     }
 
-    fn expect(self, check: &str, stopped_at: Option<Judged>) -> Result<(), Red> {
+    fn expect(self, check: &str, stopped_at: Option<JudgedRun>) -> Result<(), Red> {
         let instead = match stopped_at {
             Some(judged) if judged.verdict.failure().is_some_and(|failure| failure.check == check) => {
                 return Ok(());
@@ -180,7 +180,7 @@ impl Test {
     }
 
     fn rerun(self, environment: &Environment, path: &str, seed: u64) -> String {
-        let Origin { package, debug, .. } = &environment.origins[self.scenario];
+        let BuildOrigin { package, debug, .. } = &environment.origins[self.scenario];
         let release = if *debug { "" } else { " --release" };
         let package = package.as_ref().map(|name| format!(" --package {name}")).unwrap_or_default();
         let test = path.split_once("::").map_or(path, |(_crate, test)| test);

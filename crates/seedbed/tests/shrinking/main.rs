@@ -32,7 +32,7 @@ fn shrink_failures(seeds: impl Iterator<Item = u64>, wanted: usize) -> Tally {
 
         let trace = runner.run(&run).unwrap().trace;
         let Some(artifact) = trace.artifact() else {
-            assert_eq!(trace.outcome(), seedbed_format::Outcome::Pass, "seed {seed}");
+            assert_eq!(trace.outcome(), seedbed_format::RunOutcome::Pass, "seed {seed}");
             continue;
         };
         let unchanged = runner.adapt(&trace, Which::Shrunk, &BTreeMap::new()).unwrap();

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::{Action, Prompt, Prompter, StandIn, View};
-use seedbed_format::Outcome::Fail;
 use seedbed_format::Run;
+use seedbed_format::RunOutcome::Fail;
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::{attempt, events, run, runner};

@@ -6,7 +6,7 @@ use canaries::canary::Canary;
 use canaries::cases::{self, LEAKS};
 use seedbed::{NodeId, Outcome, Sim, millis};
 use seedbed_format::protocol::Guard;
-use seedbed_format::{Attempt, Choices, Conclusion, End, Run, Schedule};
+use seedbed_format::{Attempt, Choices, Conclusion, Evidence, Run, Schedule};
 use seedbed_runner::{Error, Runner};
 
 use crate::fixture::{HOSTINGS, attempt, canary, events, in_shell, run, runner, runner_with};
@@ -237,14 +237,14 @@ fn the_scenarios_own_code_is_sealed_too() {
 fn a_leak_that_the_seal_cannot_stop_is_caught_by_a_replay_or_an_audit() {
     let mut runner = runner();
     let failing = runner.run(&canary("hardware-random-failure", "native")).unwrap();
-    assert!(matches!(failing.trace.end, End::Diverged(_)));
+    assert!(matches!(failing.trace.evidence, Evidence::Diverged(_)));
 
     let passing = runner.run(&canary("hardware-random", "native")).unwrap().trace;
-    let divergence = match passing.end {
-        End::Diverged(divergence) if !runner.withheld().is_empty() => *divergence,
+    let divergence = match passing.evidence {
+        Evidence::Diverged(divergence) if !runner.withheld().is_empty() => *divergence,
         _ => {
             let dispute = runner.audit(&passing).unwrap().unwrap();
-            runner.pursue(&passing.run, dispute).unwrap().divergence
+            runner.continue_dispute(&passing.run, dispute).unwrap().divergence
         }
     };
     assert!(divergence.at.is_some());

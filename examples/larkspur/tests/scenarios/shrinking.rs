@@ -1,6 +1,6 @@
 //! A failure among fifty nodes shrinks to a few lines that still blame the defect.
 
-use seedbed_format::{Artifact, Attempt, Choices, Conclusion, End, Run, StoredSchedule, Strategy};
+use seedbed_format::{Artifact, Attempt, Choices, Conclusion, Evidence, Run, StoredSchedule, Strategy};
 use seedbed_runner::{Build, Options, Runner};
 
 /// Drives this executable's `network` scenario.
@@ -17,8 +17,8 @@ impl Bench {
         let parameters = [("nodes".into(), "50".into()), ("defect".into(), defect.into())].into();
         let run = Run { scenario: "network".into(), parameters, strategy, seed: 0 };
         let mut runs = (0..50).map(|seed| Run { seed, ..run.clone() });
-        let caught = runs.find_map(|run| match self.0.try_run(&run).unwrap().trace.end {
-            End::Failed(artifacts) => Some((run, artifacts.first().clone())),
+        let caught = runs.find_map(|run| match self.0.try_run(&run).unwrap().trace.evidence {
+            Evidence::Failed(artifacts) => Some((run, artifacts.first().clone())),
             _ => None,
         });
         caught.expect("no seed caught the defect")

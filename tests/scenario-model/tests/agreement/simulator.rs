@@ -47,8 +47,8 @@ impl Simulator {
         let ending = if case.shrunk {
             let judged = self.0.run(&run).map_err(|error| error.to_string())?;
             match judged.verdict.outcome {
-                seedbed_format::Outcome::Pass => return Ok(None),
-                seedbed_format::Outcome::Fail => {}
+                seedbed_format::RunOutcome::Pass => return Ok(None),
+                seedbed_format::RunOutcome::Fail => {}
                 other => return Err(format!("the run is {other}: {:?}", judged.unfinished)),
             }
             self.0.log(&judged.trace, Which::Shrunk, filter, |entry| log.push(entry))

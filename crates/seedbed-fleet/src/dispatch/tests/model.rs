@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use seedbed_format::{Coverage, Digest, Outcome, Plan, Run, Suite, Verdict};
+use seedbed_format::{Coverage, Digest, Plan, Run, RunOutcome, Suite, Verdict};
 
 use crate::dispatch::{Backlog, Dispatcher, TICK, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
@@ -293,7 +293,7 @@ impl Model {
         } else {
             let run = self.run_of(job);
             let verdict = Verdict {
-                outcome: Outcome::Pass,
+                outcome: RunOutcome::Pass,
                 log_hash: None,
                 checksum: Digest::default(),
                 nodes: 0,

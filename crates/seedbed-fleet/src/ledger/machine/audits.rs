@@ -3,7 +3,7 @@
 //! None of it changes a verdict. Whatever contradicts one is stored beside it as a mismatch, even after the sweep
 //! has ended, and nothing withdraws a mismatch.
 
-use seedbed_format::{Digest, Outcome};
+use seedbed_format::{Digest, RunOutcome};
 
 use super::{QueryError, StateMachine, require_open, schema};
 use crate::ledger::{
@@ -40,7 +40,7 @@ impl StateMachine<'_> {
     ) -> Result<CommandEffect, QueryError> {
         let (sweep, mut row) = self.view().run(id, run)?;
         if let Some(saved) = self.view().verdict(id, run)? {
-            if saved.verdict.outcome != Outcome::Pass {
+            if saved.verdict.outcome != RunOutcome::Pass {
                 return Ok(CommandEffect::Repeat);
             }
             let difference = match raised.alarm.check {

@@ -1,7 +1,7 @@
 //! The commands that create a sweep, fill it with results and end it.
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Outcome, Plan};
+use seedbed_format::{Digest, Plan, RunOutcome};
 
 use super::schema::{self, TraceRow};
 use super::{QueryError, StateMachine, require_open};
@@ -48,7 +48,7 @@ impl StateMachine<'_> {
         }
         require_open(&sweep)?;
         let alarm = row.alarm.take();
-        if verdict.outcome == Outcome::Pass && alarm.as_ref().is_some_and(|raised| !raised.by_audit) {
+        if verdict.outcome == RunOutcome::Pass && alarm.as_ref().is_some_and(|raised| !raised.by_audit) {
             return Err(Refusal::PassAfterAlarm(run).into());
         }
 
@@ -63,10 +63,10 @@ impl StateMachine<'_> {
         totals.audits_pending += u64::from(row.audit_pending);
         totals.trace_bytes += trace_bytes;
         match verdict.outcome {
-            Outcome::Pass => totals.pass += 1,
-            Outcome::Fail => totals.fail += 1,
-            Outcome::Diverged => totals.diverged += 1,
-            Outcome::Inconclusive => totals.inconclusive += 1,
+            RunOutcome::Pass => totals.pass += 1,
+            RunOutcome::Fail => totals.fail += 1,
+            RunOutcome::Diverged => totals.diverged += 1,
+            RunOutcome::Inconclusive => totals.inconclusive += 1,
         }
         let saved = SavedVerdict { run, verdict, worker, unfinished_attempts: row.unfinished };
         self.changes.put(schema::verdicts(id).at(cursor), &saved);

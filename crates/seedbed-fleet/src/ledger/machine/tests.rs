@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seedbed_format::{Digest, Outcome};
+use seedbed_format::{Digest, RunOutcome};
 
 use super::StateMachine;
 use super::rows::{Rows, Scan};
@@ -110,7 +110,7 @@ fn save_as_file(run: u64, trace: &[u8]) -> Command {
     Command::Save {
         sweep: SWEEP,
         run,
-        verdict: verdict(Outcome::Fail, trace),
+        verdict: verdict(RunOutcome::Fail, trace),
         worker: "w".into(),
         trace: None,
     }
@@ -135,10 +135,10 @@ fn the_first_verdict_stands_and_a_different_second_is_kept_as_a_mismatch() {
     assert_eq!(ledger.apply_all([pass(3), pass(3)]), [Ok(New), Ok(Repeat)]);
     assert_eq!(ledger.sweep().totals.audit_mismatches, 0);
 
-    assert_eq!(ledger.apply(save(SWEEP, 3, Outcome::Fail, noise(99, 50))), Ok(Repeat));
+    assert_eq!(ledger.apply(save(SWEEP, 3, RunOutcome::Fail, noise(99, 50))), Ok(Repeat));
 
     let saved = ledger.view().verdict(SWEEP, 3).unwrap().unwrap().verdict.unpack().unwrap();
-    assert_eq!((saved.outcome, saved.checksum), (Outcome::Pass, Digest::of(&trace_of(3))));
+    assert_eq!((saved.outcome, saved.checksum), (RunOutcome::Pass, Digest::of(&trace_of(3))));
     assert_eq!(ledger.view().trace(SWEEP, 3).unwrap(), trace_of(3));
     let SweepTotals { pass, fail, audit_mismatches, .. } = ledger.sweep().totals;
     assert_eq!((pass, fail, audit_mismatches), (1, 0, 1));
@@ -150,7 +150,7 @@ fn a_verdict_is_refused_without_its_own_trace() {
     let with_trace = |trace| Command::Save {
         sweep: SWEEP,
         run: 1,
-        verdict: verdict(Outcome::Pass, &trace_of(1)),
+        verdict: verdict(RunOutcome::Pass, &trace_of(1)),
         worker: "w".into(),
         trace,
     };
@@ -212,7 +212,7 @@ fn a_reader_resumes_from_its_cursor_without_gaps_or_repeats() {
 fn a_sweep_finishes_only_after_its_audits_and_a_mismatch_is_never_hidden() {
     let mut ledger = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 3);
     assert_eq!(ledger.apply(audit(0, AuditFinding::Match)), Err(Refusal::NoVerdict(0)));
-    ledger.apply_all([pass(0), pass(1), save(SWEEP, 2, Outcome::Inconclusive, trace_of(2))]);
+    ledger.apply_all([pass(0), pass(1), save(SWEEP, 2, RunOutcome::Inconclusive, trace_of(2))]);
     assert_eq!(ledger.view().pending(SWEEP).unwrap().audits, [0, 1]);
 
     let answers =
@@ -253,7 +253,7 @@ fn the_share_of_audits_is_the_one_asked_for() {
 
 #[test]
 fn a_sweep_that_is_cut_short_takes_nothing_more() {
-    let fail = |run| save(SWEEP, run, Outcome::Fail, trace_of(run));
+    let fail = |run| save(SWEEP, run, RunOutcome::Fail, trace_of(run));
     for (last, state) in [(fail(2), SweepState::Stopped), (Command::Cancel(SWEEP), SweepState::Cancelled)] {
         let mut ledger = Memory::with_sweep(SweepSpec { stop_after_failures: Some(2), ..spec() }, 10);
         assert_eq!(ledger.apply_all([pass(0), fail(1), last]), [Ok(New), Ok(New), Ok(New)]);
@@ -307,8 +307,9 @@ fn retention_spares_open_sweeps_and_the_builds_that_they_hold() {
 
 fn random_command(random: &mut fastrand::Rng) -> Command {
     let (run, variant) = (random.u64(0..21), random.u64(0..3));
-    let outcome =
-        random.choice([Outcome::Pass, Outcome::Fail, Outcome::Diverged, Outcome::Inconclusive]).unwrap();
+    let outcome = random
+        .choice([RunOutcome::Pass, RunOutcome::Fail, RunOutcome::Diverged, RunOutcome::Inconclusive])
+        .unwrap();
     match random.u32(0..200) {
         0 => Command::Cancel(SWEEP),
         1 => Command::Delete(SWEEP),
@@ -357,7 +358,8 @@ fn verdicts_only_accumulate_and_batching_changes_nothing() {
 #[test]
 fn an_audits_alarm_makes_a_later_pass_a_mismatch() {
     let mut memory = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 1);
-    let alarm = seedbed_runner::Alarm { check: Some("a-check".into()), log_hash: Digest::of(b"other") };
+    let alarm =
+        seedbed_runner::FailureAlarm { check: Some("a-check".into()), log_hash: Digest::of(b"other") };
     let raised = RaisedAlarm { alarm, worker: "auditor".into(), by_audit: true };
     let audit = Audit { run: 0, worker: "another".into(), finding: AuditFinding::Match };
 
@@ -375,7 +377,7 @@ fn an_audits_alarm_makes_a_later_pass_a_mismatch() {
 fn a_late_mismatch_is_kept_unless_its_command_is_of_format_1() {
     let mut memory = Memory::with_sweep(spec(), 2);
     memory.apply_all([pass(0), Command::Cancel(SWEEP)]);
-    let other = || save(SWEEP, 0, Outcome::Pass, trace_of(1));
+    let other = || save(SWEEP, 0, RunOutcome::Pass, trace_of(1));
     let mut apply = |command| {
         memory.apply_all([command]);
         let sweep = LedgerView::new(&memory).sweep(SWEEP).unwrap();

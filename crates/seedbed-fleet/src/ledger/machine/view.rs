@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
-use seedbed_runner::Alarm;
+use seedbed_runner::FailureAlarm;
 
 use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
@@ -134,7 +134,7 @@ impl<'a> LedgerView<'a> {
     }
 
     /// What keeps a run that has no verdict from passing, if anything does.
-    pub fn alarm(&self, id: SweepId, run: u64) -> Result<Option<Alarm>, QueryError> {
+    pub fn alarm(&self, id: SweepId, run: u64) -> Result<Option<FailureAlarm>, QueryError> {
         Ok(self.run(id, run)?.1.alarm.filter(|raised| !raised.by_audit).map(|raised| raised.alarm))
     }
 

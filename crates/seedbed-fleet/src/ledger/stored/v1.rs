@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::encoding::{compact, tagged};
-use seedbed_format::{Digest, Outcome, Plan};
+use seedbed_format::{Digest, Plan, RunOutcome};
 use serde::Deserialize;
 
 use super::{Storable, TAGGED, record, unreadable};
@@ -38,7 +38,7 @@ frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit
 frozen!(ledger::Audit { run: u64, worker: String, finding: AuditFinding });
 frozen!(ledger::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool });
 frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 });
-frozen!(ledger::PackedVerdict { outcome: Outcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
+frozen!(ledger::PackedVerdict { outcome: RunOutcome, log_hash: Option<Digest>, checksum: Digest, encoded: Bytes });
 frozen!(ledger::Sweep {
     id: SweepId,
     number: u64,

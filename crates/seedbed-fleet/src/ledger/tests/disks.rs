@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use seedbed_format::Outcome;
+use seedbed_format::RunOutcome;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::cluster::{Cluster, files_under, identity, saved_runs, soon};
@@ -316,7 +316,7 @@ async fn a_write_torn_by_a_power_cut_is_not_damage() {
     let cluster = Cluster::new(1).await;
     cluster.save(0..10).await;
     let torn = noise(1000, 20_000);
-    cluster.write(vec![save(SWEEP, 10, Outcome::Pass, torn.clone())]).await;
+    cluster.write(vec![save(SWEEP, 10, RunOutcome::Pass, torn.clone())]).await;
     cluster.stop(1).await;
 
     let journals = files_under(&cluster.data(1)).into_iter().filter(|path| path.ends_with("0.jnl"));
@@ -354,7 +354,7 @@ async fn the_only_copy_is_left_alone_when_it_is_damaged() {
 async fn deleting_a_sweep_gives_its_space_back() {
     let cluster = Cluster::with_log_kib(1, 1024).await;
     for run in 0..200 {
-        cluster.write(vec![save(SWEEP, run, Outcome::Fail, noise(run, 200_000))]).await;
+        cluster.write(vec![save(SWEEP, run, RunOutcome::Fail, noise(run, 200_000))]).await;
     }
     let table_bytes = || -> u64 {
         let tables = files_under(&cluster.data(1)).into_iter().filter(|path| {

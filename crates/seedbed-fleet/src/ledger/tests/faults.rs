@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use seedbed_format::{Digest, Outcome};
+use seedbed_format::{Digest, RunOutcome};
 
 use super::cluster::{Cluster, saved_runs, soon};
 use super::{SWEEP, noise, pass, save, spec, submit};
@@ -16,7 +16,7 @@ async fn a_new_leader_has_every_verdict_and_takes_no_second_one() {
 
     cluster.stop(leader).await;
 
-    let (answers, _) = cluster.write(vec![save(SWEEP, 5, Outcome::Fail, noise(99, 50))]).await;
+    let (answers, _) = cluster.write(vec![save(SWEEP, 5, RunOutcome::Fail, noise(99, 50))]).await;
     assert_eq!(answers, [Ok(CommandEffect::Repeat)]);
     cluster.assert_saved(follower, 100).await;
 }

@@ -8,7 +8,7 @@ mod races;
 mod samples;
 
 use bytes::Bytes;
-use seedbed_format::{Coverage, Digest, Outcome, Plan, Seeds, Series, Verdict};
+use seedbed_format::{Coverage, Digest, Plan, RunOutcome, Seeds, Series, Verdict};
 
 use super::{Command, PackedVerdict, SweepId, SweepSpec};
 
@@ -37,10 +37,10 @@ pub fn begin(runs: u64) -> Vec<Command> {
 }
 
 /// A verdict whose log hash and checksum follow from `trace`.
-pub fn verdict(outcome: Outcome, trace: &[u8]) -> PackedVerdict {
+pub fn verdict(outcome: RunOutcome, trace: &[u8]) -> PackedVerdict {
     PackedVerdict::from(Verdict {
         outcome,
-        log_hash: (outcome != Outcome::Inconclusive).then(|| Digest::of(&trace[1..])),
+        log_hash: (outcome != RunOutcome::Inconclusive).then(|| Digest::of(&trace[1..])),
         checksum: Digest::of(trace),
         nodes: 50,
         datagrams: 1000,
@@ -53,7 +53,7 @@ pub fn verdict(outcome: Outcome, trace: &[u8]) -> PackedVerdict {
     })
 }
 
-pub fn save(sweep: SweepId, run: u64, outcome: Outcome, trace: Bytes) -> Command {
+pub fn save(sweep: SweepId, run: u64, outcome: RunOutcome, trace: Bytes) -> Command {
     Command::Save { sweep, run, verdict: verdict(outcome, &trace), worker: "w".into(), trace: Some(trace) }
 }
 
@@ -63,5 +63,5 @@ pub fn trace_of(run: u64) -> Bytes {
 }
 
 pub fn pass(run: u64) -> Command {
-    save(SWEEP, run, Outcome::Pass, trace_of(run))
+    save(SWEEP, run, RunOutcome::Pass, trace_of(run))
 }

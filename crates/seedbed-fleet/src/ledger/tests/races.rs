@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use fastrand::Rng;
 use futures_util::future::join_all;
-use seedbed_format::{Digest, Outcome};
+use seedbed_format::{Digest, RunOutcome};
 use tokio::sync::watch;
 
 use super::cluster::{Cluster, RUNS, soon};
@@ -26,7 +26,7 @@ struct Confirmed {
 async fn write_until_done(cluster: &Cluster, writer: u64, confirmed: &Confirmed) {
     for run in (0..RUNS).take_while(|_| !*confirmed.done.borrow()) {
         let trace = noise(run * WRITERS + writer, 300);
-        let (answers, _) = cluster.write(vec![save(SWEEP, run, Outcome::Pass, trace.clone())]).await;
+        let (answers, _) = cluster.write(vec![save(SWEEP, run, RunOutcome::Pass, trace.clone())]).await;
         if answers == [Ok(CommandEffect::New)] {
             let earlier = confirmed.winners.lock().unwrap().insert(run, Digest::of(&trace));
             assert_eq!(earlier, None, "run {run} got two verdicts");

@@ -13,7 +13,7 @@ const CHECK: Check = Check::CommandTakesEffect;
 
 /// What a command obliges its node to do.
 #[derive(PartialEq)]
-enum Effect {
+enum Expected {
     Request { ticket: Ticket, peer: PeerTag },
     Lookup { ticket: Ticket, target: PeerTag },
     Publish { payload: Vec<u8> },
@@ -21,7 +21,7 @@ enum Effect {
 }
 
 pub(super) struct CommandTakesEffect {
-    awaited: Duties<Effect>,
+    awaited: Duties<Expected>,
 }
 
 impl Default for CommandTakesEffect {
@@ -39,7 +39,7 @@ impl Checker for CommandTakesEffect {
         }
         match self.awaited.overdue(seen, history, findings) {
             // A command can come before the node has told its id, on which the buckets depend.
-            Some((node, Effect::Store { peer, seq })) if !must_store(&history[node], peer, seq) => {}
+            Some((node, Expected::Store { peer, seq })) if !must_store(&history[node], peer, seq) => {}
             Some((node, effect)) => report(node, &effect, history, findings),
             None => {}
         }
@@ -60,18 +60,20 @@ impl CommandTakesEffect {
         }
         let mut expect = |effect| self.awaited.open(node, effect, within, history, findings);
         match *command {
-            Command::Request { ticket, ref to, .. } => expect(Effect::Request { ticket, peer: to.id.tag() }),
-            Command::Lookup { ticket, target } => expect(Effect::Lookup { ticket, target: target.tag() }),
+            Command::Request { ticket, ref to, .. } => {
+                expect(Expected::Request { ticket, peer: to.id.tag() })
+            }
+            Command::Lookup { ticket, target } => expect(Expected::Lookup { ticket, target: target.tag() }),
             Command::UpdateRecord(ref payload) => {
                 let unchanged = member.record.as_ref().is_some_and(|record| carries(record, payload));
                 if !(member.is_ready() && unchanged) {
-                    expect(Effect::Publish { payload: payload.clone() });
+                    expect(Expected::Publish { payload: payload.clone() });
                 }
             }
             Command::Learn(ref records) if member.profile.reports.table => {
                 let records = records.iter().map(|record| (record.id.tag(), record.seq));
                 let news = records.filter(|&(peer, seq)| must_store(member, peer, seq));
-                news.for_each(|(peer, seq)| expect(Effect::Store { peer, seq }));
+                news.for_each(|(peer, seq)| expect(Expected::Store { peer, seq }));
             }
             Command::Learn(_) => {}
         }
@@ -81,24 +83,24 @@ impl CommandTakesEffect {
         let awaited = &mut self.awaited;
         let (rule, done) = match *event {
             Event::RequestStarted { origin: Origin::Command(ticket), peer, .. } => {
-                let started = Effect::Request { ticket, peer };
+                let started = Expected::Request { ticket, peer };
                 (Rule::RequestStarts, awaited.close(node, |effect| *effect == started, findings))
             }
             Event::LookupStarted { ticket: Some(ticket), target, .. } => {
-                let started = Effect::Lookup { ticket, target };
+                let started = Expected::Lookup { ticket, target };
                 (Rule::LookupStarts, awaited.close(node, |effect| *effect == started, findings))
             }
             Event::Published(ref record) => {
                 // One record may stand for several updates. A boot's first record is published anyway.
-                let is_done = |effect: &Effect| matches!(effect, Effect::Publish { payload } if member.is_ready() || carries(record, payload));
+                let is_done = |effect: &Expected| matches!(effect, Expected::Publish { payload } if member.is_ready() || carries(record, payload));
                 (Rule::UpdateIsPublished, awaited.close_all(node, is_done, findings))
             }
             Event::Stored { peer: stored, seq: stored_seq, .. } => {
-                let is_done = |effect: &Effect| matches!(*effect, Effect::Store { peer, seq } if peer == stored && seq <= stored_seq);
+                let is_done = |effect: &Expected| matches!(*effect, Expected::Store { peer, seq } if peer == stored && seq <= stored_seq);
                 let done = awaited.close_all(node, is_done, findings);
                 // The event has yet to be counted in the table, so it may take the last place in a bucket.
-                let has_lost_its_place = |effect: &Effect| {
-                    matches!(*effect, Effect::Store { peer, .. }
+                let has_lost_its_place = |effect: &Expected| {
+                    matches!(*effect, Expected::Store { peer, .. }
                         if member.same_bucket(peer, stored) && member.room_for(stored) <= 1)
                 };
                 awaited.close_all(node, has_lost_its_place, findings);
@@ -123,16 +125,18 @@ fn must_store(member: &Member, peer: PeerTag, seq: u64) -> bool {
     }
 }
 
-fn report(node: NodeId, effect: &Effect, history: &History, findings: &mut Findings) {
+fn report(node: NodeId, effect: &Expected, history: &History, findings: &mut Findings) {
     let (cause, order, peer) = match *effect {
-        Effect::Request { peer, .. } => {
+        Expected::Request { peer, .. } => {
             ("a commanded request never started", format!("ask {}", history.name_of(peer)), Some(peer))
         }
-        Effect::Lookup { target, .. } => {
+        Expected::Lookup { target, .. } => {
             ("a commanded lookup never started", format!("look up {}", history.name_of(target)), None)
         }
-        Effect::Publish { .. } => ("an updated record was never published", "update its record".into(), None),
-        Effect::Store { peer, seq } => {
+        Expected::Publish { .. } => {
+            ("an updated record was never published", "update its record".into(), None)
+        }
+        Expected::Store { peer, seq } => {
             let order = format!("learn {}'s record with sequence number {seq}", history.name_of(peer));
             ("a record given to learn was never stored", order, None)
         }

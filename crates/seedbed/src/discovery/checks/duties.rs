@@ -4,8 +4,8 @@
 //! duty has an alarm, so it is judged as its deadline passes, and a run goes on until every duty is done or overdue.
 
 use super::{Check, Findings, History, Observation};
-use crate::discovery::findings::Alarm;
-use crate::discovery::history::PerNode;
+use crate::discovery::findings::CheckAlarm;
+use crate::discovery::history::NodeMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use std::time::Duration;
@@ -17,18 +17,18 @@ struct Duty<T> {
     what: T,
     /// The deadline, on the node's unpaused clock.
     due: VirtualTime,
-    alarm: Alarm,
+    alarm: CheckAlarm,
 }
 
 /// One check's open duties. `T` says what must be done.
 pub(super) struct Duties<T> {
     check: Check,
-    open: PerNode<Vec<Duty<T>>>,
+    open: NodeMap<Vec<Duty<T>>>,
 }
 
 impl<T> Duties<T> {
     pub fn new(check: Check) -> Self {
-        Duties { check, open: PerNode::default() }
+        Duties { check, open: NodeMap::default() }
     }
 
     pub fn is_empty(&self) -> bool {

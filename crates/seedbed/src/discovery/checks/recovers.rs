@@ -24,14 +24,14 @@ struct Refresh {
     pinged_at: VirtualTime,
 }
 
-enum Duty {
+enum Recovery {
     /// Have an entry in the table again.
     Rejoin,
     Refresh(Refresh),
 }
 
 pub(super) struct Recovers {
-    duties: Duties<Duty>,
+    duties: Duties<Recovery>,
 }
 
 impl Default for Recovers {
@@ -62,8 +62,8 @@ impl Checker for Recovers {
             _ => {}
         }
         match self.duties.overdue(seen, history, findings) {
-            Some((node, Duty::Rejoin)) => still_alone(node, history, findings),
-            Some((node, Duty::Refresh(refresh))) => refresh_is_due(node, &refresh, history, findings),
+            Some((node, Recovery::Rejoin)) => still_alone(node, history, findings),
+            Some((node, Recovery::Refresh(refresh))) => refresh_is_due(node, &refresh, history, findings),
             None => {}
         }
     }
@@ -79,7 +79,7 @@ impl Recovers {
             let until_calm = history.now.max(history.calm()) - history.now;
             // An attempt under way may have to fail first, and the bootnode may be pinged before it is stored.
             let within = until_calm + wait + 3 * profile.request_deadline;
-            self.duties.open(node, Duty::Rejoin, within, history, findings);
+            self.duties.open(node, Recovery::Rejoin, within, history, findings);
         }
     }
 
@@ -93,16 +93,16 @@ impl Recovers {
         if history[peer].published_at < request.started
             && table.get(&request.peer).is_some_and(|held| held.seq < seq)
         {
-            let refresh = Duty::Refresh(Refresh { peer, seq, pinged_at: request.started });
+            let refresh = Recovery::Refresh(Refresh { peer, seq, pinged_at: request.started });
             self.duties.open(node, refresh, 2 * profile.request_deadline, history, findings);
         }
     }
 
     fn stored(&mut self, node: NodeId, peer: Option<NodeId>, seq: u64, findings: &mut Findings) {
-        if self.duties.close_all(node, |duty| matches!(duty, Duty::Rejoin), findings) {
+        if self.duties.close_all(node, |duty| matches!(duty, Recovery::Rejoin), findings) {
             findings.exercise(Rule::Rejoins);
         }
-        let is_fetched = |duty: &Duty| matches!(duty, Duty::Refresh(refresh) if Some(refresh.peer) == peer && refresh.seq <= seq);
+        let is_fetched = |duty: &Recovery| matches!(duty, Recovery::Refresh(refresh) if Some(refresh.peer) == peer && refresh.seq <= seq);
         if self.duties.close_all(node, is_fetched, findings) {
             findings.exercise(Rule::RefreshesRecords);
         }

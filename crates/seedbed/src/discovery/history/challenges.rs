@@ -3,7 +3,7 @@
 //! No packet is parsed. A challenge is known by the digest of its bytes, and a handshake answers the challenge that
 //! its sender was handling when it first sent those bytes.
 
-use super::{Member, PerNode};
+use super::{Member, NodeMap};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::Digest;
@@ -27,7 +27,7 @@ pub(crate) struct Challenge {
 
 /// Each node's recent challenges, oldest first.
 #[derive(Default)]
-pub(crate) struct Challenges(PerNode<Vec<Challenge>>);
+pub(crate) struct Challenges(NodeMap<Vec<Challenge>>);
 
 impl Challenges {
     /// The challenges of `node` that have not expired.

@@ -9,15 +9,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 /// A value for each node, made when it is first needed.
-pub(crate) struct PerNode<T>(Vec<T>);
+pub(crate) struct NodeMap<T>(Vec<T>);
 
-impl<T> Default for PerNode<T> {
+impl<T> Default for NodeMap<T> {
     fn default() -> Self {
-        PerNode(Vec::new())
+        NodeMap(Vec::new())
     }
 }
 
-impl<T: Default> PerNode<T> {
+impl<T: Default> NodeMap<T> {
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.0.iter()
     }

@@ -6,7 +6,7 @@ mod member;
 mod requests;
 
 pub(super) use challenges::Challenges;
-pub(super) use member::{Member, PerNode};
+pub(super) use member::{Member, NodeMap};
 pub(super) use requests::{Answer, Lookup, Request};
 
 use super::observation::{MemberDatagram, Observation};
@@ -48,7 +48,7 @@ pub(super) struct History {
     pub challenges: Challenges,
     /// The owners of the records that the kit has made for nodes, which need not have booted.
     pub declared_tags: FxHashMap<PeerTag, NodeId>,
-    members: PerNode<Option<Member>>,
+    members: NodeMap<Option<Member>>,
     /// The owners of the records that nodes have published.
     by_tag: FxHashMap<PeerTag, NodeId>,
     links: LinkFaults,
@@ -64,7 +64,7 @@ impl History {
             settling: Duration::ZERO,
             handling: None,
             challenges: Challenges::default(),
-            members: PerNode::default(),
+            members: NodeMap::default(),
             declared_tags: FxHashMap::default(),
             by_tag: FxHashMap::default(),
             links: LinkFaults::default(),

@@ -5,7 +5,7 @@
 
 mod splits;
 
-use super::history::{History, PerNode};
+use super::history::{History, NodeMap};
 use super::observation::{MemberDatagram, Observation};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, kind};
@@ -40,7 +40,7 @@ const NAMES: [&str; 8] = [
 #[derive(Default)]
 pub(super) struct Races {
     counts: [u64; NAMES.len()],
-    last_challenger: PerNode<Option<NodeId>>,
+    last_challenger: NodeMap<Option<NodeId>>,
     splits: Splits,
 }
 

@@ -1,6 +1,6 @@
 //! Which parts of each split reply have yet to arrive.
 
-use crate::discovery::history::{History, PerNode};
+use crate::discovery::history::{History, NodeMap};
 use crate::discovery::observation::MemberDatagram;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -23,9 +23,9 @@ impl Split {
 
 #[derive(Default)]
 pub(super) struct Splits {
-    incoming: PerNode<Vec<Split>>,
+    incoming: NodeMap<Vec<Split>>,
     /// The receiver of each node's last split reply.
-    last_asker: PerNode<Option<NodeId>>,
+    last_asker: NodeMap<Option<NodeId>>,
 }
 
 impl Splits {

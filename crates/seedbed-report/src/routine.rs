@@ -1,8 +1,8 @@
-//! Tells a node's routine output from the events worth a line, knowing nothing of its protocol.
+//! Marks the routine entries of a log, which stories and pages hide. It knows nothing of the node's protocol.
 //!
 //! A node that feeds the stock checks emits several events for each datagram, and they would bury the
-//! exchange. An event's kind is taken to be its first word, and rare kinds to be the telling ones.
-//! Among many partitions, those that leave the failure's nodes alone are chatter too.
+//! exchange. An event's kind is taken to be its first word, and rare kinds are assumed to matter most.
+//! Among many partitions, those that leave the failure's nodes alone are routine too.
 
 use seedbed_format::NodeId;
 use seedbed_format::log::{Entry, What};
@@ -12,31 +12,31 @@ use std::collections::HashMap;
 const FEW: usize = 12;
 /// How many events are kept of the activation that failed a check. Any other keeps one.
 const KEPT_AT_FAILURE: usize = 3;
-/// Among at least this many kinds, one that makes up more than its share is routine.
+/// If there are at least this many kinds of event, a kind that makes up more than one in this many is routine.
 const KINDS: usize = 4;
 
-/// For each entry, whether it is chatter. `links` are those of [`causes::link`](crate::causes::link), and
+/// For each entry, whether it is routine. `links` are those of [`causes::link`](crate::causes::link), and
 /// `concerned` the nodes that the failure names.
 pub(crate) fn mark(entries: &[Entry], links: &[Option<usize>], concerned: &[NodeId]) -> Vec<bool> {
     let partitions = entries.iter().filter(|entry| matches!(entry.what, What::Partition { .. } | What::Heal));
     let crowded = partitions.count() > FEW && !concerned.is_empty();
-    let mut chatter = Vec::<bool>::new();
+    let mut routine = Vec::<bool>::new();
     for (entry, link) in entries.iter().zip(links) {
-        chatter.push(match &entry.what {
+        routine.push(match &entry.what {
             What::Publish(..) => true,
             What::Partition { from, to, .. } => {
                 crowded && !from.iter().chain(to).any(|node| concerned.contains(node))
             }
-            What::Event(text) => is_aside(text),
-            What::Heal => link.map_or(crowded, |partition| chatter[partition]),
+            What::Event(text) => is_bookkeeping(text),
+            What::Heal => link.map_or(crowded, |partition| routine[partition]),
             _ => false,
         });
     }
-    mark_routine_events(entries, links, &mut chatter);
-    chatter
+    mark_routine_events(entries, links, &mut routine);
+    routine
 }
 
-fn mark_routine_events(entries: &[Entry], links: &[Option<usize>], chatter: &mut [bool]) {
+fn mark_routine_events(entries: &[Entry], links: &[Option<usize>], routine: &mut [bool]) {
     let mut events: Vec<_> =
         entries.iter().enumerate().filter_map(|(at, entry)| Some((at, kind(entry)?))).collect();
     if events.len() <= FEW {
@@ -52,12 +52,15 @@ fn mark_routine_events(entries: &[Entry], links: &[Option<usize>], chatter: &mut
         .and(links.last().copied().flatten());
     let mut kept = HashMap::<Option<usize>, Vec<&str>>::new();
     for &(at, kind) in &events {
-        let routine = counts.len() >= KINDS && counts[kind] * KINDS > events.len();
-        let room =
-            if links[at].is_some() && links[at] == failing { KEPT_AT_FAILURE } else { usize::from(!routine) };
+        let is_common = counts.len() >= KINDS && counts[kind] * KINDS > events.len();
+        let room = if links[at].is_some() && links[at] == failing {
+            KEPT_AT_FAILURE
+        } else {
+            usize::from(!is_common)
+        };
         let kept = kept.entry(links[at]).or_default();
-        chatter[at] = kept.len() >= room || kept.contains(&kind);
-        if !chatter[at] {
+        routine[at] = kept.len() >= room || kept.contains(&kind);
+        if !routine[at] {
             kept.push(kind);
         }
     }
@@ -65,7 +68,7 @@ fn mark_routine_events(entries: &[Entry], links: &[Option<usize>], chatter: &mut
 
 fn kind(entry: &Entry) -> Option<&str> {
     match &entry.what {
-        What::Event(text) if !is_aside(text) => {
+        What::Event(text) if !is_bookkeeping(text) => {
             text.split(|character: char| !character.is_alphanumeric()).next()
         }
         _ => None,
@@ -73,7 +76,7 @@ fn kind(entry: &Entry) -> Option<&str> {
 }
 
 /// Whether a text is words in parentheses, which is how a scenario marks bookkeeping. A tuple is not.
-fn is_aside(text: &str) -> bool {
+fn is_bookkeeping(text: &str) -> bool {
     let first_word = text.strip_prefix('(').and_then(|rest| Some(rest.split_once(' ')?.0));
     text.ends_with(')') && first_word.is_some_and(|word| word.chars().all(char::is_alphabetic))
 }

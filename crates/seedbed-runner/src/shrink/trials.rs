@@ -1,84 +1,42 @@
 //! Trying candidates within the budget.
 
-use super::control::{Baseline, Needs};
-use seedbed_format::schedule::Decision;
+use super::case::Case;
+use super::constraints::{Baseline, Needs};
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Control, Ending, Failure, Horizon, NodeId, Run, Schedule, Sketch, Strategy,
-    Survey, VirtualTime, Workload,
+    Attempt, Choices, Conclusion, Control, Ending, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey,
+    VirtualTime,
 };
 use std::time::Duration;
 
 /// What starting an attempt costs, in events.
 const ATTEMPT_COST: u64 = 600;
+/// The least that an attempt which hangs or dies costs, in events.
+const HANG_COST: u64 = 1_000_000;
+/// Loading this many decisions costs as much as one event.
+const DECISIONS_PER_EVENT: u64 = 4;
 /// The budget grows by this many replays of the original, so that a long run can be surveyed at all.
 const ORIGINAL_REPLAYS: u64 = 4;
-/// A run with more events than this is long.
-const LONG_EVENTS: u64 = 100_000;
 /// How much later than the original a candidate may fail.
 const SLACK: Duration = Duration::from_secs(10);
 
-/// A schedule that is known to fail.
-#[derive(Clone)]
-pub(super) struct Case {
-    pub schedule: Schedule,
-    pub failure: Failure,
-    pub time: VirtualTime,
-    pub events: u64,
-    /// How many nodes booted.
-    pub nodes: u32,
-    /// The background nodes that are still present.
-    pub removable: Vec<NodeId>,
-    /// The nodes that the scenario always starts.
-    pub fixed: Vec<NodeId>,
-    pub workload: Option<Workload>,
-    horizon: Option<Horizon>,
-}
+/// A fraction of the remaining budget, as a numerator and a denominator.
+pub(super) type Share = (u64, u64);
 
-impl Case {
-    pub fn of(ending: Ending) -> Option<Self> {
-        let failure = ending.conclusion.failure()?.clone();
-        let ids = |removable| {
-            ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
-        };
-        Some(Self {
-            horizon: ending.horizon(),
-            removable: ids(true).collect(),
-            fixed: ids(false).collect(),
-            schedule: ending.schedule?,
-            workload: ending.workload,
-            failure,
-            time: ending.time,
-            events: ending.events,
-            nodes: ending.nodes,
-        })
-    }
+/// The share of a pass that either succeeds soon or not at all.
+pub(super) const QUICK_PASS: Share = (1, 4);
+/// The share of an ordinary pass, which leaves as much again to those after it.
+pub(super) const ORDINARY_PASS: Share = (1, 2);
+/// The share of a pass that does most of the work.
+pub(super) const MAIN_PASS: Share = (3, 4);
+/// The share of the last costly pass. What follows it only tidies a short schedule.
+pub(super) const LAST_PASS: Share = (7, 8);
 
-    /// Whether the decision is a step that the scenario declared, and that its checks may rely on.
-    pub fn declares(&self, decision: &Decision) -> bool {
-        matches!((&self.workload, decision), (Some(Workload::Declared { steps, .. }), Decision::Step(step)) if steps.contains(&step.id))
-    }
-
-    /// How much there is to read. A node is about as much as four decisions.
-    pub fn weight(&self) -> usize {
-        4 * self.nodes as usize + self.schedule.decisions.len()
-    }
-
-    /// Whether listing every datagram of the run would cost more than it could gain.
-    pub fn is_long(&self) -> bool {
-        self.events > LONG_EVENTS
-    }
-
-    /// The participants, the removable ones last.
-    pub fn present(&self) -> Vec<NodeId> {
-        [&self.fixed[..], &self.removable].concat()
-    }
-}
-
+/// Executes candidates, and charges each to the budget.
 pub(super) struct Trials<'a, E> {
     run: &'a Run,
     wanted: Failure,
-    /// What is left of the budget.
-    pub events: u64,
+    /// What is left of the budget, in simulated events.
+    pub budget: u64,
     /// What the deleting passes must leave.
     pub needs: Needs,
     /// If there is one, a candidate counts only if it passes with nothing but what this baseline keeps.
@@ -95,11 +53,11 @@ impl<'a, E> Trials<'a, E> {
         budget: u64,
         attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
     ) -> Self {
-        let events = budget.saturating_add(ORIGINAL_REPLAYS * original.events);
+        let budget = budget.saturating_add(ORIGINAL_REPLAYS * original.events);
         Self {
             run,
             wanted: original.failure.clone(),
-            events,
+            budget,
             needs: Needs::default(),
             baseline: None,
             passed: None,
@@ -108,7 +66,7 @@ impl<'a, E> Trials<'a, E> {
     }
 
     pub fn is_spent(&self) -> bool {
-        self.events == 0
+        self.budget == 0
     }
 
     /// The case that `schedule`, a variation of `parent`'s, gives if it fails in the same way.
@@ -116,7 +74,7 @@ impl<'a, E> Trials<'a, E> {
         self.vary(parent, Choices::Recorded(schedule))
     }
 
-    /// Likewise for a sketch.
+    /// Like [`replay`](Self::replay), for a sketch.
     pub fn follow(&mut self, parent: &Case, sketch: Sketch) -> Result<Option<Case>, E> {
         self.vary(parent, Choices::Sketched(sketch))
     }
@@ -131,7 +89,7 @@ impl<'a, E> Trials<'a, E> {
         Ok(self.replay(case, schedule)?.map(|better| *case = better).is_some())
     }
 
-    /// Lets the best strategy loose on a small network, for at most this long.
+    /// Looks for the failure with the guided strategy on a small network, for at most `length` of virtual time.
     pub fn search(&mut self, network: Schedule, salt: u64, length: Duration) -> Result<Option<Case>, E> {
         let run = Run { strategy: Strategy::Guided, ..self.run.clone() };
         let attempt = Attempt::new(run, Choices::Search { network, salt });
@@ -147,11 +105,16 @@ impl<'a, E> Trials<'a, E> {
 
     /// Lets `pass` use at most this many events of the budget.
     pub fn within<T>(&mut self, events: u64, pass: impl FnOnce(&mut Self) -> T) -> T {
-        let saved = self.events.saturating_sub(events);
-        self.events -= saved;
+        let saved = self.budget.saturating_sub(events);
+        self.budget -= saved;
         let result = pass(self);
-        self.events += saved;
+        self.budget += saved;
         result
+    }
+
+    /// Lets `pass` use at most this share of what is left of the budget.
+    pub fn within_share<T>(&mut self, (part, whole): Share, pass: impl FnOnce(&mut Self) -> T) -> T {
+        self.within(self.budget / whole * part, pass)
     }
 
     /// How a case ends with only what `baseline` keeps of it, if all datagrams are lost from `silent_from` on.
@@ -208,11 +171,13 @@ impl<'a, E> Trials<'a, E> {
             return Ok(None);
         }
         let ending = (self.attempt)(attempt)?;
-        // An attempt that hung took a whole time limit; a few of those must use up the budget.
-        let cost = ending.as_ref().map_or(self.events / 2 + 1_000_000, |ending| ending.events);
+        // An attempt that hung reports no events, but took a whole time limit. It is charged over half of what is
+        // left, so that a few of them end the shrinking.
+        let cost = ending.as_ref().map_or(self.budget / 2 + HANG_COST, |ending| ending.events);
         // A schedule must be sent and loaded, however soon the attempt ends.
         let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
-        self.events = self.events.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / 4);
+        self.budget =
+            self.budget.saturating_sub(cost + ATTEMPT_COST + decisions as u64 / DECISIONS_PER_EVENT);
         Ok(ending)
     }
 }

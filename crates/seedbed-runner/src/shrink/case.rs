@@ -1,0 +1,92 @@
+//! A failing schedule, with what the shrinker needs to know about it.
+
+use seedbed_format::schedule::{Action, Decision};
+use seedbed_format::{Ending, Failure, Horizon, NodeId, Schedule, VirtualTime, Workload};
+
+/// A run with more events than this is long.
+const LONG_EVENTS: u64 = 100_000;
+
+/// A schedule that is known to fail.
+#[derive(Clone)]
+pub(super) struct Case {
+    pub schedule: Schedule,
+    pub failure: Failure,
+    pub time: VirtualTime,
+    pub events: u64,
+    /// How many nodes booted.
+    pub nodes: u32,
+    /// The background nodes that are still present.
+    pub removable: Vec<NodeId>,
+    /// The nodes that the scenario always starts.
+    pub fixed: Vec<NodeId>,
+    pub workload: Option<Workload>,
+    pub horizon: Option<Horizon>,
+}
+
+impl Case {
+    pub fn of(ending: Ending) -> Option<Self> {
+        let failure = ending.conclusion.failure()?.clone();
+        let ids = |removable| {
+            ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
+        };
+        Some(Self {
+            horizon: ending.horizon(),
+            removable: ids(true).collect(),
+            fixed: ids(false).collect(),
+            schedule: ending.schedule?,
+            workload: ending.workload,
+            failure,
+            time: ending.time,
+            events: ending.events,
+            nodes: ending.nodes,
+        })
+    }
+
+    /// Whether the decision is a step that the scenario declared, and that its checks may rely on.
+    pub fn declares(&self, decision: &Decision) -> bool {
+        matches!((&self.workload, decision), (Some(Workload::Declared { steps, .. }), Decision::Step(step)) if steps.contains(&step.id))
+    }
+
+    /// The measure that the shrinker minimises. A node gives about as much to read as four decisions.
+    pub fn size(&self) -> usize {
+        4 * self.nodes as usize + self.schedule.decisions.len()
+    }
+
+    /// Whether listing every datagram of the run would cost more than it could gain.
+    pub fn is_long(&self) -> bool {
+        self.events > LONG_EVENTS
+    }
+
+    /// The participants, the removable ones last.
+    pub fn present(&self) -> Vec<NodeId> {
+        [&self.fixed[..], &self.removable].concat()
+    }
+}
+
+/// The nodes that are left out once only `kept` remain of the background.
+pub(super) fn absent_except(case: &Case, kept: &[NodeId]) -> Vec<NodeId> {
+    let removed = case.removable.iter().filter(|node| !kept.contains(node));
+    let mut absent: Vec<_> = case.schedule.absent.iter().chain(removed).copied().collect();
+    absent.sort_unstable();
+    absent
+}
+
+/// What is left of a decision once these nodes are gone.
+pub(super) fn without_nodes(mut decision: Decision, absent: &[NodeId]) -> Option<Decision> {
+    let present = |node: &NodeId| absent.binary_search(node).is_err();
+    let applies = match &mut decision {
+        Decision::Datagram { from, to, .. } => present(from) && present(to),
+        Decision::Kept { node, .. } => present(node),
+        Decision::Order { .. } => true,
+        Decision::Step(step) => match &mut step.action {
+            Action::Prompt(prompt) => present(&prompt.node) && prompt.peer.as_ref().is_none_or(present),
+            Action::Restart { node, .. } | Action::Pause { node, .. } => present(node),
+            Action::Partition { from, to, .. } => {
+                from.retain(present);
+                to.retain(present);
+                !from.is_empty() && !to.is_empty()
+            }
+        },
+    };
+    applies.then_some(decision)
+}

@@ -8,7 +8,7 @@
 use crate::Message;
 use serde::ser::{self, Serializer};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 /// The type of one published value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,7 +61,7 @@ struct Place {
 impl Place {
     /// The place that is one step further in. The step is itself part of the shape.
     fn enter(self, step: impl AsRef<[u8]>) -> Self {
-        let path = xxh3_64_with_seed(step.as_ref(), self.path);
+        let path = XxHash3_64::oneshot_with_seed(self.path, step.as_ref());
         Self { path, shape: path, parts: 0 }
     }
 

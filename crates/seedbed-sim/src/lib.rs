@@ -44,7 +44,6 @@ mod timers;
 mod turn;
 mod view;
 mod world;
-mod xxh3;
 
 pub use condition::{
     Condition, Each, Events, Flaw, Holds, Packets, PerNode, Sighting, State, Traffic, published,

@@ -3,8 +3,8 @@
 //! Each entry is 32 bytes, and entries are fed to BLAKE3 in large blocks, where it is fastest.
 //! Bytes of any length (payloads, events) enter an entry as their XXH3-64.
 
-use crate::xxh3::Xxh3;
 use seedbed_format::{Checkpoint, Digest};
+use twox_hash::XxHash3_64;
 
 const ENTRY: usize = 32;
 const BLOCK_ENTRIES: usize = 1024;
@@ -12,7 +12,7 @@ const CHECKPOINTS_MAX: usize = 16;
 
 #[inline]
 pub(crate) fn fold(seed: u64, bytes: &[u8]) -> u64 {
-    crate::dice::mix(Xxh3::new().hash(bytes), seed)
+    crate::dice::mix(XxHash3_64::oneshot(bytes), seed)
 }
 
 pub(crate) struct LogHash {

@@ -56,7 +56,7 @@ impl Digest {
     /// Digests any bytes. It is quick, and the same on every machine, but not cryptographic.
     #[inline]
     pub fn of(bytes: &[u8]) -> Digest {
-        Digest(xxhash_rust::xxh3::xxh3_64(bytes).to_be_bytes())
+        Digest(twox_hash::XxHash3_64::oneshot(bytes).to_be_bytes())
     }
 
     /// The digest as a number.

@@ -43,7 +43,7 @@ fn decode(file: &[u8]) -> io::Result<BTreeMap<String, Vec<u8>>> {
 }
 
 fn checksum(bytes: &[u8]) -> [u8; 8] {
-    xxhash_rust::xxh3::xxh3_64(bytes).to_be_bytes()
+    twox_hash::XxHash3_64::oneshot(bytes).to_be_bytes()
 }
 
 fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {

@@ -24,7 +24,6 @@ pub(crate) use turns::{Handled, InputKind};
 use crate::applied::Applied;
 use crate::bytes::Span;
 use crate::cuts::Cuts;
-use crate::dice::mix;
 use crate::faults::{Allowance, Faults, Links};
 use crate::flights::{Flight, Flights};
 use crate::local_nodes::LocalNodes;
@@ -35,7 +34,6 @@ use crate::record::{NO_NODE, Record, RecordKind};
 use crate::strategy::{Move, Strategy};
 use crate::timers::Timers;
 use crate::turn::{Effects, Nodes};
-use crate::xxh3::Xxh3;
 use crate::{Host, address};
 use seedbed_format::{Conclusion, EventId, Failure, NodeId, VirtualTime};
 use std::cell::RefCell;
@@ -75,7 +73,6 @@ pub(crate) struct World {
     /// The unfinished turn, and its effects.
     turn: Option<turns::OpenTurn>,
     effects: Effects,
-    xxh3: Xxh3,
     queue: Queue,
     later: later::Later,
     /// The node that has just resumed, until it has handled what waited.
@@ -113,7 +110,6 @@ impl World {
             strategy_is_active: strategy.replays() || !faults.is_empty(),
             turn: None,
             effects: Effects::default(),
-            xxh3: Xxh3::new(),
             queue: Queue::default(),
             later: later::Later::default(),
             resumed: None,
@@ -215,10 +211,7 @@ impl World {
         let detail = match kind {
             RecordKind::Send(slot) => {
                 let Flight { datagram, payload, .. } = &self.flights[slot];
-                mix(
-                    self.xxh3.hash(payload),
-                    address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48,
-                )
+                fold(address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
             }
             RecordKind::Drop(_, loss) => loss as u64,
             RecordKind::Delay(_, latency) => latency.as_nanos() as u64,

@@ -9,19 +9,34 @@ use std::ops::Range;
 use std::time::Duration;
 use twox_hash::XxHash3_64;
 
-pub(crate) const GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The SplitMix64 generator. Its state is public so that a host can set and restore a node's entropy.
+#[derive(Clone, Copy, Debug)]
+pub struct SplitMix64(pub u64);
 
-#[inline]
-const fn scramble(mut bits: u64) -> u64 {
-    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    bits ^ (bits >> 31)
+impl SplitMix64 {
+    /// What each output adds to the state.
+    const GAMMA: u64 = 0x9e37_79b9_7f4a_7c15;
+
+    /// The next output.
+    #[inline]
+    pub const fn next_u64(&mut self) -> u64 {
+        self.0 = self.0.wrapping_add(Self::GAMMA);
+        Self::scramble(self.0)
+    }
+
+    /// The function that turns a state into an output. It also serves as a hash of one word.
+    #[inline]
+    pub const fn scramble(mut bits: u64) -> u64 {
+        bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        bits ^ (bits >> 31)
+    }
 }
 
 /// Output number `index` of the generator whose state is `key`.
 #[inline]
 pub(crate) const fn mix(key: u64, index: u64) -> u64 {
-    scramble(key.wrapping_add(index.wrapping_add(1).wrapping_mul(GAMMA)))
+    SplitMix64(key.wrapping_add(index.wrapping_mul(SplitMix64::GAMMA))).next_u64()
 }
 
 /// Scales 64 random bits to `0..bound`. The bias is below `bound / 2^64`.
@@ -69,25 +84,25 @@ const fn follow_numbered(cause: EventId, branch: u64, which: u64) -> EventId {
 
 /// A stream of random choices that is the same on every machine and in every release.
 #[derive(Clone, Debug)]
-pub struct Dice(u64);
+pub struct Dice(SplitMix64);
 
 impl Dice {
     /// The stream for one purpose. Streams for different purposes do not affect each other.
     pub fn new(seed: u64, purpose: &str) -> Self {
-        Self(XxHash3_64::oneshot_with_seed(seed, purpose.as_bytes()))
+        Self(SplitMix64(XxHash3_64::oneshot_with_seed(seed, purpose.as_bytes())))
     }
 
     /// A separate stream for item `index`, such as a node, that does not advance this one.
     #[must_use]
     pub fn fork(&self, index: u64) -> Self {
-        Self(mix(!self.0, index))
+        let Self(SplitMix64(state)) = self;
+        Self(SplitMix64(mix(!state, index)))
     }
 
     /// 64 random bits.
     #[inline]
     pub fn bits(&mut self) -> u64 {
-        self.0 = self.0.wrapping_add(GAMMA);
-        scramble(self.0)
+        self.0.next_u64()
     }
 
     /// Random bytes.
@@ -141,7 +156,7 @@ mod tests {
 
     #[test]
     fn bits_are_the_published_splitmix64_sequence() {
-        let mut dice = Dice(1_234_567);
+        let mut dice = Dice(SplitMix64(1_234_567));
         let expected = [6457827717110365317, 3203168211198807973, 9817491932198370423];
         assert_eq!([dice.bits(), dice.bits(), dice.bits()], expected);
         assert_eq!(mix(1_234_567, 2), expected[2]);

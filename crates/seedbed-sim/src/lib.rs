@@ -49,6 +49,8 @@ pub use condition::{
     Condition, Each, Events, Flaw, Holds, Packets, PerNode, Sighting, State, Traffic, published,
 };
 pub use dice::Dice;
+#[doc(hidden)]
+pub use dice::SplitMix64;
 pub use faults::{Faults, Links};
 pub use group::Group;
 pub use host::{Activation, Host, Life, Unsealed};

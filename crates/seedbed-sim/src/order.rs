@@ -1,82 +1,34 @@
 //! When each link is next free for an arrival, so that links can keep order.
-//!
-//! This is a hash table with linear probing. Unlike a `HashMap`, it finds an entry with one load.
-//! Only links with something in flight matter, and the rest are forgotten whenever it fills.
 
+use rustc_hash::FxHashMap;
 use seedbed_format::{NodeId, VirtualTime};
 
 /// A sender and a receiver.
 pub(crate) type Link = (NodeId, NodeId);
 
-/// An entry whose time is zero is unused.
-type Entry = (Link, VirtualTime);
-
-const UNUSED: Entry = ((NodeId(0), NodeId(0)), VirtualTime::ZERO);
-const ENTRIES_MIN: usize = 256;
-
+#[derive(Default)]
 pub(crate) struct Order {
-    entries: Vec<Entry>,
-    used: usize,
-}
-
-impl Default for Order {
-    fn default() -> Self {
-        Self { entries: vec![UNUSED; ENTRIES_MIN], used: 0 }
-    }
+    /// For each link, the time just after its last arrival. Only links with something in flight matter, so the
+    /// others are forgotten whenever the table is full.
+    free_from: FxHashMap<Link, VirtualTime>,
 }
 
 impl Order {
     /// The earliest time from `wanted` on that comes after everything else sent on the link, and takes it.
-    #[inline]
     pub fn next(&mut self, link: Link, now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
-        if self.used > self.entries.len() / 2 {
-            self.forget_before(now);
+        if self.free_from.len() == self.free_from.capacity() {
+            self.free_from.retain(|_, free| *free > now);
+            self.free_from.reserve(self.free_from.len());
         }
-        let free = self.entry(link);
+        let free = self.free_from.entry(link).or_insert(wanted);
         let time = wanted.max(*free);
         *free = VirtualTime(time.0.saturating_add(1));
         time
     }
 
-    #[inline]
-    fn home(&self, (from, to): Link) -> usize {
-        let bits = (u64::from(from.0) << 32 | u64::from(to.0)).wrapping_mul(crate::dice::GAMMA);
-        crate::dice::scale(bits, self.entries.len() as u64) as usize
-    }
-
     /// As [`next`](Self::next), without taking the time.
     pub fn peek(&self, link: Link, wanted: VirtualTime) -> VirtualTime {
-        wanted.max(self.entries[self.index(link)].1)
-    }
-
-    /// Where the link's entry is, or else where it would go.
-    #[inline]
-    fn index(&self, link: Link) -> usize {
-        let mut index = self.home(link);
-        while self.entries[index].1 != UNUSED.1 && self.entries[index].0 != link {
-            index = if index + 1 == self.entries.len() { 0 } else { index + 1 };
-        }
-        index
-    }
-
-    /// The link's time. The caller must leave it above zero.
-    #[inline]
-    fn entry(&mut self, link: Link) -> &mut VirtualTime {
-        let index = self.index(link);
-        let (owner, time) = &mut self.entries[index];
-        self.used += usize::from(*time == UNUSED.1);
-        *owner = link;
-        time
-    }
-
-    #[cold]
-    fn forget_before(&mut self, now: VirtualTime) {
-        let live: Vec<_> = self.entries.drain(..).filter(|&(_, free)| free > now).collect();
-        self.entries.resize(ENTRIES_MIN.max(8 * live.len()), UNUSED);
-        self.used = 0;
-        for (link, free) in live {
-            *self.entry(link) = free;
-        }
+        self.free_from.get(&link).map_or(wanted, |&free| wanted.max(free))
     }
 }
 

@@ -8,6 +8,7 @@ use std::mem::MaybeUninit;
 use std::time::Duration;
 
 use seedbed_format::{NodeId, VirtualTime};
+use seedbed_sim::SplitMix64;
 
 use super::state::seal_state;
 
@@ -35,7 +36,7 @@ seal_state! {
 /// A random number for the machine of whoever is running, and the number of their boot.
 fn machine_and_boot() -> (u64, u64) {
     let (node, boot) = NODE.get().map_or((u32::MAX, 0), |(NodeId(node), boot)| (node, boot));
-    (mix(mix(SEED.get()) ^ u64::from(node)), boot.into())
+    (SplitMix64::scramble(SplitMix64::scramble(SEED.get()) ^ u64::from(node)), boot.into())
 }
 
 /// The time since the run began, by the running node's clocks. Each boot adds a nanosecond, so that two
@@ -59,13 +60,15 @@ pub(super) fn calendar() -> Duration {
 /// The id of the process, and of its only thread.
 pub(super) fn process_id() -> usize {
     let (machine, boot) = machine_and_boot();
-    (PROCESS_ID_MIN + mix(machine ^ boot) % (PROCESS_ID_LIMIT - PROCESS_ID_MIN)) as usize
+    (PROCESS_ID_MIN + SplitMix64::scramble(machine ^ boot) % (PROCESS_ID_LIMIT - PROCESS_ID_MIN)) as usize
 }
 
 /// The next number from [`ENTROPY`].
 pub(super) fn random() -> u64 {
-    ENTROPY.set(ENTROPY.get().wrapping_add(0x9e37_79b9_7f4a_7c15));
-    mix(ENTROPY.get())
+    let mut generator = SplitMix64(ENTROPY.get());
+    let bits = generator.next_u64();
+    ENTROPY.set(generator.0);
+    bits
 }
 
 /// Fills `bytes` from [`ENTROPY`].
@@ -73,11 +76,4 @@ pub(super) fn fill_random(bytes: &mut [MaybeUninit<u8>]) {
     for chunk in bytes.chunks_mut(8) {
         chunk.write_copy_of_slice(&random().to_le_bytes()[..chunk.len()]);
     }
-}
-
-/// SplitMix64's output function.
-fn mix(mut word: u64) -> u64 {
-    word = (word ^ word >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    word = (word ^ word >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    word ^ word >> 31
 }

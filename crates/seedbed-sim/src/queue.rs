@@ -14,8 +14,6 @@ const BUCKETS: usize = 4096;
 const WORDS: usize = BUCKETS / 64;
 /// How many entries [`Queue::upcoming`] can see ahead when events are dense.
 pub(crate) const LOOKAHEAD: usize = 6;
-/// The most entries that are sorted by counting.
-const FEW: usize = 32;
 
 /// Something that is due. Entries are never removed early: a stale one is recognised by its id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -156,31 +154,10 @@ impl Queue {
         self.occupied[bucket / 64] &= !(1 << (bucket % 64));
         let list = std::mem::take(&mut self.buckets[bucket]);
         let entries = &mut self.lists[usize::from(list)];
-        sort(entries);
+        entries.sort_unstable_by_key(|&due| Reverse(due));
         entries.append(&mut self.sorted);
         std::mem::swap(entries, &mut self.sorted);
         self.spare.push(list);
-    }
-}
-
-/// Sorts one bucket's entries, the first one last.
-fn sort(entries: &mut [Due]) {
-    // Comparing times alone needs no branches, and ties are rare.
-    if entries.len() > FEW {
-        entries.sort_unstable_by_key(|due| Reverse(due.time));
-    } else if let [first, _, ..] = *entries {
-        // An entry's place is the number of later ones, which a few vector instructions count.
-        let (mut unsorted, mut keys) = ([first; FEW], [0; FEW]);
-        for (index, due) in entries.iter().enumerate() {
-            unsorted[index] = *due;
-            keys[index] = (due.time.0 as usize % (1 << BUCKET_SHIFT) * FEW + index) as i32;
-        }
-        for (due, key) in unsorted.iter().zip(keys).take(entries.len()) {
-            entries[keys.iter().map(|&other| u32::from(other > key)).sum::<u32>() as usize] = *due;
-        }
-    }
-    for tied in entries.chunk_by_mut(|one, other| one.time == other.time).filter(|tied| tied.len() > 1) {
-        tied.sort_unstable_by(|one, other| other.cmp(one));
     }
 }
 
@@ -190,22 +167,6 @@ mod tests {
     use crate::Dice;
     use seedbed_node::secs;
     use std::time::Duration;
-
-    #[test]
-    fn sorts_a_bucket_of_any_size_with_or_without_ties() {
-        let mut dice = Dice::new(1, "bucket");
-        for (count, spread) in (0..2 * FEW).flat_map(|count| [(count, 4), (count, 1 << BUCKET_SHIFT)]) {
-            let due = |_| {
-                let time = VirtualTime((7 << BUCKET_SHIFT) + dice.below(spread));
-                Due { time, id: EventId(dice.bits()), task: Task::Wake }
-            };
-            let mut entries: Vec<_> = (0..count).map(due).collect();
-            let mut expected = entries.clone();
-            expected.sort_by_key(|&due| Reverse(due));
-            sort(&mut entries);
-            assert_eq!(entries, expected);
-        }
-    }
 
     #[test]
     fn has_no_more_lists_than_buckets_were_in_use_at_once() {

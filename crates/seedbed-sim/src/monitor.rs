@@ -103,7 +103,7 @@ impl<'a, E> Seen<'a, E> {
     }
 
     /// The record as monitors see it; `None` for the entries that checks make, and those that only explain a choice.
-    #[inline(always)]
+    #[inline]
     pub(crate) fn of(record: &Record, event: Option<&'a E>, world: &'a World) -> Option<Self> {
         let datagram = |slot| &world.flights[slot].datagram;
         let payload = |slot| world.flights[slot].payload.as_slice();

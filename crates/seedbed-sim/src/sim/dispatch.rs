@@ -25,7 +25,7 @@ struct Observers<'a, L: Launch> {
 }
 
 impl<L: Launch> Observers<'_, L> {
-    #[inline(always)] // Each of the two callers then keeps only its own kinds of record.
+    #[inline]
     fn show(&mut self, record: &Record, event: Option<&L::Event>, world: &World) {
         // Decoded whether or not the log is wanted, since decoding runs the user's code.
         let command = match record.kind {

@@ -25,7 +25,7 @@ impl Later {
 }
 
 impl World {
-    #[inline(always)]
+    #[inline]
     pub(super) fn schedule(&mut self, time: VirtualTime, id: EventId, task: Task) {
         let sifting = VirtualTime((time.0 >> PERIOD_SHIFT).saturating_sub(1) << PERIOD_SHIFT);
         if sifting <= self.now {

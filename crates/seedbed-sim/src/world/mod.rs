@@ -198,7 +198,7 @@ impl World {
     }
 
     /// Adds an entry to the log.
-    #[inline(always)] // Each caller then keeps one arm, and builds its record in place.
+    #[inline]
     pub fn record(
         &mut self,
         id: EventId,

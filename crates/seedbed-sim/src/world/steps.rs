@@ -61,7 +61,7 @@ impl World {
     }
 
     /// Lets the strategy and the waiting decisions react to an event that a node has handled.
-    #[inline(always)]
+    #[inline]
     pub(super) fn follow_up(&mut self, handled: &Handled) {
         if self.strategy_is_active
             && self.consult(|strategy, world, moves| strategy.after(world, handled, moves))

@@ -16,34 +16,15 @@ use super::machine::Machine;
 use super::socket::Socket;
 use crate::seal::buffers::{fill_padded, readable, writable};
 use crate::seal::fault::refuse;
-use crate::seal::hooks::system_calls;
-use crate::seal::system::{Answer, DESCRIPTORS, call_without_descriptors};
+use crate::seal::system::{Answer, call_without_descriptors};
 
 const PAYLOAD_MAX: usize = 65_507;
 const SOCKET_BUFFER: c_int = 212_992;
-
-// A runtime makes these for each datagram, so each has its part of `call` compiled in.
-system_calls! { answer: epoll_wait, recvfrom, sendto }
-
-/// # Safety
-/// See the module's contract.
-#[inline(always)]
-unsafe fn answer(number: Sysno, arguments: &[usize; 6]) -> Answer {
-    // SAFETY: the caller's promise.
-    unsafe {
-        if DESCRIPTORS.get().is_some() {
-            call(number, arguments)
-        } else {
-            call_without_descriptors(number, arguments)
-        }
-    }
-}
 
 /// Answers a system call of the running tokio node.
 ///
 /// # Safety
 /// See the module's contract.
-#[inline(always)]
 pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     use Sysno::*;
     let machine = Machine::current();
@@ -85,7 +66,6 @@ pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     }
 }
 
-#[inline(always)]
 fn poll_edges(machine: &Machine, events: &mut [MaybeUninit<libc::epoll_event>], timeout: c_int) -> usize {
     machine.count_poll();
     let count = machine.descriptors.borrow_mut().take_edges(events);
@@ -155,7 +135,6 @@ unsafe fn control(table: &mut Descriptors, number: Sysno, &[a, b, c, d, e, _]: &
     Ok(0)
 }
 
-#[inline(always)]
 unsafe fn send(machine: &Machine, number: usize, payload: &[u8], to: usize, to_length: socklen_t) -> Answer {
     let mut table = machine.descriptors.borrow_mut();
     let local = table.bind_if_unbound(number)?;
@@ -183,7 +162,6 @@ unsafe fn send(machine: &Machine, number: usize, payload: &[u8], to: usize, to_l
 }
 
 /// Returns the datagram's whole length, even if `parts` had less room.
-#[inline(always)]
 unsafe fn receive(
     machine: &Machine,
     number: usize,

@@ -131,7 +131,6 @@ impl Machine {
     ///
     /// It may come sooner. Most timeouts are cut short by a datagram and then asked for again, so an
     /// earlier timer is left in place, and the runtime sets a new one if it wakes too soon.
-    #[inline(always)]
     pub(super) fn wait(&self, timeout: Option<Duration>) {
         self.with_port(|port| {
             let Some(deadline) = timeout.map(|timeout| port.now() + timeout) else { return };

@@ -18,7 +18,7 @@ use super::system::{self, Answer};
 
 /// Reports an error as the C library does.
 #[inline]
-pub(crate) fn with_errno(answer: Answer) -> isize {
+fn with_errno(answer: Answer) -> isize {
     answer.map_or_else(
         |errno| {
             // SAFETY: the location is this thread's.
@@ -29,31 +29,28 @@ pub(crate) fn with_errno(answer: Answer) -> isize {
     )
 }
 
-/// Defines functions that are a system call and nothing more, which `$answer` answers. Unused argument
-/// registers are passed along and ignored, so one signature fits all.
+/// Defines functions that are a system call and nothing more. Unused argument registers are passed along and
+/// ignored, so one signature fits all.
 macro_rules! system_calls {
-    ($answer:path: $($name:ident $(= $number:ident)?),* $(,)?) => {
-        $(system_calls!(@one $answer, $name $($number)? $name);)*
+    ($($name:ident $(= $number:ident)?),* $(,)?) => {
+        $(system_calls!(@one $name $($number)? $name);)*
     };
-    (@one $answer:path, $name:ident $number:ident $($unused:ident)?) => {
-        $crate::seal::interpose::interpose! {
+    (@one $name:ident $number:ident $($unused:ident)?) => {
+        interpose! {
             fn $name(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> isize {
-                $crate::seal::hooks::with_errno($answer(syscalls::Sysno::$number, &[a, b, c, d, e, f]))
+                with_errno(system::call(Sysno::$number, &[a, b, c, d, e, f]))
             }
         }
     };
 }
-pub(crate) use system_calls;
 
-// `epoll_wait`, `recvfrom` and `sendto` are defined beside a tokio node's descriptors.
 system_calls! {
-    system::call:
     clock_gettime, clock_getres, gettimeofday, time, times, getrusage, nanosleep, clock_nanosleep,
     getrandom, getpid, gettid, getcpu, sched_getaffinity,
     open, open64 = open, read, write, writev, close, fcntl, fcntl64 = fcntl, ioctl,
-    epoll_create1, epoll_ctl, eventfd = eventfd2,
+    epoll_create1, epoll_ctl, epoll_wait, eventfd = eventfd2,
     socket, socketpair, bind, connect, getsockname, getpeername, getsockopt, setsockopt,
-    sendmsg, sendmmsg, recvmsg, recvmmsg,
+    sendto, sendmsg, sendmmsg, recvfrom, recvmsg, recvmmsg,
     fork, posix_spawn = fork, posix_spawnp = fork, exit = exit_group,
 }
 

@@ -45,7 +45,6 @@ seal_state! {
 ///
 /// # Safety
 /// The arguments must be what the kernel requires, with every pointer valid.
-#[inline(always)]
 pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
     let [a, b, ..] = *arguments;
     // SAFETY: the caller's promise.

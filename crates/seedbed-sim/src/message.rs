@@ -1,11 +1,8 @@
 //! Encoding the values that cross a node's boundary, and refusing any that would be misread.
 
-use postcard::de_flavors::Slice;
 use postcard::ser_flavors::Flavor;
-use seedbed_node::Message;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use std::fmt::Display;
 
 pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap_or_else(|error| {
@@ -18,33 +15,14 @@ pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
 /// # Panics
 /// If the bytes are not exactly those of a `T`.
 pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> T {
-    let mut reader = postcard::Deserializer::from_bytes(bytes);
-    let message = T::deserialize(&mut reader);
-    check_decoded(&message, reader, bytes);
-    message.expect("it was checked")
-}
-
-/// Lends out a decoded message. Moving one that was just written in small pieces would stall the processor.
-#[inline(always)]
-pub(crate) fn with_decoded<T: Message>(bytes: &[u8], visit: impl FnOnce(&T)) {
-    let mut reader = postcard::Deserializer::from_bytes(bytes);
-    let message = T::deserialize(&mut reader);
-    visit(check_decoded(&message, reader, bytes));
-}
-
-#[inline(always)]
-fn check_decoded<'a, 'b, T: Serialize>(
-    message: &'a postcard::Result<T>,
-    reader: postcard::Deserializer<'b, Slice<'b>>,
-    bytes: &[u8],
-) -> &'a T {
-    let problem: &dyn Display = match message {
-        Err(error) => error,
-        Ok(_) if !matches!(reader.finalize(), Ok([])) => &"they hold more than that",
-        Ok(message) if !encodes_as(message, bytes) => {
-            &"they read as another value than was written. If serde skips a variant, put that variant last"
+    let problem = match postcard::take_from_bytes::<T>(bytes) {
+        Err(error) => error.to_string(),
+        Ok((_, [_, ..])) => "they hold more than that".into(),
+        Ok((message, _)) if !encodes_as(&message, bytes) => {
+            "they read as another value than was written. If serde skips a variant, put that variant last"
+                .into()
         }
-        Ok(message) => return message,
+        Ok((message, _)) => return message,
     };
     panic!("cannot read these bytes as `{}`: {problem}", std::any::type_name::<T>())
 }

@@ -3,7 +3,7 @@
 use super::Sim;
 use super::monitors::Monitors;
 use crate::entries::Entries;
-use crate::message::{decode, with_decoded};
+use crate::message::decode;
 use crate::prompter::Prompting;
 use crate::record::{Record, RecordKind};
 use crate::survey::Surveyor;
@@ -115,13 +115,7 @@ impl<L: Launch> Sim<L> {
                 entries: &mut self.entries,
                 surveyor: &mut self.surveyor,
             };
-            let world = &self.world;
-            match record.kind {
-                RecordKind::Event(bytes) => with_decoded(world.log.bytes.get(bytes), |event| {
-                    observers.show(record, Some(event), world)
-                }),
-                _ => observers.show(record, None, world),
-            }
+            observers.show(record, event_of(record, &self.world).as_ref(), &self.world);
             self.apply_requests();
         }
         if let Some(entries) = &mut self.entries {

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
 use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable};
 use tokio_util::task::task_tracker::TaskTrackerToken;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 use super::blob_sync;
 use super::inspect::{find_fatal_damage, list};
@@ -237,7 +237,7 @@ impl Rows for DatabaseView {
 
 /// A row's checksum.
 pub fn checksum(key: &[u8], value: &[u8]) -> u64 {
-    xxh3_64_with_seed(value, xxh3_64(key))
+    XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(key), value)
 }
 
 fn with_checksum(key: &[u8], value: &[u8]) -> Vec<u8> {

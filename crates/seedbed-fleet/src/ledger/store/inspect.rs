@@ -8,7 +8,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use xxhash_rust::xxh3::xxh3_128;
+use twox_hash::XxHash3_128;
 
 /// A magic number, two versions, a checksum, and the position and length of the table of contents.
 const TRAILER_BYTES: usize = 4 + 2 + 16 + 8 + 8;
@@ -42,7 +42,7 @@ fn damaged_manifest(tree: &Path) -> io::Result<Option<PathBuf>> {
     let current = or_empty(fs::read(tree.join("current")))?;
     let Some((number, checksum)) = current.split_first_chunk() else { return Ok(None) };
     let manifest = tree.join(format!("v{}", u64::from_le_bytes(*number)));
-    let is_sound = checksum.starts_with(&xxh3_128(&or_empty(fs::read(&manifest))?).to_le_bytes());
+    let is_sound = checksum.starts_with(&XxHash3_128::oneshot(&or_empty(fs::read(&manifest))?).to_le_bytes());
     Ok((!is_sound).then_some(manifest))
 }
 

@@ -11,7 +11,7 @@ use std::fs::{self, OpenOptions};
 use std::io;
 use std::path::Path;
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::inspect::list;
 
@@ -64,5 +64,5 @@ fn batch_at(journal: &[u8], start: usize) -> Option<(usize, bool)> {
         at += ITEM_BYTES + key as usize + value as usize;
     }
     let end: [u8; END_BYTES] = field(journal, at)?;
-    Some((at + END_BYTES, end[1..9] == xxh3_64(&journal[items..at]).to_le_bytes()))
+    Some((at + END_BYTES, end[1..9] == XxHash3_64::oneshot(&journal[items..at]).to_le_bytes()))
 }

@@ -42,7 +42,7 @@ impl Caller {
     /// A caller that has completed a handshake.
     pub fn connected(number: u8, node: &Running) -> Caller {
         let mut caller = Caller::new(number, node);
-        let challenge = caller.draw_challenge();
+        let challenge = caller.provoke_challenge();
         caller.answer(&challenge, &PING);
         assert_eq!(caller.receive().request_id, PING.request_id);
         caller
@@ -62,7 +62,7 @@ impl Caller {
     }
 
     /// Sends a ping, and returns the data of the challenge that must follow.
-    pub fn draw_challenge(&mut self) -> Vec<u8> {
+    pub fn provoke_challenge(&mut self) -> Vec<u8> {
         self.send(&PING);
         let packet = self.next_packet();
         assert!(matches!(packet.header.auth, Auth::Challenge { .. }), "{packet:?}");

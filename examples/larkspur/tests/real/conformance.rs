@@ -53,7 +53,7 @@ fn a_session_does_not_follow_its_peer_to_another_address() {
     let (node, _dir) = start();
     let mut caller = Caller::connected(2, &node);
     caller.move_away();
-    let challenge = caller.draw_challenge();
+    let challenge = caller.provoke_challenge();
     caller.answer(&challenge, &PING);
     let pong = Body::Pong { seq: node.record.seq, observed: caller.addr() };
     assert_eq!(caller.receive().body, pong);

@@ -69,7 +69,7 @@ fn first_challenge_returns_after_a_second(sim: &mut Sim<Larkspur>) -> Outcome {
     sim.ping(ada, bob);
     sim.wait(sent!(Handshake)).within(secs(1))?;
 
-    // Ada's retry uses a nonce of her first keys, and draws the first challenge again.
+    // Ada's retry uses a nonce of her first keys, and provokes the first challenge again.
     let repeat = sim.hold(packet!(Challenge).first(1));
     sim.wait(repeat.caught(1)).within(secs(1))?;
     sim.restart(bob);

@@ -8,7 +8,6 @@ use std::process::ExitCode;
 use std::thread;
 
 use anyhow::ensure;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use seedbed_format::{Plan, RunOutcome, Seeds, Series, Strategy};
 use seedbed_report::{Output, Reporter, Saved, Tally};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
@@ -38,8 +37,8 @@ pub struct Args {
     seeds: Seeds,
     #[command(flatten)]
     set: SetArgs,
-    /// What chooses the faults
-    #[arg(long, value_name = "NAME", default_value_t, value_parser = strategy())]
+    /// What chooses the faults: guided, dense, pct, plain, or a `#[seedbed::strategy]` of the build
+    #[arg(long, value_name = "NAME", default_value_t)]
     strategy: Strategy,
     /// How many runs execute at once [default: the number of cores]
     #[arg(long, short, value_name = "N")]
@@ -59,10 +58,6 @@ pub struct Args {
     build: BuildArgs,
 }
 
-fn strategy() -> impl TypedValueParser<Value = Strategy> {
-    PossibleValuesParser::new(Strategy::ALL.map(Strategy::name)).try_map(|name| name.parse())
-}
-
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let folder = OutFolder::prepare(self.out.as_deref())?;
@@ -71,7 +66,10 @@ impl Args {
         let series = Series { scenario: self.scenario.clone(), seeds, strategy: self.strategy, settings };
         let plan = Plan::new(vec![series.clone()])?;
         let build = self.build.resolve()?;
-        self.limits.start(&build)?.check_names(&series.scenario, series.settings.keys())?;
+        let runner = self.limits.start(&build)?;
+        runner.check_names(&series.scenario, series.settings.keys())?;
+        runner.check_strategy(&series.scenario, series.strategy)?;
+        drop(runner);
         folder.remove_other_builds(build.digest())?;
 
         let tally = Tally::new(plan.len());

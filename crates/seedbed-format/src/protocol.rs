@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Malformed, tagged};
 use crate::log::Entry;
-use crate::{Attempt, Ending, Parameter, v1};
+use crate::{Attempt, Ending, Parameter, Strategy, suggest, v1};
 
 pub use output::without_ci_commands;
 
@@ -68,8 +68,27 @@ pub struct ScenarioListing {
     pub name: String,
     /// Its parameters, in the order declared.
     pub parameters: Vec<Parameter>,
+    /// The names of the strategies that it can run under, besides the built-in ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub strategies: Vec<String>,
     /// Where cargo compiled it.
     pub origin: BuildOrigin,
+}
+
+impl ScenarioListing {
+    /// Checks that the scenario can run under this strategy.
+    ///
+    /// # Errors
+    /// A hint that names the strategies that the user may have meant.
+    pub fn check_strategy(&self, strategy: Strategy) -> Result<(), String> {
+        let known =
+            || Strategy::ALL.iter().map(Strategy::name).chain(self.strategies.iter().map(String::as_str));
+        if known().any(|name| name == strategy.name()) {
+            Ok(())
+        } else {
+            Err(suggest(strategy.name(), known()))
+        }
+    }
 }
 
 /// Where a scenario was compiled, so that commands can compile it again without being told.

@@ -1,9 +1,13 @@
 //! The inputs that, with a build, decide everything that happens in a run.
 
+use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
+
+/// The longest name of a strategy, in bytes. The limit lets a name be copied like a number.
+const NAME_LENGTH_MAX: usize = 48;
 
 /// A scenario, its parameters, a strategy and a seed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,7 +48,7 @@ impl Parameter {
     }
 }
 
-/// What chooses faults.
+/// The name of the strategy that chooses a run's faults.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Strategy {
@@ -57,19 +61,22 @@ pub enum Strategy {
     /// Faults aimed by what the nodes are doing.
     #[default]
     Guided,
+    /// A strategy that the user wrote, and that the build registers under this name.
+    Custom(ArrayString<NAME_LENGTH_MAX>),
 }
 
 impl Strategy {
-    /// Every strategy.
+    /// The built-in strategies.
     pub const ALL: [Self; 4] = [Self::Plain, Self::Dense, Self::Pct, Self::Guided];
 
     /// The name used in commands and suites.
-    pub fn name(self) -> &'static str {
+    pub fn name(&self) -> &str {
         match self {
             Self::Plain => "plain",
             Self::Dense => "dense",
             Self::Pct => "pct",
             Self::Guided => "guided",
+            Self::Custom(name) => name,
         }
     }
 }
@@ -77,9 +84,11 @@ impl Strategy {
 impl FromStr for Strategy {
     type Err = String;
     fn from_str(name: &str) -> Result<Self, String> {
-        Self::ALL.into_iter().find(|strategy| strategy.name() == name).ok_or_else(|| {
-            format!("there is no strategy `{name}`; choose from {}", Self::ALL.map(Self::name).join(", "))
-        })
+        if let Some(built_in) = Self::ALL.into_iter().find(|strategy| strategy.name() == name) {
+            return Ok(built_in);
+        }
+        let custom = ArrayString::from(name).map(Self::Custom);
+        custom.map_err(|_| format!("a strategy's name is at most {NAME_LENGTH_MAX} bytes long"))
     }
 }
 

@@ -56,6 +56,7 @@ pub struct Suite {
 #[derive(Clone, Debug)]
 struct Names {
     scenario: Spanned<String>,
+    strategy: Option<Spanned<Strategy>>,
     parameters: BTreeMap<String, Range<usize>>,
 }
 
@@ -128,16 +129,21 @@ impl Suite {
 
     /// Checks its names against a build's `scenarios`.
     pub fn check(&self, scenarios: &[ScenarioListing]) -> Result<(), SuiteError> {
-        let by_name: BTreeMap<_, _> =
-            scenarios.iter().map(|one| (one.name.as_str(), &one.parameters)).collect();
+        let by_name: BTreeMap<_, _> = scenarios.iter().map(|one| (one.name.as_str(), one)).collect();
         for names in &self.names {
             let scenario = names.scenario.get_ref();
-            let Some(parameters) = by_name.get(scenario.as_str()) else {
+            let Some(listing) = by_name.get(scenario.as_str()) else {
                 let title = format!("the build has no scenario `{scenario}`");
                 let hint = crate::suggest_scenario(scenario, scenarios);
                 return Err(self.source.error(names.scenario.span(), &title, &hint));
             };
-            let known = || parameters.iter().map(|parameter| parameter.name.as_str());
+            if let Some(strategy) = &names.strategy
+                && let Err(hint) = listing.check_strategy(*strategy.get_ref())
+            {
+                let title = format!("there is no strategy `{}`", strategy.get_ref());
+                return Err(self.source.error(strategy.span(), &title, &hint));
+            }
+            let known = || listing.parameters.iter().map(|parameter| parameter.name.as_str());
             if let Some((name, span)) = names.parameters.iter().find(|(name, _)| known().all(|k| k != *name))
             {
                 let title = format!("`{scenario}` has no parameter `{name}`");
@@ -256,14 +262,14 @@ impl Source {
         let scenario = Spanned::new(scenario.span(), self.name_of(scenario)?);
         let seeds = self.seeds(seeds)?;
         let mut series = Series::new(scenario.get_ref(), seeds[0]);
-        let mut names = Names { scenario, parameters: BTreeMap::new() };
+        let mut names = Names { scenario, strategy: None, parameters: BTreeMap::new() };
 
         if let Some(strategy) = table.get("strategy") {
             let name = self.name_of(strategy)?;
-            series.strategy = name.parse().map_err(|_| {
-                let hint = suggest(&name, Strategy::ALL.map(Strategy::name));
-                self.error(strategy.span(), &format!("there is no strategy `{name}`"), &hint)
-            })?;
+            series.strategy = name
+                .parse()
+                .map_err(|why: String| self.error(strategy.span(), "this is not a strategy", &why))?;
+            names.strategy = Some(Spanned::new(strategy.span(), series.strategy));
         }
         if let Some(set) = table.get("set") {
             for (key, value) in self.table(set, "set = { nodes = 50 }")? {

@@ -26,6 +26,7 @@ fn plan(text: &str) -> Plan {
 /// The error for the clean suite with one change.
 fn mistake(right: &str, wrong: &str) -> String {
     let listing = |name: &str| ScenarioListing {
+        strategies: Vec::new(),
         name: name.into(),
         parameters: ["nodes", "duration", "defect"].map(|name| Parameter::new(name, "")).into(),
         origin: Default::default(),

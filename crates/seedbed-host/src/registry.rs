@@ -23,7 +23,12 @@ impl Registered {
         let Scenario { name, parameters, .. } = (self.scenario)();
         let target = self.module.split("::").next().unwrap_or_default().into();
         let origin = BuildOrigin { package: self.package.map(Into::into), target, debug: self.debug };
-        ScenarioListing { name: name.into(), parameters: parameters(), origin }
+        ScenarioListing {
+            name: name.into(),
+            parameters: parameters(),
+            strategies: seedbed_sim::strategy::custom_names(),
+            origin,
+        }
     }
 }
 

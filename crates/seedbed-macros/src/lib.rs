@@ -5,6 +5,7 @@
 
 mod options;
 mod sometimes;
+mod strategy;
 
 use proc_macro::TokenStream;
 use proc_macro2::TokenStream as Tokens;
@@ -25,6 +26,15 @@ pub fn test(options: TokenStream, item: TokenStream) -> TokenStream {
 #[proc_macro_attribute]
 pub fn scenario(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(options.into(), item.into(), as_scenario).into()
+}
+
+/// Registers a function that makes a strategy.
+#[proc_macro_attribute]
+pub fn strategy(options: TokenStream, item: TokenStream) -> TokenStream {
+    let item = Tokens::from(item);
+    let registration =
+        strategy::register(options.into(), item.clone()).unwrap_or_else(Error::into_compile_error);
+    quote!(#item #registration).into()
 }
 
 fn expand(options: Tokens, item: Tokens, form: fn(Options, ItemFn) -> Result<Tokens>) -> Tokens {
@@ -60,7 +70,7 @@ fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
     let (test, path) = (describe(&options), ident.to_string());
     let seeds = options.seeds.map_or(quote!(::seedbed::harness::SEEDS_DEFAULT), |seeds| quote!(#seeds));
     let strategy = match options.strategy {
-        Some(name) => quote!(::seedbed::Strategy::#name),
+        Some(name) => strategy::name_of(&name),
         None => quote!(::core::default::Default::default()),
     };
     let fails = options

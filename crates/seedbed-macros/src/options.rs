@@ -20,7 +20,7 @@ pub(crate) struct Options {
     pub seeds: Option<TokenStream>,
     /// Associated items of `Faults`.
     pub faults: Vec<TokenStream>,
-    /// A variant of `Strategy`.
+    /// The name of a built-in strategy, or of a function that has `#[seedbed::strategy]`.
     pub strategy: Option<Ident>,
     /// Names and defaults.
     pub parameters: Vec<(String, Expr)>,
@@ -62,12 +62,7 @@ impl Options {
                     count => quote!(0..#count),
                 });
             }
-            "strategy" => {
-                let name: Ident = meta.value()?.parse()?;
-                let mut variant = name.unraw().to_string();
-                variant.get_mut(..1).into_iter().for_each(str::make_ascii_uppercase);
-                self.strategy = Some(Ident::new(&variant, name.span()));
-            }
+            "strategy" => self.strategy = Some(meta.value()?.parse()?),
             "fails" => self.fails = Some(meta.value()?.parse()?),
             _ => return Err(meta.error(format!("unknown option `{key}`; expected {KEYS}"))),
         }
@@ -129,7 +124,7 @@ mod tests {
     fn options_are_respelt_as_the_items_that_they_name() {
         let options = parse(quote!(seeds = 200, faults = [reorder, move], strategy = pct)).unwrap();
         let (seeds, faults, strategy) = (options.seeds, options.faults, options.strategy);
-        assert_eq!(quote!(#seeds #(#faults)* #strategy).to_string(), "0 .. 200 REORDER MOVE Pct");
+        assert_eq!(quote!(#seeds #(#faults)* #strategy).to_string(), "0 .. 200 REORDER MOVE pct");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::ffi::OsString;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{Guard, Hello, ProtocolError, ScenarioListing, Terms, Usage, Version};
-use seedbed_format::{Attempt, Conclusion, Ending, suggest};
+use seedbed_format::{Attempt, Conclusion, Ending, Strategy, suggest};
 
 use crate::server::Server;
 use crate::{Build, Cancel, Error};
@@ -134,6 +134,12 @@ impl Runner {
             ))),
             None => Ok(()),
         }
+    }
+
+    /// Checks that the build has this strategy.
+    pub fn check_strategy(&self, scenario: &str, strategy: Strategy) -> Result<(), Error> {
+        let checked = self.scenario(scenario)?.check_strategy(strategy);
+        checked.map_err(|hint| Error::Input(format!("there is no strategy `{strategy}`; {hint}")))
     }
 
     /// Executes one attempt, and passes the log entries that it asks for to `on_entry`. The ending

@@ -1,6 +1,7 @@
 //! A scenario as a value, and the entry point that plays one attempt of it.
 
 use crate::host::panic_message;
+use crate::strategy::StrategyError;
 use crate::{Faults, Host, Launch, Outcome, Sim};
 use seedbed_format::{Attempt, Ending, Failure, Parameter};
 use std::mem::ManuallyDrop;
@@ -50,7 +51,9 @@ impl Stage<'_> {
             sim.finish()
         }));
         // A `Stopped` is only a signal: whatever made it has stored the conclusion already.
-        if let Err(panic) = played {
+        if let Some(StrategyError(reason)) = played.as_ref().err().and_then(|panic| panic.downcast_ref()) {
+            sim.reject(reason);
+        } else if let Err(panic) = played {
             let failure = Failure {
                 check: "scenario-completes".into(),
                 cause: "the scenario's code panicked".into(),

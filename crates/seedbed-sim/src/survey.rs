@@ -3,6 +3,7 @@
 use crate::dice::{Branch, follow};
 use crate::flights::Flight;
 use crate::record::{NO_NODE, Record, RecordKind};
+use crate::strategy::copy_id;
 use crate::world::World;
 use crate::{Datagram, StandIn};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -100,7 +101,7 @@ impl Surveyor {
                 None => *fate = Fate::Drop,
             },
             Decision::Datagram { id, fate, .. } => {
-                *fate = Fate::Duplicate(Arrival::After(*self.flights.get(&World::copy_id(*id))?));
+                *fate = Fate::Duplicate(Arrival::After(*self.flights.get(&copy_id(*id))?));
             }
             Decision::Step(Step { when: Trigger::InPlaceOf { .. }, .. }) => {}
             Decision::Step(Step { id, when, .. }) => {

@@ -49,7 +49,7 @@ pub mod discovery;
 #[doc(hidden)]
 pub mod harness;
 
-pub use seedbed_format::Strategy;
+pub use seedbed_format::Strategy as StrategyName;
 pub use seedbed_host::{Classifier, Link, Private, Tokio, TokioNode};
 pub use seedbed_node::{Context, Kind, Message, Node, TimerId, VirtualTime, kinds, micros, millis, secs};
 pub use seedbed_sim::*;

@@ -2,7 +2,8 @@
 
 use larkspur::{Config, Larkspur};
 use seedbed::discovery::{Command, DiscoveryConfig, Event, Identity, Network, NodeType, Profile, Record};
-use seedbed::{Context, Faults, Node, Scenario, Strategy, Unsealed, execute, secs};
+use seedbed::{Context, Faults, Node, Scenario, Unsealed, execute, secs};
+use seedbed_format::Strategy;
 use seedbed_format::{Attempt, Choices, Conclusion, Run};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

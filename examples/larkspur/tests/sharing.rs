@@ -2,7 +2,8 @@
 
 use larkspur::{Config, Larkspur};
 use seedbed::discovery::{Network, NodeType};
-use seedbed::{Faults, Scenario, Strategy, Unsealed, execute, secs};
+use seedbed::{Faults, Scenario, Unsealed, execute, secs};
+use seedbed_format::Strategy;
 use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run};
 
 const SCENARIO: Scenario = Scenario {

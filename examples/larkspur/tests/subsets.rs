@@ -2,7 +2,8 @@
 
 use larkspur::{Config, Larkspur};
 use seedbed::discovery::{Network, NodeType};
-use seedbed::{Dice, Faults, NodeId, Scenario, Strategy, Unsealed, execute, millis, secs};
+use seedbed::{Dice, Faults, NodeId, Scenario, Unsealed, execute, millis, secs};
+use seedbed_format::Strategy;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Attempt, Choices, Ending, Run, Schedule};
 

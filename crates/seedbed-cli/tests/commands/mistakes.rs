@@ -9,7 +9,7 @@ fn a_misspelt_name_is_answered_with_the_right_one() {
     let project = Project::new();
     project.run("duplicat").exits(4).says("did you mean `duplicate`?");
     project.run("duplicate --set fixd=true").exits(2).says("did you mean `fixed`?");
-    project.run("duplicate --strategy dence").exits(2).says("similar value exists: 'dense'");
+    project.run("duplicate --strategy dence").exits(2).says("did you mean `dense`?");
     project.run("duplicate --sead 3").exits(2).says("similar argument exists: '--seed'");
     project.sh("seedbed list --package sedbed-cli").exits(2).says("did you mean `seedbed-cli`?");
     project.run("elsewhere").exits(4).says("for a test target other than `commands`, add --test");

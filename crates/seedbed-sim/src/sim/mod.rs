@@ -66,7 +66,12 @@ impl<L: Launch> Sim<L> {
     pub(crate) fn new(Stage { scenario, attempt, host }: Stage<'_>) -> Self {
         let run = &attempt.run;
         let root = EventId(Dice::new(run.seed, "events").bits());
-        let mut world = World::new(root, scenario.faults, strategy::of(run, &attempt.choices), host);
+        let (strategy, error) = match host.run_outside(|| strategy::of(run, &attempt.choices)) {
+            Ok(strategy) => (strategy, None),
+            Err(error) => (strategy::idle(), Some(error)),
+        };
+        let mut world = World::new(root, scenario.faults, strategy, host);
+        world.conclusion = error.map(|error| Conclusion::Rejected(error.0));
         world.allow(scenario.faults);
         world.wake_strategy_at(VirtualTime::ZERO);
         let mut sim = Self {

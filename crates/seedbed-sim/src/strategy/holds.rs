@@ -1,7 +1,6 @@
 //! Datagrams that a strategy keeps back until something happens to their pair of nodes.
 
-use super::Move;
-use crate::world::{Handled, InputKind, World};
+use super::{HandledEvent, HandledInput, Move, RunView, copy_id};
 use seedbed_format::schedule::{Arrival, Fate};
 use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
 
@@ -29,49 +28,34 @@ pub(super) struct Hold {
 
 #[derive(Default)]
 pub(super) struct Holds {
-    /// For each node, the holds that count its events, each with the time by which the world has ended it.
-    /// One may outlast its datagram's wait, since releasing a datagram that is not held does nothing.
+    /// For each node, the holds that count its events, each with the time at which it expires. A hold may stay here
+    /// after its datagram has arrived, which is harmless, since releasing such a datagram does nothing.
     by_node: Vec<Vec<(Hold, VirtualTime)>>,
-    /// For each node, the union of its holds' [`bit`]s, so that most events need not read the list.
-    peers: Vec<u64>,
-}
-
-fn bit(peer: NodeId) -> u64 {
-    1 << (peer.0 % 64)
 }
 
 impl Holds {
     /// Starts a hold, and returns the fate that goes with it. `Fate::Arrive` holds the datagram
     /// itself and `Fate::Duplicate` a copy.
-    pub fn add(&mut self, mut hold: Hold, fate: fn(Arrival) -> Fate, world: &World) -> Move {
-        let fate = fate(Arrival::Behind { event: None, limit: world.allowance.longest });
+    pub fn add(&mut self, mut hold: Hold, fate: fn(Arrival) -> Fate, view: &dyn RunView) -> Move {
+        let fate = fate(Arrival::Behind { event: None, limit: view.longest_fault() });
         if matches!(fate, Fate::Duplicate(_)) {
-            hold.datagram = World::copy_id(hold.datagram);
+            hold.datagram = copy_id(hold.datagram);
         }
         let count = self.by_node.len().max(hold.node.index() + 1);
         self.by_node.resize_with(count, Vec::new);
-        self.peers.resize(count, 0);
-        self.by_node[hold.node.index()].push((hold, world.now + world.allowance.longest));
-        self.peers[hold.node.index()] |= bit(hold.peer);
+        self.by_node[hold.node.index()].push((hold, view.now() + view.longest_fault()));
         Move::Fate(fate)
     }
 
     /// Releases the holds for which this was the last awaited event.
-    #[inline]
-    pub fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
-        let Some(peers) = self.peers.get_mut(handled.node.index()) else { return };
-        let (peer, kind) = match handled.input {
-            InputKind::Datagram(slot) => {
-                (Some(world.flights[slot].datagram.from), Some(world.flights[slot].datagram.label.kind))
-            }
-            InputKind::Timer(_, peer @ Some(_)) => (peer, None),
-            InputKind::Boot => (None, None),
+    pub fn after_event(&mut self, event: &HandledEvent, view: &dyn RunView, moves: &mut Vec<Move>) {
+        let Some(holds) = self.by_node.get_mut(event.node.index()) else { return };
+        let (peer, kind) = match event.input {
+            HandledInput::Datagram { from, label } => (Some(from), Some(label.kind)),
+            HandledInput::Timer { peer: Some(peer) } => (Some(peer), None),
+            HandledInput::Boot => (None, None),
             _ => return,
         };
-        if peer.is_some_and(|peer| *peers & bit(peer) == 0) {
-            return;
-        }
-        let holds = &mut self.by_node[handled.node.index()];
         holds.retain_mut(|(hold, end)| {
             let counts = peer == Some(hold.peer)
                 && match hold.awaited {
@@ -80,13 +64,12 @@ impl Holds {
                     Awaited::Timer => kind.is_none(),
                 };
             hold.count -= u64::from(counts && !hold.after_boot);
-            hold.after_boot &= !matches!(handled.input, InputKind::Boot);
+            hold.after_boot &= event.input != HandledInput::Boot;
             let over = hold.count == 0 && !hold.after_boot;
             if over {
                 moves.push(Move::Release(hold.datagram));
             }
-            !over && *end >= world.now
+            !over && *end >= view.now()
         });
-        *peers = holds.iter().fold(0, |peers, (hold, _)| peers | bit(hold.peer));
     }
 }

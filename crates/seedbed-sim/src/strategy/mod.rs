@@ -1,8 +1,8 @@
-//! What chooses faults. Replaying a schedule is one more strategy.
+//! What chooses faults: the [`Strategy`] trait, what it sees, and the moves that it can make.
 //!
-//! A strategy proposes moves; the world trims them to what the scenario allows and records those
-//! that take effect. Strategies see labels, timers and lives, never payloads or defects.
+//! The built-in strategies implement the same trait, and so does the replay of a schedule.
 
+mod custom;
 mod guided;
 mod holds;
 mod outages;
@@ -11,63 +11,106 @@ mod random;
 mod recorded;
 mod sketched;
 mod ticks;
+mod view;
+
+pub(crate) use custom::StrategyError;
+#[doc(hidden)]
+pub use custom::{CUSTOM_STRATEGIES, Registration, custom_names};
+pub use seedbed_format::schedule::{Action, Arrival, Fate, Step, Trigger};
+pub(crate) use view::copy_id;
+pub use view::{HandledEvent, HandledInput, Outgoing, PendingTimer, RunView};
 
 use crate::Dice;
-use crate::flights::Flight;
-use crate::world::{Handled, World};
-use seedbed_format::schedule::{Fate, Step, Trigger};
-use seedbed_format::{Choices, EventId, NodeId, Run, VirtualTime};
+use seedbed_format::{Choices, EventId, NodeId, Run, Strategy as StrategyName, VirtualTime};
 
-pub(crate) enum Move {
-    /// Only for the datagram being sent.
+/// Chooses the faults of one run.
+///
+/// A strategy only proposes [moves](Move). The simulator drops or shortens those that the scenario does not allow, and
+/// records the rest as the run's schedule. Replay and shrinking use that schedule, and never call the strategy.
+///
+/// A strategy must depend only on what it is shown and on the [`Dice`] that it was made with. It never sees a
+/// payload or a node's events.
+///
+/// # Order of calls
+///
+/// 1. [`on_wake`](Self::on_wake) is called at time zero, when the scenario allows new faults, and when a
+///    [`Move::Wake`] is due.
+/// 2. When a node handles an event, [`on_send`](Self::on_send) is called for each datagram that it sends, in order.
+///    Datagrams that a gate takes, or that go to no node's address, are left out.
+/// 3. [`after_event`](Self::after_event) is then called for that event, before any other event is handled.
+///
+/// The last two are called only once the scenario has allowed a fault.
+///
+/// # When a strategy may act
+///
+/// A strategy acts only inside these calls, and cannot change what has already happened. While faults are allowed,
+/// a move may affect any node at the same instant, so no node's next input is certain until the call has returned.
+/// While none is allowed, the only move that has an effect on nodes is the [release](Move::Release) of a datagram
+/// that is already held. The built-in strategies release one only after one of its two ends has booted, or has
+/// handled a datagram from the other end or a timer that waited for it. Other strategies may do so after any event.
+pub trait Strategy {
+    /// A node is sending a datagram. It arrives after the base latency unless a [`Move::Fate`] says otherwise.
+    fn on_send(&mut self, _datagram: &Outgoing, _view: &dyn RunView, _moves: &mut Vec<Move>) {}
+
+    /// A node has handled an event, and the fates of the datagrams that it sent have been decided.
+    fn after_event(&mut self, _event: &HandledEvent, _view: &dyn RunView, _moves: &mut Vec<Move>) {}
+
+    /// The run has begun, the scenario has allowed faults, or a [`Move::Wake`] is due.
+    fn on_wake(&mut self, _view: &dyn RunView, _moves: &mut Vec<Move>) {}
+}
+
+/// Something that a strategy asks the simulator to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Move {
+    /// Drops, delays, holds or copies the datagram that is being sent. Only [`Strategy::on_send`] may make this move.
+    ///
+    /// The datagram meets the first fate that is allowed, and has at most one copy. To hold it until a later
+    /// [`Release`](Self::Release), give it [`Arrival::Behind`] with no event.
     Fate(Fate),
-    /// Lets a held datagram arrive just after the event being handled. Not from `on_wake`.
+    /// Lets a held datagram arrive just after the event that has been handled. It does nothing if the datagram is no
+    /// longer held. Only [`Strategy::after_event`] may make this move.
     Release(EventId),
+    /// Restarts, pauses or partitions nodes, at a time or after an event. Draw the step's id from the dice.
     Step(Step),
-    /// A prompt whose request the scenario's prompter invents from `draw` when it fires.
+    /// Prompts a node. The scenario's [`Prompter`](crate::Prompter) invents the request when its moment comes.
     Prompt {
+        /// The root of the ids of the events that it causes. Draw it from the dice.
         id: EventId,
+        /// When the node is prompted.
         when: Trigger,
+        /// The node.
         node: NodeId,
+        /// The node that it should contact. Without one, it does something of its own.
         peer: Option<NodeId>,
+        /// Random bits from which the prompter invents the request.
         draw: u64,
     },
+    /// Asks for a call of [`Strategy::on_wake`] at this time.
     Wake(VirtualTime),
 }
 
-pub(crate) trait Strategy {
-    /// Whether it follows a schedule, which may set latencies although no fault is allowed.
-    fn replays(&self) -> bool {
-        false
-    }
-
-    /// A datagram has left, while its sender handled `cause`. It has a receiver, which may be declared only later.
-    fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>);
-
-    /// A node has handled an event, and its sends have been decided.
-    fn after(&mut self, _world: &World, _handled: &Handled, _moves: &mut Vec<Move>) {}
-
-    /// The run has begun, the scenario has allowed faults, or a `Move::Wake` is due.
-    fn on_wake(&mut self, _world: &World, _moves: &mut Vec<Move>) {}
-}
-
-pub(crate) fn of(run: &Run, choices: &Choices) -> Box<dyn Strategy> {
+/// The strategy of an attempt.
+pub(crate) fn of(run: &Run, choices: &Choices) -> Result<Box<dyn Strategy>, StrategyError> {
     let dice = Dice::new(run.seed, "strategy");
     let dice = match choices {
-        Choices::Recorded(schedule) => return Box::new(recorded::Recorded::new(schedule)),
-        Choices::Sketched(sketch) => return Box::new(sketched::Sketched::new(sketch)),
+        Choices::Recorded(schedule) => return Ok(Box::new(recorded::Recorded::new(schedule))),
+        Choices::Sketched(sketch) => return Ok(Box::new(sketched::Sketched::new(sketch))),
         Choices::Strategy => dice,
         Choices::Search { salt, .. } => dice.fork(*salt),
     };
-    match run.strategy {
-        seedbed_format::Strategy::Plain => Box::new(random::Random::new(random::PLAIN, dice)),
-        seedbed_format::Strategy::Dense => Box::new(random::Random::new(random::DENSE, dice)),
-        seedbed_format::Strategy::Pct => Box::new(pct::Pct::new(dice)),
-        seedbed_format::Strategy::Guided => Box::new(guided::Guided::new(dice)),
-    }
+    Ok(match run.strategy {
+        StrategyName::Plain => Box::new(random::Random::new(random::PLAIN, dice)),
+        StrategyName::Dense => Box::new(random::Random::new(random::DENSE, dice)),
+        StrategyName::Pct => Box::new(pct::Pct::new(dice)),
+        StrategyName::Guided => Box::new(guided::Guided::new(dice)),
+        StrategyName::Custom(name) => Box::new(custom::Custom::new(&name, dice)?),
+    })
 }
 
 /// A strategy that decides nothing.
 pub(crate) fn idle() -> Box<dyn Strategy> {
-    Box::new(recorded::Recorded::new(&seedbed_format::Schedule::default()))
+    struct Idle;
+    impl Strategy for Idle {}
+    Box::new(Idle)
 }

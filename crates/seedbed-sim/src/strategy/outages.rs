@@ -1,10 +1,9 @@
 //! Restarts, pauses and partitions at random moments, whatever the nodes are doing.
 //!
-//! Every strategy has these, so each can reach any node at any moment, even a node that never sends.
+//! Every built-in strategy uses these, so each can reach any node at any moment, even a node that never sends.
 
-use super::Move;
-use crate::world::World;
-use crate::{Dice, Faults, View};
+use super::{Move, RunView};
+use crate::{Dice, Faults};
 use seedbed_format::schedule::{Action, Step, Trigger};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::Range;
@@ -33,20 +32,22 @@ impl Outages {
     /// Draws each node's outages for the time from now to `until`, unless that has been done.
     pub fn draw<'a>(
         &mut self,
-        world: &World,
+        view: &dyn RunView,
         until: VirtualTime,
         gaps_of: impl Fn(NodeId) -> &'a Gaps,
         moves: &mut Vec<Move>,
     ) {
-        let allowed = world.allowance.faults.intersects(Faults::RESTART | Faults::PAUSE | Faults::PARTITION);
+        let allowed = view.allowed().intersects(Faults::RESTART | Faults::PAUSE | Faults::PARTITION);
         if !allowed || until <= self.drawn_until {
             return;
         }
         self.drawn_until = until;
-        let (nodes, span): (Vec<_>, _) = (View(world).nodes().collect(), until - world.now);
+        let declared = (0..view.declared() as u32).map(NodeId);
+        let nodes: Vec<_> = declared.filter(|&node| view.is_present(node)).collect();
+        let span = until - view.now();
         for &node in &nodes {
             if let Some(action) = self.outage(node, &nodes, gaps_of(node), span) {
-                let when = Trigger::At(world.now + self.dice.duration(Duration::ZERO..span));
+                let when = Trigger::At(view.now() + self.dice.duration(Duration::ZERO..span));
                 moves.push(Move::Step(Step { id: EventId(self.dice.bits()), when, action }));
             }
         }

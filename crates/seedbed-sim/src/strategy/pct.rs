@@ -8,13 +8,11 @@
 
 use super::holds::{Awaited, Hold, Holds};
 use super::random::{DENSE, Random, Rates};
-use super::{Move, Strategy};
-use crate::flights::Flight;
-use crate::world::{Handled, World};
+use super::{HandledEvent, Move, Outgoing, RunView, Strategy};
 use crate::{Dice, Faults};
 use rustc_hash::FxHashMap;
+use seedbed_format::NodeId;
 use seedbed_format::schedule::Fate;
-use seedbed_format::{EventId, NodeId};
 
 /// Datagrams in a stretch: PCT's `k`.
 const STRETCH: u64 = 10;
@@ -25,7 +23,8 @@ pub(super) struct Pct {
     base: Random,
     dice: Dice,
     holds: Holds,
-    /// For each pair, a bit for each datagram left in its stretch, below a closing 1.
+    /// For each pair, one bit for each datagram that is left in its stretch, which is set at a change point. One more
+    /// set bit above those marks the end, so the value 1 means that the stretch is over.
     change_points: FxHashMap<(NodeId, NodeId), u64>,
 }
 
@@ -48,29 +47,29 @@ impl Pct {
 }
 
 impl Strategy for Pct {
-    fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>) {
-        self.base.on_send(world, flight, cause, moves);
-        let (from, Some(to)) = (flight.datagram.from, flight.receiver) else { return };
-        if world.allowance.faults.contains(Faults::REORDER) && self.at_change_point(from, to) {
+    fn on_send(&mut self, datagram: &Outgoing, view: &dyn RunView, moves: &mut Vec<Move>) {
+        self.base.on_send(datagram, view, moves);
+        let Outgoing { from, to, .. } = *datagram;
+        if view.allowed().contains(Faults::REORDER) && self.at_change_point(from, to) {
             let (node, peer) = if self.dice.chance(1, 2) { (to, from) } else { (from, to) };
             let count = 1 + self.dice.below(CHANGE_POINTS_MAX);
             let hold = Hold {
-                datagram: flight.id,
+                datagram: datagram.id,
                 node,
                 peer,
                 after_boot: false,
                 awaited: Awaited::Anything,
                 count,
             };
-            moves.push(self.holds.add(hold, Fate::Arrive, world));
+            moves.push(self.holds.add(hold, Fate::Arrive, view));
         }
     }
 
-    fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
-        self.holds.after(world, handled, moves);
+    fn after_event(&mut self, event: &HandledEvent, view: &dyn RunView, moves: &mut Vec<Move>) {
+        self.holds.after_event(event, view, moves);
     }
 
-    fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
-        self.base.on_wake(world, moves);
+    fn on_wake(&mut self, view: &dyn RunView, moves: &mut Vec<Move>) {
+        self.base.on_wake(view, moves);
     }
 }

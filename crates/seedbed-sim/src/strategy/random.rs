@@ -2,11 +2,8 @@
 
 use super::outages::{Gaps, Outages};
 use super::ticks::Ticks;
-use super::{Move, Strategy};
-use crate::flights::Flight;
-use crate::world::World;
+use super::{Move, Outgoing, RunView, Strategy};
 use crate::{Dice, Faults};
-use seedbed_format::EventId;
 use seedbed_format::schedule::{Arrival, Fate};
 use seedbed_node::{millis, secs};
 use std::ops::Range;
@@ -33,7 +30,7 @@ pub(super) const PLAIN: Rates = Rates {
     gaps: Gaps { restart: secs(30), pause: None, partition: None, length: millis(100)..secs(2) },
 };
 
-/// Found by the same search as `guided`'s odds, on the same defects.
+/// These rates were tuned by the same search as the odds of `guided`, and on the same defects.
 pub(super) const DENSE: Rates = Rates {
     drop: 74,
     duplicate: 640,
@@ -65,8 +62,8 @@ impl Random {
 }
 
 impl Strategy for Random {
-    fn on_send(&mut self, world: &World, _: &Flight, _: EventId, moves: &mut Vec<Move>) {
-        let allowed = world.allowance.faults;
+    fn on_send(&mut self, _: &Outgoing, view: &dyn RunView, moves: &mut Vec<Move>) {
+        let allowed = view.allowed();
         if allowed.contains(Faults::DROP) && self.dice.chance(self.rates.drop, 1000) {
             return moves.push(Move::Fate(Fate::Drop));
         }
@@ -78,8 +75,8 @@ impl Strategy for Random {
         }
     }
 
-    fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
-        let until = self.ticks.next(world.now, moves);
-        self.outages.draw(world, until, |_| &self.rates.gaps, moves);
+    fn on_wake(&mut self, view: &dyn RunView, moves: &mut Vec<Move>) {
+        let until = self.ticks.next(view.now(), moves);
+        self.outages.draw(view, until, |_| &self.rates.gaps, moves);
     }
 }

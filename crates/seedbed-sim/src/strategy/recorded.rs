@@ -1,13 +1,11 @@
 //! Replay: each datagram meets the fates that the schedule lists for its id.
 
-use super::{Move, Strategy};
-use crate::flights::Flight;
-use crate::world::World;
+use super::{Move, Outgoing, RunView, Strategy};
 use seedbed_format::schedule::{Decision, Fate};
 use seedbed_format::{EventId, Schedule};
 
-/// The fates that have not been given out, sorted by id. A long run has millions, which a map of lists would hold in
-/// several times the room.
+/// The fates that have not been given out, sorted by id. A long run has millions, and a map of lists would need
+/// several times as much memory.
 pub(super) struct Recorded(Vec<(EventId, Option<Fate>)>);
 
 impl Recorded {
@@ -34,11 +32,7 @@ impl Recorded {
 }
 
 impl Strategy for Recorded {
-    fn replays(&self) -> bool {
-        true
-    }
-
-    fn on_send(&mut self, _: &World, flight: &Flight, _: EventId, moves: &mut Vec<Move>) {
-        moves.extend(self.take(flight.id).map(Move::Fate));
+    fn on_send(&mut self, datagram: &Outgoing, _: &dyn RunView, moves: &mut Vec<Move>) {
+        moves.extend(self.take(datagram.id).map(Move::Fate));
     }
 }

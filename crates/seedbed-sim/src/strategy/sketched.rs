@@ -1,18 +1,19 @@
-//! Loose replay: a datagram meets the fates, and sets off the steps, of the expected one that it most resembles.
+//! Approximate replay, which the shrinker uses after an edit that changes the ids of events.
+//!
+//! A [`Sketch`] is a schedule together with the datagrams that were sent under it. Each new datagram is matched with
+//! the most similar of those. It gets that one's fates, and triggers the steps that followed that one.
 
 use super::recorded::Recorded;
-use super::{Move, Strategy};
-use crate::flights::Flight;
-use crate::world::World;
+use super::{Move, Outgoing, RunView, Strategy, copy_id};
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{EventId, Kind, NodeId, Sending, Sketch};
+use seedbed_format::{EventId, Kind, NodeId, Sending, Sketch, VirtualTime};
 use std::time::Duration;
 
 pub(super) struct Sketched {
     fates: Recorded,
     /// The datagrams that are still expected, by sender, receiver, kind and part.
-    expected: FxHashMap<(NodeId, Option<NodeId>, Kind, u8), Vec<Sending>>,
+    expected: FxHashMap<(NodeId, NodeId, Kind, u8), Vec<Sending>>,
     /// The steps that follow each event.
     followers: FxHashMap<EventId, Vec<Step>>,
     slack: Duration,
@@ -24,10 +25,7 @@ impl Sketched {
     pub fn new(sketch: &Sketch) -> Self {
         let mut expected = FxHashMap::<_, Vec<_>>::default();
         for send in &sketch.sends {
-            expected
-                .entry((send.from, Some(send.to), send.label.kind, send.label.part))
-                .or_default()
-                .push(*send);
+            expected.entry((send.from, send.to, send.label.kind, send.label.part)).or_default().push(*send);
         }
         let mut followers = FxHashMap::<_, Vec<_>>::default();
         for decision in &sketch.schedule.decisions {
@@ -47,29 +45,23 @@ impl Sketched {
     }
 
     /// The expected datagram whose place this one takes.
-    fn recognise(&mut self, Flight { id, datagram, receiver, .. }: &Flight) -> Option<Sending> {
+    fn recognise(&mut self, datagram: &Outgoing, now: VirtualTime) -> Option<Sending> {
         let alike =
-            self.expected.get_mut(&(datagram.from, *receiver, datagram.label.kind, datagram.label.part))?;
+            self.expected.get_mut(&(datagram.from, datagram.to, datagram.label.kind, datagram.label.part))?;
         let distances =
-            alike.iter().map(|send| if send.id == *id { 0 } else { send.at.0.abs_diff(datagram.sent.0) });
+            alike.iter().map(|send| if send.id == datagram.id { 0 } else { send.at.0.abs_diff(now.0) });
         let (distance, index) = distances.zip(0..).min()?;
         (Duration::from_nanos(distance) <= self.slack).then(|| alike.remove(index))
     }
 }
 
 impl Strategy for Sketched {
-    fn replays(&self) -> bool {
-        true
-    }
-
-    fn on_send(&mut self, world: &World, flight: &Flight, _: EventId, moves: &mut Vec<Move>) {
-        let Some(expected) = self.recognise(flight) else {
+    fn on_send(&mut self, datagram: &Outgoing, view: &dyn RunView, moves: &mut Vec<Move>) {
+        let Some(expected) = self.recognise(datagram, view.now()) else {
             return moves.extend(self.drop_others.then_some(Move::Fate(Fate::Drop)));
         };
-        if expected.id != flight.id {
-            for (old, new) in
-                [(expected.id, flight.id), (World::copy_id(expected.id), World::copy_id(flight.id))]
-            {
+        if expected.id != datagram.id {
+            for (old, new) in [(expected.id, datagram.id), (copy_id(expected.id), datagram.copy_id())] {
                 for mut step in self.followers.remove(&old).unwrap_or_default() {
                     if let Trigger::After { event, .. } = &mut step.when {
                         *event = new;
@@ -82,9 +74,9 @@ impl Strategy for Sketched {
             if let Fate::Arrive(Arrival::After(latency)) | Fate::Duplicate(Arrival::After(latency)) =
                 &mut fate
             {
-                let wanted = if self.keep_arrivals { expected.at + *latency - world.now } else { *latency };
+                let wanted = if self.keep_arrivals { expected.at + *latency - view.now() } else { *latency };
                 // An edit must not make the link faster than the scenario says that it is.
-                *latency = wanted.max(world.links.latency.start);
+                *latency = wanted.max(view.links().latency.start);
             }
             moves.push(Move::Fate(fate));
         }

@@ -14,7 +14,7 @@ impl Ticks {
         Self { period, next: VirtualTime::ZERO }
     }
 
-    /// The time of the next tick. If the last one has come, this asks for another. The world also wakes a
+    /// The time of the next tick. If the last one has come, this asks for another. The simulator also wakes a
     /// strategy between ticks, when the scenario allows new faults.
     pub fn next(&mut self, now: VirtualTime, moves: &mut Vec<Move>) -> VirtualTime {
         if now >= self.next {

@@ -14,6 +14,7 @@ mod pauses;
 mod prefetch;
 mod replay;
 mod steps;
+mod strategy_view;
 mod turns;
 
 pub(crate) use gates::{GateState, Treatment};
@@ -107,7 +108,7 @@ impl World {
             occurrences: occurrences::Occurrences::default(),
             conclusion: None,
             has_prompter: false,
-            strategy_is_active: strategy.replays() || !faults.is_empty(),
+            strategy_is_active: !faults.is_empty(),
             turn: None,
             effects: Effects::default(),
             queue: Queue::default(),
@@ -193,7 +194,8 @@ impl World {
     #[inline]
     fn consult(&self, ask: impl FnOnce(&mut dyn Strategy, &World, &mut Vec<Move>)) -> bool {
         let mut moves = self.moves.borrow_mut();
-        ask(&mut **self.strategy.borrow_mut(), self, &mut moves);
+        // A replay does not call the strategy, so nothing that it does may show in the scenario's map orders.
+        self.host.run_outside(|| ask(&mut **self.strategy.borrow_mut(), self, &mut moves));
         !moves.is_empty()
     }
 

@@ -55,8 +55,9 @@ impl World {
         }
         let Some(to) = to else { return self.fly(slot) };
         if self.strategy_is_active
-            && self
-                .consult(|strategy, world, moves| strategy.on_send(world, &world.flights[slot], cause, moves))
+            && self.consult(|strategy, world, moves| {
+                strategy.on_send(&world.describe_send(slot, to, cause), world, moves)
+            })
         {
             self.follow_fates(slot, to, cause);
         } else {
@@ -172,11 +173,6 @@ impl World {
             _ => self.delay(slot, latency),
         }
         true
-    }
-
-    /// The id of a datagram's first copy, which is the only one that a strategy can make.
-    pub fn copy_id(id: EventId) -> EventId {
-        follow(id, Branch::Copy, 0)
     }
 
     /// Makes the copy with this number, from 0, and returns its slot. It is not yet on its way.

@@ -43,6 +43,8 @@ impl Replay {
 impl World {
     /// Makes this attempt a replay of the schedule.
     pub fn load(&mut self, schedule: &Schedule, attempt: &Attempt) {
+        // A schedule may set latencies although no fault is allowed.
+        self.strategy_is_active = true;
         let Attempt { horizon, control, .. } = *attempt;
         let mut replay =
             Replay { decisions: schedule.decisions.len(), horizon, control, ..Replay::default() };

@@ -64,7 +64,9 @@ impl World {
     #[inline]
     pub(super) fn follow_up(&mut self, handled: &Handled) {
         if self.strategy_is_active
-            && self.consult(|strategy, world, moves| strategy.after(world, handled, moves))
+            && self.consult(|strategy, world, moves| {
+                strategy.after_event(&world.describe_event(handled), world, moves)
+            })
         {
             self.make_moves(handled.id);
         }
@@ -208,7 +210,6 @@ impl World {
 mod tests {
     use super::*;
     use crate::{Unsealed, strategy};
-    use seedbed_format::{Choices, Run};
     use seedbed_node::millis;
 
     struct Silent;
@@ -227,9 +228,7 @@ mod tests {
 
     #[test]
     fn taken_steps_leave_no_room_behind_and_tied_ones_keep_their_order() {
-        let (parameters, strategy) = Default::default();
-        let run = Run { scenario: String::new(), parameters, strategy, seed: 1 };
-        let strategy = strategy::of(&run, &Choices::Strategy);
+        let strategy = strategy::idle();
         let mut world = World::new(EventId(0), Faults::empty(), strategy, Box::new(Unsealed(drop)));
         let mut added = Vec::new();
         for round in 1..1000 {

@@ -18,10 +18,16 @@ use seedbed_runner::{Adapted, Error, Jobs, JudgedRun, Options, Runner};
 
 use environment::Environment;
 use kept::Kept;
-pub use seedbed_host::register;
+pub use seedbed_host::{linkme, register};
+pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
 
 /// The seeds of a test that names none.
 pub const SEEDS_DEFAULT: Range<u64> = 0..100;
+
+/// The strategy that a test's attribute names.
+pub fn strategy_named(name: &str) -> Strategy {
+    name.parse().unwrap_or_else(|why| panic!("{why}"))
+}
 
 /// Joins lists of parameters. A later one of the same name replaces the default of the earlier.
 pub fn parameters<const N: usize>(lists: [Vec<Parameter>; N]) -> Vec<Parameter> {

@@ -1,37 +1,34 @@
 //! `guided`: many small experiments at once, each aimed by what its nodes are doing.
 //!
-//! Races involve few nodes, so the network is dealt into *bouts*: a cast of two to four nodes that
-//! are prompted to talk to each other for a few seconds, under a [`Temper`] of their own. Each bout
-//! is an independent draw, so one run tries hundreds of mixes of faults and pays for joining the
-//! network once. Afterwards the cast rests and is then probed, which lets a liveness check see
-//! lasting damage long before the calm tail.
+//! Races involve few nodes, so the nodes are divided into groups of two to four. Each group has an *episode*: for a
+//! few seconds its members are prompted to talk to each other, under a [`FaultMix`] of their own. Each episode is
+//! drawn independently, so one run tries hundreds of mixes but joins the network only once. Afterwards the members
+//! rest and are then prompted once more, which lets a liveness check see lasting damage long before the run ends.
 //!
-//! A bout's faults follow its datagrams and writes. So that the moments between those are reached too, every
-//! node also has blind [`Outages`]: rarely while bouts are disturbing it, and often while none is.
+//! An episode's faults are tied to its datagrams and writes. To reach the moments between those, every node also has
+//! random [`Outages`]. They are rare while an episode is disturbing the node, and frequent otherwise.
 
+mod fault_mix;
 mod odds;
-mod temper;
-mod tricks;
+mod planner;
 
 use super::holds::Holds;
 use super::outages::{Gaps, Outages};
 use super::ticks::Ticks;
-use super::{Move, Strategy};
-use crate::flights::Flight;
-use crate::world::{Handled, InputKind, World};
+use super::{HandledEvent, HandledInput, Move, Outgoing, RunView, Strategy};
 use crate::{Dice, Faults};
+use fault_mix::FaultMix;
+use planner::Planner;
 use seedbed_format::schedule::Fate;
-use seedbed_format::{EventId, Kind, NodeId, VirtualTime};
+use seedbed_format::{Kind, NodeId, VirtualTime};
 use seedbed_node::{millis, secs};
 use std::collections::VecDeque;
 use std::time::Duration;
-use temper::Temper;
-use tricks::{Scene, Tricks};
 
-/// How often free nodes are dealt into bouts.
+/// How often free nodes are assigned to episodes.
 const TICK: Duration = millis(50);
 
-/// A node is idle once no bout of its own has seen a datagram to or from it for this long.
+/// A node is idle once no episode of its own has seen a datagram to or from it for this long.
 const IDLE_AFTER: Duration = secs(2);
 const IDLE_GAPS: Gaps =
     Gaps { restart: secs(3), pause: Some(secs(6)), partition: Some(secs(12)), length: millis(1)..secs(2) };
@@ -42,18 +39,23 @@ const BUSY_GAPS: Gaps = Gaps {
     length: millis(1)..secs(2),
 };
 
-struct Bout {
-    cast: Vec<NodeId>,
-    temper: Temper,
+/// A few seconds in which a group of nodes is disturbed by one mix of faults.
+struct Episode {
+    group: Vec<NodeId>,
+    mix: FaultMix,
     end: VirtualTime,
 }
 
+/// What the strategy remembers about a node.
 #[derive(Clone, Copy, Default)]
-struct Player {
-    /// The number of its latest bout, which may be over.
-    bout: Option<usize>,
+struct NodeHistory {
+    /// The number of its latest episode, which may be over.
+    episode: Option<usize>,
+    /// When it may join another episode.
     free_at: VirtualTime,
+    /// The node that it last sent a datagram to.
     last_peer: Option<NodeId>,
+    /// When it counts as idle, unless its episode sees more of its traffic.
     idle_at: VirtualTime,
 }
 
@@ -62,11 +64,11 @@ pub(super) struct Guided {
     ticks: Ticks,
     outages: Outages,
     holds: Holds,
-    /// From the oldest that may still be going on.
-    bouts: VecDeque<Bout>,
-    /// The number of the first of them.
-    first_bout: usize,
-    players: Vec<Player>,
+    /// The episodes in the order in which they began. Those at the front are removed once they are over.
+    episodes: VecDeque<Episode>,
+    /// The number of the episode at the front.
+    first_episode: usize,
+    nodes: Vec<NodeHistory>,
     /// The kinds of packet seen so far.
     kinds: Vec<Kind>,
 }
@@ -75,155 +77,154 @@ fn share(whole: Duration, thousandths: u64) -> Duration {
     whole * thousandths as u32 / 1000
 }
 
-fn can_prompt(world: &World) -> bool {
-    world.has_prompter && world.allowance.faults.contains(Faults::PROMPT)
-}
-
 impl Guided {
     pub fn new(dice: Dice) -> Self {
-        let (holds, bouts, players, kinds) = Default::default();
-        let (ticks, outages) = (Ticks::every(TICK), Outages::new(dice.fork(0)));
-        Self { dice, ticks, outages, holds, bouts, first_bout: 0, players, kinds }
-    }
-
-    /// Makes sure that this many nodes have a [`Player`].
-    fn make_room(&mut self, nodes: usize) {
-        self.players.resize(self.players.len().max(nodes), Player::default());
-    }
-
-    /// The place of the bout that the node is in.
-    fn bout_of(&self, node: NodeId, now: VirtualTime) -> Option<usize> {
-        self.players[node.index()]
-            .bout?
-            .checked_sub(self.first_bout)
-            .filter(|&bout| now < self.bouts[bout].end)
-    }
-
-    fn tricks<'a>(&'a mut self, bout: usize, world: &'a World, moves: &'a mut Vec<Move>) -> Tricks<'a> {
-        let Bout { cast, temper, .. } = &mut self.bouts[bout];
-        Tricks {
-            world,
-            moves,
-            cast,
-            temper,
-            dice: &mut self.dice,
-            holds: &mut self.holds,
-            kinds: &self.kinds,
+        Self {
+            ticks: Ticks::every(TICK),
+            outages: Outages::new(dice.fork(0)),
+            dice,
+            holds: Holds::default(),
+            episodes: VecDeque::new(),
+            first_episode: 0,
+            nodes: Vec::new(),
+            kinds: Vec::new(),
         }
     }
 
-    fn start_bout(&mut self, cast: Vec<NodeId>, world: &World, moves: &mut Vec<Move>) -> usize {
-        let longest = world.allowance.longest;
-        // Without prompts a bout has only the traffic that comes by, so it takes all of it and never rests.
-        let temper = Temper::draw(&mut self.dice, longest, !can_prompt(world));
+    /// Makes sure that this many nodes have a [`NodeHistory`].
+    fn make_room(&mut self, nodes: usize) {
+        self.nodes.resize(self.nodes.len().max(nodes), NodeHistory::default());
+    }
+
+    /// The index in `episodes` of the episode that the node is in.
+    fn episode_of(&self, node: NodeId, now: VirtualTime) -> Option<usize> {
+        self.nodes[node.index()]
+            .episode?
+            .checked_sub(self.first_episode)
+            .filter(|&episode| now < self.episodes[episode].end)
+    }
+
+    fn planner<'a>(
+        &'a mut self,
+        episode: usize,
+        view: &'a dyn RunView,
+        moves: &'a mut Vec<Move>,
+    ) -> Planner<'a> {
+        let Episode { group, mix, .. } = &mut self.episodes[episode];
+        Planner { view, moves, group, mix, dice: &mut self.dice, holds: &mut self.holds, kinds: &self.kinds }
+    }
+
+    fn start_episode(&mut self, group: Vec<NodeId>, view: &dyn RunView, moves: &mut Vec<Move>) -> usize {
+        let longest = view.longest_fault();
+        // Without prompts an episode has only the scenario's own traffic, so it disturbs all of it and needs no rest.
+        let mix = FaultMix::draw(&mut self.dice, longest, !view.can_prompt());
         let typical_rest = share(longest, odds::REST);
-        let rest = if can_prompt(world) {
+        let rest = if view.can_prompt() {
             self.dice.spread(typical_rest / 4..typical_rest * 4)
         } else {
             Duration::ZERO
         };
-        while self.bouts.pop_front_if(|oldest| oldest.end <= world.now).is_some() {
-            self.first_bout += 1;
+        while self.episodes.pop_front_if(|oldest| oldest.end <= view.now()).is_some() {
+            self.first_episode += 1;
         }
-        let (bout, end) = (self.bouts.len(), world.now + temper.length);
-        for node in &cast {
-            let player = &mut self.players[node.index()];
-            (player.bout, player.free_at) = (Some(self.first_bout + bout), end + rest);
+        let (episode, end) = (self.episodes.len(), view.now() + mix.length);
+        for node in &group {
+            let history = &mut self.nodes[node.index()];
+            (history.episode, history.free_at) = (Some(self.first_episode + episode), end + rest);
         }
-        self.bouts.push_back(Bout { cast, temper, end });
-        if can_prompt(world) {
-            self.tricks(bout, world, moves).open();
+        self.episodes.push_back(Episode { group, mix, end });
+        if view.can_prompt() {
+            self.planner(episode, view, moves).plan_prompts();
         }
-        bout
+        episode
     }
 
-    /// Deals the free nodes into casts. Often a node meets the peer that it last wrote to.
-    fn deal(&mut self, world: &World, moves: &mut Vec<Move>) {
-        let nodes = (0..world.nodes.len() as u32).map(NodeId);
+    /// Divides the free nodes into groups, and starts an episode for each. A node is often grouped with its last peer.
+    fn assign_free_nodes(&mut self, view: &dyn RunView, moves: &mut Vec<Move>) {
+        let nodes = (0..view.declared() as u32).map(NodeId);
         let mut free: Vec<_> = nodes
-            .filter(|&node| self.players[node.index()].free_at <= world.now && world.is_running(node))
+            .clone()
+            .filter(|&node| self.nodes[node.index()].free_at <= view.now() && view.is_running(node))
             .collect();
         self.dice.shuffle(&mut free);
-        // The last free node waits for company, unless there is none to be had.
-        let cast_min = if world.nodes.iter().filter(|node| node.up).count() == 1 { 1 } else { 2 };
-        while free.len() >= cast_min
+        // A single free node waits for another to become free, unless it is the only node that is up.
+        let group_min = if nodes.filter(|&node| view.is_up(node)).count() == 1 { 1 } else { 2 };
+        while free.len() >= group_min
             && let Some(lead) = free.pop()
         {
-            let acquaintance =
-                self.players[lead.index()].last_peer.filter(|_| self.dice.chance(odds::ACQUAINTED, 1000));
-            if let Some(place) = free.iter().position(|&node| Some(node) == acquaintance) {
+            let recent_peer =
+                self.nodes[lead.index()].last_peer.filter(|_| self.dice.chance(odds::RECENT_PEER, 1000));
+            if let Some(place) = free.iter().position(|&node| Some(node) == recent_peer) {
                 let last = free.len() - 1;
                 free.swap(place, last);
             }
-            let others = if self.dice.chance(odds::CROWDED, 1000) {
+            let others = if self.dice.chance(odds::LARGE_GROUP, 1000) {
                 2 + usize::from(self.dice.chance(1, 3))
             } else {
                 1
             };
-            let mut cast = free.split_off(free.len().saturating_sub(others));
-            cast.push(lead);
-            self.start_bout(cast, world, moves);
+            let mut group = free.split_off(free.len().saturating_sub(others));
+            group.push(lead);
+            self.start_episode(group, view, moves);
         }
     }
 }
 
 impl Strategy for Guided {
-    fn on_send(&mut self, world: &World, flight: &Flight, cause: EventId, moves: &mut Vec<Move>) {
-        if world.allowance.faults.is_empty() {
+    fn on_send(&mut self, datagram: &Outgoing, view: &dyn RunView, moves: &mut Vec<Move>) {
+        if view.allowed().is_empty() {
             return;
         }
-        let (from, Some(to), kind) = (flight.datagram.from, flight.receiver, flight.datagram.label.kind)
-        else {
-            return;
-        };
-        self.make_room(world.nodes.len().max(to.index() + 1));
-        self.players[from.index()].last_peer = Some(to);
-        let kind = self.kinds.iter().position(|&seen| seen == kind).unwrap_or_else(|| {
-            self.kinds.push(kind);
+        let Outgoing { from, to, label, .. } = *datagram;
+        self.make_room(view.declared().max(to.index() + 1));
+        self.nodes[from.index()].last_peer = Some(to);
+        let kind = self.kinds.iter().position(|&seen| seen == label.kind).unwrap_or_else(|| {
+            self.kinds.push(label.kind);
             self.kinds.len() - 1
         });
-        let bout = match [from, to].map(|node| self.bout_of(node, world.now)) {
+        let episode = match [from, to].map(|node| self.episode_of(node, view.now())) {
             [Some(one), Some(other)] if one == other => Some(one),
-            [None, None] if !can_prompt(world) => Some(self.start_bout(vec![from, to], world, moves)),
-            [Some(bout), _] if self.bouts[bout].temper.shunning => return moves.push(Move::Fate(Fate::Drop)),
-            bouts => bouts.into_iter().flatten().find(|&bout| self.bouts[bout].temper.wide),
-        };
-        if let Some(bout) = bout {
-            for node in [from, to].into_iter().filter(|node| self.bouts[bout].cast.contains(node)) {
-                self.players[node.index()].idle_at = world.now + IDLE_AFTER;
+            [None, None] if !view.can_prompt() => Some(self.start_episode(vec![from, to], view, moves)),
+            [Some(episode), _] if self.episodes[episode].mix.drops_outside_traffic => {
+                return moves.push(Move::Fate(Fate::Drop));
             }
-            self.tricks(bout, world, moves).on_send(Scene { id: flight.id, cause, from, to }, kind);
+            episodes => episodes
+                .into_iter()
+                .flatten()
+                .find(|&episode| self.episodes[episode].mix.disturbs_outside_traffic),
+        };
+        if let Some(episode) = episode {
+            for node in [from, to].into_iter().filter(|node| self.episodes[episode].group.contains(node)) {
+                self.nodes[node.index()].idle_at = view.now() + IDLE_AFTER;
+            }
+            self.planner(episode, view, moves).on_send(datagram, kind);
         }
     }
 
-    fn after(&mut self, world: &World, handled: &Handled, moves: &mut Vec<Move>) {
-        self.holds.after(world, handled, moves);
-        let unsynced = world.nodes[handled.node.index()].disk.has_unsynced();
-        if !unsynced && matches!(handled.input, InputKind::Datagram(_)) {
+    fn after_event(&mut self, event: &HandledEvent, view: &dyn RunView, moves: &mut Vec<Move>) {
+        self.holds.after_event(event, view, moves);
+        let unsynced = view.has_unsynced_writes(event.node);
+        if !unsynced && matches!(event.input, HandledInput::Datagram { .. }) {
             return;
         }
-        self.make_room(world.nodes.len());
-        let mut bout = self.bout_of(handled.node, world.now);
+        self.make_room(view.declared());
+        let mut episode = self.episode_of(event.node, view.now());
         // A node that writes is worth restarting, even if it has nobody to talk to.
-        if bout.is_none()
-            && unsynced
-            && !can_prompt(world)
-            && world.allowance.faults.contains(Faults::RESTART)
-        {
-            bout = Some(self.start_bout(vec![handled.node], world, moves));
+        if episode.is_none() && unsynced && !view.can_prompt() && view.allowed().contains(Faults::RESTART) {
+            episode = Some(self.start_episode(vec![event.node], view, moves));
         }
-        if let Some(bout) = bout {
-            self.tricks(bout, world, moves).after(handled, unsynced);
+        if let Some(episode) = episode {
+            self.planner(episode, view, moves).after_event(event, unsynced);
         }
     }
 
-    fn on_wake(&mut self, world: &World, moves: &mut Vec<Move>) {
-        let until = self.ticks.next(world.now, moves);
-        self.make_room(world.nodes.len());
-        let is_idle = |node: NodeId| self.players[node.index()].idle_at <= world.now;
-        self.outages.draw(world, until, |node| if is_idle(node) { &IDLE_GAPS } else { &BUSY_GAPS }, moves);
-        if can_prompt(world) {
-            self.deal(world, moves);
+    fn on_wake(&mut self, view: &dyn RunView, moves: &mut Vec<Move>) {
+        let until = self.ticks.next(view.now(), moves);
+        self.make_room(view.declared());
+        let is_idle = |node: NodeId| self.nodes[node.index()].idle_at <= view.now();
+        self.outages.draw(view, until, |node| if is_idle(node) { &IDLE_GAPS } else { &BUSY_GAPS }, moves);
+        if view.can_prompt() {
+            self.assign_free_nodes(view, moves);
         }
     }
 }
@@ -231,23 +232,67 @@ impl Strategy for Guided {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Unsealed;
+    use crate::Links;
+    use crate::strategy::PendingTimer;
+    use seedbed_format::EventId;
+
+    /// A run at this time, which has no prompter. Starting an episode in it needs nothing but the time.
+    struct At(VirtualTime);
+
+    impl RunView for At {
+        fn now(&self) -> VirtualTime {
+            self.0
+        }
+        fn allowed(&self) -> Faults {
+            Faults::all()
+        }
+        fn longest_fault(&self) -> Duration {
+            secs(2)
+        }
+        fn can_prompt(&self) -> bool {
+            false
+        }
+        fn links(&self) -> &Links {
+            unreachable!()
+        }
+        fn base_latency(&self, _: EventId) -> Duration {
+            unreachable!()
+        }
+        fn declared(&self) -> usize {
+            unreachable!()
+        }
+        fn is_present(&self, _: NodeId) -> bool {
+            unreachable!()
+        }
+        fn is_up(&self, _: NodeId) -> bool {
+            unreachable!()
+        }
+        fn is_running(&self, _: NodeId) -> bool {
+            unreachable!()
+        }
+        fn has_unsynced_writes(&self, _: NodeId) -> bool {
+            unreachable!()
+        }
+        fn timers(&self, _: NodeId) -> Box<dyn Iterator<Item = PendingTimer>> {
+            unreachable!()
+        }
+    }
 
     #[test]
-    fn a_bout_is_forgotten_once_it_is_over_and_no_sooner() {
-        let guided = || Guided::new(Dice::new(1, "bouts"));
-        let mut world = World::new(EventId(0), Faults::all(), Box::new(guided()), Box::new(Unsealed(drop)));
-        let (mut guided, mut ends) = (guided(), Vec::new());
-        guided.players.resize(1000, Player::default());
+    fn an_episode_is_forgotten_once_it_is_over_and_no_sooner() {
+        let mut guided = Guided::new(Dice::new(1, "episodes"));
+        let mut ends = Vec::new();
+        guided.nodes.resize(1000, NodeHistory::default());
         for node in (0..1000).map(NodeId) {
-            world.set_time(world.now + millis(200));
-            let bout = guided.start_bout(vec![node], &world, &mut Vec::new());
-            ends.push((node, guided.bouts[bout].end));
+            let view = At(VirtualTime::ZERO + millis(200) * (node.0 + 1));
+            let episode = guided.start_episode(vec![node], &view, &mut Vec::new());
+            ends.push((node, guided.episodes[episode].end));
             for &(node, end) in &ends {
-                let cast = guided.bout_of(node, world.now).map(|bout| guided.bouts[bout].cast.clone());
-                assert_eq!(cast, (world.now < end).then(|| vec![node]));
+                let group =
+                    guided.episode_of(node, view.now()).map(|episode| guided.episodes[episode].group.clone());
+                assert_eq!(group, (view.now() < end).then(|| vec![node]));
             }
         }
-        assert!(guided.bouts.len() < 100);
+        assert!(guided.episodes.len() < 100);
     }
 }

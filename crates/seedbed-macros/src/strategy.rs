@@ -1,0 +1,36 @@
+//! Registering a user's strategy, and naming a strategy in a test's options.
+
+use proc_macro2::TokenStream as Tokens;
+use quote::{quote, quote_spanned};
+use syn::ext::IdentExt;
+use syn::parse::Nothing;
+use syn::spanned::Spanned;
+use syn::{Error, Ident, ItemFn, Result};
+
+const BUILT_IN: [&str; 4] = ["plain", "dense", "pct", "guided"];
+
+/// Adds a function to the build's strategies, under its own name.
+pub(crate) fn register(options: Tokens, function: Tokens) -> Result<Tokens> {
+    syn::parse2::<Nothing>(options)?;
+    let ItemFn { sig, .. } = syn::parse2(function)?;
+    let (ident, name) = (&sig.ident, sig.ident.unraw().to_string());
+    if BUILT_IN.contains(&name.as_str()) {
+        return Err(Error::new(ident.span(), format!("`{name}` is the name of a built-in strategy")));
+    }
+    let make = quote_spanned!(sig.span()=> |dice| ::std::boxed::Box::new(#ident(dice)));
+    Ok(quote! {
+        const _: () = {
+            #[::seedbed::harness::linkme::distributed_slice(::seedbed::harness::CUSTOM_STRATEGIES)]
+            #[linkme(crate = ::seedbed::harness::linkme)]
+            static REGISTERED: ::seedbed::harness::Registration =
+                ::seedbed::harness::Registration { name: #name, make: #make };
+        };
+    })
+}
+
+/// An expression for the strategy's name. It mentions a user's function, so that a misspelt name does not compile.
+pub(crate) fn name_of(ident: &Ident) -> Tokens {
+    let name = ident.unraw().to_string();
+    let mention = (!BUILT_IN.contains(&name.as_str())).then(|| quote!(let _ = #ident;));
+    quote!({ #mention ::seedbed::harness::strategy_named(#name) })
+}

@@ -75,8 +75,8 @@ pub trait PerNode {
     /// Called when the group has counted this node, which need not be among the culprits again.
     fn note_counted(&mut self, _node: NodeId) {}
 
-    /// False if nothing that the node has done so far was even looked at.
-    fn can_hold_at(&self, _node: NodeId) -> bool {
+    /// False if the condition does not look at the node, or has found nothing there to look at.
+    fn can_hold_at(&self, _node: NodeId, _is_up: bool) -> bool {
         true
     }
 }
@@ -122,11 +122,10 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
         if self.size == 0 {
             return Some(Flaw::Empty("its group has no node".into()));
         }
-        // A node that is down is excused, since a fault may have kept it down throughout.
         let idle_node = |&node: &NodeId| {
             let reason = if !view.has_booted(node) {
                 "never booted"
-            } else if view.is_up(node) && !self.condition.can_hold_at(node) {
+            } else if !self.condition.can_hold_at(node, view.is_up(node)) {
                 "is outside the condition's scope, or never had its value"
             } else {
                 return None;

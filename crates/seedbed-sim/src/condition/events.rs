@@ -90,7 +90,7 @@ impl<E> Events<E> {
 }
 
 impl<E> PerNode for Events<E> {
-    fn can_hold_at(&self, node: NodeId) -> bool {
+    fn can_hold_at(&self, node: NodeId, _is_up: bool) -> bool {
         self.scope.contains(node)
     }
 }

@@ -212,7 +212,7 @@ impl Traffic {
 }
 
 impl PerNode for Traffic {
-    fn can_hold_at(&self, node: NodeId) -> bool {
+    fn can_hold_at(&self, node: NodeId, _is_up: bool) -> bool {
         let Packets { senders, receivers, pairs, .. } = &self.packets;
         let ends = if self.delivered { receivers } else { senders };
         ends.contains(node) && (pairs.is_empty() || pairs.as_flattened().contains(&node))

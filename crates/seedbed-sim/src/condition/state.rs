@@ -133,8 +133,9 @@ impl<T> PerNode for State<T> {
         self.withdraw(node, Standing::Counted);
     }
 
-    fn can_hold_at(&self, node: NodeId) -> bool {
-        self.standings.contains_key(&node)
+    fn can_hold_at(&self, node: NodeId, is_up: bool) -> bool {
+        // A node that is down need not have had the value, since a fault may have kept it down throughout.
+        self.standings.contains_key(&node) || (!is_up && self.scope.contains(node))
     }
 }
 

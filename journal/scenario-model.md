@@ -38,6 +38,8 @@ constant latency keeps order on every link, and a window over a watch is judged 
 
 ## What went wrong
 
+- The first run of 100,000 seeds compared 383,311 runs, 41,763 of them shrunk, with 94 million entries. It took 693 s with 12 jobs on a busy
+  machine, and disagreed on 15 seeds. The ten that it listed came from four mistakes of the model, in rules that fewer seeds had not reached.
 - The first model worked out a datagram's bounds by recursion over those ahead of it. One seed in the first few thousand then never
   finished. It now stores the bounds, and updates them when one changes.
 - Reducing disagreements had no limit, and one run of 2,000 seeds took 573 s. Reduction now stops after two seconds.

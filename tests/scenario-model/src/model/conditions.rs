@@ -156,9 +156,10 @@ impl Tracker {
         }
     }
 
-    /// Whether it tests a value that no node in scope has had. The parts of `each` do not count.
+    /// Whether it tests a value that no node in scope has had.
     pub fn lacks_value(&self) -> bool {
-        self.values_seen().any(|(only, seen)| only.is_none() && !seen)
+        let group_had_it = self.values_seen().any(|(only, seen)| only.is_some() && seen);
+        !group_had_it && self.values_seen().any(|(_, seen)| !seen)
     }
 
     /// For each part that tests published values, the node that it is narrowed to and whether it has seen one.
@@ -238,7 +239,14 @@ impl Part {
             | (Condition::Delivered(pattern), Fact::Delivered(datagram, receiver))
                 if matches(pattern, datagram, *receiver) =>
             {
-                self.sight = Some(Sight::Datagram(*datagram));
+                // A send that is read after its datagram has arrived names the receiver too.
+                let flight = model
+                    .network
+                    .flights
+                    .iter()
+                    .position(|flight| flight.facts_at_send == position + 1 && flight.arrived);
+                self.sight =
+                    Some(Sight::Datagram(flight.map_or(*datagram, |flight| model.as_arrived(flight))));
             }
             (Condition::Published(state), _) if counts => {
                 if let Some(value) = noted.sets(node, state.name) {

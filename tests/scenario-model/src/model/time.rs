@@ -6,7 +6,7 @@
 //! that it has once its bounds have passed.
 
 use seedbed_format::EventId;
-use seedbed_format::log::{Entry, What};
+use seedbed_format::log::{Entry, Loss, What};
 
 use super::turns::Input;
 use super::{Model, Outcome};
@@ -51,6 +51,11 @@ pub enum Due {
 /// Whether the id in its entry is the one that orders it within a nanosecond.
 fn ties_by_id(due: &Due) -> bool {
     matches!(due, Due::Input(_, Input::Datagram(_) | Input::Timer { .. } | Input::Synced { .. }))
+}
+
+/// Whether an entry is of a datagram that met a cut, and so never waited.
+fn was_cut_off(real: &Entry) -> bool {
+    matches!(real.what, What::Drop(_, Loss::Partitioned))
 }
 
 /// Whether something has fallen due without an entry in the log.
@@ -307,8 +312,10 @@ impl Model<'_> {
                 && matches!(&one.due, Due::Input(of, input) if *of == node && test(input))
         };
         let is_certain = |one: &Pending| waits(one) && one.unlogged == Unlogged::Yes;
-        let named =
-            self.peek().filter(|real| clock(real.time) == self.now).and_then(|real| self.find(real, waits));
+        let named = self
+            .peek()
+            .filter(|real| clock(real.time) == self.now && !was_cut_off(real))
+            .and_then(|real| self.find(real, waits));
         let Some(index) = named.or_else(|| self.queue.pending.iter().position(is_certain)) else {
             return Ok(None);
         };

@@ -170,15 +170,19 @@ impl Model<'_> {
             .values_seen()
             .any(|(only, seen)| !seen && only.is_some_and(|node| self.node(node).is_up()));
 
-        let cause = if ((self.is_vacuous(&forbidden) || each_lacks_value) && !self.leaves_nodes_out())
-            || self.now == *since
-            || self.is_too_early(&forbidden, *since)
-        {
+        let is_vacuous = self.is_vacuous(&forbidden) || each_lacks_value;
+        let is_excused = |condition: &Condition| self.leaves_nodes_out() && self.is_vacuous(condition);
+        let lacks_witness = witness.is_some() && !guard.window.witness.as_ref().is_some_and(is_excused);
+        let held = Some(check_name(guard.window.name));
+
+        let cause = if is_vacuous && self.leaves_nodes_out() {
+            return self.log_held(held);
+        } else if is_vacuous || self.now == *since || self.is_too_early(&forbidden, *since) {
             COULD_NOT_FAIL
-        } else if witness.is_some() || violation.lacks_value() || self.watch_lacks_value(&forbidden) {
+        } else if lacks_witness || violation.lacks_value() || self.watch_lacks_value(&forbidden) {
             NO_WITNESS
         } else {
-            return self.log_held(Some(check_name(guard.window.name)));
+            return self.log_held(held);
         };
         self.fail(guard.failure(Some(cause)))
     }

@@ -23,7 +23,7 @@ pub struct Activation {
 /// What the simulator needs from its process.
 pub trait Host {
     /// Makes room for a boot. `first` is the activation that will start it.
-    fn new_life(&mut self, first: Activation) -> Box<dyn Life>;
+    fn new_boot(&mut self, first: Activation) -> Box<dyn HostedBoot>;
 
     /// Runs code of the scenario's that only some attempts run, such as an event's `Debug`, so that the rest of the
     /// scenario sees the same entropy and map orders either way.
@@ -50,11 +50,11 @@ impl dyn Host {
 }
 
 /// One boot of a node, with its memory. Dropping it is a crash, which runs none of the node's code.
-pub trait Life {
+pub trait HostedBoot {
     /// [Runs](Program::run) the node's program on one input.
     ///
     /// # Errors
-    /// A failure, such as `no-panic` or `no-escape`, after which the life is given no more input.
+    /// A failure, such as `no-panic` or `no-escape`, after which the boot is given no more input.
     fn activate(
         &mut self,
         activation: Activation,
@@ -74,8 +74,8 @@ pub trait Life {
 pub struct Unsealed<F>(pub F);
 
 impl<F: FnMut(Entry)> Host for Unsealed<F> {
-    fn new_life(&mut self, _: Activation) -> Box<dyn Life> {
-        Box::new(UnsealedLife(ManuallyDrop::new(None)))
+    fn new_boot(&mut self, _: Activation) -> Box<dyn HostedBoot> {
+        Box::new(UnsealedBoot(ManuallyDrop::new(None)))
     }
 
     fn log(&mut self, entry: Entry) {
@@ -83,9 +83,9 @@ impl<F: FnMut(Entry)> Host for Unsealed<F> {
     }
 }
 
-struct UnsealedLife(ManuallyDrop<Option<Box<dyn Process>>>);
+struct UnsealedBoot(ManuallyDrop<Option<Box<dyn Process>>>);
 
-impl Life for UnsealedLife {
+impl HostedBoot for UnsealedBoot {
     fn activate(
         &mut self,
         activation: Activation,

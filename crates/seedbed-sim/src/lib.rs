@@ -53,7 +53,7 @@ pub use dice::Dice;
 pub use dice::SplitMix64;
 pub use faults::{Faults, Links};
 pub use group::Group;
-pub use host::{Activation, Host, Life, Unsealed};
+pub use host::{Activation, Host, HostedBoot, Unsealed};
 pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};

@@ -5,12 +5,12 @@ use crate::disk::{Disk, Survivors};
 use crate::memo::Memo;
 use crate::port::TurnPort;
 use crate::turn::{Effect, Effects, Nodes, Turn};
-use crate::{Activation, Host, Life, Program};
+use crate::{Activation, Host, HostedBoot, Program};
 use seedbed_format::NodeId;
 
 struct LocalNode {
     program: Option<Program>,
-    life: Option<Box<dyn Life>>,
+    hosted: Option<Box<dyn HostedBoot>>,
     disk: Disk,
     /// How many timers this boot has set.
     timers: u64,
@@ -26,12 +26,12 @@ pub(crate) struct LocalNodes {
 
 impl Nodes for LocalNodes {
     fn add(&mut self, program: Option<Program>) {
-        self.nodes.push(LocalNode { program, life: None, disk: Disk::default(), timers: 0 });
+        self.nodes.push(LocalNode { program, hosted: None, disk: Disk::default(), timers: 0 });
     }
 
     fn post(&mut self, turn: Turn<'_>, host: &mut dyn Host) {
         let Turn { node, boot, id, now, durable_writes, input } = turn;
-        let LocalNode { program, life, disk, timers } = &mut self.nodes[node.index()];
+        let LocalNode { program, hosted, disk, timers } = &mut self.nodes[node.index()];
         let program = program.as_ref().expect("a node that is left out never boots");
         let Self { memo, effects, .. } = self;
         effects.clear();
@@ -39,8 +39,8 @@ impl Nodes for LocalNodes {
 
         let mut port = TurnPort { now, boot, event: id, drawn: 0, timers, effects, disk, memo };
         let activation = Activation { node, boot: boot.number, now, entropy: mix(!boot.id.0, id.0) };
-        let life = life.get_or_insert_with(|| host.new_life(activation));
-        effects.failure = life.activate(activation, program, input, &mut port).err();
+        let hosted = hosted.get_or_insert_with(|| host.new_boot(activation));
+        effects.failure = hosted.activate(activation, program, input, &mut port).err();
 
         let bytes = &effects.bytes;
         for effect in &effects.list {
@@ -55,14 +55,14 @@ impl Nodes for LocalNodes {
     }
 
     fn crash(&mut self, node: NodeId, survivors: &Survivors) {
-        let LocalNode { life, disk, timers, .. } = &mut self.nodes[node.index()];
-        *life = None;
+        let LocalNode { hosted, disk, timers, .. } = &mut self.nodes[node.index()];
+        *hosted = None;
         disk.crash(survivors);
         *timers = 0;
     }
 
     fn live_bytes(&self, node: NodeId) -> usize {
-        self.nodes[node.index()].life.as_ref().map_or(0, |life| life.live_bytes())
+        self.nodes[node.index()].hosted.as_ref().map_or(0, |hosted| hosted.live_bytes())
     }
 
     fn wipe(&mut self, node: NodeId) {

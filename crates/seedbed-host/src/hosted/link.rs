@@ -3,9 +3,10 @@
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 
-use seedbed_node::{Label, ValueType, VirtualTime};
+use seedbed_node::{ValueType, VirtualTime};
 use serde::Serialize;
 
+use super::classifier::Classifier;
 use super::machine::Machine;
 use super::{TokioNode, decode, encode};
 
@@ -84,24 +85,7 @@ async fn until<R>(ready: impl Fn(&Machine) -> Option<R>) -> R {
         if let Some(value) = ready(Machine::current()) {
             return value;
         }
-        let news = Machine::current().news.notified();
-        news.await;
-    }
-}
-
-/// Describes the datagrams of code that knows nothing of labels, for patterns, strategies and logs.
-///
-/// It runs as part of the node, so it may keep state and use a [`Link`], but not a socket.
-pub trait Classifier: 'static {
-    /// The label for a datagram that the node is sending.
-    fn sent(&mut self, to: SocketAddr, payload: &[u8]) -> Label;
-
-    /// Sees a datagram just before the node can.
-    fn received(&mut self, _from: SocketAddr, _payload: &[u8]) {}
-}
-
-impl<F: FnMut(SocketAddr, &[u8]) -> Label + 'static> Classifier for F {
-    fn sent(&mut self, to: SocketAddr, payload: &[u8]) -> Label {
-        self(to, payload)
+        let notified = Machine::current().notify.notified();
+        notified.await;
     }
 }

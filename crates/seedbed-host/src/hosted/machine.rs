@@ -17,13 +17,12 @@ use seedbed_node::TimerId;
 use seedbed_sim::{Input, Port, Process};
 use tokio::sync::Notify;
 
+use super::classifier::Classifier;
 use super::descriptors::Descriptors;
 use super::frames::Frames;
-use super::{Classifier, calls};
 use crate::seal::fault::refuse;
 use crate::seal::private::runtime_stack_top;
-use crate::seal::stack::Resumption;
-use crate::seal::system::DESCRIPTORS;
+use crate::seal::stack::Continuation;
 
 /// A runtime that polls this often at one instant is taken to be in a loop.
 const POLLS_MAX: u32 = 1_000_000;
@@ -38,8 +37,8 @@ thread_local! {
 pub(super) struct Machine {
     /// Points to a `&mut dyn Port`, while an input is being handled.
     port: Cell<*mut ()>,
-    runtime: Resumption,
-    simulator: Resumption,
+    runtime: Continuation,
+    simulator: Continuation,
     timer: Cell<Option<(TimerId, VirtualTime)>>,
     polls: Cell<u32>,
     pub(super) descriptors: RefCell<Descriptors>,
@@ -48,7 +47,7 @@ pub(super) struct Machine {
     pub(super) syncs_started: Cell<u64>,
     pub(super) syncs_finished: Cell<u64>,
     /// Tells waiting tasks of a command or a finished sync.
-    pub(super) news: Notify,
+    pub(super) notify: Notify,
 }
 
 impl Machine {
@@ -93,11 +92,11 @@ impl Machine {
             Input::Timer(_) => self.timer.set(None),
             Input::Synced(token) => {
                 self.syncs_finished.set(self.syncs_finished.get().max(*token));
-                self.news.notify_waiters();
+                self.notify.notify_waiters();
             }
             Input::Command(bytes) => {
                 self.commands.borrow_mut().push_back(bytes.to_vec());
-                self.news.notify_waiters();
+                self.notify.notify_waiters();
             }
         }
         true
@@ -107,9 +106,7 @@ impl Machine {
     fn with_input(&self, mut port: &mut dyn Port, code: impl FnOnce()) {
         self.port.set(ptr::from_mut(&mut port).cast());
         self.polls.set(0);
-        DESCRIPTORS.set(Some(calls::call));
         code();
-        DESCRIPTORS.set(None);
     }
 
     /// Lends out the port of the input being handled. `code` must run none of the node's code.

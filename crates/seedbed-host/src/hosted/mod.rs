@@ -5,6 +5,7 @@
 
 mod address;
 mod calls;
+mod classifier;
 mod descriptors;
 mod frames;
 mod link;
@@ -15,7 +16,8 @@ mod tokio_node;
 use seedbed_sim::decode;
 use serde::Serialize;
 
-pub use link::{Classifier, Link};
+pub use classifier::Classifier;
+pub use link::Link;
 pub use tokio_node::{Tokio, TokioNode};
 
 fn encode(value: &impl Serialize) -> Vec<u8> {

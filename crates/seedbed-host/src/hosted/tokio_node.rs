@@ -10,8 +10,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 
+use super::calls;
 use super::machine::Machine;
 use super::{Link, decode};
+use crate::seal::system::DESCRIPTOR_CALLS;
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
 ///
@@ -63,6 +65,7 @@ impl<T: TokioNode> Launch for Tokio<T> {
     fn program(config: T::Config) -> Program {
         Program::new(&config, |config, port| {
             let config = config.to_vec();
+            DESCRIPTOR_CALLS.set(Some(calls::call));
             Machine::boot(port, move || main::<T>(config))
         })
     }

@@ -10,7 +10,7 @@ use seedbed_node::{Clock, Disk, Entropy, Label, Memo, Observer, TimerId, Transpo
 use seedbed_sim::Port;
 
 use super::heap::Heap;
-use super::private::on_the_side;
+use super::private::on_side_heap;
 
 /// Wraps the simulator's port.
 pub(super) struct Boundary<'a>(pub(super) &'a mut dyn Port);
@@ -89,7 +89,7 @@ impl Memo for Boundary<'_> {
         compute: &mut dyn FnMut(&mut [u8]),
     ) {
         if !self.recall(function, inputs, result) {
-            on_the_side(|| compute(result));
+            on_side_heap(|| compute(result));
             self.supply(function, inputs, result);
         }
     }

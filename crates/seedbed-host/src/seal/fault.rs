@@ -11,21 +11,21 @@ use std::cell::Cell;
 use seedbed_format::{Failure, Location};
 use seedbed_sim::Activation;
 
+use super::current::{ENTROPY, NODE, NOW};
 use super::heap::Heap;
-use super::moment::{ENTROPY, NODE, NOW};
 use super::private::PrivateMemory;
 use super::source::{Backtrace, Source};
-use super::stack::Resumption;
+use super::stack::Continuation;
 use super::state::{SEALED, seal_state, unsealed};
-use super::{stop, system};
+use super::stop;
 
 enum Fault {
-    Escape { deed: &'static str, detail: String, backtrace: Backtrace },
+    Escape { action: &'static str, detail: String, backtrace: Backtrace },
     Panic { message: String, location: Option<Location>, backtrace: Backtrace },
 }
 
 seal_state! {
-    static SIMULATOR: Resumption = Resumption::new();
+    static SIMULATOR: Continuation = Continuation::new();
     static FAULT: Cell<Option<Box<Fault>>> = Cell::new(None);
     /// Where the scenario's own code last panicked.
     pub(crate) static SCENARIO_PANIC: Cell<Option<Location>> = Cell::new(None);
@@ -61,15 +61,15 @@ extern "C" fn seedbed_node_runs(node: u32, now: u64, code: &mut &mut dyn FnMut()
     code();
 }
 
-/// Ends the activation with a `no-escape` failure. `deed` completes "a node …", and `detail` may
+/// Ends the activation with a `no-escape` failure. `action` completes "a node …", and `detail` may
 /// add what differs from case to case.
 #[cold]
-pub(crate) fn refuse(deed: &'static str, detail: impl FnOnce() -> String) -> ! {
+pub(crate) fn refuse(action: &'static str, detail: impl FnOnce() -> String) -> ! {
     Heap::SIMULATOR.select();
     if NODE.get().is_some() && std::thread::panicking() {
-        panicked(&format!("its own panic hook then {deed}"), None);
+        panicked(&format!("its own panic hook then {action}"), None);
     }
-    let fault = Fault::Escape { deed, detail: detail(), backtrace: unsealed(Backtrace::capture) };
+    let fault = Fault::Escape { action, detail: detail(), backtrace: unsealed(Backtrace::capture) };
     if NODE.get().is_none() {
         let Failure { message, location, .. } = fault.explain();
         stop::die(&format!(
@@ -93,10 +93,9 @@ pub(super) fn panicked(message: &str, location: Option<Location>) -> ! {
 #[inline(never)]
 fn seedbed_node_fails(fault: Box<Fault>) -> ! {
     FAULT.set(Some(fault));
-    system::DESCRIPTORS.set(None);
     SEALED.set(true);
     // SAFETY: `activate` is waiting in `SIMULATOR`.
-    unsafe { Resumption::new().switch_to(&SIMULATOR) };
+    unsafe { Continuation::new().switch_to(&SIMULATOR) };
     unreachable!("an abandoned activation is never resumed")
 }
 
@@ -110,8 +109,9 @@ impl Fault {
                 let place = location.as_ref().map_or(String::new(), |at| format!(" at {at}"));
                 ("no-panic", format!("a node panicked{place}"), message, location)
             }
-            Self::Escape { deed, detail, backtrace } => {
-                let mut message = if detail.is_empty() { deed.into() } else { format!("{deed} ({detail})") };
+            Self::Escape { action, detail, backtrace } => {
+                let mut message =
+                    if detail.is_empty() { action.into() } else { format!("{action} ({detail})") };
                 let location = unsealed(|| backtrace.source()).and_then(|source| match source {
                     Source::Line(location) => Some(location),
                     Source::Function(name) => {
@@ -120,7 +120,7 @@ impl Fault {
                         None
                     }
                 });
-                ("no-escape", format!("a node {deed}"), message, location)
+                ("no-escape", format!("a node {action}"), message, location)
             }
         };
         Failure { check: check.into(), cause, message, nodes: Vec::new(), location }

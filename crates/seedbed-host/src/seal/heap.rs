@@ -3,7 +3,7 @@
 //! A heap is a bump pointer with a free list for each size class. Each block follows a word that names
 //! its heap and class, so freeing or growing a block keeps it in the heap that it came from, whoever does it.
 //!
-//! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s books outlives a call.
+//! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s state outlives a call.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -29,7 +29,7 @@ seal_state! {
     static ALLOWANCE: Cell<usize> = Cell::new(usize::MAX);
 }
 
-struct Books {
+struct HeapState {
     unused: Range<usize>,
     /// Where to carry on once a block does not fit.
     reserve: Range<usize>,
@@ -43,7 +43,7 @@ struct Books {
 
 /// A handle to a heap.
 #[derive(Clone, Copy)]
-pub(crate) struct Heap(ptr::NonNull<Books>);
+pub(crate) struct Heap(ptr::NonNull<HeapState>);
 
 impl Heap {
     /// The simulator's and the scenario's.
@@ -54,16 +54,16 @@ impl Heap {
         Self(unsafe { ptr::NonNull::new_unchecked(address as _) })
     }
 
-    /// Starts an empty heap that uses `first`, where it keeps its books, and then `reserve`.
+    /// Starts an empty heap that uses `first`, where it keeps its state, and then `reserve`.
     ///
     /// # Safety
     /// Both must be zero and unused, and stay mapped while the heap or its blocks are in use.
     pub(super) unsafe fn create(first: Range<usize>, reserve: Range<usize>) -> Self {
         let heap = Self::at(first.start);
-        let [unused, reserve] = [first.start + size_of::<Books>()..first.end, reserve]
+        let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve]
             .map(|range| range.start.next_multiple_of(ALIGNMENT) + HEADER..range.end);
         // SAFETY: the caller's promise.
-        unsafe { heap.0.write(Books { unused, reserve, live: 0, charged: 0, free: [0; CLASSES] }) };
+        unsafe { heap.0.write(HeapState { unused, reserve, live: 0, charged: 0, free: [0; CLASSES] }) };
         heap
     }
 
@@ -105,16 +105,16 @@ impl Heap {
     pub(super) fn allocate(mut self, size: usize) -> (*mut u8, bool) {
         let class = class_of(size);
         // SAFETY: see the module's invariants.
-        let books = unsafe { self.0.as_mut() };
-        match books.free.get(class) {
+        let state = unsafe { self.0.as_mut() };
+        match state.free.get(class) {
             None => stop::out_of_memory(),
             Some(0) => (self.carve(class), true),
             Some(&block) => {
                 // SAFETY: a free block starts with the address of the next.
-                books.free[class] = unsafe { *(block as *const usize) };
-                books.live += size_of_class(class);
+                state.free[class] = unsafe { *(block as *const usize) };
+                state.live += size_of_class(class);
                 if size_of_class(class) >= LARGE {
-                    books.charged += charge(size_of_class(class));
+                    state.charged += charge(size_of_class(class));
                 }
                 (block as _, false)
             }
@@ -126,18 +126,18 @@ impl Heap {
     fn carve(mut self, class: usize) -> *mut u8 {
         let header = self.0.addr().get() | class << ADDRESS_BITS;
         // SAFETY: see the module's invariants.
-        let books = unsafe { self.0.as_mut() };
+        let state = unsafe { self.0.as_mut() };
         let size = size_of_class(class);
-        books.charged += charge(size);
-        books.live += size;
-        if size > books.unused.len() {
-            books.unused = mem::take(&mut books.reserve);
+        state.charged += charge(size);
+        state.live += size;
+        if size > state.unused.len() {
+            state.unused = mem::take(&mut state.reserve);
         }
-        if size > books.unused.len() {
+        if size > state.unused.len() {
             stop::die("a heap is full; each of the first 512 nodes has 12 GiB, and each later one 370 MiB");
         }
-        let start = books.unused.start;
-        books.unused.start += size;
+        let start = state.unused.start;
+        state.unused.start += size;
         // SAFETY: `start` is unused memory of this heap.
         unsafe { *(start as *mut usize) = header };
         (start + HEADER) as _
@@ -198,17 +198,17 @@ impl Block {
     #[inline]
     pub(super) fn free(mut self) {
         // SAFETY: see the module's invariants.
-        let books = unsafe { self.heap.0.as_mut() };
+        let state = unsafe { self.heap.0.as_mut() };
         let size = size_of_class(self.class);
-        books.live -= size;
+        state.live -= size;
         if size >= LARGE {
-            books.charged -= refund(size);
+            state.charged -= refund(size);
             // SAFETY: the block is dead, and the range excludes both neighbouring headers.
             unsafe { layout::discard(self.start..self.start + size - HEADER) };
         }
         // SAFETY: the block is dead, and has room for an address.
-        unsafe { *(self.start as *mut usize) = books.free[self.class] };
-        books.free[self.class] = self.start;
+        unsafe { *(self.start as *mut usize) = state.free[self.class] };
+        state.free[self.class] = self.start;
     }
 }
 

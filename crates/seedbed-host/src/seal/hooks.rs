@@ -10,9 +10,9 @@ use std::ffi::{c_int, c_long};
 use syscalls::Sysno;
 
 use super::buffers::writable;
+use super::current;
 use super::fault::refuse;
 use super::interpose::interpose;
-use super::moment;
 use super::state::is_sealed;
 use super::system::{self, Answer};
 
@@ -102,20 +102,20 @@ interpose! {
 
     // Each release of the library makes these from the kernel's entropy in its own way.
     fn getentropy(start: *mut u8, length: usize) -> c_int {
-        moment::fill_random(writable(start, length));
+        current::fill_random(writable(start, length));
         0
     }
 
     fn arc4random_buf(start: *mut u8, length: usize) -> () {
-        moment::fill_random(writable(start, length));
+        current::fill_random(writable(start, length));
     }
 
     fn arc4random() -> u32 {
-        moment::random() as u32
+        current::random() as u32
     }
 
     fn arc4random_uniform(limit: u32) -> u32 {
-        moment::random().checked_rem(limit.into()).unwrap_or(0) as u32
+        current::random().checked_rem(limit.into()).unwrap_or(0) as u32
     }
 
     fn abort() -> () {

@@ -28,16 +28,16 @@ const REGION_SPAN: usize = 256 << 30;
 
 /// The size of the first part of a boot's heap. It is an odd number of cache lines, to spread the nodes over
 /// the cache's sets.
-const NURSERY: usize = (48 << 10) + 64;
+const FIRST_CHUNK: usize = (48 << 10) + 64;
 /// There is not enough address space to give every possible node the large span, so only the first have it.
 const LARGE_NODES: usize = 512;
 const LARGE_SPAN: usize = 16 << 30;
 const SMALL_SPAN: usize = 512 << 20;
 
-/// How far a boot's key can shift its stacks, its nursery and the rest of its memory. The first two are small
+/// How far a boot's key can shift its stacks, its first chunk and the rest of its memory. The first two are small
 /// because a larger range would not stay in the cache.
 const STACK_SHIFT_MAX: usize = 64 << 10;
-const NURSERY_SHIFT_MAX: usize = 16 << 10;
+const FIRST_CHUNK_SHIFT_MAX: usize = 16 << 10;
 const SPAN_SHIFT_MAX: usize = 16 << 20;
 
 /// A stack that grows down from `boundary`, and a heap that grows up from it. Either may go unused.
@@ -50,8 +50,8 @@ pub(crate) struct Region {
 impl Region {
     /// For the simulator and the scenario.
     pub(crate) const SIMULATOR: Self = Self::numbered(0);
-    /// The stack on which every turn starts, and the nurseries. Those are packed so that hundreds of nodes need
-    /// only a few huge pages: a page table for each node makes a turn several times slower in a virtual machine.
+    /// The stack on which every turn starts, and the first chunk of every node's heap. Those are packed so that
+    /// hundreds of nodes need only a few huge pages, which spares the processor's cache of address translations.
     pub(super) const NODES: Self = Self::numbered(1);
     /// The stack on which tokio's runtimes take turns.
     pub(crate) const RUNTIMES: Self = Self::numbered(2);
@@ -81,7 +81,7 @@ impl Region {
     }
 }
 
-/// The addresses of one boot. Its heap starts in its nursery, and goes on in a span of its own, which also has
+/// The addresses of one boot. Its heap starts in its first chunk, and goes on in a span of its own, which also has
 /// room for its mappings and its side heap.
 #[derive(Clone, Copy)]
 pub(super) struct AddressSpace {
@@ -115,9 +115,9 @@ impl AddressSpace {
     }
 
     /// The first part of its heap, which is always mapped.
-    pub(super) fn nursery(self) -> Range<usize> {
-        let start = Region::NODES.heap().start + self.node.index() * NURSERY;
-        start + self.shift(16, NURSERY_SHIFT_MAX, 16)..start + NURSERY
+    pub(super) fn first_chunk(self) -> Range<usize> {
+        let start = Region::NODES.heap().start + self.node.index() * FIRST_CHUNK;
+        start + self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16)..start + FIRST_CHUNK
     }
 
     /// The rest of its heap, its side heap, and the room for its mappings.
@@ -136,14 +136,14 @@ impl AddressSpace {
         Ok(())
     }
 
-    /// Clears the nursery, and gives back all that is mapped in the span.
+    /// Clears the first chunk, and gives back all that is mapped in the span.
     ///
     /// # Safety
     /// Nothing may refer to any of it again.
     pub(super) unsafe fn release(self) {
         // SAFETY: the caller's promise.
         unsafe {
-            (self.nursery().start as *mut u8).write_bytes(0, self.nursery().len());
+            (self.first_chunk().start as *mut u8).write_bytes(0, self.first_chunk().len());
             unsealed(|| libc::munmap(self.span().start as _, self.span().len()));
         }
     }
@@ -194,7 +194,7 @@ mod tests {
             let spaces = (0..1 << 16).map(|node| AddressSpace::new(NodeId(node), key));
             let parts = [Region::SIMULATOR.stack(), Region::SIMULATOR.heap(), Region::NODES.stack()]
                 .into_iter()
-                .chain(spaces.clone().map(AddressSpace::nursery))
+                .chain(spaces.clone().map(AddressSpace::first_chunk))
                 .chain([Region::RUNTIMES.stack()])
                 .chain(spaces.flat_map(AddressSpace::parts));
             let mut previous_end = ALL.start;

@@ -11,7 +11,7 @@ use std::hint::black_box;
 use std::ops::Range;
 use std::ptr;
 
-use super::moment;
+use super::current;
 use super::state::seal_state;
 
 const HASHERS: usize = 3;
@@ -35,7 +35,7 @@ struct FromEntropy;
 
 impl ahash::random_state::RandomSource for FromEntropy {
     fn gen_hasher_seed(&self) -> usize {
-        moment::random() as usize
+        current::random() as usize
     }
 }
 

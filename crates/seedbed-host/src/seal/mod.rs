@@ -3,20 +3,22 @@
 //! | Source | Module |
 //! | --- | --- |
 //! | Heap and stack addresses | [`layout`], [`heap`], [`malloc`] |
-//! | Clocks, entropy, map order | [`moment`], [`vdso`], [`map_keys`] |
+//! | Clocks, entropy, map order | [`current`], [`vdso`], [`map_keys`] |
 //! | Code that runs before `main` | [`startup`] |
 //! | Panics | [`panics`] |
 //! | Threads, sockets, files, blocking | [`hooks`], [`traps`], [`system`], [`fault`], [`source`] |
 //! | Floating-point functions | [`math`] |
 //! | Log level and printing | [`logging`], [`output`] |
-//! | State that would outlive a crash, or pass between nodes | [`life`], [`private`], [`statics`], [`mirror`], [`mappings`], [`libc_state`], [`boundary`] |
+//! | State that would outlive a crash, or pass between nodes | [`boot`], [`private`], [`statics`], [`snapshot`], [`mmap`], [`libc_state`], [`boundary`] |
 //! | Code that runs in only some attempts | [`outside`] |
 //!
 //! Until [`close`] is called every hook passes its call to the C library, so the same executable
 //! runs ordinary tests too.
 
+mod boot;
 mod boundary;
 pub(crate) mod buffers;
+mod current;
 pub(crate) mod executable;
 pub(crate) mod fault;
 pub(crate) mod heap;
@@ -24,23 +26,23 @@ pub(crate) mod hooks;
 pub(crate) mod interpose;
 mod layout;
 mod libc_state;
-mod life;
 mod logging;
 mod malloc;
 mod map_keys;
 mod mappings;
 mod math;
-mod mirror;
-mod moment;
+mod mmap;
 mod output;
 pub(crate) mod outside;
 mod panics;
 pub(crate) mod private;
+mod snapshot;
 mod source;
 pub(crate) mod stack;
 pub(crate) mod startup;
 pub(crate) mod state;
 mod statics;
+mod stderr;
 pub(crate) mod stop;
 pub(crate) mod system;
 mod traps;
@@ -50,10 +52,10 @@ use std::io;
 
 use seedbed_format::protocol::{Guard, Terms};
 
+pub(crate) use boot::SealedBoot;
 use executable::Executable;
 use heap::Heap;
 pub(crate) use layout::Region;
-pub(crate) use life::SealedLife;
 
 /// Reserves the memory that is not one node's alone, once for all attempts.
 pub(crate) fn map_memory() -> io::Result<()> {
@@ -98,9 +100,9 @@ pub(crate) unsafe fn close(terms: &Terms) {
 
 /// Gives the scenario's own code its entropy, and starts its process.
 pub(crate) fn begin(seed: u64, terms: &Terms) {
-    moment::SEED.set(seed);
-    moment::ENTROPY.set(seed);
-    map_keys::reset(moment::random());
+    current::SEED.set(seed);
+    current::ENTROPY.set(seed);
+    map_keys::reset(current::random());
     if let Some(filter) = &terms.log_filter {
         logging::set_filter(filter);
     }

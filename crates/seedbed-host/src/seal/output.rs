@@ -1,14 +1,13 @@
 //! What sealed code prints. It goes to a pipe of its own, so it can never be taken for a result.
 
 use std::cell::Cell;
-use std::io::{self, Write};
 
-use super::moment::{NODE, NOW};
+use super::current::{NODE, NOW};
 use super::outside::outside;
-use super::state::{seal_state, unsealed};
+use super::state::seal_state;
+use super::stderr::{self, MID_LINE};
 
 seal_state! {
-    static MID_LINE: Cell<bool> = Cell::new(false);
     static PRINTED: Cell<usize> = Cell::new(0);
 }
 
@@ -29,32 +28,7 @@ pub(super) fn print(bytes: &[u8]) -> usize {
             }
             text.extend(line);
         }
-        write(&text);
+        stderr::write(&text);
     });
     bytes.len()
-}
-
-/// Prints `reason` untagged, on a line of its own.
-pub(super) fn last_words(reason: &str) {
-    if MID_LINE.get() {
-        write(b"\n");
-    }
-    write(reason.as_bytes());
-}
-
-/// Bypasses `io::stderr`, whose lock the printing code may hold.
-fn write(bytes: &[u8]) {
-    struct Pipe;
-    impl Write for Pipe {
-        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-            // SAFETY: the pointer and length come from one slice.
-            let written = unsafe { libc::write(libc::STDERR_FILENO, bytes.as_ptr().cast(), bytes.len()) };
-            written.try_into().map_err(|_| io::Error::last_os_error())
-        }
-        fn flush(&mut self) -> io::Result<()> {
-            Ok(())
-        }
-    }
-    // This fails only if the server has gone, and then nobody is listening.
-    _ = unsealed(|| Pipe.write_all(bytes));
 }

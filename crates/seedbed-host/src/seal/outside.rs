@@ -1,8 +1,8 @@
 //! Running code during a node's turn, or the scenario's, without their noticing.
 
+use super::current::ENTROPY;
 use super::heap::Heap;
 use super::map_keys;
-use super::moment::ENTROPY;
 
 /// Runs `code` on the simulator's heap, and then puts back the entropy and the map keys of whoever was
 /// running. They see the same addresses, random bytes and map orders whether or not it ran.

@@ -14,7 +14,7 @@ use std::{mem, thread};
 
 use seedbed_format::Location;
 
-use super::moment::NODE;
+use super::current::NODE;
 use super::outside::outside;
 use super::{fault, interpose, output};
 

@@ -44,8 +44,8 @@ impl PrivateMemory {
             stop::die(&format!("cannot reserve memory for node {}: {error}", node.0));
         }
         let [rest_of_heap, _, mappings] = space.parts();
-        // SAFETY: the last boot left the nursery zero, and the rest stays mapped until `self` is dropped.
-        let heap = unsafe { Heap::create(space.nursery(), rest_of_heap) };
+        // SAFETY: the last boot left the first chunk zero, and the rest stays mapped until `self` is dropped.
+        let heap = unsafe { Heap::create(space.first_chunk(), rest_of_heap) };
         let (side_heap, mappings) = (OnceCell::new(), RefCell::new(Mappings::new(mappings)));
         Self {
             allocations: Allocations { space, heap, side_heap, mappings },
@@ -102,7 +102,7 @@ pub(super) fn with_running<R>(code: impl FnOnce(&Allocations) -> R) -> Option<R>
 
 /// Runs code of the running node's as [`outside`](super::outside::outside) does, except that what it allocates
 /// goes with the node's crash.
-pub(crate) fn on_the_side(code: impl FnOnce()) {
+pub(crate) fn on_side_heap(code: impl FnOnce()) {
     let side_heap = with_running(|running| {
         let [_, memory, _] = running.space.parts();
         // SAFETY: nothing else uses that part, and it stays mapped as long as the heap.

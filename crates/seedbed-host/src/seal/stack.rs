@@ -6,12 +6,12 @@
 use std::arch::{asm, naked_asm};
 use std::cell::Cell;
 
-/// Where a suspended computation carries on.
+/// The point at which a suspended computation will resume.
 #[derive(Default)]
 #[repr(transparent)]
-pub(crate) struct Resumption(Cell<usize>);
+pub(crate) struct Continuation(Cell<usize>);
 
-impl Resumption {
+impl Continuation {
     /// One that holds nothing yet.
     pub(crate) const fn new() -> Self {
         Self(Cell::new(0))
@@ -62,7 +62,7 @@ impl Resumption {
 
 /// `.cfi_undefined` makes this the outermost frame for debuggers and backtraces.
 #[unsafe(naked)]
-unsafe extern "C" fn call_on(data: *mut (), start: extern "C" fn(*mut ()), save: &Resumption, top: usize) {
+unsafe extern "C" fn call_on(data: *mut (), start: extern "C" fn(*mut ()), save: &Continuation, top: usize) {
     naked_asm!(
         ".cfi_startproc",
         ".cfi_undefined rip",

@@ -9,7 +9,7 @@ use std::{ptr, slice};
 
 use super::interpose::interpose;
 use super::state::{is_sealed, seal_state};
-use super::{logging, moment};
+use super::{current, logging};
 
 /// The only argument that sealed code sees.
 pub(crate) const PROGRAM: &CStr = c"seedbed-build";
@@ -59,7 +59,7 @@ thread_local! {
 /// so crates that would call it make system calls.
 pub(super) fn auxiliary_vector() -> [[c_ulong; 2]; 5] {
     if RANDOM_BYTES.get() == 0 {
-        RANDOM_BYTES.set(u128::from(moment::random()) << 64 | u128::from(moment::random()));
+        RANDOM_BYTES.set(u128::from(current::random()) << 64 | u128::from(current::random()));
     }
     [
         [libc::AT_PAGESZ, 4096],

@@ -8,13 +8,13 @@ use std::ops::{Deref, Range};
 
 /// A variable declared by [`seal_state!`].
 #[repr(align(8))]
-pub(crate) struct Solo<T>(pub(crate) T);
+pub(crate) struct SealVariable<T>(pub(crate) T);
 
 // SAFETY: these variables are written only in a fork server and its attempts, where a single
 // thread runs. An ordinary test process merely reads their initial values.
-unsafe impl<T> Sync for Solo<T> {}
+unsafe impl<T> Sync for SealVariable<T> {}
 
-impl<T> Deref for Solo<T> {
+impl<T> Deref for SealVariable<T> {
     type Target = T;
     #[inline]
     fn deref(&self) -> &T {
@@ -27,7 +27,7 @@ macro_rules! seal_state {
     ($($(#[$attribute:meta])* $visibility:vis static $name:ident: $type:ty = $value:expr;)*) => {$(
         $(#[$attribute])*
         #[unsafe(link_section = "seedbed_state")]
-        $visibility static $name: $crate::seal::state::Solo<$type> = $crate::seal::state::Solo($value);
+        $visibility static $name: $crate::seal::state::SealVariable<$type> = $crate::seal::state::SealVariable($value);
     )*};
 }
 pub(crate) use seal_state;

@@ -2,7 +2,7 @@
 //!
 //! Code finds its statics at fixed addresses, so switching owners means swapping contents. Few
 //! cache lines ever change, so an [`Image`] holds only the *tracked* lines: those that anyone has changed
-//! since the attempt began. Each switch compares the rest with a mirror to find new ones.
+//! since the attempt began. Each switch compares the rest with a snapshot to find new ones.
 //!
 //! Invariants: between switches, the live words belong to exactly one image; an untracked line has
 //! its pristine value in every image; and while a node's image is live, the caller holds no
@@ -14,7 +14,7 @@ use std::ops::Range;
 use super::executable::Executable;
 use super::heap::Heap;
 use super::layout::without;
-use super::mirror::{Line, Mirror, Words};
+use super::snapshot::{Line, Snapshot, Words};
 use super::state::{self, seal_state};
 
 /// One owner's values of the tracked lines. Lines tracked since it was saved are pristine.
@@ -22,14 +22,14 @@ use super::state::{self, seal_state};
 pub(super) struct Image(Vec<Words>);
 
 struct Statics {
-    untracked: Mirror,
+    untracked: Snapshot,
     tracked: Vec<Line>,
     simulator: Image,
 }
 
 seal_state! {
     static STATICS: RefCell<Statics> = RefCell::new(Statics {
-        untracked: Mirror::empty(),
+        untracked: Snapshot::empty(),
         tracked: Vec::new(),
         simulator: Image(Vec::new()),
     });
@@ -54,7 +54,7 @@ pub(super) fn ranges(executable: &Executable) -> Vec<Range<usize>> {
 /// The ranges must stay mapped, and only this thread may use them.
 pub(super) unsafe fn snapshot(ranges: &[Range<usize>]) {
     // SAFETY: the caller's promise. Rounding a range to cache lines crosses no page.
-    let untracked = unsafe { Mirror::of(ranges) };
+    let untracked = unsafe { Snapshot::of(ranges) };
     STATICS.borrow_mut().untracked = untracked;
 }
 
@@ -87,7 +87,7 @@ impl Statics {
         if save.0.len() < self.tracked.len() || self.untracked.differs() {
             Heap::SIMULATOR.during(|| self.track_changes(save));
         }
-        // SAFETY: the lines are the mirror's, and see the module's invariants.
+        // SAFETY: the lines are the snapshot's, and see the module's invariants.
         unsafe { self.untracked.exchange(&self.tracked, &mut save.0, &load.0) };
     }
 

@@ -2,8 +2,8 @@
 
 use std::ffi::c_int;
 
-use super::output;
 use super::state::SEALED;
+use super::stderr;
 
 /// The process sent its ending.
 pub(crate) const FINISHED: c_int = 70;
@@ -28,6 +28,6 @@ pub(super) fn out_of_memory() -> ! {
 /// Exits with [`EXPLAINED`]. It allocates nothing.
 #[cold]
 pub(crate) fn die(reason: &str) -> ! {
-    output::last_words(reason);
+    stderr::write_on_new_line(reason);
     exit(EXPLAINED)
 }

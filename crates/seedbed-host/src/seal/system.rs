@@ -8,14 +8,14 @@ use syscalls::Sysno;
 
 use super::buffers::{fill_padded, readable, writable};
 use super::fault::refuse;
-use super::state::{seal_state, unsealed};
-use super::{heap, moment, output, startup};
+use super::state::unsealed;
+use super::{current, heap, output, startup};
 
 /// A system call's result, or its `errno`.
 pub(crate) type Answer = Result<usize, c_int>;
 
 /// Answers a tokio node's calls, and passes those not about its descriptors to [`call_without_descriptors`].
-pub(crate) type Descriptors = unsafe fn(Sysno, &[usize; 6]) -> Answer;
+pub(crate) type Handler = unsafe fn(Sysno, &[usize; 6]) -> Answer;
 
 /// The descriptor of `/dev/urandom`. No real one is this high.
 const RANDOM: c_int = 1 << 23;
@@ -36,9 +36,9 @@ const ABSENT: [&str; 7] = [
     "/etc/config/system",
 ];
 
-seal_state! {
-    /// Set while a tokio node runs.
-    pub(crate) static DESCRIPTORS: Cell<Option<Descriptors>> = Cell::new(None);
+thread_local! {
+    /// A tokio node sets this when it boots. Every boot has its own thread-locals, so nobody else sees it.
+    pub(crate) static DESCRIPTOR_CALLS: Cell<Option<Handler>> = const { Cell::new(None) };
 }
 
 /// Answers one system call.
@@ -53,8 +53,8 @@ pub(super) unsafe fn call(number: Sysno, arguments: &[usize; 6]) -> Answer {
             *(b as *mut _) = timespec(read_clock(a as libc::clockid_t));
             return Ok(0);
         }
-        match DESCRIPTORS.get() {
-            Some(descriptors) => descriptors(number, arguments),
+        match DESCRIPTOR_CALLS.get() {
+            Some(handler) => handler(number, arguments),
             None => call_without_descriptors(number, arguments),
         }
     }
@@ -82,9 +82,9 @@ pub(crate) unsafe fn call_without_descriptors(number: Sysno, arguments: &[usize;
 fn read_clock(clock: libc::clockid_t) -> Duration {
     match clock {
         libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE | libc::CLOCK_REALTIME_ALARM | libc::CLOCK_TAI => {
-            moment::calendar()
+            current::calendar()
         }
-        _ => moment::monotonic(),
+        _ => current::monotonic(),
     }
 }
 
@@ -126,7 +126,7 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
     let descriptor = a as c_int;
     let random = |start: usize, length| {
         // SAFETY: both callers pass the call's buffer.
-        moment::fill_random(unsafe { writable(start as _, length) });
+        current::fill_random(unsafe { writable(start as _, length) });
         length
     };
     // SAFETY: each arm uses its arguments as the kernel would.
@@ -136,12 +136,12 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
             read if descriptor == RANDOM => random(b, c),
             close | fcntl if descriptor == RANDOM => 0,
             time => {
-                let seconds = moment::calendar().as_secs();
+                let seconds = current::calendar().as_secs();
                 store(a, seconds);
                 seconds as usize
             }
             gettimeofday => {
-                let now = moment::calendar();
+                let now = current::calendar();
                 store(a, libc::timeval { tv_sec: now.as_secs() as _, tv_usec: now.subsec_micros().into() });
                 // The time zone is UTC.
                 store(b, [0 as c_int; 2]);
@@ -158,9 +158,9 @@ unsafe fn neutralise(number: Sysno, arguments: &[usize; 6]) -> Option<Answer> {
             }
             times => {
                 store(a, std::mem::zeroed::<libc::tms>());
-                (moment::monotonic().as_millis() / CLOCK_TICK.as_millis()) as usize
+                (current::monotonic().as_millis() / CLOCK_TICK.as_millis()) as usize
             }
-            getpid | gettid => moment::process_id(),
+            getpid | gettid => current::process_id(),
             getppid | getuid | geteuid | getgid | getegid => OWNER_ID,
             getcpu => {
                 store(a, 0u32);

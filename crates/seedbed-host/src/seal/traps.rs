@@ -11,7 +11,7 @@ use seedbed_format::protocol::Guard;
 
 use super::fault::refuse;
 use super::state::SEALED;
-use super::{moment, system};
+use super::{current, system};
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
 /// The length of the C library's signal return code, which must reach the kernel untrapped.
@@ -97,7 +97,7 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
         };
         // `rdtsc` and `rdtscp` count virtual nanoseconds, on core zero.
         if let Some(length) = length {
-            let now = moment::monotonic().as_nanos() as i64;
+            let now = current::monotonic().as_nanos() as i64;
             (registers[REG_RAX as usize], registers[REG_RDX as usize]) = (now & 0xffff_ffff, now >> 32);
             if length == 3 {
                 registers[libc::REG_RCX as usize] = 0;

@@ -8,12 +8,12 @@ use std::rc::Rc;
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, Reply, Terms};
 use seedbed_format::{Attempt, Location};
-use seedbed_sim::{Activation, Host, Life};
+use seedbed_sim::{Activation, Host, HostedBoot};
 
 use crate::registry;
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
-use crate::seal::{self, SealedLife, fault, stop};
+use crate::seal::{self, SealedBoot, fault, stop};
 
 /// How many log entries share a frame.
 const BATCH: usize = 512;
@@ -104,8 +104,8 @@ impl Replies {
 struct SealedHost(Rc<RefCell<Replies>>);
 
 impl Host for SealedHost {
-    fn new_life(&mut self, first: Activation) -> Box<dyn Life> {
-        Box::new(SealedLife::new(first))
+    fn new_boot(&mut self, first: Activation) -> Box<dyn HostedBoot> {
+        Box::new(SealedBoot::new(first))
     }
 
     fn outside(&self, code: &mut dyn FnMut()) {

@@ -8,7 +8,7 @@ use seedbed_format::protocol::{self, Guard};
 
 use crate::seal::executable::{self, Executable};
 use crate::seal::interpose::interpose;
-use crate::seal::stack::Resumption;
+use crate::seal::stack::Continuation;
 use crate::seal::startup::PROGRAM;
 use crate::seal::{self, Region};
 
@@ -39,7 +39,7 @@ fn serve() -> ! {
         };
         let top = round_down((&raw const unused).addr() - FRAMES);
         // SAFETY: this thread's stack is unused from there down.
-        unsafe { Resumption::new().call_on(top, &mut server) };
+        unsafe { Continuation::new().call_on(top, &mut server) };
         unused
     }
 

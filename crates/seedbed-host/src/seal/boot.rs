@@ -6,26 +6,26 @@
 use std::mem::ManuallyDrop;
 
 use seedbed_format::Failure;
-use seedbed_sim::{Activation, Input, Life, Port, Process, Program};
+use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program};
 
 use super::boundary::Boundary;
 use super::private::PrivateMemory;
 use super::{fault, map_keys, startup};
 
 /// A process and the memory that it lives in. Dropping it is a crash.
-pub(crate) struct SealedLife {
+pub(crate) struct SealedBoot {
     memory: PrivateMemory,
     process: ManuallyDrop<Option<Box<dyn Process>>>,
 }
 
-impl SealedLife {
+impl SealedBoot {
     /// The memory for a boot that starts with this activation.
     pub(crate) fn new(first: Activation) -> Self {
         Self { memory: PrivateMemory::new(first.node, first.entropy), process: ManuallyDrop::new(None) }
     }
 }
 
-impl Life for SealedLife {
+impl HostedBoot for SealedBoot {
     fn activate(
         &mut self,
         activation: Activation,
@@ -41,7 +41,7 @@ impl Life for SealedLife {
             map_keys::reset(activation.entropy);
             program.run(&mut self.process, input, &mut Boundary(port));
         };
-        // SAFETY: see the module's invariant. A node cannot reach a `Life`, so turns do not nest.
+        // SAFETY: see the module's invariant. A node cannot reach a `HostedBoot`, so turns do not nest.
         unsafe { fault::activate(activation, &mut self.memory, &mut turn) }
     }
 

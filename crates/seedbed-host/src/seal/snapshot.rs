@@ -1,7 +1,7 @@
 //! Noticing that memory has changed, by comparing it with a copy, and exchanging the lines that have.
 //!
-//! This happens twice for each input of a private node, so it is done a cache line at a time with the
-//! processor's widest vectors, and reads as little as it can besides the lines themselves.
+//! This happens twice in each turn, so it is done a cache line at a time with the processor's widest vectors.
+//! `journal/the-floors.md` compares that with plain code.
 
 use std::arch::x86_64::*;
 use std::ops::Range;
@@ -29,7 +29,7 @@ pub(super) struct Line {
 }
 
 /// A set of watched words, and the values that they had when it was made.
-pub(super) struct Mirror {
+pub(super) struct Snapshot {
     /// Lines that are watched whole and were zero. Most are.
     blank: Vec<*mut Words>,
     /// Other lines that are watched whole, and their copies.
@@ -38,7 +38,7 @@ pub(super) struct Mirror {
     routines: Routines,
 }
 
-impl Mirror {
+impl Snapshot {
     /// Watches every word that one of `ranges` touches.
     ///
     /// # Safety
@@ -46,7 +46,7 @@ impl Mirror {
     pub(super) unsafe fn of(ranges: &[Range<usize>]) -> Self {
         // Detection writes to a static, so it comes before the copy.
         let routines = routines().next().expect("every x86-64 processor has SSE2");
-        let mut mirror = Self { routines, ..Self::empty() };
+        let mut snapshot = Self { routines, ..Self::empty() };
         let mut starts: Vec<_> =
             ranges.iter().flat_map(|range| (range.start / LINE * LINE..range.end).step_by(LINE)).collect();
         starts.sort_unstable();
@@ -56,9 +56,9 @@ impl Mirror {
             let watched =
                 Words(array::from_fn(|index| if is_watched(start + index * WORD) { !0 } else { 0 }));
             // SAFETY: the caller's promise.
-            mirror.watch(Line { live: start as _, copy: unsafe { *(start as *const Words) }, watched });
+            snapshot.watch(Line { live: start as _, copy: unsafe { *(start as *const Words) }, watched });
         }
-        mirror
+        snapshot
     }
 
     /// Watches nothing.
@@ -98,8 +98,8 @@ impl Mirror {
     /// Stops watching each line in which a watched word has changed, and adds it to `changed`.
     pub(super) fn release_changed(&mut self, changed: &mut Vec<Line>) {
         let blank = mem::take(&mut self.blank).into_iter().map(|live| (live, ZEROS));
-        let (lives, copies) = mem::take(&mut self.whole);
-        let whole = blank.chain(lives.into_iter().zip(copies));
+        let (places, copies) = mem::take(&mut self.whole);
+        let whole = blank.chain(places.into_iter().zip(copies));
         let lines = whole.map(|(live, copy)| Line { live, copy, watched: ONES });
         for line in lines.chain(mem::take(&mut self.partial)) {
             // SAFETY: the promise made to `of`.
@@ -113,10 +113,10 @@ impl Mirror {
     }
 }
 
-/// The methods of [`Mirror`] that have a form for each width of vector.
+/// The methods of [`Snapshot`] that have a form for each width of vector.
 #[derive(Clone, Copy)]
 struct Routines {
-    differs: unsafe fn(&Mirror) -> bool,
+    differs: unsafe fn(&Snapshot) -> bool,
     exchange: unsafe fn(&[Line], &mut [Words], &[Words]),
 }
 
@@ -148,7 +148,7 @@ macro_rules! routines {
         }
 
         #[target_feature(enable = $feature)]
-        fn differs(mirror: &Mirror) -> bool {
+        fn differs(snapshot: &Snapshot) -> bool {
             let mut changes = vectors(ZEROS);
             let mut compare = |live: *mut Words, copy: &Words, watched: &Words| {
                 // SAFETY: the promise made to `of`.
@@ -158,13 +158,13 @@ macro_rules! routines {
                         $or(changes[index], $and($xor(live[index], copy[index]), watched[index]));
                 }
             };
-            for &live in &mirror.blank {
+            for &live in &snapshot.blank {
                 compare(live, &ZEROS, &ONES);
             }
-            for (&live, copy) in mirror.whole.0.iter().zip(&mirror.whole.1) {
+            for (&live, copy) in snapshot.whole.0.iter().zip(&snapshot.whole.1) {
                 compare(live, copy, &ONES);
             }
-            for line in &mirror.partial {
+            for line in &snapshot.partial {
                 compare(line.live, &line.copy, &line.watched);
             }
             words(changes).0.into_iter().fold(0, |all, word| all | word) != 0
@@ -181,7 +181,7 @@ macro_rules! routines {
                 for index in 0..live.len() {
                     live[index] = $xor(live[index], $and($xor(live[index], new[index]), watched[index]));
                 }
-                // SAFETY: the promise made to `Mirror::exchange`.
+                // SAFETY: the promise made to `Snapshot::exchange`.
                 unsafe { *line.live = words(live) };
             }
         }
@@ -202,7 +202,7 @@ mod tests {
     fn only_watched_words_are_noticed_and_exchanged() {
         const LINES: usize = 12;
         for seed in 0..200 {
-            let mut dice = seedbed_sim::Dice::new(seed, "mirror");
+            let mut dice = seedbed_sim::Dice::new(seed, "snapshot");
             let mut below = |end: usize| dice.below(end as u64) as usize;
             let first: [_; LINES] = array::from_fn(|_| if below(2) == 0 { ZEROS } else { Words([7; WORDS]) });
             let mut memory = first;
@@ -212,8 +212,8 @@ mod tests {
             let ranges: Vec<_> =
                 ends.chunks(2).map(|ends| ends[0]..ends[1]).filter(|r| !r.is_empty()).collect();
             let watched: Vec<_> = ranges.iter().cloned().flatten().map(|byte| byte / WORD * WORD).collect();
-            // SAFETY: the memory outlives the mirror.
-            let mut mirror = unsafe { Mirror::of(&ranges) };
+            // SAFETY: the memory outlives the snapshot.
+            let mut snapshot = unsafe { Snapshot::of(&ranges) };
             let mut released: Vec<Line> = Vec::new();
             for _ in 0..50 {
                 let index = below(LINES * WORDS);
@@ -222,15 +222,15 @@ mod tests {
                 unsafe { *word ^= 1 << below(64) };
                 let line = word.addr() / LINE * LINE;
                 let is_released = |released: &[Line]| released.iter().any(|each| each.live.addr() == line);
-                let is_news = watched.contains(&word.addr()) && !is_released(&released);
+                let is_new = watched.contains(&word.addr()) && !is_released(&released);
                 for routines in routines() {
                     // SAFETY: the processor supports it.
-                    assert_eq!(unsafe { (routines.differs)(&mirror) }, is_news, "seed {seed}");
+                    assert_eq!(unsafe { (routines.differs)(&snapshot) }, is_new, "seed {seed}");
                 }
                 let count = released.len();
-                mirror.release_changed(&mut released);
-                assert_eq!(released.len(), count + usize::from(is_news), "seed {seed}");
-                assert!(!is_news || is_released(&released), "seed {seed}");
+                snapshot.release_changed(&mut released);
+                assert_eq!(released.len(), count + usize::from(is_new), "seed {seed}");
+                assert!(!is_new || is_released(&released), "seed {seed}");
             }
             // SAFETY: this is the memory.
             let read = || unsafe { *start.cast::<[[u64; WORDS]; LINES]>() }.concat();
@@ -241,7 +241,7 @@ mod tests {
             }
             for routines in routines() {
                 let [mut one, mut other] = [0; 2].map(|_| vec![ZEROS; released.len()]);
-                // SAFETY: the processor supports it, and the lines are the mirror's.
+                // SAFETY: the processor supports it, and the lines are the snapshot's.
                 unsafe { (routines.exchange)(&released, &mut one, &[]) };
                 assert_eq!(read(), pristine, "seed {seed}");
                 // SAFETY: as above.

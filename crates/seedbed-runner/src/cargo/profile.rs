@@ -2,7 +2,7 @@
 //!
 //! It inherits from the project's `test` profile, so cargo itself gives every package the debug
 //! assertions and overflow checks that it has under `cargo test`, wherever those were set. Only the
-//! settings that decide speed and debug information are replaced.
+//! settings that decide speed and debug information are replaced, and the assertions of one library.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,9 @@ const NAME: &str = "seedbed-run";
 
 /// The settings that are taken from the project's `release` profile.
 const SPEED: [&str; 3] = ["opt-level", "lto", "codegen-units"];
+
+/// The library with which the simulator hashes every payload. Its assertions make that about four times slower.
+const PAYLOAD_HASHER: &str = "twox-hash";
 
 /// Cargo's flags that define the profile and choose it, given the workspace's manifest and the environment.
 pub(super) fn flags(manifest: &Table, variable: impl Fn(&str) -> Option<String>) -> Vec<String> {
@@ -41,11 +44,13 @@ pub(super) fn flags(manifest: &Table, variable: impl Fn(&str) -> Option<String>)
     let mut by_package = BTreeMap::new();
     for (package, inherited) in packages(profile("dev")).chain(packages(profile("test"))) {
         let replaced = base.iter().filter(|(key, _)| inherited.get(key).is_some());
-        by_package.extend(replaced.map(|(key, value)| ((package, *key), value.clone())));
+        by_package.extend(replaced.map(|(key, value)| ((package.as_str(), *key), value.clone())));
     }
     for (package, release) in packages(profile("release")) {
-        by_package.extend(speed_settings(release).map(|(key, value)| ((package, key), value)));
+        by_package.extend(speed_settings(release).map(|(key, value)| ((package.as_str(), key), value)));
     }
+    by_package
+        .extend(["debug-assertions", "overflow-checks"].map(|key| ((PAYLOAD_HASHER, key), false.into())));
 
     let base = base.iter().map(|(key, value)| format!("{key}={value}"));
     let by_package =
@@ -91,6 +96,8 @@ fn speed_comes_from_the_release_profile_and_nothing_else_does() {
             "strip=false",
             r#"package."*".opt-level=3"#,
             r#"package."curve".codegen-units=1"#,
+            r#"package."twox-hash".debug-assertions=false"#,
+            r#"package."twox-hash".overflow-checks=false"#,
             "--profile=seedbed-run",
         ]
     );

@@ -20,10 +20,19 @@ const FAIL: &[u8] = include_bytes!("samples/fail.seedbed");
 const DIVERGED: &[u8] = include_bytes!("samples/diverged.seedbed");
 const INCONCLUSIVE: &[u8] = include_bytes!("samples/inconclusive.seedbed");
 const SAMPLES: [&[u8]; 4] = [PASS, FAIL, DIVERGED, INCONCLUSIVE];
+const LONG: &[u8] = include_bytes!("samples/long.seedbed");
 
-/// The samples, and the same traces in today's format.
-fn both_versions() -> Vec<Vec<u8>> {
-    SAMPLES.into_iter().flat_map(|file| [file.to_vec(), Trace::decode(file).unwrap().encode()]).collect()
+/// The same runs in version 2, which is the one that is written today.
+const SAMPLES_2: [&[u8]; 4] = [
+    include_bytes!("samples/pass-2.seedbed"),
+    include_bytes!("samples/fail-2.seedbed"),
+    include_bytes!("samples/diverged-2.seedbed"),
+    include_bytes!("samples/inconclusive-2.seedbed"),
+];
+const LONG_2: &[u8] = include_bytes!("samples/long-2.seedbed");
+
+fn both_versions() -> Vec<&'static [u8]> {
+    [SAMPLES, SAMPLES_2].concat()
 }
 
 /// `file` after `edit`, with its checksum made right again.
@@ -47,8 +56,20 @@ fn each_sample_is_written_without_loss_and_supports_only_its_own_verdict() {
 }
 
 #[test]
+fn each_sample_of_the_current_version_is_written_back_byte_for_byte() {
+    for file in SAMPLES_2.into_iter().chain([LONG_2]) {
+        assert_eq!(Trace::decode(file).unwrap().encode(), file);
+    }
+}
+
+#[test]
 fn the_samples_still_mean_what_they_meant() {
-    let [pass, fail, diverged, inconclusive] = SAMPLES.map(|file| Trace::decode(file).unwrap());
+    assert_meaning(SAMPLES);
+    assert_meaning(SAMPLES_2);
+}
+
+fn assert_meaning(samples: [&[u8]; 4]) {
+    let [pass, fail, diverged, inconclusive] = samples.map(|file| Trace::decode(file).unwrap());
 
     let (run, log) = (&pass.run, pass.log().unwrap());
     assert_eq!((&*run.scenario, run.seed, run.strategy), ("duplicate", 7, Strategy::Guided));
@@ -71,11 +92,15 @@ fn the_samples_still_mean_what_they_meant() {
 
 #[test]
 fn the_sample_of_a_long_failure_holds_the_digest_of_its_original_schedule() {
-    let file = include_bytes!("samples/long.seedbed");
-    let trace = Trace::decode(file).unwrap();
-    let artifact = trace.artifact().unwrap();
-    assert_eq!((artifact.original.schedule.whole(), artifact.original.schedule.decisions()), (None, 20_000));
-    assert!(artifact.shrunk.schedule.whole().is_some());
+    for file in [LONG, LONG_2] {
+        let trace = Trace::decode(file).unwrap();
+        let artifact = trace.artifact().unwrap();
+        assert_eq!(
+            (artifact.original.schedule.whole(), artifact.original.schedule.decisions()),
+            (None, 20_000)
+        );
+        assert!(artifact.shrunk.schedule.whole().is_some());
+    }
 }
 
 /// Ledgers store plans in this encoding.
@@ -88,7 +113,7 @@ fn a_stored_plan_still_lists_the_same_runs() {
 
 #[test]
 fn a_file_cut_short_anywhere_is_truncated() {
-    for file in SAMPLES {
+    for file in both_versions() {
         for found in 0..file.len() {
             assert_eq!(Trace::decode(&file[..found]), Err(DecodeError::Truncated { found }));
         }
@@ -97,7 +122,7 @@ fn a_file_cut_short_anywhere_is_truncated() {
 
 #[test]
 fn every_flipped_bit_is_noticed() {
-    for file in SAMPLES {
+    for file in both_versions() {
         for bit in 0..file.len() * 8 {
             let mut damaged = file.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
@@ -133,7 +158,7 @@ proptest! {
         file in select(both_versions()),
         edits in prop::collection::vec((any::<Index>(), 0..4usize, prop::collection::vec(prop_oneof![Just(0xff), any::<u8>()], 0..10)), 1..4),
     ) {
-        let forged = resealed(&file, |file| {
+        let forged = resealed(file, |file| {
             for (at, removed, inserted) in edits {
                 let at = 16 + at.index(file.len() - 16);
                 file.splice(at..file.len().min(at + removed), inserted);

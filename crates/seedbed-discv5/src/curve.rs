@@ -64,6 +64,11 @@ pub fn signer(key: &PublicKey, digest: &[u8; 32], signature: &Signature) -> Opti
     Some(id_of_point(&point))
 }
 
+/// The id of the holder of `key`, unless that is not on the curve.
+pub fn id_of(key: &PublicKey) -> Option<Id> {
+    Some(id_of_point(&decompress(key)?))
+}
+
 /// The digest that a handshake signs.
 pub fn identity_proof(challenge_data: &[u8], ephemeral: &PublicKey, recipient: &Id) -> [u8; 32] {
     let parts: [&[u8]; 4] = [b"discovery v5 identity proof", challenge_data, ephemeral, &recipient.0];

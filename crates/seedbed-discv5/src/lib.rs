@@ -1,6 +1,11 @@
-//! The wire format of discv5 5.1: packets, the messages inside them, node records and session keys.
+//! What it takes to test a discv5 implementation with seedbed.
 //!
-//! The codec keeps no state. Its decoders accept any bytes and never panic.
+//! With the feature `adapter`, a `Reporter` connects an unmodified implementation to the discovery kit. Its `Tap`
+//! decrypts the node's traffic, and reports what the implementation's API does not show. `docs/sigp-discv5.md` is the
+//! manual.
+//!
+//! The modules are the wire format of discv5 5.1: packets, the messages inside them, node records and session keys.
+//! This codec keeps no state. Its decoders accept any bytes and never panic.
 //!
 //! ```
 //! use seedbed_discv5::id::Id;
@@ -19,6 +24,8 @@
 
 #![forbid(unsafe_code)]
 
+#[cfg(feature = "adapter")]
+mod adapter;
 pub mod cipher;
 pub mod curve;
 pub mod id;
@@ -26,6 +33,14 @@ pub mod message;
 pub mod packet;
 pub mod record;
 mod rlp;
+#[cfg(feature = "adapter")]
+mod tap;
+
+#[cfg(feature = "adapter")]
+pub use {
+    adapter::{LoggedRequest, Reporter, RequestLog, TableReporter, first_record},
+    tap::{Keyring, Tap},
+};
 
 /// Why bytes were refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

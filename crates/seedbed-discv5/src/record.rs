@@ -55,6 +55,12 @@ impl Record {
         Self::verify_with(bytes, |check| check())
     }
 
+    /// Decodes a record without checking its signature, for bytes that a node has already verified.
+    pub fn decode_trusted(bytes: &[u8]) -> Result<Self, Malformed> {
+        let key = Fields::read(split(bytes)?.1)?.key;
+        Self::verify_with(bytes, |_| curve::id_of(&key?))
+    }
+
     /// Like [`verify`](Self::verify), for a caller that caches the costly check of the signature.
     ///
     /// `cached` is given that check, which returns the signer's id if the signature is right. It must return what the

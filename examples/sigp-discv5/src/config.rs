@@ -4,10 +4,9 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use seedbed::discovery::{DiscoveryConfig, Identity, Profile, Record, Reports};
-use seedbed::secs;
+use seedbed::{Launch, Sim, secs};
+use seedbed_discv5::Keyring;
 use serde::{Deserialize, Serialize};
-
-use crate::Keyring;
 
 /// The crate's default wait for a response, and for the answer to a challenge.
 const REQUEST_TIMEOUT: Duration = secs(1);
@@ -23,8 +22,20 @@ pub struct Config {
     pub bootnodes: Vec<Record>,
     /// How many times a request is sent. The crate calls this `request_retries`; its default is 1.
     pub sends: u8,
-    /// For the [`Tap`](crate::Tap) alone. The crate never sees it.
+    /// The secrets with which the tap reads traffic. The crate never sees them.
     pub keyring: Keyring,
+}
+
+impl Config {
+    /// What the kit needs to configure the first `nodes` nodes of a run, which send each request `sends` times.
+    pub fn for_run<L: Launch>(
+        sim: &Sim<L>,
+        nodes: u32,
+        sends: u8,
+    ) -> impl Fn(Identity, Vec<Record>) -> Config + Clone + use<L> {
+        let keyring = Keyring::of(sim, nodes);
+        move |identity, bootnodes| Config { identity, bootnodes, sends, keyring: keyring.clone() }
+    }
 }
 
 impl DiscoveryConfig for Config {
@@ -49,6 +60,6 @@ impl DiscoveryConfig for Config {
     }
 
     fn first_record(identity: &Identity, addr: SocketAddr) -> Record {
-        larkspur::Config::first_record(identity, addr)
+        seedbed_discv5::first_record(identity, addr)
     }
 }

@@ -1,25 +1,19 @@
 //! The [`discv5`] crate, unmodified, as a node for the discovery kit.
 //!
 //! [`Sigp`] is the application around the crate: it turns commands into calls and results into events. What the
-//! crate's API does not show is read from its datagrams by a [`Tap`]. `docs/sigp-discv5.md` is the manual, and
+//! crate's API does not show is read from its datagrams by [`seedbed_discv5`]. `docs/sigp-discv5.md` is the manual, and
 //! `docs/findings.md` lists the defects that this has found.
 
 // `node.rs` is also compiled against older releases, in a package that knows this one by name.
 extern crate self as sigp_discv5;
 
 mod config;
-mod keyring;
 mod node;
-pub mod records;
-mod request_ids;
-mod sessions;
-mod tap;
+mod request_log;
 
 pub use config::Config;
-pub use keyring::Keyring;
 pub use node::Sigp;
-pub use request_ids::RequestIds;
-pub use tap::Tap;
+pub use request_log::REQUEST_LOG;
 
 /// What differs between releases.
 mod release {

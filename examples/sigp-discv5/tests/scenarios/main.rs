@@ -11,7 +11,7 @@ use seedbed::Tokio;
 use seedbed::discovery::kind::Handshake;
 use seedbed::discovery::{Command, Event, Kit, Network, NodeType, Query};
 use seedbed::prelude::*;
-use sigp_discv5::{Keyring, Sigp};
+use sigp_discv5::{Config, Sigp};
 
 type Discv5 = Tokio<Sigp>;
 
@@ -24,13 +24,13 @@ fn network(sim: &mut Sim<Discv5>) -> Outcome {
 
 fn stock(sim: &mut Sim<Discv5>) -> Outcome<(Network, NodeType<Discv5>)> {
     let (network, sends): (_, NonZeroU8) = (Network::read(sim)?, sim.param("sends")?);
-    let sigp = NodeType::of::<Discv5>(Keyring::of(sim, network.nodes).nodes(sends.get()));
+    let sigp = NodeType::of::<Discv5>(Config::for_run(sim, network.nodes, sends.get()));
     Ok((network, sigp))
 }
 
 /// Two nodes that are ready, and have never met.
 fn pair(sim: &mut Sim<Discv5>) -> Outcome<(Kit<'_, Discv5>, NodeId, NodeId)> {
-    let node = Keyring::of(sim, 2).nodes(1);
+    let node = Config::for_run(sim, 2, 1);
     let mut sim = Kit::new(sim);
     let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
     sim.wait(event!(Event::Bootstrapped).on(ada).and(event!(Event::Bootstrapped).on(bob))).within(secs(1))?;

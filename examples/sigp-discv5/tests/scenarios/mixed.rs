@@ -4,7 +4,7 @@ use larkspur::Larkspur;
 use seedbed::discovery::kind::Nodes;
 use seedbed::discovery::{Command, Event, Identity, Kit, Network, NodeType, Record};
 use seedbed::prelude::*;
-use sigp_discv5::Keyring;
+use sigp_discv5::Config;
 
 use crate::split::look_up_through;
 use crate::{Discv5, stock};
@@ -30,7 +30,7 @@ fn quiet(identity: Identity, bootnodes: Vec<Record>) -> larkspur::Config {
 
 #[seedbed::test(seeds = 10)]
 fn larkspur_opens_a_session_and_reads_a_split_reply(sim: &mut Sim<Discv5>) -> Outcome {
-    let sigp = Keyring::of(sim, 2).nodes(1);
+    let sigp = Config::for_run(sim, 2, 1);
     let mut sim = Kit::new(sim);
     let (ada, bob) = (sim.start_as::<Larkspur>("ada", quiet), sim.start("bob", sigp));
     let records = sim.strangers(12);
@@ -47,7 +47,7 @@ fn larkspur_opens_a_session_and_reads_a_split_reply(sim: &mut Sim<Discv5>) -> Ou
 
 #[seedbed::test(seeds = 10)]
 fn sigp_opens_a_session_and_reads_a_split_reply(sim: &mut Sim<Discv5>) -> Outcome {
-    let sigp = Keyring::of(sim, 2).nodes(1);
+    let sigp = Config::for_run(sim, 2, 1);
     let mut sim = Kit::new(sim);
     let (ada, bob) = (sim.start("ada", sigp), sim.start_as::<Larkspur>("bob", quiet));
     let accepted = sim.watch(event!(Event::HandshakeAccepted { .. }).on(bob));

@@ -6,11 +6,11 @@ use releases::{v0_7, v0_8, v0_11, v0_12};
 use seedbed::discovery::kind::Challenge;
 use seedbed::discovery::{DiscoveryNode, Event, Kit};
 use seedbed::prelude::*;
-use sigp_discv5::{Config, Keyring};
+use sigp_discv5::Config;
 
 /// Ada comes back at another address, with a record no newer than the one that Bob holds.
 fn moved_peer_calls<Release: DiscoveryNode<Config = Config>>(sim: &mut Sim<Release>) -> Outcome {
-    let node = Keyring::of(sim, 2).nodes(1);
+    let node = Config::for_run(sim, 2, 1);
     let mut sim = Kit::new(sim);
     let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
     let before = sim.find_nodes(ada, bob);
@@ -39,7 +39,7 @@ fn release_0_8_answers_a_moved_peer(sim: &mut Sim<v0_8::Node>) -> Outcome {
 
 /// Bob's challenge is lost, and Ada's one retry reaches him while it is still outstanding.
 fn challenge_is_lost<Release: DiscoveryNode<Config = Config>>(sim: &mut Sim<Release>) -> Outcome {
-    let node = Keyring::of(sim, 2).nodes(2);
+    let node = Config::for_run(sim, 2, 2);
     let mut sim = Kit::new(sim);
     let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
     sim.wait(event!(Event::Bootstrapped).on(ada).and(event!(Event::Bootstrapped).on(bob))).within(secs(1))?;

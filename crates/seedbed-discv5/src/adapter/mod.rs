@@ -1,0 +1,180 @@
+//! What the adapter of any tokio implementation needs, to report to the discovery kit.
+
+mod own_record;
+mod request_log;
+mod table;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use seedbed::discovery::{
+    self, Digest, Event, Identity, LookupId, Origin, PeerId, PeerTag, Query, RecordTags, Reply, RequestId,
+    Ticket,
+};
+use seedbed::{Classifier, Label, Link, TokioNode};
+
+use crate::record::Record;
+use crate::tap::{Keyring, Tap};
+pub use own_record::first_record;
+pub use request_log::{LoggedRequest, RequestLog};
+pub use table::TableReporter;
+
+/// Emits the discovery kit's events for one boot of a tokio node. Clone it into any task.
+///
+/// The adapter tells it of each call that it makes to the implementation. It reads the rest from the node's
+/// datagrams, with a [`Tap`]. Records are passed in their RLP encoding, and a method panics if given other bytes.
+pub struct Reporter<T> {
+    link: Link<T>,
+    identity: Identity,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    tap: Tap,
+    /// How many requests and lookups have begun.
+    calls: u32,
+    reads_log: bool,
+    /// The commanded requests that the implementation has not yet logged.
+    unlogged: Vec<Commanded>,
+}
+
+/// A request that a command asked for.
+struct Commanded {
+    request: RequestId,
+    ticket: Ticket,
+    peer: PeerTag,
+    to: SocketAddr,
+    query: Query,
+}
+
+impl Commanded {
+    fn started(self, wire_id: Option<Digest>) -> Event {
+        let Commanded { request, ticket, peer, to, query } = self;
+        Event::RequestStarted { request, origin: Origin::Command(ticket), peer, to, query, wire_id }
+    }
+
+    /// The query to send. A FINDNODE gives its last distance twice. That means the same, and tells it from the
+    /// request of a lookup, which may ask the same peer for the same distances at the same instant.
+    fn query_to_send(&self) -> Query {
+        let mut query = self.query.clone();
+        if let Query::FindNodes(distances) = &mut query {
+            distances.extend(distances.last().copied());
+        }
+        query
+    }
+}
+
+impl<T> Clone for Reporter<T> {
+    fn clone(&self) -> Self {
+        Reporter { link: self.link, identity: self.identity.clone(), state: self.state.clone() }
+    }
+}
+
+impl<T: TokioNode<Event = Event>> Reporter<T> {
+    /// Starts reading the node's datagrams. Call it before the implementation opens its socket.
+    pub fn attach(link: Link<T>, identity: &Identity, keyring: &Keyring) -> Self {
+        let state = State {
+            tap: Tap::new(identity, keyring.clone()),
+            calls: 0,
+            reads_log: false,
+            unlogged: Vec::new(),
+        };
+        let reporter = Reporter { link, identity: identity.clone(), state: Arc::new(Mutex::new(state)) };
+        link.classify_with(reporter.clone());
+        reporter
+    }
+
+    /// Takes the id of each commanded request from the implementation's log. The checks need it to pair a reply with
+    /// its answer.
+    ///
+    /// If the log stops giving ids, requests end without having started, and `request-ends-once` fails.
+    pub fn read_request_ids(&self, log: RequestLog) {
+        self.state().reads_log = true;
+        let reporter = self.clone();
+        log.listen(move |logged| {
+            let unlogged = &mut reporter.state().unlogged;
+            let is_it =
+                |request: &Commanded| request.to == logged.to && request.query_to_send() == logged.query;
+            if let Some(index) = unlogged.iter().position(is_it) {
+                reporter.link.emit(&unlogged.remove(index).started(Some(Digest::of(&logged.id))));
+            }
+        });
+    }
+
+    /// Returns the node's record, which is then durable and reported. Call it at each boot, and with the payload of
+    /// each `Command::UpdateRecord`.
+    ///
+    /// The sequence number rises with each new payload or address. After the disk is lost, it starts again from 1.
+    pub async fn publish_record(&self, payload: Option<&[u8]>) -> Vec<u8> {
+        own_record::publish(self.link, &self.identity, payload).await
+    }
+
+    /// Reports a commanded request. Returns its id, and the query to give to the implementation.
+    pub fn start_request(&self, ticket: Ticket, to: &discovery::Record, query: Query) -> (RequestId, Query) {
+        let request = RequestId(self.next_call());
+        let commanded = Commanded { request, ticket, peer: to.id.tag(), to: to.addr, query };
+        let query = commanded.query_to_send();
+        let mut state = self.state();
+        if state.reads_log {
+            state.unlogged.push(commanded);
+        } else {
+            self.link.emit(&commanded.started(None));
+        }
+        (request, query)
+    }
+
+    /// Reports the records that a request returned, or `None` if it failed.
+    pub fn end_request(&self, request: RequestId, records: Option<Vec<Vec<u8>>>) {
+        let reply = records.map_or(Reply::Missing, |records| Reply::Complete(tags(&records)));
+        self.link.emit(&Event::RequestEnded { request, reply });
+    }
+
+    /// Reports a lookup. One that the node makes by itself, such as to join, has no ticket.
+    pub fn start_lookup(&self, ticket: Option<Ticket>, target: PeerId) -> LookupId {
+        let lookup = LookupId(self.next_call());
+        self.link.emit(&Event::LookupStarted { lookup, ticket, target: target.tag() });
+        lookup
+    }
+
+    /// Reports the records that a lookup returned.
+    pub fn end_lookup(&self, lookup: LookupId, found: Vec<Vec<u8>>) {
+        self.link.emit(&Event::LookupEnded { lookup, found: tags(&found) });
+    }
+
+    fn next_call(&self) -> u32 {
+        let mut state = self.state();
+        state.calls += 1;
+        state.calls
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic ends the boot")
+    }
+
+    /// Gives the tap to `act`, and emits the events that result.
+    fn with_tap<R>(&self, act: impl FnOnce(&mut Tap) -> R) -> R {
+        let tap = &mut self.state().tap;
+        let result = act(tap);
+        tap.events().iter().for_each(|event| self.link.emit(event));
+        result
+    }
+}
+
+impl<T: TokioNode<Event = Event>> Classifier for Reporter<T> {
+    fn sent(&mut self, to: SocketAddr, payload: &[u8]) -> Label {
+        self.with_tap(|tap| tap.sent(to, payload))
+    }
+
+    fn received(&mut self, from: SocketAddr, payload: &[u8]) {
+        self.with_tap(|tap| tap.received(from, payload));
+    }
+}
+
+/// Decodes a record that the node has already verified.
+fn trusted(record: &[u8]) -> Record {
+    Record::decode_trusted(record).expect("the adapter passes encoded records")
+}
+
+fn tags(records: &[Vec<u8>]) -> RecordTags {
+    records.iter().map(|record| trusted(record).tag()).collect()
+}

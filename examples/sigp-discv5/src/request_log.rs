@@ -1,0 +1,21 @@
+//! The log line in which the crate gives a request's id, which its API does not tell. It is the same in every release.
+
+use seedbed::discovery::Query;
+use seedbed_discv5::{LoggedRequest, RequestLog};
+
+/// Reads lines like `request=Request: id: 1f2e: PING: enr_seq: 1 node=Node: 0x12..34, addr: 127.0.0.2:9000`.
+pub const REQUEST_LOG: RequestLog = RequestLog { fields: &["message", "request", "node"], parse };
+
+fn parse(values: &[String]) -> Option<LoggedRequest> {
+    let [_, request, node] = values else { return None };
+    let (id, body) = request.strip_prefix("Request: id: ")?.split_once(": ")?;
+    let query = match body.split_once(": ")?.0 {
+        "PING" => Query::Ping,
+        "TALK" => Query::Talk,
+        _ => {
+            let distances = body.split_once('[')?.1.strip_suffix(']')?.split_terminator(',');
+            Query::FindNodes(distances.map(|distance| distance.trim().parse().ok()).collect::<Option<_>>()?)
+        }
+    };
+    Some(LoggedRequest { to: node.split_once("addr: ")?.1.parse().ok()?, query, id: hex::decode(id).ok()? })
+}

@@ -77,3 +77,14 @@ longer be quite unmodified, so it was left out.
 A trait over releases would need a method for each call, implemented by a macro. Instead `node.rs` is included once for each
 release, and a parent module names the crate. The releases differ in one argument's type. They have a package of their own, so
 that `--package sigp-discv5` compiles one release and not four.
+
+## Moving the tap into a crate
+
+The adapter had 691 lines, and imported the reference node for its codec. Most of them had nothing to do with this implementation, yet
+every other one would have had to copy them. They are now `seedbed-discv5`'s `Reporter` and `Tap`, behind the feature `adapter`, so that
+a node which wants only the codec does not link the simulator. The adapter has 274 lines. Of the code that read request ids from the
+log, only the parser of the crate's one line stayed behind.
+
+The log hashes of 100 runs of `network` (4 to 12 nodes, one or two sends, the three checks that let a run reach its end; 435,480
+datagrams) were the same before and after. That took some care. The tap lives in the node, where each new `HashMap` takes the next
+hash key, so the new code makes the same maps in the same order.

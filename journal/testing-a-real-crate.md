@@ -82,7 +82,7 @@ that `--package sigp-discv5` compiles one release and not four.
 
 The adapter had 691 lines, and imported the reference node for its codec. Most of them had nothing to do with this implementation, yet
 every other one would have had to copy them. They are now `seedbed-discv5`'s `Reporter` and `Tap`, behind the feature `adapter`, so that
-a node which wants only the codec does not link the simulator. The adapter has 274 lines. Of the code that read request ids from the
+a node which wants only the codec does not link the simulator. The adapter has 272 lines. Of the code that read request ids from the
 log, only the parser of the crate's one line stayed behind.
 
 The log hashes of 100 runs of `network` (4 to 12 nodes, one or two sends, the three checks that let a run reach its end; 435,480

@@ -21,3 +21,9 @@ So they were renamed. `Outcome` became `RunOutcome`, `End` became `Evidence`, an
 When the format changed, the samples test went from comparing bytes to checking a round trip, because a version 1 file is now written
 back as version 2. That left nothing to notice a change in what version 2 writes, such as a renamed field. There are now version 2
 samples, which must be written back byte for byte.
+
+## A tuned piece that went
+
+The tally merged a run's coverage by walking two maps side by side. It now looks each name up. On a busy 32-core machine, the `million`
+benchmark took 5.4 to 7.2 s in three runs, against 4.4 and 4.7 s in two runs with the old merge. That is at most 3 µs more for each
+verdict, or about 0.1 s for a night of 40,000 runs.

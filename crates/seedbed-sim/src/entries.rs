@@ -28,7 +28,7 @@ impl Entries {
         let index = self.next_index;
         self.next_index += 1;
         if let RecordKind::Boot(_) = record.kind {
-            self.boots.entry(record.node).or_default().push(world.now);
+            self.boots.entry(record.node).or_default().push(world.now());
         }
         if !self.filter.indices.contains(&index)
             || !self.filter.time.contains(&record.time)
@@ -44,7 +44,7 @@ impl Entries {
             cause: record.cause,
             node: (record.node != NO_NODE).then_some(record.node),
             boot: record.boot,
-            peer_boot: self.peer_boot(&what, world.now),
+            peer_boot: self.peer_boot(&what, world.now()),
             decided: record.decided,
             what,
         });
@@ -79,19 +79,19 @@ impl Entries {
             | RecordKind::Duplicate(slot)
             | RecordKind::Delay(slot, _)
             | RecordKind::Hold(slot) => {
-                let datagram = &world.flights[slot].datagram;
-                wanted(datagram.from) || world.flights[slot].receiver.is_some_and(wanted)
+                let datagram = &world.network.flight(slot).datagram;
+                wanted(datagram.from) || world.network.flight(slot).receiver.is_some_and(wanted)
             }
             _ => record.node == NO_NODE || wanted(record.node),
         }
     }
 
     fn describe(&self, kind: RecordKind, message: &dyn Debug, world: &World) -> What {
-        let datagram = |slot| world.flights[slot].datagram;
-        let text = |span| world.log.bytes.text(span).to_owned();
+        let datagram = |slot| world.network.flight(slot).datagram;
+        let text = |span| world.log().bytes.text(span).to_owned();
         match kind {
             RecordKind::Send(slot) if self.filter.payloads => {
-                What::Send(datagram(slot), world.flights[slot].payload.clone())
+                What::Send(datagram(slot), world.network.flight(slot).payload.clone())
             }
             RecordKind::Send(slot) => What::Send(datagram(slot), Vec::new()),
             RecordKind::Deliver(slot) => What::Deliver(datagram(slot)),
@@ -104,13 +104,13 @@ impl Entries {
             RecordKind::Command(_) => What::Command(format!("{message:?}")),
             RecordKind::Event(_) => What::Event(format!("{message:?}")),
             RecordKind::Publish(name, value, _) => {
-                What::Publish(text(name), world.log.bytes.get(value).into())
+                What::Publish(text(name), world.log().bytes.get(value).into())
             }
             RecordKind::Boot(address) => What::Boot(address),
             RecordKind::Crash => What::Crash,
             RecordKind::Kept(names) => {
                 let [kept, lost] =
-                    postcard::from_bytes(world.log.bytes.get(names)).expect("the world encoded them");
+                    postcard::from_bytes(world.log().bytes.get(names)).expect("the world encoded them");
                 What::Kept { kept, lost }
             }
             RecordKind::Order(count) => What::Order(count),
@@ -118,7 +118,7 @@ impl Entries {
             RecordKind::Pause => What::Pause,
             RecordKind::Resume => What::Resume,
             RecordKind::Partition(index) => {
-                let cut = &world.cuts.all[index];
+                let cut = world.network.cuts().get(index);
                 What::Partition { from: cut.from.clone(), to: cut.to.clone(), one_way: cut.one_way }
             }
             RecordKind::Heal(_) => What::Heal,

@@ -12,7 +12,7 @@ pub(crate) struct Flight {
     pub receiver: Option<NodeId>,
     /// While it is held, the time before which it may not arrive.
     pub earliest: VirtualTime,
-    /// When it will arrive, if that is after the base latency.
+    /// When it will arrive, if it travels with the base latency.
     pub base_arrival: Option<VirtualTime>,
     /// When it did arrive, once it has. A paused receiver gets it later.
     pub arrival: VirtualTime,
@@ -23,9 +23,10 @@ pub(crate) struct Flights {
     slots: Vec<Flight>,
     /// Unused slots, by whether their last payload was long, so that a short one does not take a long buffer.
     free: [Vec<u32>; 2],
-    /// Flights that have ended, but that the log may still refer to: since the latest recycling, and before it.
-    landed: Vec<u32>,
-    landed_earlier: Vec<u32>,
+    /// The flights that have ended since the latest recycling. The log may still refer to them.
+    ended: Vec<u32>,
+    /// Those that ended before it, which the next recycling frees.
+    ended_earlier: Vec<u32>,
 }
 
 fn size_class(payload: &[u8]) -> usize {
@@ -58,16 +59,16 @@ impl Flights {
 
     /// Ends a flight. It can be read until the second [`recycle`](Self::recycle) from now.
     #[inline]
-    pub fn land(&mut self, slot: u32) {
-        self.landed.push(slot);
+    pub fn end(&mut self, slot: u32) {
+        self.ended.push(slot);
     }
 
     /// Frees the slots of the flights that ended before the previous call.
     pub fn recycle(&mut self) {
-        for slot in self.landed_earlier.drain(..) {
+        for slot in self.ended_earlier.drain(..) {
             self.free[size_class(&self.slots[slot as usize].payload)].push(slot);
         }
-        std::mem::swap(&mut self.landed, &mut self.landed_earlier);
+        std::mem::swap(&mut self.ended, &mut self.ended_earlier);
     }
 }
 

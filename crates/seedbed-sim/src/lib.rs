@@ -12,10 +12,8 @@
 
 mod address;
 mod alarms;
-mod applied;
 mod bytes;
 mod condition;
-mod cuts;
 mod dice;
 mod disk;
 mod entries;
@@ -30,7 +28,7 @@ mod log_hash;
 mod memo;
 mod message;
 mod monitor;
-mod order;
+mod occurrences;
 mod port;
 mod process;
 mod prompter;
@@ -40,7 +38,6 @@ mod scenario;
 mod sim;
 pub mod strategy;
 mod survey;
-mod timers;
 mod turn;
 mod view;
 mod world;

@@ -1,18 +1,21 @@
 //! The event log while a run goes on: its hash, its counts and its latest entries.
 //!
-//! A *position* counts the entries up to a point of the log. An entry is kept until every monitor has seen it and a
-//! wait has used it up, and then a little longer, so that a wait that fails can say what it missed.
+//! A *position* counts the entries up to a point of the log. An entry is kept until every monitor has seen it and no
+//! later wait can see it, and then a little longer, so that a wait that fails can say what it missed.
 
-use crate::bytes::Bytes;
-use crate::log_hash::LogHash;
-use crate::record::{Record, TAGS};
+use crate::address;
+use crate::bytes::{Bytes, Span};
+use crate::flights::Flight;
+use crate::log_hash::{LogHash, fold};
+use crate::occurrences::Occurrences;
+use crate::record::{Record, RecordKind, TAGS};
 use std::cell::Cell;
 use std::ops::Range;
 
 /// At least this many of the latest entries are kept.
 const KEPT: usize = 1024;
-/// The datagrams of at least this many are kept. With many more, a flight's slot would have left the processor's cache
-/// by the time that it was used again.
+/// The datagrams of at least this many of the latest entries are kept. The number is small, so that a flight's slot is
+/// reused while it is still in the processor's cache.
 const KEPT_WITH_DATAGRAMS: usize = 64;
 
 pub(crate) struct Log {
@@ -22,8 +25,11 @@ pub(crate) struct Log {
     pub counts: [u64; TAGS],
     pub hash: LogHash,
     /// The position just after the entry that monitors are being shown, or were shown last. It goes back while a
-    /// new monitor reads the entries from before its line.
+    /// new monitor is shown the entries from before it was added.
     pub shown: Cell<usize>,
+    pub occurrences: Occurrences,
+    /// How many times each node has booted.
+    boots: Vec<u32>,
     kept: Vec<Record>,
     /// The position before the first kept entry.
     start: usize,
@@ -35,26 +41,58 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn new() -> Self {
-        let (bytes, shown, kept, mark) = Default::default();
         Self {
-            bytes,
+            bytes: Bytes::default(),
             counts: [0; TAGS],
             hash: LogHash::new(),
-            shown,
-            kept,
+            shown: Cell::new(0),
+            occurrences: Occurrences::default(),
+            boots: Vec::new(),
+            kept: Vec::new(),
             start: 0,
-            mark,
+            mark: (0, 0),
             tidied_at: [0; 2],
         }
     }
 
-    /// Adds an entry. `detail` is the last of its four words in the hash.
+    /// Adds an entry, and fills in its node's boot. `flight` is the datagram that it is about, if any.
     #[inline]
-    pub fn push(&mut self, record: Record, detail: u64) {
-        let tag = record.kind.tag();
+    pub fn push(&mut self, mut record: Record, flight: Option<&Flight>) {
+        let node = record.node.index();
+        if let RecordKind::Boot(_) = record.kind {
+            self.boots.resize(self.boots.len().max(node + 1), 0);
+            self.boots[node] += 1;
+        }
+        record.boot = self.boots.get(node).copied().unwrap_or(0);
+        let (tag, detail) = (record.kind.tag(), self.detail(record.kind, flight));
         self.counts[tag] += 1;
         self.hash.push([tag as u64 | u64::from(record.node.0) << 32, record.time.0, record.id.0, detail]);
+        self.occurrences.observe(&record, flight.map(|flight| &flight.datagram));
         self.kept.push(record);
+    }
+
+    /// The last of an entry's four words in the hash.
+    #[inline]
+    fn detail(&self, kind: RecordKind, flight: Option<&Flight>) -> u64 {
+        let of = |span: Span| self.bytes.get(span);
+        match kind {
+            RecordKind::Send(_) => {
+                let Flight { datagram, payload, .. } = flight.expect("a send is logged with its flight");
+                fold(address::bits(&datagram.destination) ^ u64::from(datagram.source.port()) << 48, payload)
+            }
+            RecordKind::Drop(_, loss) => loss as u64,
+            RecordKind::Delay(_, latency) => latency.as_nanos() as u64,
+            RecordKind::Timer(token, _) | RecordKind::Synced(token) => token,
+            RecordKind::Publish(name, value, _) => fold(fold(0, of(name)), of(value)),
+            RecordKind::Boot(address) => address::bits(&address),
+            RecordKind::Command(bytes)
+            | RecordKind::Kept(bytes)
+            | RecordKind::Event(bytes)
+            | RecordKind::WindowOpen(bytes)
+            | RecordKind::CheckHeld(bytes)
+            | RecordKind::CheckFailed(bytes) => fold(0, of(bytes)),
+            _ => 0,
+        }
     }
 
     /// The position before the oldest entry that is still kept.

@@ -1,4 +1,4 @@
-//! Monitors see every event of a run, in order. Waits, windows and stock checks are all monitors.
+//! Monitors see every event of a run, in order. Waits, windows and built-in checks are all monitors.
 
 use crate::bytes::Span;
 use crate::message::decode;
@@ -105,10 +105,10 @@ impl<'a, E> Seen<'a, E> {
     /// The record as monitors see it; `None` for the entries that checks make, and those that only explain a choice.
     #[inline]
     pub(crate) fn of(record: &Record, event: Option<&'a E>, world: &'a World) -> Option<Self> {
-        let datagram = |slot| &world.flights[slot].datagram;
-        let payload = |slot| world.flights[slot].payload.as_slice();
+        let datagram = |slot| &world.network.flight(slot).datagram;
+        let payload = |slot| world.network.flight(slot).payload.as_slice();
         let cut = |index: usize, healed| {
-            let cut = &world.cuts.all[index];
+            let cut = world.network.cuts().get(index);
             Happening::Partition { from: &cut.from, to: &cut.to, one_way: cut.one_way, healed }
         };
         let what = match record.kind {
@@ -123,7 +123,7 @@ impl<'a, E> Seen<'a, E> {
             RecordKind::Command(_) => Happening::Commanded,
             RecordKind::Event(_) => Happening::Event(event?),
             RecordKind::Publish(name, value, _) => {
-                Happening::Published(world.log.bytes.text(name), world.log.bytes.get(value))
+                Happening::Published(world.log().bytes.text(name), world.log().bytes.get(value))
             }
             RecordKind::Boot(address) => Happening::Booted(address),
             RecordKind::Crash => Happening::Crashed,
@@ -136,7 +136,7 @@ impl<'a, E> Seen<'a, E> {
             RecordKind::Kept(_) | RecordKind::Order(_) => return None,
         };
         let detail = match record.kind {
-            RecordKind::Command(detail) | RecordKind::Publish(_, _, detail) => world.log.bytes.get(detail),
+            RecordKind::Command(detail) | RecordKind::Publish(_, _, detail) => world.log().bytes.get(detail),
             _ => &[],
         };
         Some(Self { detail, ..Self::new(record, what) })
@@ -153,7 +153,7 @@ pub trait Monitor<E>: 'static {
     /// Called once, before any event.
     fn start(&mut self, _review: &mut Review<'_>) {}
 
-    /// Called for every event of every life of every node.
+    /// Called for every event of every boot of every node.
     fn observe(&mut self, seen: &Seen<'_, E>, review: &mut Review<'_>);
 
     /// Whether it needs sends and deliveries, which are most events.
@@ -192,7 +192,7 @@ pub(crate) enum Purpose {
     WindowEdge,
     /// A user's monitor set it. It prolongs the run if the scenario had not returned by then.
     MonitorDeadline,
-    /// It only has a condition or a window looked at again, and never prolongs the run.
+    /// It only makes a condition or a window check again, and never prolongs the run.
     Wake,
 }
 
@@ -258,7 +258,7 @@ impl Review<'_> {
         self.requests.push(Request::Log(check.into(), kind));
     }
 
-    /// Has [`Monitor::interests`] asked again before the next event.
+    /// Makes the run call [`Monitor::interests`] again before the next event.
     pub(crate) fn change_interests(&mut self) {
         self.requests.push(Request::Subscribe(self.monitor));
     }

@@ -2,7 +2,7 @@
 //!
 //! It is a calendar: the next second is cut into buckets, and a bucket is sorted only when time
 //! reaches it. Most events are datagrams and timeouts that land there, for a push of constant cost.
-//! Later ones wait in a heap, though the world keeps nearly all of those back until they fit.
+//! Later ones wait in a heap, though the timeline defers nearly all of those until they fit.
 
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::cmp::Reverse;
@@ -31,7 +31,7 @@ pub(crate) enum Task {
     HoldExpires,
     /// The timer that the node gave this number expires.
     Timer(NodeId, u64),
-    /// A period's events, which have waited outside the queue, are about to fall due.
+    /// The events that were deferred until now move into the queue.
     Promote,
     Sync(NodeId),
     Boot(NodeId),
@@ -39,7 +39,8 @@ pub(crate) enum Task {
     Heal,
     /// The strategy asked to be called.
     Wake,
-    /// The step with this number. Last, so that a stand-in follows the event whose id it shares.
+    /// The step with this number. It sorts last, so that a prompt that stands in for an event, and has its time and id,
+    /// comes after that event.
     Step(u32),
 }
 
@@ -50,11 +51,12 @@ pub(crate) struct Queue {
     sorted: Vec<Due>,
     /// Entries beyond the calendar, or pushed into a bucket that had been reached already.
     others: BinaryHeap<Reverse<Due>>,
-    /// The later buckets, in a ring, and a bit for each that holds anything. Each names its list. A list for every
-    /// bucket would take longer to set up than a small run takes.
+    /// For each later bucket, in a ring, the index of its list. Only buckets with entries have a list of their own,
+    /// since creating one for every bucket would take longer than a small run does.
     buckets: Vec<u16>,
+    /// A bit for each bucket that has entries.
     occupied: [u64; WORDS],
-    /// The first is always empty, and is that of every empty bucket.
+    /// List 0 is always empty, and every empty bucket points to it.
     lists: Vec<Vec<Due>>,
     /// Emptied lists. The latest is the likeliest to be in the cache.
     spare: Vec<u16>,

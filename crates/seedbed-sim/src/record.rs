@@ -1,4 +1,8 @@
 //! The compact form of a log entry, which is kept for as long as a monitor or a wait may need it.
+//!
+//! A [`Record`] is the only form that the world writes. It refers to bytes that are kept elsewhere, so it is expanded for
+//! its readers: into a borrowed, typed [`Seen`](crate::Seen) for monitors, and an owned
+//! [`Entry`](seedbed_format::log::Entry) for an attempt that asks for its log.
 
 use crate::bytes::Span;
 use seedbed_format::log::Loss;
@@ -16,7 +20,9 @@ pub(crate) struct Record {
     pub id: EventId,
     pub cause: Option<EventId>,
     pub node: NodeId,
+    /// Which boot of that node, from 1.
     pub boot: u32,
+    /// Whether a decision of the schedule brought it about.
     pub decided: bool,
     pub kind: RecordKind,
 }

@@ -37,7 +37,7 @@ impl Surveyor {
     pub fn observe(&mut self, record: &Record, world: &World) {
         match record.kind {
             RecordKind::Send(slot) => {
-                let flight = &world.flights[slot];
+                let flight = world.network.flight(slot);
                 let Some(to) = flight.datagram.to.filter(|&to| self.covers(to)) else { return };
                 let label = flight.datagram.label;
                 self.survey.sends.push(Sending {
@@ -45,10 +45,10 @@ impl Surveyor {
                     from: record.node,
                     to,
                     label,
-                    at: world.now,
+                    at: world.now(),
                 });
                 if let Some(arrival) = flight.base_arrival {
-                    let fate = Fate::Arrive(Arrival::After(arrival - world.now));
+                    let fate = Fate::Arrive(Arrival::After(arrival - world.now()));
                     self.survey.latencies.push(Decision::Datagram {
                         id: record.id,
                         from: record.node,
@@ -58,17 +58,18 @@ impl Surveyor {
                 }
             }
             RecordKind::Deliver(slot) => {
-                let Flight { datagram: Datagram { from, sent, .. }, arrival, .. } = world.flights[slot];
+                let Flight { datagram: Datagram { from, sent, .. }, arrival, .. } =
+                    *world.network.flight(slot);
                 if self.covers(from) {
                     self.flights.insert(record.id, arrival - sent);
                 } else {
-                    self.last_heard.insert(from, world.now);
+                    self.last_heard.insert(from, world.now());
                 }
             }
             RecordKind::Command(_) | RecordKind::Crash | RecordKind::Pause | RecordKind::Partition(_)
                 if record.decided =>
             {
-                self.moments.insert(record.id, world.now);
+                self.moments.insert(record.id, world.now());
             }
             _ => {}
         }

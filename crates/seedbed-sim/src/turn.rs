@@ -192,7 +192,7 @@ mod tests {
     }
 
     fn script<N: Nodes + Default + 'static>(sim: &mut Sim<Busy>) -> Outcome {
-        sim.world.processes = Box::new(N::default());
+        sim.world.turns.processes = Box::new(N::default());
         let nodes = ["ada", "bob", "cy"].map(|name| sim.start(name, ()));
         sim.run_for(secs(10))?;
         sim.restart(nodes[0]);

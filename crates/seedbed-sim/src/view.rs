@@ -10,19 +10,19 @@ use std::net::SocketAddr;
 /// The present state of the run, as seen from outside the nodes.
 ///
 /// A monitor sees it as it is at the event that it is shown. Only while a new monitor reads the events from before
-/// its line is the view ahead of them.
+/// it was added is the view ahead of them.
 #[derive(Clone, Copy)]
 pub struct View<'a>(pub(crate) &'a World);
 
 impl<'a> View<'a> {
     /// The virtual time.
     pub fn now(self) -> VirtualTime {
-        self.0.now
+        self.0.now()
     }
 
     /// The base latency and the time that a sync takes.
     pub fn links(self) -> &'a crate::Links {
-        &self.0.links
+        &self.0.network.links
     }
 
     /// How many nodes have been declared, counting those that the schedule leaves out.
@@ -72,22 +72,22 @@ impl<'a> View<'a> {
 
     /// Where the node is, or will be when it boots. Nodes that are left out have addresses too.
     pub fn address(self, node: NodeId) -> SocketAddr {
-        self.0.nodes[node.index()].address
+        self.0.routes.address(node)
     }
 
     /// The node that has or had this address.
     pub fn node_at(self, address: SocketAddr) -> Option<NodeId> {
-        self.0.node_at(address)
+        self.0.routes.owner(address)
     }
 
     /// Whether a partition stops datagrams that go this way.
     pub fn is_cut(self, from: NodeId, to: NodeId) -> bool {
-        self.0.cuts.block(from, to)
+        self.0.network.cuts().block(from, to)
     }
 
     /// How many entries of the log come up to and including the one that is being shown.
     pub(crate) fn position(self) -> usize {
-        self.0.log.shown.get()
+        self.0.log().shown.get()
     }
 
     /// Whether the monitor that is being added has still to be shown a crash of the node, or the start of a turn.
@@ -104,7 +104,7 @@ impl<'a> View<'a> {
     /// The last publication of each value at each node, from this position up to the entry that is being shown.
     pub(crate) fn last_publications<E>(self, since: usize) -> Vec<Seen<'a, E>> {
         let mut last = BTreeMap::new();
-        for record in self.0.log.between(since..self.position()) {
+        for record in self.0.log().between(since..self.position()) {
             if let Some(seen @ Seen { node, what: Happening::Published(name, _), .. }) =
                 Seen::of(record, None, self.0)
             {
@@ -116,12 +116,14 @@ impl<'a> View<'a> {
 
     /// How many datagrams the gate had caught by the entry that is being shown.
     pub(crate) fn caught(self, gate: Gate) -> u64 {
-        self.0.gates[gate.0].caught_by(self.position())
+        self.0.network.gates()[gate.0].caught_by(self.position())
     }
 
     /// The datagrams that the gate holds, among those sent by then, oldest first.
     pub(crate) fn held(self, gate: Gate) -> impl Iterator<Item = &'a Datagram> {
-        self.0.gates[gate.0].held_by(self.position()).map(|slot| &self.0.flights[slot].datagram)
+        self.0.network.gates()[gate.0]
+            .held_by(self.position())
+            .map(|slot| &self.0.network.flight(slot).datagram)
     }
 
     /// The value that this boot of the node last published under `name`.

@@ -72,7 +72,7 @@ pub trait PerNode {
     /// Called before the first check, to say that only these nodes matter.
     fn narrow_to(&mut self, _nodes: &[NodeId]) {}
 
-    /// Called when the group has counted this node, which need not be among the culprits again.
+    /// Called when the group has counted this node. The condition need not report the node again.
     fn note_counted(&mut self, _node: NodeId) {}
 
     /// False if the condition does not look at the node, or has found nothing there to look at.

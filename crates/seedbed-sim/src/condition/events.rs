@@ -128,7 +128,7 @@ impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
-        // A pattern cannot be asked for its variant, but its text names it.
+        // Rust cannot tell which variant a pattern matches, so the variant's name is looked for in the pattern's text.
         let same_variant = |miss: &&Sighting<E>| {
             let text = format!("{:?}", miss.event);
             text.split(|c: char| !c.is_alphanumeric())

@@ -32,7 +32,7 @@ impl<E> Condition<E> for Holds {
     }
 
     fn nearest_miss(&self, view: View<'_>) -> String {
-        let gate = &view.0.gates[self.gate.0];
+        let gate = &view.0.network.gates()[self.gate.0];
         if gate.caught == 0 {
             return gate.why_nothing_was_caught();
         }

@@ -61,7 +61,7 @@ pub trait Condition<E>: 'static {
         Vec::new()
     }
 
-    /// Why its result so far says nothing about the nodes, because of how the scenario is written.
+    /// A mistake in the scenario, if there is one, that has kept the condition from checking anything so far.
     fn flaw(&self, _view: View<'_>) -> Option<Flaw> {
         None
     }
@@ -81,7 +81,7 @@ pub trait Condition<E>: 'static {
     }
 }
 
-/// Why a check could not fail, with an explanation for the user. Of several, the least is reported.
+/// Why a check could not fail, with an explanation for the user. If several apply, the one that is listed first here is reported.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Flaw {
     /// Its scope or group has no node, or its count is zero. That fails a wait or a window at its line.

@@ -13,7 +13,7 @@ use seedbed_node::Message;
 
 #[inline]
 fn event_of<E: Message>(record: &Record, world: &World) -> Option<E> {
-    if let RecordKind::Event(bytes) = record.kind { Some(decode(world.log.bytes.get(bytes))) } else { None }
+    if let RecordKind::Event(bytes) = record.kind { Some(decode(world.log().bytes.get(bytes))) } else { None }
 }
 
 /// Everything that watches a run.
@@ -29,7 +29,7 @@ impl<L: Launch> Observers<'_, L> {
     fn show(&mut self, record: &Record, event: Option<&L::Event>, world: &World) {
         // Decoded whether or not the log is wanted, since decoding runs the user's code.
         let command = match record.kind {
-            RecordKind::Command(bytes) => Some(decode::<L::Command>(world.log.bytes.get(bytes))),
+            RecordKind::Command(bytes) => Some(decode::<L::Command>(world.log().bytes.get(bytes))),
             _ => None,
         };
         if let Some(entries) = self.entries {
@@ -49,7 +49,7 @@ impl<L: Launch> Observers<'_, L> {
         }
         if let Some(prompter) = &mut self.prompting.prompter {
             prompter.observe(&seen, View(world));
-            let natural = self.prompting.natural.as_mut().filter(|_| !world.is_stand_in_turn());
+            let natural = self.prompting.natural.as_mut().filter(|_| !world.turns.is_stand_in());
             if let Happening::Event(event) = seen.what
                 && (surveyor.is_some() || natural.is_some())
                 && let Some(stand_in) =
@@ -59,7 +59,7 @@ impl<L: Launch> Observers<'_, L> {
                     natural.insert((record.id, prompt.peer));
                 }
                 if let Some(surveyor) = surveyor {
-                    surveyor.add(stand_in, record, world.now);
+                    surveyor.add(stand_in, record, world.now());
                 }
             }
         }
@@ -75,7 +75,7 @@ impl<L: Launch> Sim<L> {
 
     /// Adds a monitor, and shows it the events since the previous wait ended until it is `done`.
     pub(super) fn add_monitor(&mut self, monitor: impl Monitor<L::Event>, done: impl Fn() -> bool) {
-        let (view, log) = (View(&self.world), &self.world.log);
+        let (view, log) = (View(&self.world), self.world.log());
         let shown = log.shown.replace(self.used_up);
         self.monitors.add(Box::new(monitor), view);
         for record in log.between(self.used_up..shown).iter().take_while(|_| !done()) {
@@ -98,17 +98,17 @@ impl<L: Launch> Sim<L> {
             || self.prompting.prompter.is_some();
         let is_traffic =
             |record: &Record| matches!(record.kind, RecordKind::Send(_) | RecordKind::Deliver(_));
-        if watched || !self.world.log.unshown().iter().all(is_traffic) {
+        if watched || !self.world.log().unshown().iter().all(is_traffic) {
             self.show_records();
         } else {
-            self.world.log.shown.set(self.world.log.end());
+            self.world.log().shown.set(self.world.log().end());
         }
     }
 
     #[inline(never)] // So that `dispatch` stays small enough to inline.
     fn show_records(&mut self) {
-        while let Some(record) = self.world.log.unshown().first() {
-            self.world.log.shown.update(|position| position + 1);
+        while let Some(record) = self.world.log().unshown().first() {
+            self.world.log().shown.update(|position| position + 1);
             let mut observers = Observers {
                 monitors: &mut self.monitors,
                 prompting: &mut self.prompting,
@@ -126,7 +126,7 @@ impl<L: Launch> Sim<L> {
     /// Gives the rest of the log to the host without running any more of the user's checks.
     pub(super) fn finish_log(&mut self) {
         let Some(entries) = &mut self.entries else { return };
-        for record in self.world.log.unshown() {
+        for record in self.world.log().unshown() {
             entries.push(record, &format_args!("(not decoded)"), &self.world);
         }
         entries.flush(&mut *self.world.host, true);

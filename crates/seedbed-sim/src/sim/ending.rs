@@ -29,7 +29,7 @@ impl<L: Launch> Sim<L> {
         self.monitors.finish(View(&self.world));
         self.monitors.apply_requests(&mut self.world, &mut self.coverage);
         self.dispatch();
-        if let Some(gate) = self.world.gates.iter().find(|gate| gate.caught == 0) {
+        if let Some(gate) = self.world.network.gates().iter().find(|gate| gate.caught == 0) {
             let message = format!("{}, so the race never formed", gate.why_nothing_was_caught());
             return Err(self.fail("gates-catch", "a gate caught nothing", message, gate.location.clone()));
         }
@@ -57,10 +57,10 @@ impl<L: Launch> Sim<L> {
         self.finish_log();
         let mut coverage = std::mem::take(&mut self.coverage);
         self.monitors.report(&mut coverage);
-        coverage.faults = self.world.occurrences.by_name();
+        coverage.faults = self.world.log().occurrences.by_name();
         for (tag, name) in COUNTED {
-            if self.world.log.counts[tag] > 0 {
-                coverage.reached.insert(name.into(), self.world.log.counts[tag]);
+            if self.world.log().counts[tag] > 0 {
+                coverage.reached.insert(name.into(), self.world.log().counts[tag]);
             }
         }
         let conclusion = self.world.conclusion.take().unwrap_or(Conclusion::Passed);
@@ -72,10 +72,10 @@ impl<L: Launch> Sim<L> {
         });
         let participants = participants.collect();
         let world = &mut self.world;
-        let (log_hash, checkpoints) = world.log.hash.finish();
-        let unmatched = world.unmatched() as u32;
+        let (log_hash, checkpoints) = world.timeline.log.hash.finish();
+        let unmatched = world.scheduler.unmatched() as u32;
         world.drop_strategy();
-        let applied = std::mem::take(&mut world.applied);
+        let applied = world.scheduler.take_applied();
         let decisions = if is_described || self.surveyor.is_some() {
             applied.into_decisions()
         } else {
@@ -86,9 +86,9 @@ impl<L: Launch> Sim<L> {
             conclusion,
             log_hash,
             checkpoints,
-            events: world.log.hash.entries(),
-            datagrams: world.log.counts[SEND_TAG],
-            time: world.now,
+            events: world.log().hash.entries(),
+            datagrams: world.log().counts[SEND_TAG],
+            time: world.now(),
             nodes: world.nodes.iter().filter(|node| node.boots > 0).count() as u32,
             participants,
             unmatched,
@@ -99,7 +99,7 @@ impl<L: Launch> Sim<L> {
             }),
             coverage,
             survey,
-            workload: failed.then(|| world.workload()),
+            workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
             rules: RULES,
         }
     }

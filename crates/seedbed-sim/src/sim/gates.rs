@@ -1,7 +1,7 @@
 //! Forcing a race by script: catching the datagrams that match a pattern, and letting them go.
 
 use super::Sim;
-use crate::world::{GateState, Treatment};
+use crate::world::Treatment;
 use crate::{Datagram, Holds, Launch, Loss, Packets};
 use seedbed_format::NodeId;
 use std::time::Duration;
@@ -55,8 +55,7 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     fn add_gate(&mut self, packets: Packets, treatment: Treatment) -> Gate {
-        self.world.gates.push(GateState::new(packets, treatment, std::panic::Location::caller().into()));
-        Gate(self.world.gates.len() - 1)
+        self.world.network.add_gate(packets, treatment, std::panic::Location::caller().into())
     }
 
     /// The datagrams that a gate holds, oldest first.
@@ -68,8 +67,8 @@ impl<L: Launch> Sim<L> {
     /// give any chosen order. If none matches, the run fails, since the race was not the one that was meant.
     #[track_caller]
     pub fn release_only(&mut self, gate: Gate, packets: Packets) {
-        self.catch_up();
-        let chosen = self.world.take_held(gate, &packets);
+        self.finish_pending_work();
+        let chosen = self.world.network.take_held(gate, &packets);
         if chosen.is_empty() {
             let held = self.view().held(gate).take(8).map(|datagram| datagram.label.to_string());
             let held = held.collect::<Vec<_>>().join("; ");
@@ -97,7 +96,7 @@ impl<L: Launch> Sim<L> {
     pub fn release_in_any_order(&mut self, gate: Gate) {
         let mut held = self.remove_gate(gate);
         let dice = self.dice("release").fork(gate.0 as u64);
-        self.act(|world| world.choose_order(&mut held, dice));
+        self.act(|world| world.scheduler.choose_order(&mut held, dice, &world.network, &mut world.timeline));
         self.deliver(&held);
     }
 
@@ -105,21 +104,21 @@ impl<L: Launch> Sim<L> {
     pub fn discard(&mut self, gate: Gate) {
         self.action_id();
         for slot in self.remove_gate(gate) {
-            self.act(|world| world.lose(slot, Loss::Dropped, false));
+            self.act(|world| world.network.lose(slot, Loss::Dropped, false, &mut world.timeline));
         }
     }
 
     /// Returns the slots of the flights that the gate held. It catches the rest of the unfinished turn first.
     fn remove_gate(&mut self, gate: Gate) -> Vec<u32> {
-        self.catch_up();
-        self.world.gates[gate.0].remove()
+        self.finish_pending_work();
+        self.world.network.remove_gate(gate)
     }
 
     /// Has the flights arrive in this order, each as soon as it may.
     fn deliver(&mut self, slots: &[u32]) {
         self.action_id();
         for &slot in slots {
-            self.pass_time_for_action(self.world.flights[slot].earliest);
+            self.pass_time_for_action(self.world.network.flight(slot).earliest);
             self.act_between_turns(|world| world.arrive(slot));
         }
     }

@@ -1,18 +1,20 @@
 //! The handle that a scenario's code holds. Each file here adds one family of methods.
 
 mod dispatch;
-mod earlier;
 mod ending;
 mod gates;
+mod missed_events;
 mod monitors;
 mod nodes;
 mod stepping;
 mod waits;
+mod watches;
 mod windows;
 mod workload;
 
 pub use gates::Gate;
-pub use waits::{Wait, Watch};
+pub use waits::Wait;
+pub use watches::Watch;
 pub use windows::Window;
 
 use crate::dice::{Branch, follow};
@@ -52,7 +54,7 @@ pub struct Sim<L: Launch> {
     monitors: monitors::Monitors<L::Event>,
     /// The position of the log at which the previous wait ended. A new monitor is first shown the entries after it.
     used_up: usize,
-    earlier: earlier::Earlier,
+    missed: missed_events::MissedEvents,
     prompting: Prompting<L>,
     entries: Option<Entries>,
     surveyor: Option<Surveyor>,
@@ -73,7 +75,7 @@ impl<L: Launch> Sim<L> {
         let mut world = World::new(root, scenario.faults, strategy, host);
         world.conclusion = error.map(|error| Conclusion::Rejected(error.0));
         world.allow(scenario.faults);
-        world.wake_strategy_at(VirtualTime::ZERO);
+        world.timeline.wake_strategy_at(VirtualTime::ZERO);
         let mut sim = Self {
             world,
             seed: run.seed,
@@ -82,7 +84,7 @@ impl<L: Launch> Sim<L> {
             give_up_at: attempt.give_up_at,
             monitors: monitors::Monitors::default(),
             used_up: 0,
-            earlier: earlier::Earlier::default(),
+            missed: missed_events::MissedEvents::default(),
             prompting: Prompting { prompter: None, natural: None },
             entries: attempt.log.clone().map(Entries::new),
             surveyor: attempt.survey.clone().map(Surveyor::new),
@@ -98,7 +100,7 @@ impl<L: Launch> Sim<L> {
             sim.world.network.constant_latency = schedule.latency;
         }
         if let Some(schedule) = attempt.choices.schedule() {
-            sim.world.load(schedule, attempt);
+            sim.world.scheduler.load(schedule, attempt, &mut sim.world.timeline);
             let stands_in = |each: &Decision| {
                 matches!(each, Decision::Step(Step { when: Trigger::InPlaceOf { .. }, .. }))
             };
@@ -116,7 +118,7 @@ impl<L: Launch> Sim<L> {
 
     /// The virtual time.
     pub fn now(&self) -> VirtualTime {
-        self.world.now
+        self.world.now()
     }
 
     /// The state of the run: addresses, published values, who is up.
@@ -229,10 +231,10 @@ impl<L: Launch> Sim<L> {
     /// refer to the ids of the later ones.
     fn action_id(&mut self) -> EventId {
         self.actions += 1;
-        follow(self.world.root, Branch::Scripted, self.actions)
+        follow(self.world.timeline.root(), Branch::Scripted, self.actions)
     }
 
-    /// Changes the world at the point where the scenario stands, unless the run has ended. It must start no turn.
+    /// Changes the world at once, even in the middle of a turn, unless the run has ended. `action` must start no turn.
     fn act(&mut self, action: impl FnOnce(&mut World)) {
         if self.proceed().is_ok() {
             action(&mut self.world);
@@ -240,10 +242,11 @@ impl<L: Launch> Sim<L> {
         }
     }
 
-    /// As [`act`](Self::act), for a change that may start turns. It comes after those under way, and finishes its own.
+    /// As [`act`](Self::act), for a change that may start turns. Unfinished turns are finished before it,
+    /// and those that it starts are finished before this returns.
     fn act_between_turns(&mut self, action: impl FnOnce(&mut World)) {
-        self.catch_up();
+        self.finish_pending_work();
         self.act(action);
-        self.catch_up();
+        self.finish_pending_work();
     }
 }

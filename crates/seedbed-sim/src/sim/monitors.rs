@@ -27,8 +27,13 @@ struct Active<E> {
 
 impl<E> Default for Monitors<E> {
     fn default() -> Self {
-        let (all, subscribers, alarms, requests, observers) = Default::default();
-        Self { all, subscribers, alarms, requests, observers }
+        Self {
+            all: Vec::new(),
+            subscribers: Subscribers::default(),
+            alarms: Alarms::default(),
+            requests: Vec::new(),
+            observers: Vec::new(),
+        }
     }
 }
 

@@ -30,7 +30,7 @@ impl<L: Launch> Sim<L> {
 
     /// The bytes that the node's present boot has allocated and not freed, or 0 if it is down.
     pub fn live_bytes(&self, node: NodeId) -> usize {
-        self.world.processes.live_bytes(node)
+        self.world.turns.processes.live_bytes(node)
     }
 
     /// Declares a node that boots at `start` and that shrinking may remove.
@@ -59,7 +59,8 @@ impl<L: Launch> Sim<L> {
         let present = self.absent.binary_search(&self.next_node()).is_err();
         let node = self.world.add_node(name.to_string(), true, present.then(|| M::program(config())));
         present.then(|| {
-            self.world.boot_at(start, node, self.world.nodes[node.index()].boot_id);
+            let id = self.world.nodes[node.index()].boot_id;
+            self.world.nodes.boot_at(start, node, id, &mut self.world.timeline);
             node
         })
     }
@@ -94,7 +95,7 @@ impl<L: Launch> Sim<L> {
         self.crash(node);
         let id = self.action_id();
         if self.view().is_present(node) {
-            self.catch_up();
+            self.finish_pending_work();
             self.pass_time_for_action(self.world.nodes[node.index()].earliest_boot);
             self.act_between_turns(|world| world.boot(node, id));
         }
@@ -110,7 +111,7 @@ impl<L: Launch> Sim<L> {
     /// Crashes a node and gives its next boot another address.
     pub fn relocate(&mut self, node: NodeId) {
         self.crash(node);
-        self.world.relocate(node);
+        self.world.routes.relocate(node);
     }
 
     /// Stops a node until [`resume`](Self::resume) or [`crash`](Self::crash); no fault ends this pause. The rest of
@@ -130,28 +131,32 @@ impl<L: Launch> Sim<L> {
     /// Loses every datagram that arrives across the cut, in either direction, until [`heal`](Self::heal).
     pub fn partition(&mut self, one: &[NodeId], other: &[NodeId]) {
         let id = self.action_id();
-        self.act(|world| world.partition(id, [one, other], false, VirtualTime::NEVER, false));
+        self.act(|world| {
+            world.network.partition(id, [one, other], false, VirtualTime::NEVER, false, &mut world.timeline)
+        });
     }
 
     /// Like [`partition`](Self::partition), but datagrams from `to` still reach `from`.
     pub fn partition_one_way(&mut self, from: &[NodeId], to: &[NodeId]) {
         let id = self.action_id();
-        self.act(|world| world.partition(id, [from, to], true, VirtualTime::NEVER, false));
+        self.act(|world| {
+            world.network.partition(id, [from, to], true, VirtualTime::NEVER, false, &mut world.timeline)
+        });
     }
 
     /// Ends every partition.
     pub fn heal(&mut self) {
         self.action_id();
         self.act(|world| {
-            while let Some(id) = world.cuts.oldest_open() {
-                world.heal(id);
+            while let Some(id) = world.network.cuts().oldest_open() {
+                world.network.heal(id, &mut world.timeline);
             }
         });
     }
 
     /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.
     fn boot_if_due(&mut self, node: NodeId) {
-        if self.world.due_boot(node).is_some() {
+        if self.world.nodes.due_boot(node, self.now()).is_some() {
             self.act_between_turns(|world| world.boot_if_due(node));
         }
     }

@@ -5,10 +5,10 @@ use crate::{Launch, View};
 use seedbed_format::{Conclusion, VirtualTime};
 use std::time::Duration;
 
-/// How far time may pass, and on whose behalf.
+/// How far time may pass, and whether a later wait still sees what happens meanwhile.
 #[derive(Clone, Copy)]
 pub(super) enum Until {
-    /// Everything before this time happens, and is used up.
+    /// Everything before this time happens, and no later wait sees it.
     Time(VirtualTime),
     /// As `Time`, and what is due at that very time happens too.
     Deadline(VirtualTime),
@@ -57,11 +57,11 @@ impl<L: Launch> Sim<L> {
                 return Ok(());
             }
             if !matches!(until, Until::ActionCanHappen(_)) {
-                self.use_up(self.world.log.end());
+                self.use_up(self.world.log().end());
             }
             let alarm = self.monitors.next_alarm();
             if !self.world.step(alarm.min(limit), &self.prompting) {
-                self.world.set_time(alarm.min(end));
+                self.world.timeline.set_time(alarm.min(end));
                 if alarm <= end && alarm != VirtualTime::NEVER {
                     self.monitors.sound_alarm(View(&self.world));
                     self.apply_requests();
@@ -79,8 +79,8 @@ impl<L: Launch> Sim<L> {
     #[inline]
     pub(super) fn use_up(&mut self, position: usize) {
         self.used_up = position;
-        if self.world.log.can_forget(position) {
-            self.earlier.save(&self.world);
+        if self.world.log().can_forget(position) {
+            self.missed.save(&self.world);
             self.world.forget_older_entries();
         }
     }
@@ -93,7 +93,7 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Finishes the turn, and lets a node that has just resumed handle the inputs that waited. No time passes.
-    pub(super) fn catch_up(&mut self) {
+    pub(super) fn finish_pending_work(&mut self) {
         self.finish_turn();
         while self.proceed().is_ok() && self.world.take_waiting_input() {
             self.dispatch();

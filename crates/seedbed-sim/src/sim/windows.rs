@@ -125,7 +125,7 @@ struct Guard<E> {
     witnesses: Vec<Test<E>>,
     length: Duration,
     phase: Phase<E>,
-    /// The positions of the events from before its line that it is shown.
+    /// The positions of the events that it is shown from before it was added.
     past: Range<usize>,
 }
 
@@ -166,7 +166,7 @@ impl<E: Message> Guard<E> {
         self.check(None, review);
     }
 
-    /// If the opener came before the window's line, reads the values that stood at the opener.
+    /// If the opener held before the window was added, reads the values that stood at the opener.
     /// The node may have replaced them later in the same turn.
     fn recall_values(&mut self, review: &mut Review<'_>) {
         if self.past.contains(&review.view.position()) {

@@ -1,6 +1,7 @@
 //! What the scenario leaves to the schedule: declared steps, and the faults that a strategy may add.
 
 use super::Sim;
+use crate::world::World;
 use crate::{Faults, Launch, Links, Prompter};
 use seedbed_format::schedule::Action;
 use seedbed_format::{NodeId, VirtualTime};
@@ -11,12 +12,12 @@ use std::time::Duration;
 impl<L: Launch> Sim<L> {
     /// Sets the base latency and how long a sync takes.
     pub fn set_links(&mut self, links: Links) {
-        self.world.links = links;
+        self.world.set_links(links);
     }
 
     /// Whether nodes share the results of pure functions. They do by default; the log is the same either way.
     pub fn set_sharing(&mut self, sharing: bool) {
-        self.world.processes.set_sharing(sharing);
+        self.world.turns.processes.set_sharing(sharing);
     }
 
     /// Lets the strategy use exactly these faults from now on.
@@ -31,12 +32,12 @@ impl<L: Launch> Sim<L> {
 
     /// Limits every hold, delay, pause, partition and downtime that a strategy causes. The default is 2 s.
     pub fn set_longest_fault(&mut self, longest: Duration) {
-        self.world.allowance.longest = longest;
+        self.world.scheduler.allowance.longest = longest;
     }
 
     /// Says what prompts mean. Without a prompter they do nothing.
     pub fn prompter(&mut self, prompter: impl Prompter<L>) {
-        self.world.has_prompter = true;
+        self.world.scheduler.has_prompter = true;
         self.prompting.prompter = Some(Box::new(prompter));
     }
 
@@ -52,12 +53,13 @@ impl<L: Launch> Sim<L> {
     /// Shrinking then needs no controls, and may remove nodes even when a monitor finds that something did not happen.
     /// Declare the same faults whichever nodes are left out: a replay takes only those that are declared or allowed.
     pub fn allow_any_workload(&mut self) {
-        self.world.declarations.any_workload = true;
+        self.world.scheduler.any_workload = true;
     }
 
     /// Adds a prompt or a fault to the schedule, from which shrinking may remove it. It need not be allowed.
     pub fn declare(&mut self, at: VirtualTime, action: Action) {
-        self.world.declare(at, action);
+        let World { timeline, nodes, scheduler, .. } = &mut self.world;
+        scheduler.declare(at, action, nodes, timeline);
     }
 
     /// Declares restarts for the next `duration`: each node stays up for a time drawn from `uptime`,

@@ -1,15 +1,25 @@
 //! The part of the world that a strategy is shown.
 
-use super::{Handled, InputKind, World};
+use super::network::Network;
+use super::nodes::NodeTable;
+use super::scheduler::Scheduler;
+use super::turns::{Handled, InputKind};
 use crate::strategy::{HandledEvent, HandledInput, Outgoing, PendingTimer, RunView};
 use crate::{Faults, Links};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::time::Duration;
 
-impl World {
+pub(super) struct StrategyView<'a> {
+    pub now: VirtualTime,
+    pub network: &'a Network,
+    pub nodes: &'a NodeTable,
+    pub scheduler: &'a Scheduler,
+}
+
+impl StrategyView<'_> {
     /// Describes the datagram in `slot`, which is leaving for `to` while its sender handles `cause`.
     pub(super) fn describe_send(&self, slot: u32, to: NodeId, cause: EventId) -> Outgoing {
-        let flight = &self.flights[slot];
+        let flight = self.network.flight(slot);
         Outgoing { id: flight.id, cause, from: flight.datagram.from, to, label: flight.datagram.label }
     }
 
@@ -17,7 +27,7 @@ impl World {
         let input = match handled.input {
             InputKind::Boot => HandledInput::Boot,
             InputKind::Datagram(slot) => {
-                let datagram = &self.flights[slot].datagram;
+                let datagram = &self.network.flight(slot).datagram;
                 HandledInput::Datagram { from: datagram.from, label: datagram.label }
             }
             InputKind::Timer(_, peer) => HandledInput::Timer { peer },
@@ -28,29 +38,29 @@ impl World {
     }
 }
 
-impl RunView for World {
+impl RunView for StrategyView<'_> {
     fn now(&self) -> VirtualTime {
         self.now
     }
 
     fn allowed(&self) -> Faults {
-        self.allowance.faults
+        self.scheduler.allowance.faults
     }
 
     fn longest_fault(&self) -> Duration {
-        self.allowance.longest
+        self.scheduler.allowance.longest
     }
 
     fn can_prompt(&self) -> bool {
-        self.has_prompter && self.allowance.faults.contains(Faults::PROMPT)
+        self.scheduler.has_prompter && self.scheduler.allowance.faults.contains(Faults::PROMPT)
     }
 
     fn links(&self) -> &Links {
-        &self.links
+        &self.network.links
     }
 
     fn base_latency(&self, datagram: EventId) -> Duration {
-        World::base_latency(self, datagram)
+        self.network.base_latency(datagram)
     }
 
     fn declared(&self) -> usize {
@@ -66,7 +76,7 @@ impl RunView for World {
     }
 
     fn is_running(&self, node: NodeId) -> bool {
-        World::is_running(self, node)
+        self.nodes.is_running(node)
     }
 
     fn has_unsynced_writes(&self, node: NodeId) -> bool {
@@ -74,7 +84,7 @@ impl RunView for World {
     }
 
     fn timers(&self, node: NodeId) -> Box<dyn Iterator<Item = PendingTimer> + '_> {
-        let timers = self.timers.of(node);
+        let timers = self.nodes.timers().of(node);
         Box::new(timers.map(|timer| PendingTimer {
             id: timer.id,
             peer: timer.peer,

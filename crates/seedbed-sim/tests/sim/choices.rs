@@ -5,7 +5,7 @@ use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Choices, Ending, Schedule, Strategy};
 use seedbed_node::secs;
-use seedbed_sim::{Outcome, Sim, packet};
+use seedbed_sim::{Outcome, Sim, event, packet};
 use std::collections::BTreeSet;
 
 fn run(seed: u64, script: Script) -> (Ending, Vec<Entry>) {
@@ -61,6 +61,21 @@ fn a_crash_keeps_any_subset_of_the_unsynced_writes() {
     }
     // How many writes were kept, and the last of them.
     assert_eq!(Vec::from_iter(outcomes), [(0, 1), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)]);
+}
+
+#[test]
+fn a_sync_covers_no_later_write_and_an_unfinished_one_covers_nothing() {
+    let script: Script = |sim| {
+        let ada = sim.start("ada", ());
+        sim.command(ada, Command::Store(1, true));
+        sim.command(ada, Command::Store(2, false));
+        sim.wait(event!(Event::Synced)).within(secs(1))?;
+        sim.command(ada, Command::Store(3, true));
+        sim.restart(ada);
+        sim.check("the end", false)
+    };
+    // With no decision to keep an unsynced write, only what is durable survives.
+    assert_eq!(stored_after_the_crash(&replay(1, Vec::new(), script).1), 1);
 }
 
 /// Releases the three parts of an answer in any order. `GATES` other gates come first.

@@ -4,18 +4,18 @@ use rustc_hash::FxHashMap;
 use seedbed_format::{NodeId, VirtualTime};
 
 /// A sender and a receiver.
-pub(crate) type Link = (NodeId, NodeId);
+pub(crate) type LinkEnds = (NodeId, NodeId);
 
 #[derive(Default)]
 pub(crate) struct Order {
     /// For each link, the time just after its last arrival. Only links with something in flight matter, so the
     /// others are forgotten whenever the table is full.
-    free_from: FxHashMap<Link, VirtualTime>,
+    free_from: FxHashMap<LinkEnds, VirtualTime>,
 }
 
 impl Order {
     /// The earliest time from `wanted` on that comes after everything else sent on the link, and takes it.
-    pub fn next(&mut self, link: Link, now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
+    pub fn next(&mut self, link: LinkEnds, now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
         if self.free_from.len() == self.free_from.capacity() {
             self.free_from.retain(|_, free| *free > now);
             self.free_from.reserve(self.free_from.len());
@@ -27,7 +27,7 @@ impl Order {
     }
 
     /// As [`next`](Self::next), without taking the time.
-    pub fn peek(&self, link: Link, wanted: VirtualTime) -> VirtualTime {
+    pub fn peek(&self, link: LinkEnds, wanted: VirtualTime) -> VirtualTime {
         self.free_from.get(&link).map_or(wanted, |&free| wanted.max(free))
     }
 }

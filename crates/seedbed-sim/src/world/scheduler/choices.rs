@@ -1,17 +1,25 @@
-//! The choices that need no allowance: what a crash leaves on the disk, and the order of a release.
+//! The choices that every run makes, whatever faults it allows: what a crash leaves on the disk, and the order of a release.
 //!
 //! A run draws them from the seed and records them. A replay reads them from its schedule.
 
-use super::World;
+use super::Scheduler;
 use crate::Dice;
 use crate::disk::Write;
 use crate::record::{NO_NODE, RecordKind};
+use crate::world::network::Network;
+use crate::world::timeline::Timeline;
 use seedbed_format::schedule::{Decision, KeptWrite};
 use seedbed_format::{EventId, NodeId};
 
-impl World {
-    /// Decides which unsynced writes survive the crash that has just been logged, and returns their places.
-    pub(super) fn keep_writes(&mut self, node: NodeId, crash: EventId, unsynced: &[Write]) -> Vec<usize> {
+impl Scheduler {
+    /// Decides which unsynced writes survive the crash that has just been logged, and returns their indices.
+    pub fn choose_kept_writes(
+        &mut self,
+        node: NodeId,
+        crash: EventId,
+        unsynced: &[Write],
+        timeline: &mut Timeline,
+    ) -> Vec<usize> {
         let survives = match &self.replay {
             Some(replay) => unsynced.iter().map(|write| replay.kept.contains_key(&write.id)).collect(),
             None => draw_survivors(&mut Dice::new(crash.0, "kept writes"), unsynced.len()),
@@ -31,18 +39,24 @@ impl World {
             let writes = unsynced.iter().zip(&survives).filter(|&(_, &survives)| survives == outcome);
             writes.map(|(write, _)| write.name.as_str()).collect::<Vec<_>>()
         });
-        let names = self.log.bytes.store(&postcard::to_stdvec(&names).expect("names encode"));
-        self.record(crash, None, node, true, RecordKind::Kept(names));
+        let names = timeline.log.bytes.store(&postcard::to_stdvec(&names).expect("names encode"));
+        timeline.record(crash, None, node, true, RecordKind::Kept(names));
         places
     }
 
     /// Puts the held flights, which come oldest first, in the order of their release. `dice` draws that order
     /// unless the schedule has it.
-    pub fn choose_order(&mut self, slots: &mut [u32], mut dice: Dice) {
+    pub fn choose_order(
+        &mut self,
+        slots: &mut [u32],
+        mut dice: Dice,
+        network: &Network,
+        timeline: &mut Timeline,
+    ) {
         if slots.len() < 2 {
             return;
         }
-        let ids = |slots: &[u32]| slots.iter().map(|&slot| self.flights[slot].id).collect::<Vec<_>>();
+        let ids = |slots: &[u32]| slots.iter().map(|&slot| network.flight(slot).id).collect::<Vec<_>>();
         let held = ids(slots);
         let listed =
             self.replay.as_mut().and_then(|replay| held.iter().find_map(|id| replay.orders.remove_entry(id)));
@@ -50,7 +64,7 @@ impl World {
             Some((oldest, mut first)) => {
                 let count = first.len();
                 first.retain(|id| held.contains(id));
-                let place = |slot: &u32| first.iter().position(|&id| id == self.flights[*slot].id);
+                let place = |slot: &u32| first.iter().position(|&id| id == network.flight(*slot).id);
                 slots.sort_by_cached_key(|slot| place(slot).unwrap_or(usize::MAX));
                 let is_whole = first.len() == count;
                 (oldest, first, is_whole)
@@ -62,12 +76,12 @@ impl World {
         };
         self.applied.push(Decision::Order { oldest, first });
         self.applied.unlisted += usize::from(!is_as_listed);
-        self.record(oldest, None, NO_NODE, true, RecordKind::Order(slots.len() as u32));
+        timeline.record(oldest, None, NO_NODE, true, RecordKind::Order(slots.len() as u32));
     }
 }
 
-/// Whether each of `count` writes survives. Any subset can, but those that real disks leave most often and those
-/// that expose most bugs are likelier than a coin for each write would make them.
+/// Whether each of `count` writes survives. Any subset can. The likeliest are none, all, the first few and all but one,
+/// since real disks leave those most often and they expose the most bugs.
 fn draw_survivors(dice: &mut Dice, count: usize) -> Vec<bool> {
     let (way, pivot) = (dice.below(8), dice.below(count as u64) as usize);
     let survives = |place| match way {

@@ -17,7 +17,7 @@ impl Cut {
         crosses(from, to) || !self.one_way && crosses(to, from)
     }
 
-    /// Whatever it blocks has one end among these.
+    /// Every datagram that the cut blocks comes from or goes to one of these nodes.
     fn smaller_side(&self) -> &[NodeId] {
         if self.from.len() < self.to.len() { &self.from } else { &self.to }
     }
@@ -26,7 +26,7 @@ impl Cut {
 #[derive(Default)]
 pub(crate) struct Cuts {
     /// Records refer to these by index.
-    pub all: Vec<Cut>,
+    all: Vec<Cut>,
     /// Oldest first.
     open: Vec<usize>,
     /// For each node, the open cuts that have it on their smaller side.
@@ -34,6 +34,10 @@ pub(crate) struct Cuts {
 }
 
 impl Cuts {
+    pub fn get(&self, index: usize) -> &Cut {
+        &self.all[index]
+    }
+
     /// Opens a cut and returns its index.
     pub fn open(&mut self, id: EventId, sides: [&[NodeId]; 2], one_way: bool) -> usize {
         let [from, to] = sides.map(|side| {

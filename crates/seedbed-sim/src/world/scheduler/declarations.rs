@@ -1,11 +1,13 @@
 //! The steps that the scenario declares, and which of them a replay takes.
 //!
-//! A declared step may go beyond the faults that are allowed, so a replay cannot take the schedule's word for it. The
-//! scenario declares its steps in a replay too. The schedule only says which of them are taken.
+//! A declared step may go beyond the faults that are allowed, but a step that is only in a schedule may not. So the
+//! scenario declares its steps in a replay too, and the schedule says which of them are taken.
 
-use super::{StepSource, World};
+use super::{Scheduler, StepSource};
 use crate::dice::{Branch, follow, mix};
 use crate::record::NO_NODE;
+use crate::world::nodes::NodeTable;
+use crate::world::timeline::Timeline;
 use rustc_hash::FxHashMap;
 use seedbed_format::schedule::{Action, Step, Trigger};
 use seedbed_format::{EventId, Horizon, NodeId, VirtualTime, Workload};
@@ -13,39 +15,45 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 #[derive(Default)]
-pub(crate) struct Declarations {
-    /// Whether the scenario's checks hold for any workload.
-    pub any_workload: bool,
+pub(super) struct Declarations {
     count: u64,
     /// How many steps have been declared with each [`subject`].
     counts: FxHashMap<u64, u64>,
     /// The declared steps that have taken effect, unless any workload will do.
-    pub(super) taken: BTreeSet<EventId>,
+    pub taken: BTreeSet<EventId>,
 }
 
-impl World {
-    pub fn declare(&mut self, at: VirtualTime, mut action: Action) {
+impl Scheduler {
+    pub fn declare(
+        &mut self,
+        at: VirtualTime,
+        mut action: Action,
+        nodes: &NodeTable,
+        timeline: &mut Timeline,
+    ) {
         // Steps are numbered separately for each subject, so that they keep their ids when other nodes are left out.
         let (declarations, subject) = (&mut self.declarations, subject(&action));
         let number = declarations.counts.entry(subject).or_default();
         *number += 1;
         declarations.count += 1;
-        let id = follow(follow(self.root, Branch::Declared, subject), Branch::Declared, *number);
+        let id = follow(follow(timeline.root(), Branch::Declared, subject), Branch::Declared, *number);
         if let Action::Partition { from, to, .. } = &mut action {
             for side in [from, to] {
-                side.retain(|node| self.nodes.get(node.index()).is_none_or(|node| node.present));
+                side.retain(|node| nodes.get(node.index()).is_none_or(|node| node.present));
             }
         }
-        let step = Step { id, when: Trigger::At(at.max(self.now + Duration::from_nanos(1))), action };
+        let step = Step { id, when: Trigger::At(at.max(timeline.now() + Duration::from_nanos(1))), action };
         if let Some((step, source)) = self.form_to_take(step, at) {
-            self.add_step(step, source);
+            self.steps.add(step, source, timeline);
         }
     }
 
-    /// The form in which a step that has just been declared for `at` is to be taken, if it is.
+    /// What to take for a step that has just been declared for `at`: the step itself, the schedule's milder form of it,
+    /// or nothing if the schedule leaves it out.
     fn form_to_take(&mut self, step: Step, at: VirtualTime) -> Option<(Step, StepSource)> {
         let Some(replay) = &mut self.replay else { return Some((step, StepSource::Declared)) };
         let Some(listed) = replay.take_listed(&step) else {
+            // The schedule says nothing of steps from after its own run had ended, so those are taken.
             let Horizon { declarations, time } = replay.horizon?;
             let is_beyond = self.declarations.count > declarations || at >= time;
             let is_wanted = replay.control.is_none() || matches!(step.action, Action::Prompt(_));
@@ -53,7 +61,7 @@ impl World {
         };
         let is_covered = covers(&step.action, &listed.action);
         // Where any workload will do, the shrinker may move a step. It is then no longer the declared one.
-        if self.declarations.any_workload && !(is_covered && listed.when == step.when) {
+        if self.any_workload && !(is_covered && listed.when == step.when) {
             return None;
         }
         replay.declared.insert(listed.id);
@@ -65,11 +73,11 @@ impl World {
     }
 
     /// What the shrinker needs to know about the steps that have been taken.
-    pub fn workload(&mut self) -> Workload {
-        if self.declarations.any_workload {
+    pub fn workload(&mut self, now: VirtualTime) -> Workload {
+        if self.any_workload {
             return Workload::Any;
         }
-        let horizon = Horizon { declarations: self.declarations.count, time: self.now };
+        let horizon = Horizon { declarations: self.declarations.count, time: now };
         Workload::Declared { steps: std::mem::take(&mut self.declarations.taken), horizon }
     }
 }

@@ -1,7 +1,7 @@
 //! The scenario's gates, which catch the datagrams that match a pattern as they are sent.
 
-use super::World;
-use crate::record::RecordKind;
+use super::Network;
+use crate::world::timeline::Timeline;
 use crate::{Datagram, Gate, Loss, Packets};
 use seedbed_format::Location;
 use std::collections::VecDeque;
@@ -22,7 +22,7 @@ pub(crate) struct GateState {
     /// How many more datagrams it may catch.
     quota: u64,
     pub caught: u64,
-    /// Whether a matching datagram has been held or dropped. If this gate caught nothing, another took it.
+    /// Whether some gate held or dropped a matching datagram before this one had caught any.
     was_preempted: bool,
     /// The log's position after the send of each of the latest catches.
     catches: VecDeque<usize>,
@@ -31,9 +31,17 @@ pub(crate) struct GateState {
 }
 
 impl GateState {
-    pub fn new(packets: Packets, treatment: Treatment, location: Location) -> Self {
-        let (quota, catches, holding) = (packets.quota, VecDeque::new(), Vec::new());
-        Self { packets, location, treatment, quota, caught: 0, was_preempted: false, catches, holding }
+    fn new(packets: Packets, treatment: Treatment, location: Location) -> Self {
+        Self {
+            quota: packets.quota,
+            packets,
+            location,
+            treatment,
+            caught: 0,
+            was_preempted: false,
+            catches: VecDeque::new(),
+            holding: Vec::new(),
+        }
     }
 
     fn matches(&self, datagram: &Datagram) -> bool {
@@ -48,7 +56,7 @@ impl GateState {
         self.catches.push_back(position);
     }
 
-    /// Says why a gate that has caught nothing has not.
+    /// Explains why the gate has caught nothing.
     pub fn why_nothing_was_caught(&self) -> String {
         let packets = &self.packets;
         if self.was_preempted {
@@ -70,12 +78,6 @@ impl GateState {
     pub fn held_by(&self, position: usize) -> impl Iterator<Item = u32> {
         self.holding.iter().take_while(move |&&(_, sent)| sent <= position).map(|&(slot, _)| slot)
     }
-
-    /// Stops catching datagrams, and gives up those that it holds.
-    pub fn remove(&mut self) -> Vec<u32> {
-        self.quota = 0;
-        self.holding.drain(..).map(|(slot, _)| slot).collect()
-    }
 }
 
 /// What the gates did with a datagram, apart from copying it.
@@ -86,18 +88,39 @@ enum Gated {
     Passed,
 }
 
-impl World {
+impl Network {
+    pub fn add_gate(&mut self, packets: Packets, treatment: Treatment, location: Location) -> Gate {
+        self.gates.push(GateState::new(packets, treatment, location));
+        Gate(self.gates.len() - 1)
+    }
+
+    /// Every gate that there has been, oldest first. A [`Gate`] is an index into them.
+    pub fn gates(&self) -> &[GateState] {
+        &self.gates
+    }
+
+    /// Stops a gate from catching datagrams, and returns the slots of those that it held.
+    pub fn remove_gate(&mut self, gate: Gate) -> Vec<u32> {
+        let gate = &mut self.gates[gate.0];
+        gate.quota = 0;
+        gate.holding.drain(..).map(|(slot, _)| slot).collect()
+    }
+
     /// Lets the gates treat a datagram whose send has just been logged, and says whether any caught it.
-    pub(super) fn apply_gates(&mut self, slot: u32) -> bool {
-        let position = self.log.end();
-        let gated = self.hold_drop_or_delay(slot, position);
+    #[inline]
+    pub fn apply_gates(&mut self, slot: u32, timeline: &mut Timeline) -> bool {
+        if self.gates.is_empty() {
+            return false;
+        }
+        let position = timeline.log.end();
+        let gated = self.hold_drop_or_delay(slot, position, timeline);
         if gated == Gated::Dropped {
             return true;
         }
         let (datagram, mut copies) = (&self.flights[slot].datagram, 0);
         for gate in &mut self.gates {
             if gate.treatment == Treatment::Duplicate && gate.matches(datagram) {
-                gate.catch(position, self.log.start());
+                gate.catch(position, timeline.log.start());
                 copies += 1;
             }
         }
@@ -105,19 +128,19 @@ impl World {
             if copies == 0 {
                 return false;
             }
-            self.fly(slot);
+            self.transmit(slot, timeline);
         }
         for number in 0..copies {
-            let copy = self.duplicate(slot, number, false);
-            if self.hold_drop_or_delay(copy, position) == Gated::Passed {
-                self.fly(copy);
+            let copy = self.duplicate(slot, number, false, timeline);
+            if self.hold_drop_or_delay(copy, position, timeline) == Gated::Passed {
+                self.transmit(copy, timeline);
             }
         }
         true
     }
 
-    fn hold_drop_or_delay(&mut self, slot: u32, position: usize) -> Gated {
-        let (id, datagram) = (self.flights[slot].id, self.flights[slot].datagram);
+    fn hold_drop_or_delay(&mut self, slot: u32, position: usize, timeline: &mut Timeline) -> Gated {
+        let datagram = self.flights[slot].datagram;
         let takes = |gate: &GateState| {
             matches!(gate.treatment, Treatment::Hold | Treatment::Drop) && gate.matches(&datagram)
         };
@@ -127,9 +150,9 @@ impl World {
                 gate.was_preempted |= gate.matches(&datagram);
             }
             let gate = &mut self.gates[taker];
-            gate.catch(position, self.log.start());
+            gate.catch(position, timeline.log.start());
             if gate.treatment == Treatment::Drop {
-                self.lose(slot, Loss::Dropped, false);
+                self.lose(slot, Loss::Dropped, false, timeline);
                 return Gated::Dropped;
             }
             gate.holding.push((slot, position));
@@ -141,17 +164,16 @@ impl World {
             if let Treatment::Delay(latency) = gate.treatment
                 && gate.matches(&datagram)
             {
-                gate.catch(position, self.log.start());
+                gate.catch(position, timeline.log.start());
                 delay = delay.max(Some(latency));
             }
         }
 
         let latency = delay.unwrap_or_default().max(self.links.latency.start);
         if is_held {
-            self.flights[slot].earliest = self.earliest_arrival(slot, latency);
-            self.record(id, None, datagram.from, false, RecordKind::Hold(slot));
+            self.hold(slot, latency, false, timeline);
         } else if delay.is_some() {
-            self.delay_by_script(slot, latency);
+            self.delay_by_gate(slot, latency, timeline);
         } else {
             return Gated::Passed;
         }

@@ -1,13 +1,14 @@
-//! The parts of a schedule that the world looks up while it replays one. The strategy has the datagrams' fates.
+//! The parts of a schedule that the scheduler looks up while it replays one. The strategy has the datagrams' fates.
 
 use super::declarations::covers;
-use super::{StepSource, World};
+use super::{Scheduler, StepSource};
+use crate::world::timeline::Timeline;
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{Attempt, Control, EventId, Horizon, Schedule, VirtualTime};
 
 #[derive(Default)]
-pub(crate) struct Replay {
+pub(super) struct Replay {
     /// How many decisions the schedule has.
     decisions: usize,
     pub(super) horizon: Option<Horizon>,
@@ -16,11 +17,11 @@ pub(crate) struct Replay {
     pub(super) undeclared: FxHashMap<EventId, Step>,
     /// The ids of all the timed steps.
     by_time: FxHashMap<VirtualTime, Vec<EventId>>,
-    /// The steps that it has declared. Their declarations take them.
+    /// The steps that the scenario has declared too. Each is taken once, as the declared step.
     pub(super) declared: FxHashSet<EventId>,
-    /// The writes that crashes keep, each with the number that its crash keeps.
+    /// The writes that survive a crash, each with the number of writes that survive the same crash.
     pub(super) kept: FxHashMap<EventId, usize>,
-    /// For each release, by its oldest datagram, those that go first.
+    /// For each release of a gate, named by its oldest datagram, the datagrams that arrive first.
     pub(super) orders: FxHashMap<EventId, Vec<EventId>>,
 }
 
@@ -40,11 +41,11 @@ impl Replay {
     }
 }
 
-impl World {
+impl Scheduler {
     /// Makes this attempt a replay of the schedule.
-    pub fn load(&mut self, schedule: &Schedule, attempt: &Attempt) {
+    pub fn load(&mut self, schedule: &Schedule, attempt: &Attempt, timeline: &mut Timeline) {
         // A schedule may set latencies although no fault is allowed.
-        self.strategy_is_active = true;
+        self.is_strategy_active = true;
         let Attempt { horizon, control, .. } = *attempt;
         let mut replay =
             Replay { decisions: schedule.decisions.len(), horizon, control, ..Replay::default() };
@@ -56,7 +57,7 @@ impl World {
                         replay.undeclared.insert(step.id, step.clone());
                         replay.by_time.entry(time).or_default().push(step.id);
                     }
-                    self.add_step(step, StepSource::Replayed);
+                    self.steps.add(step, StepSource::Replayed, timeline);
                 }
                 Decision::Kept { writes, .. } => {
                     replay.kept.extend(writes.iter().map(|write| (write.id, writes.len())))
@@ -70,12 +71,12 @@ impl World {
     /// How many of the schedule's decisions have not taken effect as they stand.
     pub fn unmatched(&self) -> usize {
         let Some(replay) = &self.replay else { return 0 };
-        replay.decisions.saturating_sub(self.applied.len() - self.applied.unlisted) + self.network.unmet_holds
+        replay.decisions.saturating_sub(self.applied.len() - self.applied.unlisted) + self.held.unreleased
     }
 
-    /// Whether this is a control in which every datagram is lost by now.
+    /// Whether this is a [`Control`] run that has reached the time from which it loses every datagram.
     #[inline]
-    pub(super) fn is_silenced(&self) -> bool {
-        matches!(&self.replay, Some(Replay { control: Some(control), .. }) if control.silent_from <= self.now)
+    pub fn is_silenced(&self, now: VirtualTime) -> bool {
+        matches!(&self.replay, Some(Replay { control: Some(control), .. }) if control.silent_from <= now)
     }
 }

@@ -3,16 +3,17 @@
 //! A datagram was last touched when it was sent, thousands of events ago, so it has left the cache.
 //! `journal/one-order.md` has the measurements.
 
-use super::World;
+use super::Network;
 use crate::queue::{LOOKAHEAD, Task};
+use crate::world::timeline::Timeline;
 
 const CACHE_LINE: usize = 64;
 
-impl World {
-    /// Asks for one flight, and for the payload of an earlier one, whose address has arrived by now.
+impl Network {
+    /// Prefetches a flight that arrives soon, and the payload of a nearer one, which an earlier call prefetched.
     #[inline]
-    pub(super) fn prefetch_datagrams(&self) {
-        let flight = |ahead| match self.queue.upcoming(ahead)?.task {
+    pub fn prefetch_arrivals(&self, timeline: &Timeline) {
+        let flight = |ahead| match timeline.upcoming(ahead)?.task {
             Task::Arrive(slot) => Some(&self.flights[slot]),
             _ => None,
         };

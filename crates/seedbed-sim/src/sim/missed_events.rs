@@ -10,15 +10,15 @@ use seedbed_node::Message;
 
 /// The log forgets these events while a long wait goes on, so they are copied out first.
 #[derive(Default)]
-pub(super) struct Earlier {
+pub(super) struct MissedEvents {
     /// The position of the log at which the present wait began, until the events before it have been copied.
     unsaved: Option<usize>,
-    /// Each with its datagram and payload, or else with the node's encoded event.
+    /// Each record with its datagram and payload, or else with the encoded event that a node emitted.
     events: Vec<(Record, Option<Datagram>, Span)>,
     bytes: Bytes,
 }
 
-impl Earlier {
+impl MissedEvents {
     pub fn begin_wait(&mut self, position: usize) {
         self.unsaved = Some(position);
     }
@@ -32,14 +32,14 @@ impl Earlier {
         let Some(position) = self.unsaved.take() else { return };
         self.events.clear();
         self.bytes.clear();
-        let start = world.log.start();
-        for (position, &record) in (start..).zip(world.log.between(start..position)) {
+        let start = world.log().start();
+        for (position, &record) in (start..).zip(world.log().between(start..position)) {
             let (datagram, bytes) = match record.kind {
-                RecordKind::Event(event) => (None, world.log.bytes.get(event)),
+                RecordKind::Event(event) => (None, world.log().bytes.get(event)),
                 RecordKind::Send(slot) | RecordKind::Deliver(slot)
-                    if position >= world.log.start_of_datagrams() =>
+                    if position >= world.log().start_of_datagrams() =>
                 {
-                    (Some(world.flights[slot].datagram), world.flights[slot].payload.as_slice())
+                    (Some(world.network.flight(slot).datagram), world.network.flight(slot).payload.as_slice())
                 }
                 _ => continue,
             };

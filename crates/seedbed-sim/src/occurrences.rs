@@ -1,0 +1,98 @@
+//! Which of the allowed faults have occurred, so that a report can name one that never did.
+
+use crate::record::{Record, RecordKind};
+use crate::{Datagram, Faults, Loss};
+use rustc_hash::{FxHashMap, FxHashSet};
+use seedbed_format::{EventId, NodeId};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+#[derive(Default)]
+pub(crate) struct Occurrences {
+    /// The faults that have been allowed at any time.
+    allowed: Faults,
+    /// Those among them that have not occurred since.
+    awaited: Faults,
+    /// The longest base latency. A datagram that takes longer counts as delayed.
+    pub slowest: Duration,
+    /// The datagrams on their way along each link, oldest first. They are kept only until one overtakes another.
+    under_way: FxHashMap<(NodeId, SocketAddr), VecDeque<EventId>>,
+    /// The datagrams that a decision holds. They are kept only until one counts as delayed.
+    held: FxHashSet<EventId>,
+}
+
+impl Occurrences {
+    pub fn allow(&mut self, faults: Faults) {
+        self.awaited |= faults - self.allowed;
+        self.allowed |= faults;
+    }
+
+    /// Whether each allowed fault has occurred, by the name that scenarios give it.
+    pub fn by_name(&self) -> BTreeMap<String, bool> {
+        let faults = self.allowed.iter_names();
+        faults.map(|(name, fault)| (name.to_lowercase(), !self.awaited.contains(fault))).collect()
+    }
+
+    pub fn note(&mut self, fault: Faults) {
+        self.awaited -= fault;
+    }
+
+    /// Notes the faults that a record shows. `datagram` is the one that it is about, if any.
+    #[inline]
+    pub fn observe(&mut self, record: &Record, datagram: Option<&Datagram>) {
+        if self.awaited.is_empty() {
+            return;
+        }
+        if let Some(datagram) = datagram {
+            self.observe_datagram(record, datagram);
+        }
+        if record.decided {
+            self.note(match record.kind {
+                RecordKind::Delay(_, latency) if latency > self.slowest => Faults::DELAY,
+                RecordKind::Drop(_, Loss::Dropped) => Faults::DROP,
+                RecordKind::Duplicate(_) => Faults::DUPLICATE,
+                RecordKind::Pause => Faults::PAUSE,
+                RecordKind::Partition(_) => Faults::PARTITION,
+                RecordKind::Crash => Faults::RESTART,
+                RecordKind::Wipe => Faults::WIPE,
+                RecordKind::Command(_) => Faults::PROMPT,
+                _ => Faults::empty(),
+            });
+        }
+    }
+
+    /// Follows a datagram to its delivery, which shows whether it overtook another or was held for long.
+    fn observe_datagram(&mut self, record: &Record, datagram: &Datagram) {
+        if self.awaited.contains(Faults::REORDER) && self.overtakes(record, datagram) {
+            self.note(Faults::REORDER);
+            self.under_way = FxHashMap::default();
+        }
+        match record.kind {
+            RecordKind::Hold(_) if record.decided && self.awaited.contains(Faults::DELAY) => {
+                self.held.insert(record.id);
+            }
+            RecordKind::Deliver(_)
+                if self.held.remove(&record.id) && record.time - datagram.sent > self.slowest =>
+            {
+                self.note(Faults::DELAY);
+            }
+            _ => {}
+        }
+    }
+
+    /// Keeps track of the datagrams on each link, and says whether this one is delivered before an older one.
+    fn overtakes(&mut self, record: &Record, datagram: &Datagram) -> bool {
+        let link = self.under_way.entry((datagram.from, datagram.destination)).or_default();
+        match record.kind {
+            RecordKind::Send(_) => link.push_back(record.id),
+            RecordKind::Deliver(_) | RecordKind::Drop(..) => {
+                let Some(place) = link.iter().position(|&sent| sent == record.id) else { return false };
+                link.remove(place);
+                return place > 0 && matches!(record.kind, RecordKind::Deliver(_));
+            }
+            _ => {}
+        }
+        false
+    }
+}

@@ -1,0 +1,159 @@
+//! Changes to nodes that need several parts of the world, whether the scenario or a step of the schedule makes them.
+
+use super::World;
+use super::nodes::Waiting;
+use super::scheduler::StepSource;
+use crate::dice::{Branch, follow};
+use crate::disk::Survivors;
+use crate::record::RecordKind;
+use crate::{Faults, Loss, Program};
+use seedbed_format::schedule::{Action, Prompt, Trigger};
+use seedbed_format::{EventId, NodeId};
+
+/// The scenario's prompter, without its types.
+pub(crate) trait Prompts {
+    /// The encoded request that the prompter makes up from the random bits in `draw`.
+    fn invent(&self, world: &World, prompt: &Prompt, draw: u64) -> Option<Vec<u8>>;
+    /// The encoded command, or `None` if the prompt makes no sense now.
+    fn command(&self, world: &World, prompt: &Prompt) -> Option<Vec<u8>>;
+    /// Whether `event`, which a prompt was to stand in for, has happened anyway and led to a request to `peer`.
+    fn happened(&self, event: EventId, peer: Option<NodeId>) -> bool;
+}
+
+impl World {
+    /// Declares a node. One that the schedule leaves out has no program.
+    pub fn add_node(&mut self, name: String, removable: bool, program: Option<Program>) -> NodeId {
+        let node = self.nodes.add(name, program.is_some(), removable, self.timeline.root());
+        self.routes.add_node();
+        self.turns.processes.add(program);
+        node
+    }
+
+    /// Takes away the rest of the node's turn, its memory, timers, waiting inputs and unsynced writes, and its next boot.
+    pub fn crash(&mut self, node: NodeId, id: EventId, decided: bool) {
+        let Some((disk, waiting)) = self.nodes.crash(node, id, decided, &mut self.timeline) else { return };
+        let unsynced = self.scheduler.choose_kept_writes(node, id, &disk.unsynced, &mut self.timeline);
+        self.turns.processes.crash(node, &Survivors { durable_writes: disk.durable_writes, unsynced });
+        for unfinished in self.turns.interrupt(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {
+            match unfinished {
+                Waiting::RestOfTurn(turn) => self.free_input(turn.input()),
+                Waiting::Datagram(slot) => self.network.lose(slot, Loss::Down, false, &mut self.timeline),
+                Waiting::Timer(..) | Waiting::Synced { .. } | Waiting::Command { .. } => {}
+            }
+        }
+    }
+
+    pub fn wipe(&mut self, node: NodeId, id: EventId, decided: bool) {
+        self.turns.processes.wipe(node);
+        self.timeline.record(id, None, node, decided, RecordKind::Wipe);
+    }
+
+    /// Stops a node, even in the middle of its turn, until the scenario resumes or crashes it.
+    pub fn pause_by_script(&mut self, node: NodeId, id: EventId) {
+        self.nodes.pause_by_script(node, id, self.turns.interrupt(node), &mut self.timeline);
+    }
+
+    /// Ends any pause of the node. If the pause put off its boot, it boots.
+    pub fn resume_by_script(&mut self, node: NodeId) {
+        if self.nodes.resume_by_script(node, &mut self.timeline) {
+            self.boot_if_due(node);
+        }
+    }
+
+    /// Carries out the step with this number and records it as a decision, unless it would do nothing.
+    pub(super) fn take_step(&mut self, number: u32, prompts: &dyn Prompts) {
+        let Some(mut admitted) = self.scheduler.admit_step(number) else { return };
+        let step = &mut admitted.step;
+        if let Action::Prompt(prompt) = &mut step.action {
+            // A strategy can hear of a peer from a datagram that was sent before the peer was declared.
+            if prompt.peer.is_some_and(|peer| peer.index() >= self.nodes.len()) {
+                return;
+            }
+            if let StepSource::Invented(draw) = admitted.source {
+                let Some(request) = prompts.invent(self, prompt, draw) else { return };
+                prompt.request = request;
+            }
+        }
+        let (id, now) = (step.id, self.now());
+        match step.action {
+            Action::Prompt(ref prompt) if self.nodes.is_running(prompt.node) => {
+                let cause = match step.when {
+                    Trigger::InPlaceOf { event, .. } if prompts.happened(event, prompt.peer) => return,
+                    Trigger::InPlaceOf { event, .. } => event,
+                    _ => id,
+                };
+                let Some(command) = prompts.command(self, prompt) else { return };
+                let node = prompt.node;
+                // Recorded first, since the node's sends may add decisions of their own.
+                self.scheduler.record_step(admitted);
+                return self.give_command(node, id, cause, &command, true);
+            }
+            Action::Restart { node, downtime, wiped, moved }
+                if self.nodes.get(node.index()).is_some_and(|node| node.up && !node.paused_by_script) =>
+            {
+                self.crash(node, id, true);
+                if wiped {
+                    self.wipe(node, id, true);
+                }
+                if moved {
+                    self.routes.relocate(node);
+                    self.timeline.log.occurrences.note(Faults::MOVE);
+                }
+                if let Some(downtime) = downtime {
+                    self.nodes.boot_at(now + downtime, node, follow(id, Branch::End, 0), &mut self.timeline);
+                }
+            }
+            Action::Pause { node, duration } if self.nodes.is_running(node) => {
+                self.nodes.pause(node, id, now + duration, &mut self.timeline);
+            }
+            Action::Partition { ref from, ref to, one_way, duration } => {
+                self.network.partition(id, [from, to], one_way, now + duration, true, &mut self.timeline);
+            }
+            _ => return,
+        }
+        self.scheduler.record_step(admitted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Unsealed, strategy};
+    use seedbed_format::VirtualTime;
+    use seedbed_format::schedule::{Decision, Step};
+    use seedbed_node::millis;
+
+    struct Silent;
+
+    impl Prompts for Silent {
+        fn invent(&self, _: &World, _: &Prompt, _: u64) -> Option<Vec<u8>> {
+            None
+        }
+        fn command(&self, _: &World, _: &Prompt) -> Option<Vec<u8>> {
+            None
+        }
+        fn happened(&self, _: EventId, _: Option<NodeId>) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn taken_steps_leave_no_room_behind_and_tied_ones_keep_their_order() {
+        let strategy = strategy::idle();
+        let mut world = World::new(EventId(0), Faults::empty(), strategy, Box::new(Unsealed(drop)));
+        let mut added = Vec::new();
+        for round in 1..1000 {
+            let at = VirtualTime::ZERO + millis(round);
+            for node in (0..3).map(NodeId) {
+                let action =
+                    Action::Partition { from: vec![node], to: vec![], one_way: false, duration: millis(0) };
+                let step = Step { id: EventId(1), when: Trigger::At(at), action };
+                added.push(Decision::Step(step.clone()));
+                world.scheduler.steps.add(step, StepSource::Declared, &mut world.timeline);
+            }
+            while world.step(at + millis(1), &Silent) {}
+        }
+        assert!(world.scheduler.steps.capacity() < 100);
+        assert_eq!(*world.scheduler.take_applied().into_decisions(), added);
+    }
+}

@@ -1,0 +1,268 @@
+//! The way of an input through the world: it reaches a node, the node's code runs, and the effects are applied one at a
+//! time. A datagram begins at [`World::send`], and goes on at [`World::arrive`].
+
+use super::World;
+use super::nodes::{Timer, Waiting};
+use super::turns::{Handled, InputKind};
+use crate::dice::Branch;
+use crate::disk::Write;
+use crate::queue::{Due, Task};
+use crate::record::RecordKind;
+use crate::turn::{Boot, Effect, Turn};
+use crate::{Datagram, Input, Loss, address};
+use seedbed_format::{EventId, NodeId};
+
+impl World {
+    pub fn boot(&mut self, node: NodeId, id: EventId) {
+        self.nodes.boot(node, id, self.routes.address(node), &mut self.timeline);
+        self.start_turn(node, id, InputKind::Boot);
+    }
+
+    pub fn boot_if_due(&mut self, node: NodeId) {
+        if let Some(id) = self.nodes.due_boot(node, self.now()) {
+            self.boot(node, id);
+        }
+    }
+
+    #[inline]
+    pub fn arrive(&mut self, slot: u32) {
+        let loss = match self.network.arrive(slot, &self.routes, self.timeline.now()) {
+            Ok(to) if self.nodes[to.index()].up => return self.deliver(slot, to),
+            Ok(_) => Loss::Down,
+            Err(loss) => loss,
+        };
+        self.network.lose(slot, loss, false, &mut self.timeline);
+    }
+
+    /// Offers a datagram to a node that is up. Only the node knows whether anything in it receives on that port.
+    #[inline]
+    fn deliver(&mut self, slot: u32, to: NodeId) {
+        if self.nodes.keep_if_paused(to, || Waiting::Datagram(slot)) {
+            return;
+        }
+        let handled =
+            Handled { id: self.network.flight(slot).id, node: to, input: InputKind::Datagram(slot) };
+        if self.run_node(handled) {
+            self.timeline.record_datagram(
+                self.network.flight(slot),
+                None,
+                to,
+                false,
+                RecordKind::Deliver(slot),
+            );
+            self.open_turn(handled, false);
+        } else {
+            self.network.lose(slot, Loss::Unreachable, false, &mut self.timeline);
+        }
+    }
+
+    #[inline]
+    pub(super) fn fire_timer(&mut self, due: Due, node: NodeId, number: u64) {
+        let Some(&Timer { id, cause, token, peer, .. }) = self.nodes.timers().due(due, node, number) else {
+            return;
+        };
+        if !self.nodes.keep_if_paused(node, || Waiting::Timer(due, number)) {
+            self.nodes.remove_timer(node, number);
+            self.timeline.record(id, Some(cause), node, false, RecordKind::Timer(token, peer));
+            self.start_turn(node, id, InputKind::Timer(token, peer));
+        }
+    }
+
+    /// The disk finishes on time even while its node is paused. Only the news of it waits.
+    pub(super) fn finish_sync(&mut self, node: NodeId, id: EventId) {
+        if let Some(token) = self.nodes.disk(node).finish_sync(id) {
+            self.report_sync(node, id, token);
+        }
+    }
+
+    fn report_sync(&mut self, node: NodeId, id: EventId, token: u64) {
+        if !self.nodes.keep_if_paused(node, || Waiting::Synced { id, token }) {
+            self.timeline.record(id, None, node, false, RecordKind::Synced(token));
+            self.start_turn(node, id, InputKind::Synced(token));
+        }
+    }
+
+    /// Gives a node the scenario's command: at once, when it resumes, or never if it is down.
+    pub fn command(&mut self, node: NodeId, id: EventId, bytes: &[u8]) {
+        let waiting = || Waiting::Command { id, bytes: bytes.into() };
+        if self.nodes[node.index()].up && !self.nodes.keep_if_paused(node, waiting) {
+            self.give_command(node, id, id, bytes, false);
+        }
+    }
+
+    /// Gives a running node a command. Its effects descend from `cause`, which differs from `id` only for a prompt that
+    /// stands in for another event.
+    pub(super) fn give_command(
+        &mut self,
+        node: NodeId,
+        id: EventId,
+        cause: EventId,
+        bytes: &[u8],
+        decided: bool,
+    ) {
+        let stored = self.timeline.log.bytes.store(bytes);
+        self.timeline.record(cause, None, node, decided, RecordKind::Command(stored));
+        let input = InputKind::Command(stored);
+        self.run_node(Handled { id, node, input });
+        self.open_turn(Handled { id: cause, node, input }, id != cause);
+    }
+
+    /// Gives the node that has just resumed the oldest thing that waited, and says whether there was one.
+    #[inline]
+    pub fn take_waiting_input(&mut self) -> bool {
+        let Some((node, waiting)) = self.nodes.pop_waiting() else { return false };
+        match waiting {
+            Waiting::RestOfTurn(turn) => self.turns.restore(*turn),
+            Waiting::Datagram(slot) => self.deliver(slot, node),
+            Waiting::Timer(due, number) => self.fire_timer(due, node, number),
+            Waiting::Synced { id, token } => self.report_sync(node, id, token),
+            Waiting::Command { id, bytes } => self.command(node, id, &bytes),
+        }
+        true
+    }
+
+    /// Lets a node handle an input that has just been logged.
+    #[inline]
+    fn start_turn(&mut self, node: NodeId, id: EventId, input: InputKind) {
+        let handled = Handled { id, node, input };
+        self.run_node(handled);
+        self.open_turn(handled, false);
+    }
+
+    /// Runs the node's code for one input, and says whether the node accepted it.
+    #[inline]
+    fn run_node(&mut self, Handled { id, node, input }: Handled) -> bool {
+        let input = match input {
+            InputKind::Boot => Input::Boot,
+            InputKind::Datagram(slot) => {
+                let flight = self.network.flight(slot);
+                let Datagram { source, destination, .. } = flight.datagram;
+                Input::Datagram { from: source, to: destination, payload: &flight.payload }
+            }
+            InputKind::Timer(token, _) => Input::Timer(token),
+            InputKind::Synced(token) => Input::Synced(token),
+            InputKind::Command(bytes) => Input::Command(self.timeline.log.bytes.get(bytes)),
+        };
+        let state = &self.nodes[node.index()];
+        let boot = Boot { number: state.boots, id: state.boot_id, address: self.routes.address(node) };
+        let turn = Turn { node, boot, id, now: self.now(), durable_writes: state.disk.durable_writes, input };
+        self.turns.run(turn, &mut *self.host)
+    }
+
+    /// Makes the collected effects the next things to happen. The input must be the latest entry of the log.
+    #[inline]
+    fn open_turn(&mut self, handled: Handled, is_stand_in: bool) {
+        self.nodes.note_turn(handled.node, self.timeline.log.end());
+        // A turn that panicked is applied at once, or the scenario could hide the panic by crashing the node first.
+        if let Some(failure) = self.turns.open(handled, is_stand_in) {
+            while self.apply_next_effect() {}
+            self.fail(*failure);
+        }
+    }
+
+    /// Applies the turn's effects up to the next one that is logged, and says whether there was one.
+    /// If there was not, the turn is over, and the strategy and the waiting decisions react to it.
+    #[inline]
+    pub fn continue_turn(&mut self) -> bool {
+        let position = self.log().end();
+        while self.apply_next_effect() {
+            if self.log().end() > position {
+                return true;
+            }
+        }
+        let Some(handled) = self.turns.close() else { return false };
+        if self.scheduler.is_strategy_active() {
+            let moves = self.consult(|strategy, view, moves| {
+                strategy.after_event(&view.describe_event(&handled), view, moves)
+            });
+            self.scheduler.make_moves(moves, handled.id, &self.network, &mut self.timeline);
+        }
+        self.scheduler.after_event(handled.id, &self.network, &mut self.timeline);
+        self.free_input(handled.input);
+        false
+    }
+
+    /// Frees what the input of a turn holds, once the turn is over.
+    #[inline]
+    pub(super) fn free_input(&mut self, input: InputKind) {
+        if let InputKind::Datagram(slot) = input {
+            self.network.end_flight(slot);
+        }
+    }
+
+    /// Applies one effect of the open turn, and says whether any was left.
+    #[inline]
+    fn apply_next_effect(&mut self) -> bool {
+        let Self { timeline, network, routes, nodes, turns, .. } = self;
+        let Some((Handled { id: cause, node, .. }, effect)) = turns.next_effect() else { return false };
+        let now = timeline.now();
+        match effect {
+            Effect::Send { source, destination, label, payload } => {
+                let id = turns.next_id(cause, Branch::Send, address::owner(destination));
+                let (to, payload) = (routes.owner(destination), turns.bytes().get(payload));
+                let length = payload.len() as u32;
+                let datagram = Datagram { from: node, to, source, destination, label, length, sent: now };
+                let slot = network.accept(id, cause, datagram, payload, timeline);
+                self.send(slot, cause);
+            }
+            Effect::SetTimer { number, deadline, token, peer } => {
+                let peer = peer.filter(|peer| peer.index() < nodes.len());
+                let id = turns.next_id(cause, Branch::Timer, peer);
+                nodes.set_timer(
+                    node,
+                    number,
+                    Timer { id, cause, peer, deadline: deadline.max(now), token },
+                    timeline,
+                );
+            }
+            Effect::CancelTimer(number) => nodes.remove_timer(node, number),
+            Effect::Write { name, value } => {
+                let id = turns.next_id(cause, Branch::Write, None);
+                let length = turns.bytes().get(value).len() as u64;
+                nodes.disk(node).unsynced.push(Write { id, name: turns.bytes().text(name).into(), length });
+            }
+            Effect::Sync(token) => {
+                let id = turns.next_id(cause, Branch::Sync, None);
+                nodes.disk(node).start_sync(id, token);
+                timeline.schedule(now + network.links.sync, id, Task::Sync(node));
+            }
+            Effect::Emit(event) => {
+                let event = timeline.log.bytes.store(turns.bytes().get(event));
+                timeline.record(cause, Some(cause), node, false, RecordKind::Event(event));
+            }
+            Effect::Publish { name, value, value_type } => {
+                let bytes = turns.bytes();
+                nodes.publish(
+                    node,
+                    cause,
+                    bytes.text(name),
+                    bytes.get(value),
+                    bytes.get(value_type),
+                    timeline,
+                );
+            }
+        }
+        true
+    }
+
+    /// Settles what becomes of a datagram that has just left. The scenario's gates come before the strategy.
+    #[inline]
+    fn send(&mut self, slot: u32, cause: EventId) {
+        if self.scheduler.is_silenced(self.now()) {
+            return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
+        }
+        if self.network.apply_gates(slot, &mut self.timeline) {
+            return;
+        }
+        let Some(to) = self.network.flight(slot).receiver.filter(|_| self.scheduler.is_strategy_active())
+        else {
+            return self.network.transmit(slot, &mut self.timeline);
+        };
+        let mut moves = self.consult(|strategy, view, moves| {
+            strategy.on_send(&view.describe_send(slot, to, cause), view, moves)
+        });
+        let Self { timeline, network, nodes, scheduler, .. } = self;
+        scheduler.apply_fates(slot, &mut moves, nodes, network, timeline);
+        scheduler.make_moves(moves, cause, network, timeline);
+    }
+}

@@ -1,0 +1,226 @@
+//! Datagrams in flight: their latency, their order on a link, and the gates and partitions that they may meet.
+//!
+//! A datagram is named by the slot of its [`Flight`]. The network chooses no fault, and carries out those it is given.
+
+mod cuts;
+mod gates;
+mod order;
+mod prefetch;
+
+pub(crate) use gates::Treatment;
+
+use super::routes::Routes;
+use super::timeline::Timeline;
+use crate::dice::{Branch, follow, scale};
+use crate::flights::{Flight, Flights};
+use crate::queue::Task;
+use crate::record::{NO_NODE, RecordKind};
+use crate::{Datagram, Links, Loss};
+use cuts::Cuts;
+use gates::GateState;
+use order::{LinkEnds, Order};
+use rustc_hash::FxHashMap;
+use seedbed_format::{EventId, NodeId, VirtualTime};
+use std::time::Duration;
+
+/// The smallest step of virtual time.
+pub(super) const TICK: Duration = Duration::from_nanos(1);
+
+#[derive(Default)]
+pub(crate) struct Network {
+    pub links: Links,
+    /// The schedule's constant base latency, if it has one.
+    pub constant_latency: Option<Duration>,
+    pub(super) allows_reordering: bool,
+    flights: Flights,
+    cuts: Cuts,
+    gates: Vec<GateState>,
+    order: Order,
+    /// For each link and latency, the arrival of the latest datagram that a gate gave that latency.
+    gate_delays: FxHashMap<(LinkEnds, Duration), VirtualTime>,
+}
+
+impl Network {
+    #[inline]
+    pub fn flight(&self, slot: u32) -> &Flight {
+        &self.flights[slot]
+    }
+
+    pub fn cuts(&self) -> &Cuts {
+        &self.cuts
+    }
+
+    /// Whether links deliver in the order of sending.
+    #[inline]
+    pub(super) fn keeps_order(&self) -> bool {
+        self.links.keep_order && !self.allows_reordering
+    }
+
+    /// The latency of the datagram with this id, if no fault or gate changes it.
+    #[inline]
+    pub fn base_latency(&self, id: EventId) -> Duration {
+        let nanos = |duration: Duration| duration.as_nanos() as u64;
+        let (least, most) = (nanos(self.links.latency.start), nanos(self.links.latency.end));
+        Duration::from_nanos(match self.constant_latency {
+            // The scenario may have changed its links since the schedule was recorded.
+            Some(latency) => nanos(latency).min(most.saturating_sub(1)).max(least),
+            None => least + scale(follow(id, Branch::Latency, 0).0, most.saturating_sub(least)),
+        })
+    }
+
+    /// Logs a datagram that a node has sent, and returns its slot. It does not travel until it is given a fate.
+    #[inline]
+    pub(super) fn accept(
+        &mut self,
+        id: EventId,
+        cause: EventId,
+        datagram: Datagram,
+        payload: &[u8],
+        timeline: &mut Timeline,
+    ) -> u32 {
+        let slot = self.flights.add(id, datagram, payload);
+        timeline.record_datagram(
+            &self.flights[slot],
+            Some(cause),
+            datagram.from,
+            false,
+            RecordKind::Send(slot),
+        );
+        slot
+    }
+
+    /// Sends the datagram on its way with the base latency.
+    #[inline]
+    pub(super) fn transmit(&mut self, slot: u32, timeline: &mut Timeline) {
+        let mut time = timeline.now() + self.base_latency(self.flights[slot].id);
+        // With a constant latency, datagrams that leave together arrive together. Their ids would then decide their
+        // order, and that reordering would not appear in the schedule.
+        if self.keeps_order() || self.constant_latency.is_some() {
+            time = self.order.next(self.link(slot), timeline.now(), time);
+        }
+        self.flights[slot].base_arrival = Some(time);
+        self.arrive_at(time, slot, timeline);
+    }
+
+    #[inline]
+    fn link(&self, slot: u32) -> LinkEnds {
+        let flight = &self.flights[slot];
+        (flight.datagram.from, flight.receiver.unwrap_or(NO_NODE))
+    }
+
+    /// The first time from `wanted` on at which the datagram overtakes nothing, if its link keeps order. Later
+    /// datagrams may still overtake it.
+    pub(super) fn earliest_arrival(&self, slot: u32, wanted: VirtualTime) -> VirtualTime {
+        if self.keeps_order() { self.order.peek(self.link(slot), wanted) } else { wanted }
+    }
+
+    #[inline]
+    pub(super) fn arrive_at(&self, time: VirtualTime, slot: u32, timeline: &mut Timeline) {
+        timeline.schedule(time, self.flights[slot].id, Task::Arrive(slot));
+    }
+
+    /// Logs something that happens to a datagram at its sender.
+    fn record_at_sender(&self, slot: u32, decided: bool, kind: RecordKind, timeline: &mut Timeline) {
+        timeline.record_datagram(&self.flights[slot], None, self.flights[slot].datagram.from, decided, kind);
+    }
+
+    /// Makes the copy with this number, from 0, and returns its slot. It is not yet on its way.
+    pub(super) fn duplicate(
+        &mut self,
+        slot: u32,
+        number: u64,
+        decided: bool,
+        timeline: &mut Timeline,
+    ) -> u32 {
+        let original = &self.flights[slot];
+        let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
+        let copy = self.flights.add(follow(id, Branch::Copy, number), datagram, &payload);
+        timeline.record_datagram(
+            &self.flights[copy],
+            Some(id),
+            datagram.from,
+            decided,
+            RecordKind::Duplicate(copy),
+        );
+        copy
+    }
+
+    /// Gives a datagram the strategy's latency. On a link that keeps order, later datagrams wait behind it.
+    pub(super) fn delay(&mut self, slot: u32, latency: Duration, timeline: &mut Timeline) {
+        self.record_at_sender(slot, true, RecordKind::Delay(slot, latency), timeline);
+        let mut time = timeline.now() + latency;
+        if self.keeps_order() {
+            time = self.order.next(self.link(slot), timeline.now(), time);
+        }
+        self.arrive_at(time, slot, timeline);
+    }
+
+    /// Gives a datagram a gate's latency. Only later datagrams with the same latency wait behind it.
+    fn delay_by_gate(&mut self, slot: u32, latency: Duration, timeline: &mut Timeline) {
+        self.record_at_sender(slot, false, RecordKind::Delay(slot, latency), timeline);
+        let earliest = self.earliest_arrival(slot, timeline.now() + latency);
+        let last = self.gate_delays.entry((self.link(slot), latency));
+        let time = *last.and_modify(|last| *last = earliest.max(*last + TICK)).or_insert(earliest);
+        self.arrive_at(time, slot, timeline);
+    }
+
+    /// Holds a datagram back. Whenever it is released, it takes at least `latency`, or the link's least if that is longer.
+    pub(super) fn hold(&mut self, slot: u32, latency: Duration, decided: bool, timeline: &mut Timeline) {
+        let wanted = timeline.now() + latency.max(self.links.latency.start);
+        self.flights[slot].earliest = self.earliest_arrival(slot, wanted);
+        self.record_at_sender(slot, decided, RecordKind::Hold(slot), timeline);
+    }
+
+    pub fn lose(&mut self, slot: u32, loss: Loss, decided: bool, timeline: &mut Timeline) {
+        let flight = &self.flights[slot];
+        let node = flight.datagram.to.unwrap_or(flight.datagram.from);
+        timeline.record_datagram(flight, None, node, decided, RecordKind::Drop(slot, loss));
+        self.flights.end(slot);
+    }
+
+    /// Brings a datagram to the end of its link, and returns the node that it reaches or why it reaches none.
+    #[inline]
+    pub(super) fn arrive(&mut self, slot: u32, routes: &Routes, now: VirtualTime) -> Result<NodeId, Loss> {
+        let flight = &mut self.flights[slot];
+        let Datagram { from, destination, .. } = flight.datagram;
+        let owner = routes.owner(destination).ok_or(Loss::Unreachable)?;
+        flight.datagram.to = Some(owner);
+        flight.arrival = now;
+        if self.cuts.block(from, owner) {
+            return Err(Loss::Partitioned);
+        }
+        routes.resolve(destination, now).ok_or(Loss::Unreachable)
+    }
+
+    /// Ends the flight of a datagram that its receiver has handled.
+    #[inline]
+    pub(super) fn end_flight(&mut self, slot: u32) {
+        self.flights.end(slot);
+    }
+
+    /// See [`Flights::recycle`].
+    pub(super) fn recycle_flights(&mut self) {
+        self.flights.recycle();
+    }
+
+    /// Cuts the links between two sides until `end`.
+    pub fn partition(
+        &mut self,
+        id: EventId,
+        sides: [&[NodeId]; 2],
+        one_way: bool,
+        end: VirtualTime,
+        decided: bool,
+        timeline: &mut Timeline,
+    ) {
+        let index = self.cuts.open(id, sides, one_way);
+        timeline.record(id, None, NO_NODE, decided, RecordKind::Partition(index));
+        timeline.schedule(end, id, Task::Heal);
+    }
+
+    pub fn heal(&mut self, id: EventId, timeline: &mut Timeline) {
+        if let Some(cut) = self.cuts.close(id) {
+            timeline.record(id, None, NO_NODE, false, RecordKind::Heal(cut));
+        }
+    }
+}

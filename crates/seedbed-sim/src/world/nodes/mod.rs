@@ -1,0 +1,202 @@
+//! What the world knows of each node: whether it is up or paused, its timers, its unsynced writes and its published
+//! values. The nodes' code is behind [`Turns`](super::turns::Turns).
+
+mod pauses;
+mod timers;
+
+pub(super) use pauses::Waiting;
+pub(super) use timers::Timer;
+
+use super::timeline::Timeline;
+use crate::address::NODES_MAX;
+use crate::dice::{Branch, follow};
+use crate::disk::DiskLog;
+use crate::queue::{Due, Task};
+use crate::record::RecordKind;
+use seedbed_format::{EventId, NodeId, VirtualTime};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::time::Duration;
+use timers::Timers;
+
+/// No node boots sooner than this after its crash, so even a clock that counts milliseconds has moved on.
+const RESTART_TIME: Duration = Duration::from_millis(1);
+
+pub(crate) struct NodeState {
+    pub name: String,
+    /// False for a node that the schedule leaves out.
+    pub present: bool,
+    /// Whether shrinking may leave it out.
+    pub removable: bool,
+    pub up: bool,
+    pub boots: u32,
+    /// The id of its latest boot, or of its first if it has not booted yet.
+    pub boot_id: EventId,
+    /// While it is paused, the id of the event that will resume it.
+    pub pause: Option<EventId>,
+    /// Whether the scenario has paused it. It may be down, and then does not boot.
+    pub paused_by_script: bool,
+    pub disk: DiskLog,
+    pub published: BTreeMap<String, Published>,
+    /// The log's position after the input of its latest turn, or after its crash if that came later.
+    pub latest_turn: usize,
+    /// It cannot boot before this time.
+    pub earliest_boot: VirtualTime,
+    /// The time and id of its next boot. A queued boot with another id has been cancelled.
+    next_boot: Option<(VirtualTime, EventId)>,
+    /// What it has still to do because of a pause, oldest first.
+    waiting: VecDeque<Waiting>,
+}
+
+/// The value that a node last published under some name.
+pub(crate) struct Published {
+    pub bytes: Vec<u8>,
+    pub value_type: Vec<u8>,
+    /// The log's position after the publication.
+    pub position: usize,
+}
+
+/// Every declared node. It reads as a slice indexed by node, and changes only through its methods.
+#[derive(Default)]
+pub(crate) struct NodeTable {
+    states: Vec<NodeState>,
+    timers: Timers,
+    /// The node that has just resumed, until it has handled what waited.
+    resumed: Option<NodeId>,
+}
+
+impl std::ops::Deref for NodeTable {
+    type Target = [NodeState];
+
+    #[inline]
+    fn deref(&self) -> &[NodeState] {
+        &self.states
+    }
+}
+
+impl NodeTable {
+    pub(super) fn add(&mut self, name: String, present: bool, removable: bool, root: EventId) -> NodeId {
+        assert!(self.len() < NODES_MAX, "a run has room for {NODES_MAX} nodes");
+        let node = NodeId(self.len() as u32);
+        self.timers.add_node();
+        self.states.push(NodeState {
+            name,
+            present,
+            removable,
+            up: false,
+            boots: 0,
+            boot_id: follow(root, Branch::FirstBoot, node.0.into()),
+            pause: None,
+            paused_by_script: false,
+            disk: DiskLog::default(),
+            published: BTreeMap::new(),
+            latest_turn: 0,
+            earliest_boot: VirtualTime::ZERO,
+            next_boot: None,
+            waiting: VecDeque::new(),
+        });
+        node
+    }
+
+    /// Whether the node exists, is up and is not paused.
+    #[inline]
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.get(node.index()).is_some_and(|node| node.up && node.pause.is_none())
+    }
+
+    /// Has the node boot at `time`, or as soon after it as it can.
+    pub fn boot_at(&mut self, time: VirtualTime, node: NodeId, id: EventId, timeline: &mut Timeline) {
+        let state = &mut self.states[node.index()];
+        let time = time.max(state.earliest_boot).max(timeline.now());
+        state.next_boot = Some((time, id));
+        timeline.schedule(time, id, Task::Boot(node));
+    }
+
+    /// The id of the node's next boot, if that is due and the scenario has not put it off.
+    pub fn due_boot(&self, node: NodeId, now: VirtualTime) -> Option<EventId> {
+        let state = &self[node.index()];
+        let (time, id) = state.next_boot?;
+        (time <= now && !state.paused_by_script).then_some(id)
+    }
+
+    pub(super) fn boot(&mut self, node: NodeId, id: EventId, address: SocketAddr, timeline: &mut Timeline) {
+        let state = &mut self.states[node.index()];
+        state.up = true;
+        state.boots += 1;
+        state.boot_id = id;
+        state.next_boot = None;
+        timeline.record(id, None, node, false, RecordKind::Boot(address));
+    }
+
+    /// Cancels the node's pause and its next boot, and crashes it if it is up. Then it returns what the node had written
+    /// and what it had still to do.
+    pub(super) fn crash(
+        &mut self,
+        node: NodeId,
+        id: EventId,
+        decided: bool,
+        timeline: &mut Timeline,
+    ) -> Option<(DiskLog, VecDeque<Waiting>)> {
+        let state = &mut self.states[node.index()];
+        state.next_boot = None;
+        state.pause = None;
+        state.paused_by_script = false;
+        if !std::mem::take(&mut state.up) {
+            return None;
+        }
+        timeline.record(id, None, node, decided, RecordKind::Crash);
+        state.published.clear();
+        state.earliest_boot = timeline.now() + RESTART_TIME;
+        state.latest_turn = timeline.log.end();
+        self.timers.clear(node);
+        Some((std::mem::take(&mut state.disk), std::mem::take(&mut state.waiting)))
+    }
+
+    /// Notes that the entry before this position of the log is the input of the node's latest turn.
+    #[inline]
+    pub(super) fn note_turn(&mut self, node: NodeId, position: usize) {
+        self.states[node.index()].latest_turn = position;
+    }
+
+    pub(super) fn disk(&mut self, node: NodeId) -> &mut DiskLog {
+        &mut self.states[node.index()].disk
+    }
+
+    /// Keeps and logs a value that the node has published while it handled `cause`.
+    pub(super) fn publish(
+        &mut self,
+        node: NodeId,
+        cause: EventId,
+        name: &str,
+        value: &[u8],
+        value_type: &[u8],
+        timeline: &mut Timeline,
+    ) {
+        let spans = [name.as_bytes(), value, value_type].map(|bytes| timeline.log.bytes.store(bytes));
+        timeline.record(cause, Some(cause), node, false, RecordKind::Publish(spans[0], spans[1], spans[2]));
+        let published =
+            Published { bytes: value.into(), value_type: value_type.into(), position: timeline.log.end() };
+        self.states[node.index()].published.insert(name.into(), published);
+    }
+
+    #[inline]
+    pub fn timers(&self) -> &Timers {
+        &self.timers
+    }
+
+    #[inline]
+    pub(super) fn set_timer(&mut self, node: NodeId, number: u64, timer: Timer, timeline: &mut Timeline) {
+        self.timers.set(node, number, timer);
+        timeline.schedule(timer.deadline, timer.id, Task::Timer(node, number));
+    }
+
+    #[inline]
+    pub(super) fn remove_timer(&mut self, node: NodeId, number: u64) {
+        self.timers.remove(node, number);
+    }
+
+    /// Whether this is the expiry of a timer that is no longer set.
+    pub(super) fn is_cancelled_timer(&self, due: Due) -> bool {
+        matches!(due.task, Task::Timer(node, number) if self.timers.due(due, node, number).is_none())
+    }
+}

@@ -1,0 +1,85 @@
+//! Pauses, and the inputs that wait until a node resumes.
+
+use super::NodeTable;
+use crate::dice::{Branch, follow};
+use crate::queue::{Due, Task};
+use crate::record::RecordKind;
+use crate::world::timeline::Timeline;
+use crate::world::turns::InterruptedTurn;
+use seedbed_format::{EventId, NodeId, VirtualTime};
+
+/// Something that a node has still to do because it was paused.
+pub(crate) enum Waiting {
+    RestOfTurn(Box<InterruptedTurn>),
+    Datagram(u32),
+    Timer(Due, u64),
+    Synced { id: EventId, token: u64 },
+    Command { id: EventId, bytes: Vec<u8> },
+}
+
+impl NodeTable {
+    /// Pauses a running node until `end`, as a fault.
+    pub fn pause(&mut self, node: NodeId, id: EventId, end: VirtualTime, timeline: &mut Timeline) {
+        let resumption = follow(id, Branch::End, 0);
+        self.states[node.index()].pause = Some(resumption);
+        timeline.record(id, None, node, true, RecordKind::Pause);
+        timeline.schedule(end, resumption, Task::Resume(node));
+    }
+
+    /// Stops a node until the scenario resumes or crashes it, even if it is down or a fault has paused it already.
+    /// `turn` is the rest of its turn, if it was in one.
+    pub fn pause_by_script(
+        &mut self,
+        node: NodeId,
+        id: EventId,
+        turn: Option<Box<InterruptedTurn>>,
+        timeline: &mut Timeline,
+    ) {
+        let state = &mut self.states[node.index()];
+        if let Some(turn) = turn {
+            state.waiting.push_front(Waiting::RestOfTurn(turn));
+        }
+        state.paused_by_script = true;
+        // Replacing the resumption's id cancels the one that a fault has queued.
+        if state.up && state.pause.replace(follow(id, Branch::End, 0)).is_none() {
+            timeline.record(id, None, node, false, RecordKind::Pause);
+        }
+    }
+
+    /// Ends any pause of the node. Says whether the scenario had paused it while it was down, which puts off its boot.
+    pub fn resume_by_script(&mut self, node: NodeId, timeline: &mut Timeline) -> bool {
+        let state = &mut self.states[node.index()];
+        let was_paused_by_script = std::mem::take(&mut state.paused_by_script);
+        let Some(resumption) = state.pause else { return was_paused_by_script };
+        self.end_pause(node, resumption, timeline);
+        false
+    }
+
+    /// Resumes the node, if `id` is the event that its present pause waits for.
+    pub fn end_pause(&mut self, node: NodeId, id: EventId, timeline: &mut Timeline) {
+        if self.states[node.index()].pause.take_if(|resumption| *resumption == id).is_some() {
+            self.resumed = Some(node);
+            timeline.record(id, None, node, false, RecordKind::Resume);
+        }
+    }
+
+    /// Keeps the input for later if the node is paused, and says whether it did.
+    #[inline]
+    pub fn keep_if_paused(&mut self, node: NodeId, input: impl FnOnce() -> Waiting) -> bool {
+        let state = &mut self.states[node.index()];
+        if state.pause.is_some() {
+            state.waiting.push_back(input());
+        }
+        state.pause.is_some()
+    }
+
+    /// Takes the oldest thing that waited for the node that has just resumed.
+    #[inline]
+    pub fn pop_waiting(&mut self) -> Option<(NodeId, Waiting)> {
+        let node = self.resumed.take()?;
+        let state = &mut self.states[node.index()];
+        let waiting = state.waiting.pop_front_if(|_| state.pause.is_none())?;
+        self.resumed = Some(node);
+        Some((node, waiting))
+    }
+}

@@ -1,0 +1,155 @@
+//! Applying the fates that a strategy gives a datagram, and releasing those that it holds back.
+
+use super::Scheduler;
+use crate::Loss;
+use crate::queue::Task;
+use crate::strategy::Move;
+use crate::world::network::{Network, TICK};
+use crate::world::nodes::NodeTable;
+use crate::world::timeline::Timeline;
+use rustc_hash::FxHashMap;
+use seedbed_format::schedule::{Arrival, Decision, Fate};
+use seedbed_format::{EventId, VirtualTime};
+use std::time::Duration;
+
+/// A datagram that is held until some node has handled an event.
+struct Held {
+    slot: u32,
+    /// The index of the decision that held it. That decision is completed with the event that releases it.
+    decision: usize,
+    /// Whether the event was known in advance, as in a replay.
+    knows_event: bool,
+    /// It arrives by this time, if its link lets it.
+    latest: VirtualTime,
+}
+
+#[derive(Default)]
+pub(super) struct HeldDatagrams {
+    by_id: FxHashMap<EventId, Held>,
+    /// For each event that is known in advance, the datagrams that it releases.
+    by_event: FxHashMap<EventId, Vec<EventId>>,
+    /// How many datagrams were held for such an event, and have not been released by it.
+    pub unreleased: usize,
+}
+
+impl Scheduler {
+    /// Takes the fates out of `moves` and sends the datagram on its way. It meets the first fate that is allowed, and
+    /// gets at most one copy.
+    #[inline]
+    pub fn apply_fates(
+        &mut self,
+        slot: u32,
+        moves: &mut Vec<Move>,
+        nodes: &NodeTable,
+        network: &mut Network,
+        timeline: &mut Timeline,
+    ) {
+        if moves.is_empty() {
+            return network.transmit(slot, timeline);
+        }
+        let fates =
+            moves.iter().filter_map(|chosen| if let Move::Fate(fate) = chosen { Some(*fate) } else { None });
+        let is_copy = |fate: &Fate| matches!(fate, Fate::Duplicate(_));
+        let applied = fates
+            .clone()
+            .find(|&fate| !is_copy(&fate) && self.apply_fate(slot, fate, nodes, network, timeline));
+        if applied.is_none() {
+            network.transmit(slot, timeline);
+        }
+        // A late copy of a datagram that was lost would be a reordering.
+        if applied != Some(Fate::Drop) || !network.keeps_order() {
+            fates.filter(is_copy).any(|fate| self.apply_fate(slot, fate, nodes, network, timeline));
+        }
+        moves.retain(|chosen| !matches!(chosen, Move::Fate(_)));
+    }
+
+    /// Applies a fate, if the scenario allows it and any timer that it names exists. Says whether it did.
+    fn apply_fate(
+        &mut self,
+        slot: u32,
+        fate: Fate,
+        nodes: &NodeTable,
+        network: &mut Network,
+        timeline: &mut Timeline,
+    ) -> bool {
+        let Some(longest) = self.allowance.flight_limit(fate, &network.links) else { return false };
+        let flight = network.flight(slot);
+        let (id, from) = (flight.id, flight.datagram.from);
+        let to = flight.receiver.expect("a strategy is asked only about datagrams that have a receiver");
+        let (Fate::Arrive(wanted) | Fate::Duplicate(wanted)) = fate else {
+            self.applied.push(Decision::Datagram { id, from, to, fate });
+            network.lose(slot, Loss::Dropped, true, timeline);
+            return true;
+        };
+        let (now, least) = (timeline.now(), network.links.latency.start);
+        let (arrival, latency) = match wanted {
+            Arrival::After(latency) => {
+                let allowed = latency.min(longest).max(least);
+                self.applied.unlisted += usize::from(allowed != latency);
+                (Arrival::After(allowed), allowed)
+            }
+            Arrival::Behind { limit, .. } => {
+                (Arrival::Behind { event: None, limit: limit.min(longest) }, limit.min(longest))
+            }
+            Arrival::AtTimer { timer, offset } => {
+                let Some(timer) = nodes.timers().of(to).find(|live| live.id == timer) else { return false };
+                let latency = VirtualTime(timer.deadline.0.saturating_add_signed(offset.into())) - now;
+                if latency < least.max(TICK) || latency > longest {
+                    return false;
+                }
+                (wanted, latency)
+            }
+        };
+        let is_copy = matches!(fate, Fate::Duplicate(_));
+        let fate = if is_copy { Fate::Duplicate(arrival) } else { Fate::Arrive(arrival) };
+        self.applied.push(Decision::Datagram { id, from, to, fate });
+        let slot = if is_copy { network.duplicate(slot, 0, true, timeline) } else { slot };
+        match wanted {
+            Arrival::Behind { event, .. } => {
+                network.hold(slot, Duration::ZERO, !is_copy, timeline);
+                self.await_release(network.flight(slot).id, slot, event, now + latency, timeline);
+            }
+            _ if is_copy => network.arrive_at(network.earliest_arrival(slot, now + latency), slot, timeline),
+            _ => network.delay(slot, latency, timeline),
+        }
+        true
+    }
+
+    /// Notes that the latest decision holds this datagram until `event`, if that is known, and until `latest` at most.
+    fn await_release(
+        &mut self,
+        id: EventId,
+        slot: u32,
+        event: Option<EventId>,
+        latest: VirtualTime,
+        timeline: &mut Timeline,
+    ) {
+        let decision = self.applied.len() - 1;
+        self.held.by_id.insert(id, Held { slot, decision, knows_event: event.is_some(), latest });
+        if let Some(event) = event {
+            self.held.unreleased += 1;
+            self.held.by_event.entry(event).or_default().push(id);
+        }
+        timeline.schedule(latest, id, Task::HoldExpires);
+    }
+
+    /// Lets a held datagram arrive as soon as its link allows, because of the event `by` or because its time is up.
+    pub fn release(&mut self, id: EventId, by: Option<EventId>, network: &Network, timeline: &mut Timeline) {
+        let Some(held) = self.held.by_id.remove(&id) else { return };
+        if let Some(by) = by {
+            self.held.unreleased -= usize::from(held.knows_event);
+            self.applied.release(held.decision, by);
+        }
+        let time = (timeline.now() + TICK).min(held.latest).max(network.flight(held.slot).earliest);
+        network.arrive_at(time, held.slot, timeline);
+    }
+
+    #[inline]
+    pub(super) fn release_behind(&mut self, event: EventId, network: &Network, timeline: &mut Timeline) {
+        if !self.held.by_event.is_empty() {
+            for id in self.held.by_event.remove(&event).unwrap_or_default() {
+                self.release(id, Some(event), network, timeline);
+            }
+        }
+    }
+}

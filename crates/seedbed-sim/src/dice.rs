@@ -67,7 +67,7 @@ pub(crate) enum Branch {
 /// a second step instead, so there is no limit to how many there can be.
 const SECOND_LEVEL: u64 = 15;
 
-/// The id of the event that follows from `cause` in this way; `which` tells siblings apart.
+/// The id of the event that follows from `cause` in this way; `which` tells several such events apart.
 #[inline]
 pub(crate) const fn follow(cause: EventId, branch: Branch, which: u64) -> EventId {
     follow_numbered(cause, branch as u64, which)
@@ -164,8 +164,8 @@ mod tests {
 
     #[test]
     fn a_hundred_branches_share_no_id() {
-        let siblings = |branch| (0..100).map(move |which| follow_numbered(EventId(7), branch, which));
-        let ids: std::collections::BTreeSet<_> = (0..100).flat_map(siblings).collect();
+        let ids_of = |branch| (0..100).map(move |which| follow_numbered(EventId(7), branch, which));
+        let ids: std::collections::BTreeSet<_> = (0..100).flat_map(ids_of).collect();
         assert_eq!(ids.len(), 100 * 100);
     }
 

@@ -52,6 +52,9 @@ pub struct Entry {
     pub peer_boot: u32,
     /// Whether it is a decision of the schedule, as opposed to the doing of a node or the scenario's code.
     pub decided: bool,
+    /// Whether it is an event that the scenario marks as routine, which the story of a failure leaves out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub routine: bool,
     /// What happened.
     pub what: What,
 }

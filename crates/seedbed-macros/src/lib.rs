@@ -121,7 +121,7 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
     let (names, defaults): (Vec<_>, Vec<_>) =
         parameters.iter().map(|(name, default)| (name, default)).unzip();
     quote! {
-        ::seedbed::harness::register!(::seedbed::Scenario {
+        ::seedbed::harness::register!(::seedbed::backend::Scenario {
             name: #name,
             parameters: || ::seedbed::harness::parameters(
                 [#(::core::iter::Iterator::collect(::core::iter::IntoIterator::into_iter(#inherited)),)*

@@ -27,7 +27,7 @@ pub(crate) fn mark(entries: &[Entry], links: &[Option<usize>], concerned: &[Node
             What::Partition { from, to, .. } => {
                 crowded && !from.iter().chain(to).any(|node| concerned.contains(node))
             }
-            What::Event(text) => is_bookkeeping(text),
+            What::Event(_) => entry.routine,
             What::Heal => link.map_or(crowded, |partition| routine[partition]),
             _ => false,
         });
@@ -68,15 +68,9 @@ fn mark_routine_events(entries: &[Entry], links: &[Option<usize>], routine: &mut
 
 fn kind(entry: &Entry) -> Option<&str> {
     match &entry.what {
-        What::Event(text) if !is_bookkeeping(text) => {
+        What::Event(text) if !entry.routine => {
             text.split(|character: char| !character.is_alphanumeric()).next()
         }
         _ => None,
     }
-}
-
-/// Whether a text is words in parentheses, which is how a scenario marks bookkeeping. A tuple is not.
-fn is_bookkeeping(text: &str) -> bool {
-    let first_word = text.strip_prefix('(').and_then(|rest| Some(rest.split_once(' ')?.0));
-    text.ends_with(')') && first_word.is_some_and(|word| word.chars().all(char::is_alphabetic))
 }

@@ -23,8 +23,8 @@ impl Entries {
         Self { filter, next_index: 0, boots: BTreeMap::new(), selected: VecDeque::new() }
     }
 
-    /// Takes in the next record. `message` is its decoded command or event.
-    pub fn push(&mut self, record: &Record, message: &dyn Debug, world: &World) {
+    /// Takes in the next record. `message` is its decoded command or event, and `routine` is [`Entry::routine`].
+    pub fn push(&mut self, record: &Record, message: &dyn Debug, routine: bool, world: &World) {
         let index = self.next_index;
         self.next_index += 1;
         if let RecordKind::Boot(_) = record.kind {
@@ -46,6 +46,7 @@ impl Entries {
             boot: record.boot,
             peer_boot: self.peer_boot(&what, world.now()),
             decided: record.decided,
+            routine,
             what,
         });
         if self.filter.last.is_some_and(|last| self.selected.len() > last as usize) {

@@ -36,10 +36,12 @@ mod queue;
 mod record;
 mod scenario;
 mod sim;
+mod stand_in;
 pub mod strategy;
 mod survey;
 mod turn;
 mod view;
+mod wording;
 mod world;
 
 pub use condition::{
@@ -56,11 +58,13 @@ pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};
 pub use port::Port;
 pub use process::{Input, Launch, Process, Program};
-pub use prompter::{Prompter, StandIn};
+pub use prompter::Prompter;
 pub use scenario::{Scenario, Stage, execute};
 pub use seedbed_format::log::{Datagram, Loss};
 pub use seedbed_format::schedule::{Action, Prompt};
 pub use seedbed_format::{Coverage, EventId, Failure, Label, NodeId, Parameter};
 pub use sim::{Gate, Outcome, Sim, Stopped, Wait, Watch, Window};
+pub use stand_in::{StandIn, StandIns};
 pub use strategy::Strategy;
 pub use view::View;
+pub use wording::Wording;

@@ -1,13 +1,18 @@
-//! How a scenario lets schedules, strategies and the shrinker ask things of its nodes.
+//! How a scenario lets schedules and strategies ask things of its nodes.
 
 use crate::message::encode;
 use crate::world::{Prompts, World};
-use crate::{Launch, Seen, View};
+use crate::{Launch, Seen, StandIns, View};
 use rustc_hash::FxHashSet;
 use seedbed_format::schedule::Prompt;
 use seedbed_format::{EventId, NodeId};
 
 /// Gives meaning to the prompts of a schedule. Set it with [`Sim::prompter`](crate::Sim::prompter).
+///
+/// A prompt asks a node to do something. It names nodes and holds a request in the prompter's own encoding, so it keeps
+/// its meaning when shrinking changes the run around it. A strategy gets the request from [`invent`](Self::invent), and
+/// a scenario can [`declare`](crate::Sim::declare) prompts of its own. Either kind becomes a
+/// [`command`](Self::command) when its moment comes.
 pub trait Prompter<L: Launch>: 'static {
     /// Sees every event, as a monitor does, to learn what commands need (such as peers' records).
     fn observe(&mut self, _seen: &Seen<'_, L::Event>, _view: View<'_>) {}
@@ -20,38 +25,14 @@ pub trait Prompter<L: Launch>: 'static {
     /// something of its own. It must depend only on `draw`, which is 64 random bits, and on what
     /// this prompter has observed.
     fn invent(&self, node: NodeId, peer: Option<NodeId>, draw: u64, view: View<'_>) -> Option<Vec<u8>>;
-
-    /// The prompt that would lead `node` directly to what this event reports, if there is one.
-    /// The shrinker uses these to keep a conversation while it removes the nodes that started it.
-    fn stand_in(&self, _node: NodeId, _event: &L::Event, _view: View<'_>) -> Option<StandIn> {
-        None
-    }
-
-    /// How an event reads in logs, which it cannot otherwise affect. A text in parentheses marks
-    /// bookkeeping, which the story of a failure leaves out.
-    fn event_text(&self, event: &L::Event) -> String {
-        format!("{event:?}")
-    }
-
-    /// How a command reads in logs.
-    fn command_text(&self, command: &L::Command) -> String {
-        format!("{command:?}")
-    }
-}
-
-/// A prompt that can replace the history behind an event.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum StandIn {
-    /// Makes the same request. It takes the moment and the id of the event's cause.
-    Request(Prompt),
-    /// Gives the node state that the event relied on. It comes just before the event's cause.
-    Setup(Prompt),
 }
 
 pub(crate) struct Prompting<L: Launch> {
     pub prompter: Option<Box<dyn Prompter<L>>>,
-    /// The requests that events led to by themselves. Kept only if the schedule has stand-ins.
-    pub natural: Option<FxHashSet<(EventId, Option<NodeId>)>>,
+    pub stand_ins: Option<Box<dyn StandIns<L>>>,
+    /// The requests that nodes made without a prompt, as the event that caused each and its peer. A stand-in for one of
+    /// these is skipped. They are kept only if the schedule has stand-ins.
+    pub unprompted: Option<FxHashSet<(EventId, Option<NodeId>)>>,
 }
 
 impl<L: Launch> Prompts for Prompting<L> {
@@ -64,6 +45,6 @@ impl<L: Launch> Prompts for Prompting<L> {
     }
 
     fn happened(&self, event: EventId, peer: Option<NodeId>) -> bool {
-        self.natural.as_ref().is_some_and(|natural| natural.contains(&(event, peer)))
+        self.unprompted.as_ref().is_some_and(|requests| requests.contains(&(event, peer)))
     }
 }

@@ -52,7 +52,65 @@ pub mod harness;
 pub use seedbed_format::Strategy as StrategyName;
 pub use seedbed_host::{Classifier, Link, Private, Tokio, TokioNode};
 pub use seedbed_node::{Context, Kind, Message, Node, TimerId, VirtualTime, kinds, micros, millis, secs};
-pub use seedbed_sim::*;
+// Writing a scenario.
+pub use seedbed_sim::{
+    Action, Dice, Faults, Gate, Group, Launch, Links, Outcome, Parameter, Sim, Stopped, View, Wait, Watch,
+    Window,
+};
+// Conditions.
+pub use seedbed_sim::{
+    Condition, Each, Events, Flaw, Holds, Packets, PerNode, Sighting, State, Traffic, delivered, event,
+    packet, published, sent,
+};
+// Monitors, and what they see.
+pub use seedbed_sim::{
+    Coverage, Datagram, EventId, Failure, Happening, Interest, Label, Loss, Monitor, NodeId, Review, Seen,
+    decode,
+};
+// Workloads, shrinking, logs and faults.
+pub use seedbed_sim::{Prompt, Prompter, StandIn, StandIns, Strategy, Wording};
+
+/// What a [`Strategy`] of your own sees, and the moves that it can make.
+pub mod strategy {
+    pub use seedbed_sim::strategy::{
+        Action, Arrival, Fate, HandledEvent, HandledInput, Move, Outgoing, PendingTimer, RunView, Step,
+        Strategy, Trigger,
+    };
+}
+
+/// What it takes to host a new kind of node, or to execute a scenario without a runner. Tests do not need it.
+pub mod backend {
+    pub use seedbed_sim::{
+        Activation, Host, HostedBoot, Input, Port, Process, Program, Scenario, Stage, Unsealed, execute,
+    };
+}
+
+/// Registers `fn name(dice: Dice) -> impl Strategy` as a [`Strategy`] that commands, suites and tests can select.
+///
+/// The function is called once for each run, with dice that the run's seed fixes. Its name is the strategy's.
+///
+/// ```
+/// use seedbed::strategy::{Fate, Move, Outgoing, RunView};
+/// use seedbed::{Dice, Strategy};
+///
+/// /// Drops half of all datagrams, if the scenario allows `drop`.
+/// struct Lossy(Dice);
+///
+/// impl Strategy for Lossy {
+///     fn on_send(&mut self, _: &Outgoing, _: &dyn RunView, moves: &mut Vec<Move>) {
+///         if self.0.chance(1, 2) {
+///             moves.push(Move::Fate(Fate::Drop));
+///         }
+///     }
+/// }
+///
+/// #[seedbed::strategy]
+/// fn lossy(dice: Dice) -> impl Strategy {
+///     Lossy(dice)
+/// }
+/// # fn main() {}
+/// ```
+pub use seedbed_macros::strategy;
 
 /// Registers a scenario for `seedbed run` and suites, but not for `cargo test`: a storm, say.
 ///
@@ -71,7 +129,7 @@ pub use seedbed_macros::scenario;
 /// | --- | --- | --- |
 /// | `seeds = 200`, `seeds = 50..60` | How many seeds, or which | 100 |
 /// | `faults = [drop, reorder]`, `faults = all` | The [`Faults`] that the strategy may use | None |
-/// | `strategy = pct` | The [`Strategy`] | `guided` |
+/// | `strategy = pct` | A built-in [strategy](StrategyName), or a function in scope that has [`#[seedbed::strategy]`](macro@strategy) | `guided` |
 /// | `params(nodes = 50, duration = "60s")` | Parameters and their defaults, for [`Sim::param`] | None |
 /// | `params(nodes = 8, ..list())` | Also those of a `Vec<Parameter>`; a named default wins | |
 /// | `sometimes = ["a retry"]` | The `sometimes` checks in functions that it calls, so that one that no run reaches is unmet | Those whose names are literals in the function itself |

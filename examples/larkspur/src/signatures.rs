@@ -41,7 +41,8 @@ pub fn verify(cx: &mut Context, key: &PublicKey, digest: &[u8; 32], signature: &
 mod tests {
     use std::net::SocketAddr;
 
-    use seedbed::{Faults, Scenario, Unsealed, execute};
+    use seedbed::Faults;
+    use seedbed::backend::{Scenario, Unsealed, execute};
     use seedbed_format::Strategy;
     use seedbed_format::{Attempt, Choices, Conclusion, Run};
     use seedbed_node::Node;

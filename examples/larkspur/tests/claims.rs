@@ -1,8 +1,9 @@
 //! The stock scenario demands that each rule which a profile claims is exercised, and no other.
 
 use larkspur::{Config, Larkspur};
+use seedbed::backend::{Scenario, Unsealed, execute};
 use seedbed::discovery::{Command, DiscoveryConfig, Event, Identity, Network, NodeType, Profile, Record};
-use seedbed::{Context, Faults, Node, Scenario, Unsealed, execute, secs};
+use seedbed::{Context, Faults, Node, secs};
 use seedbed_format::Strategy;
 use seedbed_format::{Attempt, Choices, Conclusion, Run};
 use std::collections::BTreeMap;

@@ -1,8 +1,9 @@
 //! Sharing results among nodes changes nothing but the time that a run takes.
 
 use larkspur::{Config, Larkspur};
+use seedbed::backend::{Scenario, Unsealed, execute};
 use seedbed::discovery::{Network, NodeType};
-use seedbed::{Faults, Scenario, Unsealed, execute, secs};
+use seedbed::{Faults, secs};
 use seedbed_format::Strategy;
 use seedbed_format::{Attempt, Choices, Conclusion, Ending, Run};
 

@@ -1,8 +1,9 @@
 //! Shrinking must never create a failure: the correct node passes whatever is left of a stock run.
 
 use larkspur::{Config, Larkspur};
+use seedbed::backend::{Scenario, Unsealed, execute};
 use seedbed::discovery::{Network, NodeType};
-use seedbed::{Dice, Faults, NodeId, Scenario, Unsealed, execute, millis, secs};
+use seedbed::{Dice, Faults, NodeId, millis, secs};
 use seedbed_format::Strategy;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Attempt, Choices, Ending, Run, Schedule};

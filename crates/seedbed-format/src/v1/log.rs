@@ -70,3 +70,31 @@ pub(super) struct Label {
     parts: u8,
     request: u32,
 }
+
+/// Sets [`routine`](crate::log::Entry::routine) in migrated entries. Version 1 marked a routine event by putting its
+/// words in parentheses. The `Debug` of a tuple has parentheses too, but does not start with a word and a space.
+pub(super) fn mark_routine_events(entries: &mut [crate::log::Entry]) {
+    for entry in entries {
+        let crate::log::What::Event(text) = &entry.what else { continue };
+        let first_word = text.strip_prefix('(').and_then(|rest| Some(rest.split_once(' ')?.0));
+        entry.routine =
+            text.ends_with(')') && first_word.is_some_and(|word| word.chars().all(char::is_alphabetic));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_in_parentheses_are_routine_and_tuples_are_not() {
+        let mut entries = ["(Encrypted with key 1)", "(1, 2)", "Stored (twice over)"].map(|text| {
+            let what = What::Event(text.into());
+            let (time, id) = (VirtualTime::ZERO, EventId(0));
+            let old = Entry { index: 0, time, id, cause: None, node: None, boot: 1, decided: false, what };
+            crate::v1::convert(&old).unwrap()
+        });
+        mark_routine_events(&mut entries);
+        assert_eq!(entries.map(|entry| entry.routine), [true, false, false]);
+    }
+}

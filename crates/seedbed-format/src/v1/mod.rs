@@ -16,7 +16,11 @@ use crate::encoding::{Malformed, compact, tagged};
 
 /// Reads the body of a version 1 trace or artifact.
 pub(crate) fn trace(body: &[u8]) -> Result<crate::Trace, Malformed> {
-    convert(&compact::decode::<records::Trace>(body)?)
+    let mut trace: crate::Trace = convert(&compact::decode::<records::Trace>(body)?)?;
+    if let Some(artifact) = trace.artifact_mut() {
+        log::mark_routine_events(&mut artifact.last_events);
+    }
+    Ok(trace)
 }
 
 /// Reads a version 1 verdict.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::log::{Entry, Label};
+use super::log::{Entry, Label, mark_routine_events};
 use super::records::{Checkpoint, Coverage, Failure, Participant, Run};
 use super::schedule::{Decision, Schedule, Step};
 use super::{convert, one_as_list};
@@ -30,7 +30,11 @@ pub(crate) fn reply(body: &[u8]) -> Result<protocol::Reply, Malformed> {
         Reply::Ending(ending) if !unread.is_empty() => ending.excesses = compact::decode(unread)?,
         _ => compact::decode::<()>(unread)?,
     }
-    convert(&reply)
+    let mut reply = convert(&reply)?;
+    if let protocol::Reply::Entries(entries) = &mut reply {
+        mark_routine_events(entries);
+    }
+    Ok(reply)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -54,6 +54,7 @@ impl Log {
         }
         self.entries.push(Entry {
             peer_boot: 0,
+            routine: false,
             index: index as u64,
             time: self.now,
             id,
@@ -117,6 +118,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
             log.add(ADA, What::Event(event.into()));
         }
         log.add(ADA, What::Event("(Noted in passing)".into()));
+        log.entries.last_mut().unwrap().routine = true;
     }
     log.at(5).add(BOB, What::Crash);
     log.at(8).boot(BOB);

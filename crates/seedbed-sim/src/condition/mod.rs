@@ -83,6 +83,7 @@ pub trait Condition<E>: 'static {
 
 /// Why a check could not fail, with an explanation for the user. If several apply, the one that is listed first here is reported.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[non_exhaustive]
 pub enum Flaw {
     /// Its scope or group has no node, or its count is zero. That fails a wait or a window at its line.
     Empty(String),

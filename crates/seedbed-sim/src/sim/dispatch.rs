@@ -8,7 +8,7 @@ use crate::prompter::Prompting;
 use crate::record::{Record, RecordKind};
 use crate::survey::Surveyor;
 use crate::world::World;
-use crate::{Happening, Launch, Monitor, Seen, StandIn, View};
+use crate::{Happening, Launch, Monitor, Seen, StandIn, View, Wording};
 use seedbed_node::Message;
 
 #[inline]
@@ -20,6 +20,7 @@ fn event_of<E: Message>(record: &Record, world: &World) -> Option<E> {
 struct Observers<'a, L: Launch> {
     monitors: &'a mut Monitors<L::Event>,
     prompting: &'a mut Prompting<L>,
+    wording: &'a dyn Wording<L>,
     entries: &'a mut Option<Entries>,
     surveyor: &'a mut Option<Surveyor>,
 }
@@ -33,14 +34,15 @@ impl<L: Launch> Observers<'_, L> {
             _ => None,
         };
         if let Some(entries) = self.entries {
-            let text = std::fmt::from_fn(|f| match (&self.prompting.prompter, event, &command) {
-                (Some(prompter), Some(event), _) => f.write_str(&prompter.event_text(event)),
-                (Some(prompter), _, Some(command)) => f.write_str(&prompter.command_text(command)),
-                (None, Some(event), _) => write!(f, "{event:?}"),
-                (None, _, Some(command)) => write!(f, "{command:?}"),
-                (_, None, None) => Ok(()),
+            let text = std::fmt::from_fn(|f| match (event, &command) {
+                (Some(event), _) => f.write_str(&self.wording.event_text(event)),
+                (_, Some(command)) => f.write_str(&self.wording.command_text(command)),
+                (None, None) => Ok(()),
             });
-            world.host.run_outside(|| entries.push(record, &text, world));
+            world.host.run_outside(|| {
+                let routine = event.is_some_and(|event| self.wording.is_routine(event));
+                entries.push(record, &text, routine, world);
+            });
         }
         let Some(seen) = Seen::of(record, event, world) else { return };
         let mut surveyor = self.surveyor.as_mut().filter(|surveyor| surveyor.covers(record.node));
@@ -49,14 +51,16 @@ impl<L: Launch> Observers<'_, L> {
         }
         if let Some(prompter) = &mut self.prompting.prompter {
             prompter.observe(&seen, View(world));
-            let natural = self.prompting.natural.as_mut().filter(|_| !world.turns.is_stand_in());
+        }
+        if let Some(stand_ins) = &self.prompting.stand_ins {
+            let unprompted = self.prompting.unprompted.as_mut().filter(|_| !world.turns.is_stand_in());
             if let Happening::Event(event) = seen.what
-                && (surveyor.is_some() || natural.is_some())
+                && (surveyor.is_some() || unprompted.is_some())
                 && let Some(stand_in) =
-                    world.host.run_outside(|| prompter.stand_in(record.node, event, View(world)))
+                    world.host.run_outside(|| stand_ins.stand_in(record.node, event, View(world)))
             {
-                if let (Some(natural), StandIn::Request(prompt)) = (natural, &stand_in) {
-                    natural.insert((record.id, prompt.peer));
+                if let (Some(unprompted), StandIn::Request(prompt)) = (unprompted, &stand_in) {
+                    unprompted.insert((record.id, prompt.peer));
                 }
                 if let Some(surveyor) = surveyor {
                     surveyor.add(stand_in, record, world.now());
@@ -112,6 +116,7 @@ impl<L: Launch> Sim<L> {
             let mut observers = Observers {
                 monitors: &mut self.monitors,
                 prompting: &mut self.prompting,
+                wording: &*self.wording,
                 entries: &mut self.entries,
                 surveyor: &mut self.surveyor,
             };
@@ -127,7 +132,7 @@ impl<L: Launch> Sim<L> {
     pub(super) fn finish_log(&mut self) {
         let Some(entries) = &mut self.entries else { return };
         for record in self.world.log().unshown() {
-            entries.push(record, &format_args!("(not decoded)"), &self.world);
+            entries.push(record, &format_args!("(not decoded)"), false, &self.world);
         }
         entries.flush(&mut *self.world.host, true);
     }

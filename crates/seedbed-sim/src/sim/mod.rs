@@ -23,6 +23,7 @@ use crate::prompter::Prompting;
 use crate::record::RecordKind;
 use crate::scenario::Stage;
 use crate::survey::Surveyor;
+use crate::wording::{DebugWording, Wording};
 use crate::world::World;
 use crate::{Dice, Launch, View, strategy};
 use seedbed_format::schedule::{Decision, Step, Trigger};
@@ -56,6 +57,7 @@ pub struct Sim<L: Launch> {
     used_up: usize,
     missed: missed_events::MissedEvents,
     prompting: Prompting<L>,
+    wording: Box<dyn Wording<L>>,
     entries: Option<Entries>,
     surveyor: Option<Surveyor>,
     /// Where a wait or window was begun and never given its deadline or length.
@@ -85,7 +87,8 @@ impl<L: Launch> Sim<L> {
             monitors: monitors::Monitors::default(),
             used_up: 0,
             missed: missed_events::MissedEvents::default(),
-            prompting: Prompting { prompter: None, natural: None },
+            prompting: Prompting { prompter: None, stand_ins: None, unprompted: None },
+            wording: Box::new(DebugWording),
             entries: attempt.log.clone().map(Entries::new),
             surveyor: attempt.survey.clone().map(Surveyor::new),
             incomplete: Vec::new(),
@@ -104,7 +107,7 @@ impl<L: Launch> Sim<L> {
             let stands_in = |each: &Decision| {
                 matches!(each, Decision::Step(Step { when: Trigger::InPlaceOf { .. }, .. }))
             };
-            sim.prompting.natural = schedule.decisions.iter().any(stands_in).then(Default::default);
+            sim.prompting.unprompted = schedule.decisions.iter().any(stands_in).then(Default::default);
         }
         for (name, value) in &run.parameters {
             if let Some(default) = sim.parameters.get_mut(name) {

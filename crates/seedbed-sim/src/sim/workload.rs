@@ -2,7 +2,7 @@
 
 use super::Sim;
 use crate::world::World;
-use crate::{Faults, Launch, Links, Prompter};
+use crate::{Faults, Launch, Links, Prompter, StandIns, Wording};
 use seedbed_format::schedule::Action;
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::millis;
@@ -39,6 +39,16 @@ impl<L: Launch> Sim<L> {
     pub fn prompter(&mut self, prompter: impl Prompter<L>) {
         self.world.scheduler.has_prompter = true;
         self.prompting.prompter = Some(Box::new(prompter));
+    }
+
+    /// Lets the shrinker replace the history behind an event with a prompt.
+    pub fn stand_ins(&mut self, stand_ins: impl StandIns<L>) {
+        self.prompting.stand_ins = Some(Box::new(stand_ins));
+    }
+
+    /// Says how events and commands read in logs from now on. By default they are shown by their `Debug`.
+    pub fn wording(&mut self, wording: impl Wording<L>) {
+        self.wording = Box::new(wording);
     }
 
     /// Always true, since a scenario declares its workload in a replay too.

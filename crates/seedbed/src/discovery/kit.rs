@@ -7,6 +7,7 @@ use super::monitor::KitMonitor;
 use super::pending::{PendingRequest, Ticketed};
 use super::prompts::KitPrompter;
 use super::rules::Rule;
+use super::wording::LogWording;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{
     Command, DiscoveryConfig, Event, Identity, LookupId, PeerId, PeerTag, Query, Record, RecordTags,
@@ -91,6 +92,8 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         let shared = Rc::new(RefCell::new(state));
         sim.monitor(KitMonitor::new(Rc::clone(&shared)));
         sim.prompter(KitPrompter(Rc::clone(&shared)));
+        sim.stand_ins(KitPrompter(Rc::clone(&shared)));
+        sim.wording(LogWording(Rc::clone(&shared)));
         Kit { sim, shared, tickets: 0, strangers: 0 }
     }
 

@@ -5,7 +5,7 @@
 
 use super::kit::{DiscoveryNode, Shared};
 use seedbed_node::discovery::{Command, Event, PAYLOAD_LIMIT, PeerId, Query, Ticket};
-use seedbed_sim::{Dice, NodeId, Prompt, Prompter, StandIn, View};
+use seedbed_sim::{Dice, NodeId, Prompt, Prompter, StandIn, StandIns, View};
 use serde::{Deserialize, Serialize};
 
 /// The ticket of every prompted command. A script's tickets count up from 1.
@@ -96,15 +96,9 @@ impl<L: DiscoveryNode> Prompter<L> for KitPrompter {
         };
         Some(work.prompt(node, peer).request)
     }
+}
 
-    fn event_text(&self, event: &Event) -> String {
-        self.0.borrow().judge.history.event_text(event)
-    }
-
-    fn command_text(&self, command: &Command) -> String {
-        self.0.borrow().judge.history.command_text(command)
-    }
-
+impl<L: DiscoveryNode> StandIns<L> for KitPrompter {
     fn stand_in(&self, node: NodeId, event: &Event, _: View<'_>) -> Option<StandIn> {
         let state = self.0.borrow();
         let history = &state.judge.history;

@@ -1,7 +1,9 @@
 //! How discovery events and commands read in logs and failures: with nodes' names in place of their ids.
 
 use super::history::History;
+use super::kit::{DiscoveryNode, Shared};
 use seedbed_node::discovery::{Command, Event, Origin, PeerTag, Query, Record, RecordTags, Reply};
+use seedbed_sim::Wording;
 
 impl History {
     /// A peer's name, or its tag if it is no node of the run.
@@ -60,7 +62,7 @@ impl History {
             }
             Event::HandshakeAccepted { peer } => format!("HandshakeAccepted from {}", name(peer)),
             Event::Encrypted { key, nonce, .. } => {
-                format!("(Encrypted with key {key:?}, nonce {})", hex(nonce))
+                format!("Encrypted with key {key:?}, nonce {}", hex(nonce))
             }
             Event::Stored { peer, seq, .. } => format!("Stored {}#{seq}", name(peer)),
             Event::Evicted { peer } => format!("Evicted {}", name(peer)),
@@ -96,6 +98,23 @@ fn query_text(query: &Query) -> String {
 
 pub(super) fn hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+/// Words the log with the names of nodes in place of their ids.
+pub(super) struct LogWording(pub Shared);
+
+impl<L: DiscoveryNode> Wording<L> for LogWording {
+    fn event_text(&self, event: &Event) -> String {
+        self.0.borrow().judge.history.event_text(event)
+    }
+
+    fn command_text(&self, command: &Command) -> String {
+        self.0.borrow().judge.history.command_text(command)
+    }
+
+    fn is_routine(&self, event: &Event) -> bool {
+        matches!(event, Event::Encrypted { .. })
+    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 
 use seedbed::prelude::*;
-use seedbed::{Action, Prompt, Prompter, StandIn, View};
+use seedbed::{Action, Prompt, Prompter, StandIn, StandIns, View};
 use seedbed_format::Run;
 use seedbed_format::RunOutcome::Fail;
 use serde::{Deserialize, Serialize};
@@ -84,7 +84,9 @@ impl Prompter<Listener> for Mapper {
     fn invent(&self, _: NodeId, _: Option<NodeId>, _: u64, _: View<'_>) -> Option<Vec<u8>> {
         Some(vec![seeds().len() as u8])
     }
+}
 
+impl StandIns<Listener> for Mapper {
     fn stand_in(&self, _: NodeId, _: &Wordy, _: View<'_>) -> Option<StandIn> {
         seeds();
         None
@@ -99,6 +101,7 @@ fn map_orders() -> Vec<String> {
 #[seedbed::scenario(faults = [prompt])]
 fn maps_in_some_attempts(sim: &mut Sim<Listener>) -> Outcome {
     sim.prompter(Mapper);
+    sim.stand_ins(Mapper);
     let (ada, _) = (sim.start("ada", ()), sim.start("bob", ()));
     sim.declare(sim.now() + secs(1), Action::Pause { node: ada, duration: millis(1) });
     sim.command(ada, map_orders());

@@ -7,7 +7,7 @@ The clock, the queue and the log are now one `Timeline`, which the other parts t
 rest of the world: the log counts each node's boots itself, and the network hands it the datagram that an entry is about. `World` has nine
 fields. It keeps the two jobs that need several parts at once: taking an input through a turn, and carrying out a crash or a step.
 
-**One event still has three forms, because they differ.** A `Record` is small and refers to bytes kept elsewhere, since the world writes
+**One event still has three forms, because they differ.** A `LogRecord` is small and refers to bytes kept elsewhere, since the world writes
 millions. A `Seen`, with its `Happening`, borrows those bytes and has the scenario's event type. An `Entry`, with its `What`, owns its data and
 is a stored format. An `Effect` is not an event but a node's request, which a crash can still cut off.
 

@@ -1,7 +1,7 @@
 //! Turns records into log entries, for attempts that ask for their log.
 
 use crate::Host;
-use crate::record::{NO_NODE, Record, RecordKind};
+use crate::record::{LogRecord, NO_NODE, RecordKind};
 use crate::world::World;
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::{NodeId, VirtualTime};
@@ -24,7 +24,7 @@ impl Entries {
     }
 
     /// Takes in the next record. `message` is its decoded command or event, and `routine` is [`Entry::routine`].
-    pub fn push(&mut self, record: &Record, message: &dyn Debug, routine: bool, world: &World) {
+    pub fn push(&mut self, record: &LogRecord, message: &dyn Debug, routine: bool, world: &World) {
         let index = self.next_index;
         self.next_index += 1;
         if let RecordKind::Boot(_) = record.kind {
@@ -71,7 +71,7 @@ impl Entries {
         boots.map_or(0, |boots| boots.partition_point(|&booted| booted <= time) as u32)
     }
 
-    fn concerns(&self, record: &Record, world: &World) -> bool {
+    fn concerns(&self, record: &LogRecord, world: &World) -> bool {
         let wanted = |node| self.filter.nodes.is_empty() || self.filter.nodes.binary_search(&node).is_ok();
         match record.kind {
             RecordKind::Send(slot)

@@ -8,7 +8,7 @@ use crate::bytes::{Bytes, Span};
 use crate::flights::Flight;
 use crate::log_hash::{LogHash, fold};
 use crate::occurrences::Occurrences;
-use crate::record::{Record, RecordKind, TAGS};
+use crate::record::{LogRecord, RecordKind, TAGS};
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -30,7 +30,7 @@ pub(crate) struct Log {
     pub occurrences: Occurrences,
     /// How many times each node has booted.
     boots: Vec<u32>,
-    kept: Vec<Record>,
+    kept: Vec<LogRecord>,
     /// The position before the first kept entry.
     start: usize,
     /// Where the log and its bytes ended when entries were last forgotten. Those before it are forgotten next.
@@ -57,7 +57,7 @@ impl Log {
 
     /// Adds an entry, and fills in its node's boot. `flight` is the datagram that it is about, if any.
     #[inline]
-    pub fn push(&mut self, mut record: Record, flight: Option<&Flight>) {
+    pub fn push(&mut self, mut record: LogRecord, flight: Option<&Flight>) {
         let node = record.node.index();
         if let RecordKind::Boot(_) = record.kind {
             self.boots.resize(self.boots.len().max(node + 1), 0);
@@ -106,19 +106,19 @@ impl Log {
         self.start + self.kept.len()
     }
 
-    pub fn latest(&self) -> Option<&Record> {
+    pub fn latest(&self) -> Option<&LogRecord> {
         self.kept.last()
     }
 
     /// The entries between two positions.
     #[inline]
-    pub fn between(&self, positions: Range<usize>) -> &[Record] {
+    pub fn between(&self, positions: Range<usize>) -> &[LogRecord] {
         &self.kept[positions.start - self.start..positions.end - self.start]
     }
 
     /// The entries that monitors have not been shown.
     #[inline]
-    pub fn unshown(&self) -> &[Record] {
+    pub fn unshown(&self) -> &[LogRecord] {
         &self.kept[self.shown.get() - self.start..]
     }
 

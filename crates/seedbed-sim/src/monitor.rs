@@ -2,7 +2,7 @@
 
 use crate::bytes::Span;
 use crate::message::decode;
-use crate::record::{Record, RecordKind};
+use crate::record::{LogRecord, RecordKind};
 use crate::world::World;
 use crate::{Datagram, Interest, Loss, View};
 use seedbed_format::{Coverage, EventId, Failure, NodeId, VirtualTime};
@@ -104,7 +104,7 @@ impl<'a, E> Seen<'a, E> {
 
     /// The record as monitors see it; `None` for the entries that checks make, and those that only explain a choice.
     #[inline]
-    pub(crate) fn of(record: &Record, event: Option<&'a E>, world: &'a World) -> Option<Self> {
+    pub(crate) fn of(record: &LogRecord, event: Option<&'a E>, world: &'a World) -> Option<Self> {
         let datagram = |slot| &world.network.flight(slot).datagram;
         let payload = |slot| world.network.flight(slot).payload.as_slice();
         let cut = |index: usize, healed| {
@@ -143,7 +143,10 @@ impl<'a, E> Seen<'a, E> {
     }
 
     #[inline]
-    pub(crate) fn new(&Record { time, id, cause, node, boot, .. }: &Record, what: Happening<'a, E>) -> Self {
+    pub(crate) fn new(
+        &LogRecord { time, id, cause, node, boot, .. }: &LogRecord,
+        what: Happening<'a, E>,
+    ) -> Self {
         Self { time, id, cause, node, boot, what, detail: &[] }
     }
 }

@@ -1,6 +1,6 @@
 //! Which of the allowed faults have occurred, so that a report can name one that never did.
 
-use crate::record::{Record, RecordKind};
+use crate::record::{LogRecord, RecordKind};
 use crate::{Datagram, Faults, Loss};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::{EventId, NodeId};
@@ -40,7 +40,7 @@ impl Occurrences {
 
     /// Notes the faults that a record shows. `datagram` is the one that it is about, if any.
     #[inline]
-    pub fn observe(&mut self, record: &Record, datagram: Option<&Datagram>) {
+    pub fn observe(&mut self, record: &LogRecord, datagram: Option<&Datagram>) {
         if self.awaited.is_empty() {
             return;
         }
@@ -63,7 +63,7 @@ impl Occurrences {
     }
 
     /// Follows a datagram to its delivery, which shows whether it overtook another or was held for long.
-    fn observe_datagram(&mut self, record: &Record, datagram: &Datagram) {
+    fn observe_datagram(&mut self, record: &LogRecord, datagram: &Datagram) {
         if self.awaited.contains(Faults::REORDER) && self.overtakes(record, datagram) {
             self.note(Faults::REORDER);
             self.under_way = FxHashMap::default();
@@ -82,7 +82,7 @@ impl Occurrences {
     }
 
     /// Keeps track of the datagrams on each link, and says whether this one is delivered before an older one.
-    fn overtakes(&mut self, record: &Record, datagram: &Datagram) -> bool {
+    fn overtakes(&mut self, record: &LogRecord, datagram: &Datagram) -> bool {
         let link = self.under_way.entry((datagram.from, datagram.destination)).or_default();
         match record.kind {
             RecordKind::Send(_) => link.push_back(record.id),

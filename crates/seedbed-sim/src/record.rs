@@ -1,6 +1,6 @@
 //! The compact form of a log entry, which is kept for as long as a monitor or a wait may need it.
 //!
-//! A [`Record`] is the only form that the world writes. It refers to bytes that are kept elsewhere, so it is expanded for
+//! A [`LogRecord`] is the only form that the world writes. It refers to bytes that are kept elsewhere, so it is expanded for
 //! its readers: into a borrowed, typed [`Seen`](crate::Seen) for monitors, and an owned
 //! [`Entry`](seedbed_format::log::Entry) for an attempt that asks for its log.
 
@@ -15,7 +15,7 @@ pub(crate) const NO_NODE: NodeId = NodeId(u32::MAX);
 
 /// An entry of the log.
 #[derive(Clone, Copy)]
-pub(crate) struct Record {
+pub(crate) struct LogRecord {
     pub time: VirtualTime,
     pub id: EventId,
     pub cause: Option<EventId>,

@@ -2,7 +2,7 @@
 
 use crate::dice::{Branch, follow};
 use crate::flights::Flight;
-use crate::record::{NO_NODE, Record, RecordKind};
+use crate::record::{LogRecord, NO_NODE, RecordKind};
 use crate::strategy::copy_id;
 use crate::world::World;
 use crate::{Datagram, StandIn};
@@ -34,7 +34,7 @@ impl Surveyor {
     }
 
     /// Takes in a record that happened at one of the nodes.
-    pub fn observe(&mut self, record: &Record, world: &World) {
+    pub fn observe(&mut self, record: &LogRecord, world: &World) {
         match record.kind {
             RecordKind::Send(slot) => {
                 let flight = world.network.flight(slot);
@@ -75,7 +75,7 @@ impl Surveyor {
         }
     }
 
-    pub fn add(&mut self, stand_in: StandIn, record: &Record, now: VirtualTime) {
+    pub fn add(&mut self, stand_in: StandIn, record: &LogRecord, now: VirtualTime) {
         let (prompt, when) = match stand_in {
             StandIn::Request(prompt) => (prompt, Trigger::InPlaceOf { event: record.id, at: now }),
             StandIn::Setup(prompt) => (prompt, Trigger::At(now - Duration::from_nanos(1))),

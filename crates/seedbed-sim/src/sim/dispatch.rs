@@ -5,14 +5,14 @@ use super::monitors::Monitors;
 use crate::entries::Entries;
 use crate::message::decode;
 use crate::prompter::Prompting;
-use crate::record::{Record, RecordKind};
+use crate::record::{LogRecord, RecordKind};
 use crate::survey::Surveyor;
 use crate::world::World;
 use crate::{Happening, Launch, Monitor, Seen, StandIn, View, Wording};
 use seedbed_node::Message;
 
 #[inline]
-fn event_of<E: Message>(record: &Record, world: &World) -> Option<E> {
+fn event_of<E: Message>(record: &LogRecord, world: &World) -> Option<E> {
     if let RecordKind::Event(bytes) = record.kind { Some(decode(world.log().bytes.get(bytes))) } else { None }
 }
 
@@ -27,7 +27,7 @@ struct Observers<'a, L: Launch> {
 
 impl<L: Launch> Observers<'_, L> {
     #[inline]
-    fn show(&mut self, record: &Record, event: Option<&L::Event>, world: &World) {
+    fn show(&mut self, record: &LogRecord, event: Option<&L::Event>, world: &World) {
         // Decoded whether or not the log is wanted, since decoding runs the user's code.
         let command = match record.kind {
             RecordKind::Command(bytes) => Some(decode::<L::Command>(world.log().bytes.get(bytes))),
@@ -101,7 +101,7 @@ impl<L: Launch> Sim<L> {
             || self.surveyor.is_some()
             || self.prompting.prompter.is_some();
         let is_traffic =
-            |record: &Record| matches!(record.kind, RecordKind::Send(_) | RecordKind::Deliver(_));
+            |record: &LogRecord| matches!(record.kind, RecordKind::Send(_) | RecordKind::Deliver(_));
         if watched || !self.world.log().unshown().iter().all(is_traffic) {
             self.show_records();
         } else {

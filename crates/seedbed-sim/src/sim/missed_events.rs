@@ -2,7 +2,7 @@
 
 use crate::bytes::{Bytes, Span};
 use crate::message::decode;
-use crate::record::{Record, RecordKind};
+use crate::record::{LogRecord, RecordKind};
 use crate::world::World;
 use crate::{Datagram, Happening, Seen};
 use seedbed_format::VirtualTime;
@@ -14,7 +14,7 @@ pub(super) struct MissedEvents {
     /// The position of the log at which the present wait began, until the events before it have been copied.
     unsaved: Option<usize>,
     /// Each record with its datagram and payload, or else with the encoded event that a node emitted.
-    events: Vec<(Record, Option<Datagram>, Span)>,
+    events: Vec<(LogRecord, Option<Datagram>, Span)>,
     bytes: Bytes,
 }
 

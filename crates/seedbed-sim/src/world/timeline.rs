@@ -7,7 +7,7 @@
 use crate::flights::Flight;
 use crate::log::Log;
 use crate::queue::{Due, Queue, Task};
-use crate::record::{Record, RecordKind};
+use crate::record::{LogRecord, RecordKind};
 use rustc_hash::FxHashMap;
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
@@ -127,7 +127,7 @@ impl Timeline {
         decided: bool,
         kind: RecordKind,
     ) {
-        self.log.push(Record { time: self.now, id, cause, node, boot: 0, decided, kind }, None);
+        self.log.push(LogRecord { time: self.now, id, cause, node, boot: 0, decided, kind }, None);
     }
 
     /// As [`record`](Self::record), for something that happens to a datagram.
@@ -141,7 +141,7 @@ impl Timeline {
         kind: RecordKind,
     ) {
         self.log.push(
-            Record { time: self.now, id: flight.id, cause, node, boot: 0, decided, kind },
+            LogRecord { time: self.now, id: flight.id, cause, node, boot: 0, decided, kind },
             Some(flight),
         );
     }

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::transfer::{self, Relay};
 use super::{BuildSource, Cache, CachedBuild, Manifest, Pack, PackError, TREE_LIFETIME};
-use crate::wire::{Connection, Endpoint, Listener, Service};
+use crate::wire::{Accepted, Connection, Endpoint, Listener, Service};
 
 /// How long a source may send nothing. It grows by this much with each source that fails.
 const SILENCE_STEP: Duration = Duration::from_millis(1500);
@@ -39,11 +39,11 @@ impl Distributor {
     /// Serves other workers, for ever.
     pub async fn serve(self, mut listener: Listener) {
         loop {
-            let caller = listener.accept().await;
+            let Accepted { connection, caller, .. } = listener.accept().await;
             let relays = self.relays.clone();
             let find = async move |file| Some(Relay::clone(&*relays.lock().unwrap().get(&file)?.upgrade()?));
             tokio::spawn(async move {
-                if let Err(error) = transfer::serve(caller.connection, find).await {
+                if let Err(error) = transfer::serve(connection, find).await {
                     tracing::debug!("stopped serving a build to {}: {error}", caller.address);
                 }
             });

@@ -7,6 +7,7 @@
 mod audits;
 mod clients;
 mod commits;
+mod forwarding;
 mod packs;
 mod parties;
 mod replication;
@@ -21,7 +22,7 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use metrics::gauge;
 use metrics_exporter_prometheus::PrometheusBuilder;
 /// The allocator that a coordinator's binary should use. Its threads free what others allocated, a memtable at a
@@ -35,15 +36,20 @@ use crate::builds::serve_pack;
 use crate::config::CoordinatorConfig;
 use crate::ledger::{Leadership, Ledger, LedgerConfig, LedgerPhase};
 use crate::protocol::sweeps::CoordinatorStatus;
-use crate::wire::{Accepted, Connection, Endpoint, LeaderStatus, Listener, Role, Service};
+use crate::wire::{
+    Accepted, Caller, Connection, Endpoint, LeaderStatus, Listener, Role, SILENCE_MAX, Service,
+};
 use packs::Packs;
 use replication::Replication;
-use term::{BEAT_INTERVAL, Term};
+use term::Term;
 
 /// How long a leader keeps its term's state after it has lost its quorum. A busy leader may miss a few answers and
 /// then carry on, and it would only get busier if every worker had to reconnect. Meanwhile the ledger accepts no
 /// read or write from it.
 const QUORUM_LOSS_MAX: Duration = Duration::from_secs(3);
+
+/// How often a waiting worker or client is told again why this coordinator does not lead.
+const STATUS_INTERVAL: Duration = Duration::from_secs(SILENCE_MAX.as_secs() / 4);
 
 /// Runs a coordinator until `stop` completes, or its ledger must stop. Needs a multi-threaded runtime.
 pub async fn run(
@@ -67,10 +73,12 @@ pub async fn run(
         data: config.data,
         settings: config.ledger,
     };
-    let ledger = replication.spawn(async { Ledger::start(ledger_config, endpoint) }).await?;
+    let peers = endpoint.clone();
+    let ledger = replication.spawn(async { Ledger::start(ledger_config, peers) }).await?;
     let coordinator = Arc::new(Coordinator {
         packs: Packs::new(ledger.clone()),
         ledger: ledger.clone(),
+        endpoint,
         replication,
         coordinators,
         term: watch::Sender::new(None),
@@ -102,6 +110,7 @@ async fn publish_ledger(coordinator: &Coordinator) {
 
 struct Coordinator {
     ledger: Ledger,
+    endpoint: Endpoint,
     replication: Replication,
     packs: Packs,
     coordinators: usize,
@@ -114,7 +123,7 @@ impl Coordinator {
         let mut callers = JoinSet::new();
         loop {
             let accepted = listener.accept().await;
-            let (coordinator, address) = (self.clone(), accepted.address);
+            let (coordinator, address) = (self.clone(), accepted.caller.address);
             callers.spawn(async move {
                 if let Err(error) = coordinator.serve(accepted).await {
                     tracing::debug!("the connection from {address} ended: {error:#}");
@@ -124,13 +133,10 @@ impl Coordinator {
         }
     }
 
-    async fn serve(
-        &self,
-        Accepted { mut connection, role, service, address }: Accepted,
-    ) -> anyhow::Result<()> {
+    async fn serve(&self, Accepted { mut connection, caller, service }: Accepted) -> anyhow::Result<()> {
         match service {
             Service::Peer => {
-                let Role::Coordinator(peer) = role else {
+                let Role::Coordinator(peer) = caller.role else {
                     unreachable!("only coordinators may use this service")
                 };
                 let ledger = self.ledger.clone();
@@ -138,16 +144,23 @@ impl Coordinator {
             }
             Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
             Service::Status => connection.send(&self.status()).await?,
-            Service::Work => {
-                let term = self.wait_for_term(&mut connection).await?;
-                term.during(workers::serve(&term, connection, address.ip())).await.transpose()?;
-            }
-            Service::Sweeps => {
-                let term = self.wait_for_term(&mut connection).await?;
-                term.during(clients::serve(&term, connection)).await.transpose()?;
-            }
+            Service::Work | Service::Sweeps => self.serve_as_leader(caller, connection).await?,
+            Service::Forward => forwarding::forward(&self.ledger, &self.endpoint, caller, connection).await?,
+            Service::Forwarded => self.serve_as_leader(connection.recv().await?, connection).await?,
         }
         Ok(())
+    }
+
+    /// Serves a worker or a client, from when this coordinator leads until its term ends.
+    async fn serve_as_leader(&self, caller: Caller, mut connection: Connection) -> anyhow::Result<()> {
+        let term = self.wait_for_term(&mut connection).await?;
+        connection.echo_heartbeats();
+        let served = match caller.role {
+            Role::Worker => term.during(workers::serve(&term, connection, caller.address.ip())).await,
+            Role::Submitter => term.during(clients::serve(&term, connection)).await,
+            Role::Coordinator(_) => bail!("a coordinator has no session with the leader"),
+        };
+        served.unwrap_or(Ok(()))
     }
 
     /// This coordinator's status. The winner of an election counts as leading only once it has read the open
@@ -167,16 +180,23 @@ impl Coordinator {
 
     /// Tells a caller why this coordinator does not lead, until it does.
     async fn wait_for_term(&self, connection: &mut Connection) -> anyhow::Result<Arc<Term>> {
-        let mut terms = self.term.subscribe();
+        let (mut terms, mut phases) = (self.term.subscribe(), self.ledger.phase());
         loop {
             let term = terms.borrow_and_update().clone();
             if let Some(term) = term {
                 connection.send(&LeaderStatus::Leading { term: term.number }).await?;
                 return Ok(term);
             }
-            let phase = self.ledger.phase().borrow().to_string();
-            connection.send(&LeaderStatus::Waiting(phase)).await?;
-            let _beat_is_due = timeout(BEAT_INTERVAL, terms.changed()).await;
+            let status = match &*phases.borrow_and_update() {
+                &LedgerPhase::Following { leader } => LeaderStatus::Following(leader),
+                phase => LeaderStatus::Waiting(phase.to_string()),
+            };
+            connection.send(&status).await?;
+            tokio::select! {
+                _ = terms.changed() => {}
+                _ = phases.changed() => {}
+                () = sleep(STATUS_INTERVAL) => {}
+            }
         }
     }
 

@@ -9,6 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -141,10 +142,17 @@ pub struct Listener {
 pub struct Accepted {
     /// The connection itself.
     pub connection: Connection,
-    /// What the caller's certificate says it is.
-    pub role: Role,
+    /// Who is calling.
+    pub caller: Caller,
     /// What it asked for.
     pub service: Service,
+}
+
+/// Who is at the other end of a connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Caller {
+    /// What its certificate says it is.
+    pub role: Role,
     /// Where it called from.
     pub address: SocketAddr,
 }
@@ -192,7 +200,7 @@ async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Re
     match asked {
         Some(service) if role.may_use(service) => {
             let connection = exchange_identities(&endpoint.identity, Connection::new(stream.into())).await?;
-            Ok(Accepted { connection, role, service, address })
+            Ok(Accepted { connection, caller: Caller { role, address }, service })
         }
         Some(service) => Err(WireError::Untrusted(format!("a {role} may not use the {service:?} service"))),
         None => Err(WireError::Untrusted("the caller named no service".into())),

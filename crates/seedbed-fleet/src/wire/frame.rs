@@ -5,6 +5,8 @@
 //! An empty frame is a heartbeat, which receivers skip. Silence is measured between bytes rather than
 //! between messages, so a large message on a slow link is not mistaken for a dead peer.
 
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -21,6 +23,11 @@ use super::Disagreement;
 
 /// The largest message that may be sent or received.
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
+
+/// How often each end of a session with the leader sends a heartbeat, if it has nothing else to send.
+pub const BEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// After this much silence in such a session, the path is suspected and another is tried.
+pub const QUIET_AFTER: Duration = Duration::from_millis(1250);
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 const HEARTBEAT: [u8; LENGTH_BYTES] = [0; LENGTH_BYTES];
@@ -45,12 +52,12 @@ impl Connection {
     pub(super) fn new(stream: TlsStream<TcpStream>) -> Connection {
         let (read, write) = tokio::io::split(stream);
         Connection {
-            sender: Sender { stream: write, buffer: Vec::new() },
+            sender: Sender { stream: write, buffer: Vec::new(), echoes: None },
             receiver: Receiver {
                 stream: read,
                 buffer: BytesMut::new(),
                 silence_max: None,
-                waiting_since: None,
+                silence: Silence::default(),
             },
         }
     }
@@ -64,12 +71,29 @@ impl Connection {
     pub async fn recv<T: DeserializeOwned>(&mut self) -> Result<T, WireError> {
         self.receiver.recv().await
     }
+
+    /// From now on, [`Sender::forward`] sends heartbeats only while the other end is heard. That end then notices a
+    /// cut in either direction. Only one end may do this, or a short silence would last for ever.
+    pub fn echo_heartbeats(&mut self) {
+        self.sender.echoes = Some(self.receiver.silence());
+    }
+
+    /// Copies what arrives on each of two connections to the other, until one of them ends.
+    pub async fn splice(self, other: Connection) -> WireError {
+        let Err(error) = tokio::select! {
+            ended = self.receiver.copy_to(other.sender) => ended,
+            ended = other.receiver.copy_to(self.sender) => ended,
+        };
+        error
+    }
 }
 
 /// The writing half of a [`Connection`].
 pub struct Sender {
     stream: WriteHalf<TlsStream<TcpStream>>,
     buffer: Vec<u8>,
+    /// Set by [`Connection::echo_heartbeats`].
+    echoes: Option<Silence>,
 }
 
 impl Sender {
@@ -93,9 +117,10 @@ impl Sender {
         beat_interval: Duration,
     ) -> Result<(), WireError> {
         loop {
-            match timeout(beat_interval, outbox.recv()).await {
+            match timeout(beat_interval.min(BEAT_INTERVAL), outbox.recv()).await {
                 Ok(Some(message)) => self.append(&message)?,
                 Ok(None) => return Ok(()),
+                Err(_) if self.echoes.as_ref().is_some_and(|silence| silence.duration() > QUIET_AFTER) => {}
                 Err(_) => self.buffer.extend(HEARTBEAT),
             }
             while self.buffer.len() < BUFFER_BYTES
@@ -131,7 +156,25 @@ pub struct Receiver {
     buffer: BytesMut,
     silence_max: Option<Duration>,
     /// Outlives a cancelled `recv`, so that calling it in a `select!` loop does not restart the clock.
-    waiting_since: Option<Instant>,
+    silence: Silence,
+}
+
+/// Since when a [`Receiver`] has been waiting for a byte. Time in which nobody reads from it does not count.
+#[derive(Clone, Default)]
+pub(super) struct Silence(Arc<Mutex<Option<Instant>>>);
+
+impl Silence {
+    pub(super) fn duration(&self) -> Duration {
+        self.0.lock().unwrap().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    fn begin(&self) -> Instant {
+        *self.0.lock().unwrap().get_or_insert_with(Instant::now)
+    }
+
+    fn end(&self) {
+        *self.0.lock().unwrap() = None;
+    }
 }
 
 impl Receiver {
@@ -148,6 +191,19 @@ impl Receiver {
                 Some(frame) => return Ok(tagged::decode(&frame)?),
                 None => self.fill().await?,
             }
+        }
+    }
+
+    pub(super) fn silence(&self) -> Silence {
+        self.silence.clone()
+    }
+
+    async fn copy_to(mut self, mut sender: Sender) -> Result<Infallible, WireError> {
+        loop {
+            sender.buffer.extend_from_slice(&self.buffer);
+            self.buffer.clear();
+            sender.flush().await?;
+            self.fill().await?;
         }
     }
 
@@ -170,13 +226,13 @@ impl Receiver {
 
     async fn fill(&mut self) -> Result<(), WireError> {
         self.buffer.reserve(READ_BYTES);
-        let since = *self.waiting_since.get_or_insert_with(Instant::now);
+        let since = self.silence.begin();
         let read = self.stream.read_buf(&mut self.buffer);
         let outcome = match self.silence_max {
             Some(limit) => timeout_at(since + limit, read).await.map_err(|_| WireError::Silent(limit))?,
             None => read.await,
         };
-        self.waiting_since = None;
+        self.silence.end();
         match outcome {
             Ok(0) => Err(WireError::Closed),
             Ok(_) => Ok(()),

@@ -1,47 +1,32 @@
-//! Following the leader through failovers.
+//! Following the leader through failovers and partial cuts.
 //!
 //! A [`LeaderLink`] keeps a connection to every coordinator. Each tells its [`LeaderStatus`], and the one that
 //! wins an election says so on the connections that it already has. A failover therefore needs no
-//! handshake and no guess at how long a busy leader may stay silent: the link moves when, and only when,
-//! someone leads in a later term. A leader that steps down closes its connections.
+//! handshake and no guess at how long a busy leader may stay silent. A leader that steps down closes its connections.
+//!
+//! A leader can keep its majority and still be out of a worker's or client's reach. So while the link hears no
+//! leader, it asks the followers in turn to forward a session. It moves to that session only if the leader is still
+//! unheard when the session is ready, and moves back once a direct connection works again.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::sleep;
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
 
-use super::{Connection, CoordinatorId, Endpoint, Service, WireError};
+use super::route::{Notice, Route, RouteWatcher, Session};
+use super::{BEAT_INTERVAL, CoordinatorId, Endpoint, QUIET_AFTER, Service};
 
-/// How long a coordinator may send nothing before its connection is made afresh.
-pub const SILENCE_MAX: Duration = Duration::from_secs(8);
-
-const BEAT_INTERVAL: Duration = Duration::from_secs(1);
-const RETRY_MS_FIRST: u64 = 40;
-const RETRY_MS_MAX: u64 = 1000;
 /// Messages read ahead of the caller. Beyond this the leader is held back by TCP.
 const READ_AHEAD: usize = 16;
-
-/// What a coordinator says to workers and clients until it leads.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LeaderStatus {
-    /// It leads, and from here on the connection carries the service's own messages.
-    Leading {
-        /// The election that it won.
-        term: u64,
-    },
-    /// It does not lead, for this reason.
-    Waiting(String),
-}
 
 /// What happened on a [`LeaderLink`].
 #[derive(Debug)]
 pub enum LeaderEvent<In> {
-    /// A session with this leader began. It knows nothing of earlier sessions, and what was sent in them
-    /// may or may not have arrived.
+    /// A session began, with or through this coordinator. The leader knows nothing of earlier sessions, and what was
+    /// sent in them may or may not have arrived.
     Connected(CoordinatorId),
     /// A message in the current session.
     Message(In),
@@ -49,74 +34,79 @@ pub enum LeaderEvent<In> {
     Lost,
 }
 
-enum Notice<In, Out> {
-    Leading { term: u64, outbox: mpsc::UnboundedSender<Out> },
-    Message(In),
-    Waiting(String),
-}
-
 /// A session with whichever coordinator leads, receiving `In` and sending `Out`. It retries for ever.
 pub struct LeaderLink<In, Out> {
-    notices: mpsc::Receiver<(CoordinatorId, Notice<In, Out>)>,
-    session: Option<(CoordinatorId, mpsc::UnboundedSender<Out>)>,
-    term: u64,
-    obstacles: BTreeMap<CoordinatorId, String>,
     endpoint: Endpoint,
-    _watchers: JoinSet<()>,
+    service: Service,
+    notify: mpsc::Sender<(Route, Notice<In, Out>)>,
+    notices: mpsc::Receiver<(Route, Notice<In, Out>)>,
+    session: Option<(Route, Session<Out>)>,
+    /// When the last session ended, or the link was made.
+    lost_at: Instant,
+    coordinators: BTreeMap<CoordinatorId, Contact>,
+    forwarding_due: Interval,
+    tasks: JoinSet<()>,
+}
+
+/// What a link knows of one coordinator.
+struct Contact {
+    /// Why it is not serving the link.
+    obstacle: String,
+    follows_a_leader: bool,
+    /// Whether it has been asked to forward a session, and that connection has not ended.
+    is_forwarding: bool,
+    asked_to_forward_at: Option<Instant>,
 }
 
 impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'static> LeaderLink<In, Out> {
     /// Starts connecting. Must be called inside a tokio runtime.
     pub fn new(endpoint: &Endpoint, service: Service) -> Self {
         let (notify, notices) = mpsc::channel(READ_AHEAD);
-        let mut watchers = JoinSet::new();
-        for id in endpoint.coordinators() {
-            watchers.spawn(Watcher { endpoint: endpoint.clone(), service, id, notify: notify.clone() }.run());
-        }
-        let obstacles = endpoint.coordinators().map(|id| (id, "no answer yet".to_owned())).collect();
-        LeaderLink {
+        let mut forwarding_due = interval(BEAT_INTERVAL);
+        forwarding_due.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut link = LeaderLink {
+            endpoint: endpoint.clone(),
+            service,
+            notify,
             notices,
             session: None,
-            term: 0,
-            obstacles,
-            endpoint: endpoint.clone(),
-            _watchers: watchers,
+            lost_at: Instant::now(),
+            coordinators: BTreeMap::new(),
+            forwarding_due,
+            tasks: JoinSet::new(),
+        };
+        for id in endpoint.coordinators() {
+            let contact = Contact {
+                obstacle: "no answer yet".to_owned(),
+                follows_a_leader: false,
+                is_forwarding: false,
+                asked_to_forward_at: None,
+            };
+            link.coordinators.insert(id, contact);
+            link.tasks.spawn(link.watcher(Route::Direct(id)).connect_for_ever());
         }
+        link
     }
 
     /// The next event. Dropping the future loses nothing.
     pub async fn next(&mut self) -> LeaderEvent<In> {
         loop {
-            let (id, notice) = self.notices.recv().await.expect("the watchers live as long as the link");
-            let current = self.session.as_ref().is_some_and(|(leader, _)| *leader == id);
-            match notice {
-                // Without a session any term is accepted, because a cluster restored from backups starts at an old
-                // one.
-                Notice::Leading { term, outbox } if term > self.term || self.session.is_none() => {
-                    self.term = term;
-                    self.session = Some((id, outbox));
-                    self.obstacles.insert(id, "leads, but has not answered".to_owned());
-                    return LeaderEvent::Connected(id);
-                }
-                Notice::Message(message) if current => return LeaderEvent::Message(message),
-                Notice::Waiting(obstacle) => {
-                    self.obstacles.insert(id, obstacle);
-                    if current {
-                        self.session = None;
-                        return LeaderEvent::Lost;
+            tokio::select! {
+                Some((route, notice)) = self.notices.recv() => {
+                    if let Some(event) = self.handle_notice(route, notice) {
+                        return event;
                     }
                 }
-                // A deposed leader that has not heard yet. Dropping its outbox hangs up on it.
-                Notice::Leading { .. } | Notice::Message(_) => {}
+                _ = self.forwarding_due.tick() => self.ask_a_follower_if_cut_off(),
             }
         }
     }
 
     /// Queues a message in the current session. Without one the message is dropped.
     pub fn send(&self, message: Out) {
-        if let Some((_, outbox)) = &self.session {
+        if let Some((_, session)) = &self.session {
             // A closed outbox is reported by `next`, as `Lost`.
-            let _ = outbox.send(message);
+            let _ = session.outbox.send(message);
         }
     }
 
@@ -127,64 +117,89 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
 
     /// The last thing heard of each coordinator, a line each, to explain a wait.
     pub fn obstacles(&self) -> String {
-        let line = |(&id, obstacle): (&CoordinatorId, &String)| {
+        let line = |(&id, Contact { obstacle, .. }): (&CoordinatorId, &Contact)| {
             format!("  coordinator {id} at {}: {obstacle}", self.endpoint.address_of(id).unwrap_or_default())
         };
-        self.obstacles.iter().map(line).collect::<Vec<_>>().join("\n")
+        self.coordinators.iter().map(line).collect::<Vec<_>>().join("\n")
     }
-}
 
-/// Keeps the connection to one coordinator.
-struct Watcher<In, Out> {
-    endpoint: Endpoint,
-    service: Service,
-    id: CoordinatorId,
-    notify: mpsc::Sender<(CoordinatorId, Notice<In, Out>)>,
-}
-
-impl<In: DeserializeOwned, Out: Serialize> Watcher<In, Out> {
-    async fn run(self) {
-        let mut retry_ms = RETRY_MS_FIRST;
-        loop {
-            let ended = match self.endpoint.connect(self.id, self.service).await {
-                Ok(connection) => self.attend(connection, &mut retry_ms).await,
-                Err(error) => Err(error),
-            };
-            let obstacle =
-                ended.map_or_else(|error| error.to_string(), |()| "led an earlier term".to_owned());
-            self.tell(Notice::Waiting(obstacle)).await;
-            sleep(Duration::from_millis(fastrand::u64(retry_ms / 2..=retry_ms))).await;
-            retry_ms = RETRY_MS_MAX.min(retry_ms * 2);
+    fn handle_notice(&mut self, route: Route, notice: Notice<In, Out>) -> Option<LeaderEvent<In>> {
+        let is_current = self.session.as_ref().is_some_and(|(current, _)| *current == route);
+        match notice {
+            Notice::Leading(session) if self.prefers(route, &session) => {
+                self.note_obstacle(route, "leads, but has not answered".to_owned(), false);
+                self.move_to(route, session);
+                Some(LeaderEvent::Connected(route.coordinator()))
+            }
+            // Dropping the session hangs up on it.
+            Notice::Leading(_) => None,
+            Notice::Message(message) => is_current.then_some(LeaderEvent::Message(message)),
+            Notice::Waiting { reason, follows_a_leader } => {
+                self.note_obstacle(route, reason, follows_a_leader);
+                None
+            }
+            Notice::Ended(reason) => {
+                self.note_obstacle(route, reason, false);
+                if let Route::Forwarded(id) = route {
+                    self.coordinators.entry(id).and_modify(|contact| contact.is_forwarding = false);
+                }
+                self.session.take_if(|_| is_current)?;
+                self.lost_at = Instant::now();
+                Some(LeaderEvent::Lost)
+            }
         }
     }
 
-    async fn attend(&self, connection: Connection, retry_ms: &mut u64) -> Result<(), WireError> {
-        let Connection { mut sender, mut receiver } = connection;
-        receiver.limit_silence(SILENCE_MAX);
-        let term = loop {
-            match receiver.recv().await? {
-                LeaderStatus::Leading { term } => break term,
-                LeaderStatus::Waiting(reason) => self.tell(Notice::Waiting(reason)).await,
-            }
-            *retry_ms = RETRY_MS_FIRST;
-        };
-        let (outbox, mut queued) = mpsc::unbounded_channel();
-        self.tell(Notice::Leading { term, outbox }).await;
-        let read = async {
-            loop {
-                let message = receiver.recv().await?;
-                self.tell(Notice::Message(message)).await;
-                *retry_ms = RETRY_MS_FIRST;
-            }
-        };
-        tokio::select! {
-            ended = sender.forward(&mut queued, BEAT_INTERVAL) => ended,
-            ended = read => ended,
+    /// Whether a newly offered session is better than the current one.
+    fn prefers(&self, route: Route, offered: &Session<Out>) -> bool {
+        // Without a session any term is accepted, because a cluster restored from backups starts at an old one.
+        let Some((_, current)) = &self.session else { return true };
+        let is_better_route = matches!(route, Route::Direct(_)) || self.is_cut_off();
+        offered.term > current.term || (offered.term == current.term && is_better_route)
+    }
+
+    fn move_to(&mut self, route: Route, session: Session<Out>) {
+        let term = session.term;
+        if let Some((_, previous)) = self.session.replace((route, session))
+            && previous.term == term
+        {
+            // If the leader saw the old session end before the new one began, it would give a worker's jobs away.
+            self.tasks.spawn(async move {
+                sleep(QUIET_AFTER).await;
+                drop(previous);
+            });
         }
     }
 
-    async fn tell(&self, notice: Notice<In, Out>) {
-        // The link is gone only while this task is being aborted.
-        let _ = self.notify.send((self.id, notice)).await;
+    fn note_obstacle(&mut self, route: Route, obstacle: String, follows_a_leader: bool) {
+        if let Route::Direct(id) = route {
+            let contact = self.coordinators.get_mut(&id).expect("every route leads to a coordinator");
+            (contact.obstacle, contact.follows_a_leader) = (obstacle, follows_a_leader);
+        }
+    }
+
+    fn is_cut_off(&self) -> bool {
+        let silence = self.session.as_ref().map(|(_, session)| session.silence.duration());
+        silence.unwrap_or(self.lost_at.elapsed()) > QUIET_AFTER
+    }
+
+    fn ask_a_follower_if_cut_off(&mut self) {
+        while self.tasks.try_join_next().is_some() {}
+        if !self.is_cut_off() {
+            return;
+        }
+        // Ties are broken at random, which spreads a fleet over the followers.
+        let follower = (self.coordinators.iter_mut())
+            .filter(|(_, contact)| contact.follows_a_leader && !contact.is_forwarding)
+            .min_by_key(|(_, contact)| (contact.asked_to_forward_at, fastrand::u8(..)));
+        let Some((&id, contact)) = follower else { return };
+        contact.is_forwarding = true;
+        contact.asked_to_forward_at = Some(Instant::now());
+        let mut watcher = self.watcher(Route::Forwarded(id));
+        self.tasks.spawn(async move { watcher.connect_once().await });
+    }
+
+    fn watcher(&self, route: Route) -> RouteWatcher<In, Out> {
+        RouteWatcher::new(self.endpoint.clone(), self.service, route, self.notify.clone())
     }
 }

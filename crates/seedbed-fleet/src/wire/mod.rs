@@ -11,12 +11,14 @@ mod identity;
 mod leader;
 mod membership;
 mod role;
+mod route;
 
-pub use endpoint::{Accepted, Endpoint, Listener};
+pub use endpoint::{Accepted, Caller, Endpoint, Listener};
 pub(crate) use frame::encoded_size;
-pub use frame::{Connection, FRAME_BYTES_MAX, Receiver, Sender, WireError};
+pub use frame::{BEAT_INTERVAL, Connection, FRAME_BYTES_MAX, QUIET_AFTER, Receiver, Sender, WireError};
 pub use identity::{ClusterIdentity, Disagreement};
-pub use leader::{LeaderEvent, LeaderLink, LeaderStatus, SILENCE_MAX};
+pub use leader::{LeaderEvent, LeaderLink};
 pub(crate) use membership::authority_name;
 pub use membership::{Credentials, Membership};
 pub use role::{CoordinatorId, Role, Service};
+pub use route::{LeaderStatus, SILENCE_MAX};

@@ -3,11 +3,13 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 /// A coordinator's position in the cluster's list, counted from 1.
 pub type CoordinatorId = u64;
 
 /// What a certificate's holder is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
     /// Votes, stores the ledger and hands out work.
     Coordinator(CoordinatorId),
@@ -35,9 +37,9 @@ impl Role {
     pub fn may_use(self, service: Service) -> bool {
         matches!(
             (self, service),
-            (Role::Coordinator(_), Service::Peer)
-                | (Role::Worker, Service::Work | Service::Builds)
-                | (Role::Submitter, Service::Sweeps | Service::Status)
+            (Role::Coordinator(_), Service::Peer | Service::Forwarded)
+                | (Role::Worker, Service::Work | Service::Builds | Service::Forward)
+                | (Role::Submitter, Service::Sweeps | Service::Status | Service::Forward)
         )
     }
 }
@@ -65,20 +67,35 @@ pub enum Service {
     Sweeps,
     /// One coordinator's view of the cluster, leader or not.
     Status,
+    /// A worker or client asking a follower to carry its session to the leader.
+    Forward,
+    /// A follower carrying such a session. Its first message is the [`Caller`](super::Caller).
+    Forwarded,
 }
 
 impl Service {
-    pub(crate) const ALL: [Service; 5] =
-        [Service::Peer, Service::Work, Service::Builds, Service::Sweeps, Service::Status];
+    /// Every service.
+    pub const ALL: [Service; 7] = [
+        Service::Peer,
+        Service::Work,
+        Service::Builds,
+        Service::Sweeps,
+        Service::Status,
+        Service::Forward,
+        Service::Forwarded,
+    ];
 
     /// The application protocol's name. Its number changes when an older process could not follow the messages.
     pub(crate) fn protocol(self) -> &'static [u8] {
         match self {
             Service::Peer => b"seedbed-peer/3",
-            Service::Work => b"seedbed-work/2",
+            Service::Work => b"seedbed-work/3",
             Service::Builds => b"seedbed-builds/2",
-            Service::Sweeps => b"seedbed-sweeps/2",
+            Service::Sweeps => b"seedbed-sweeps/3",
             Service::Status => b"seedbed-status/2",
+            // These carry `Work` and `Sweeps`, so their numbers change with either.
+            Service::Forward => b"seedbed-forward/3",
+            Service::Forwarded => b"seedbed-forwarded/3",
         }
     }
 }

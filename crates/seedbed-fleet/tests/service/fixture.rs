@@ -58,8 +58,8 @@ impl Cluster {
         cluster
     }
 
-    pub async fn stop_leader(&mut self) {
-        let leader = loop {
+    pub async fn leader(&self) -> CoordinatorId {
+        loop {
             self.client().sweeps().await.unwrap();
             let statuses = client::status(&self.submitter()).await;
             if let Some((id, _)) =
@@ -67,7 +67,11 @@ impl Cluster {
             {
                 break *id;
             }
-        };
+        }
+    }
+
+    pub async fn stop_leader(&mut self) {
+        let leader = self.leader().await;
         let (stop, task) = self.running.remove(&leader).unwrap();
         drop(stop);
         task.await.unwrap().unwrap();

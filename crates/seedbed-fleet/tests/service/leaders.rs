@@ -1,5 +1,7 @@
 //! How links and clients treat coordinators that claim to lead. The test plays the coordinators.
 
+use std::net::TcpListener;
+
 use seedbed_fleet::client::{ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::CoordinatorConfig;
 use seedbed_fleet::ledger::Position;
@@ -76,5 +78,27 @@ fn a_doubled_verdict_is_an_error_and_is_not_skipped() {
         let (mut client, mut follower) = (corrupt.client(), Follower::new(id, ReadUntil::Ended));
         let (update, _connection) = tokio::join!(follower.next(&mut client), answer);
         assert!(matches!(update, Err(ClientError::ExtraVerdict(_))), "{update:?}");
+    });
+}
+
+#[test]
+fn a_worker_and_a_client_that_cannot_reach_the_leader_work_through_a_follower() {
+    story(async {
+        let cluster = Cluster::start(3);
+        let leader = cluster.leader().await;
+        // It accepts connections and never answers, as when packets are dropped.
+        let void = TcpListener::bind("127.0.0.1:0").unwrap();
+        for file in [cluster.files.worker(), cluster.files.client()] {
+            let text = std::fs::read_to_string(&file).unwrap();
+            let address = CoordinatorConfig::load(&cluster.files.coordinator(leader)).unwrap().0.listen;
+            let cut_off = text.replace(&address.to_string(), &void.local_addr().unwrap().to_string());
+            assert_ne!(cut_off, text);
+            std::fs::write(file, cut_off).unwrap();
+        }
+
+        let sweep = cluster.submit(3).await;
+        cluster.worker("a").await.pass(3).await;
+
+        assert_eq!(cluster.read(sweep, ReadUntil::Ended).await.verdicts.len(), 3);
     });
 }

@@ -5,9 +5,6 @@ use seedbed_fleet::wire::{Endpoint, FRAME_BYTES_MAX, Service, WireError};
 
 use crate::fixture::{Cluster, story};
 
-const SERVICES: [Service; 5] =
-    [Service::Peer, Service::Work, Service::Builds, Service::Sweeps, Service::Status];
-
 fn worker_membership(cluster: &Cluster) -> Membership {
     WorkerConfig::load(&cluster.files.worker()).unwrap().0.cluster
 }
@@ -23,7 +20,7 @@ async fn admitted(cluster: &Cluster, caller: &Endpoint) -> Vec<Service> {
     };
     let call = async {
         let mut admitted = Vec::new();
-        for service in SERVICES {
+        for service in Service::ALL {
             let greeting = async { caller.connect(1, service).await?.recv::<String>().await };
             admitted.extend(greeting.await.is_ok().then_some(service));
         }
@@ -40,9 +37,15 @@ fn each_role_gets_its_own_services_and_no_others() {
     story(async {
         let cluster = Cluster::configure(3);
         let (_, peer) = CoordinatorConfig::load(&cluster.files.coordinator(2)).unwrap();
-        assert_eq!(admitted(&cluster, &peer).await, [Service::Peer]);
-        assert_eq!(admitted(&cluster, &cluster.worker_endpoint()).await, [Service::Work, Service::Builds]);
-        assert_eq!(admitted(&cluster, &cluster.submitter()).await, [Service::Sweeps, Service::Status]);
+        assert_eq!(admitted(&cluster, &peer).await, [Service::Peer, Service::Forwarded]);
+        assert_eq!(
+            admitted(&cluster, &cluster.worker_endpoint()).await,
+            [Service::Work, Service::Builds, Service::Forward]
+        );
+        assert_eq!(
+            admitted(&cluster, &cluster.submitter()).await,
+            [Service::Sweeps, Service::Status, Service::Forward]
+        );
     });
 }
 

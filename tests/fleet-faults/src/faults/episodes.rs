@@ -35,6 +35,8 @@ pub enum Episode {
     Partition,
     /// The leader is cut off in one direction
     OneWay,
+    /// The leader is cut off from workers and clients, but not from the other coordinators
+    OutOfReach,
     /// Only the replies to clients and workers are lost, so that they repeat what was done
     LostReplies,
     /// A coordinator restarts with an empty disk
@@ -110,6 +112,12 @@ impl EpisodeRun<'_> {
                 cluster.cut(leader, &from, self.pick(&CUTS[1..]))?;
                 sleep(CHANCE_TO_GO_WRONG).await;
                 Ok(())
+            }
+            Episode::OutOfReach => {
+                cluster.recorder.note(format!("{FAILOVER}cut"))?;
+                let callers = [&cluster.workers[..], &[Party::Clients]].concat();
+                cluster.cut(leader, &callers, self.pick(&CUTS[..3]))?;
+                self.carries_on(&order).await
             }
             Episode::LostReplies => {
                 for _ in 0..4 {

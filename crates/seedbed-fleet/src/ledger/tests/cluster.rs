@@ -282,7 +282,7 @@ pub fn files_under(directory: &Path) -> Vec<PathBuf> {
 async fn accept(id: CoordinatorId, mut socket: Listener, running: Running, cut_off: watch::Sender<Cuts>) {
     loop {
         let accepted = socket.accept().await;
-        let Role::Coordinator(from) = accepted.role else { continue };
+        let Role::Coordinator(from) = accepted.caller.role else { continue };
         let Some(ledger) = running.borrow().get(&id).cloned() else { continue };
         let mut cut_off = cut_off.subscribe();
         tokio::spawn(async move {

@@ -1,0 +1,134 @@
+//! One connection of a [`LeaderLink`](super::LeaderLink): to a coordinator, or through one to the leader.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+use super::frame::Silence;
+use super::{BEAT_INTERVAL, Connection, CoordinatorId, Endpoint, Service, WireError};
+
+/// How long a coordinator may send nothing before its connection is made afresh.
+pub const SILENCE_MAX: Duration = Duration::from_secs(8);
+
+const RETRY_MS_FIRST: u64 = 40;
+const RETRY_MS_MAX: u64 = 1000;
+
+/// What a coordinator says to workers and clients until it leads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LeaderStatus {
+    /// It leads, and from here on the connection carries the service's own messages.
+    Leading {
+        /// The election that it won.
+        term: u64,
+    },
+    /// It neither leads nor follows, for this reason.
+    Waiting(String),
+    /// It follows this leader, and will forward a session to it.
+    Following(CoordinatorId),
+}
+
+/// A way to the leader. A link has at most one connection on each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Route {
+    /// To this coordinator, in case it leads.
+    Direct(CoordinatorId),
+    /// Through this follower.
+    Forwarded(CoordinatorId),
+}
+
+impl Route {
+    pub(super) fn coordinator(self) -> CoordinatorId {
+        let (Route::Direct(id) | Route::Forwarded(id)) = self;
+        id
+    }
+}
+
+/// A connection on which a leader has answered. Dropping it hangs up.
+pub(super) struct Session<Out> {
+    pub(super) term: u64,
+    pub(super) outbox: mpsc::UnboundedSender<Out>,
+    pub(super) silence: Silence,
+}
+
+/// What happened on a route.
+pub(super) enum Notice<In, Out> {
+    Waiting { reason: String, follows_a_leader: bool },
+    Leading(Session<Out>),
+    Message(In),
+    Ended(String),
+}
+
+/// Makes the connection on one route, and tells the link what happens on it.
+pub(super) struct RouteWatcher<In, Out> {
+    endpoint: Endpoint,
+    service: Service,
+    route: Route,
+    notify: mpsc::Sender<(Route, Notice<In, Out>)>,
+    retry_ms: u64,
+}
+
+impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
+    pub(super) fn new(
+        endpoint: Endpoint,
+        service: Service,
+        route: Route,
+        notify: mpsc::Sender<(Route, Notice<In, Out>)>,
+    ) -> Self {
+        RouteWatcher { endpoint, service, route, notify, retry_ms: RETRY_MS_FIRST }
+    }
+
+    pub(super) async fn connect_for_ever(mut self) {
+        loop {
+            self.connect_once().await;
+            sleep(Duration::from_millis(fastrand::u64(self.retry_ms / 2..=self.retry_ms))).await;
+            self.retry_ms = RETRY_MS_MAX.min(self.retry_ms * 2);
+        }
+    }
+
+    pub(super) async fn connect_once(&mut self) {
+        let reason = match self.attend().await {
+            Ok(()) => "led an earlier term".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        self.tell(Notice::Ended(reason)).await;
+    }
+
+    /// Returns `Ok` if the link has dropped the session.
+    async fn attend(&mut self) -> Result<(), WireError> {
+        let Connection { mut sender, mut receiver } = match self.route {
+            Route::Direct(id) => self.endpoint.connect(id, self.service).await?,
+            Route::Forwarded(id) => self.endpoint.connect(id, Service::Forward).await?,
+        };
+        receiver.limit_silence(SILENCE_MAX);
+        let term = loop {
+            let (reason, follows_a_leader) = match receiver.recv().await? {
+                LeaderStatus::Leading { term } => break term,
+                LeaderStatus::Waiting(reason) => (reason, false),
+                LeaderStatus::Following(leader) => (format!("following coordinator {leader}"), true),
+            };
+            self.tell(Notice::Waiting { reason, follows_a_leader }).await;
+            self.retry_ms = RETRY_MS_FIRST;
+        };
+        let (outbox, mut queued) = mpsc::unbounded_channel();
+        self.tell(Notice::Leading(Session { term, outbox, silence: receiver.silence() })).await;
+        let read = async {
+            loop {
+                let message = receiver.recv().await?;
+                self.tell(Notice::Message(message)).await;
+                self.retry_ms = RETRY_MS_FIRST;
+            }
+        };
+        tokio::select! {
+            ended = sender.forward(&mut queued, BEAT_INTERVAL) => ended,
+            ended = read => ended,
+        }
+    }
+
+    async fn tell(&self, notice: Notice<In, Out>) {
+        // The link is gone only while this task is being aborted.
+        let _ = self.notify.send((self.route, notice)).await;
+    }
+}

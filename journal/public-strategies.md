@@ -32,6 +32,11 @@ its text. Entries from version 1 files and builds get the flag from their parent
 **`Happening` is not `#[non_exhaustive]`, although it will grow.** Marking it broke a monitor in our own tests that words every
 event, as a user's monitor might. Such a monitor should stop compiling when a kind of event is added, and not before.
 
+## Log hashes
+
+The reference node's `network` scenario at 8 nodes gave the same log hashes before and after, for seeds 0 to 59 under each of the four
+built-in strategies (240 runs, none with a defect).
+
 ## Names
 
 | Before | Now |

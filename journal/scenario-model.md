@@ -33,6 +33,16 @@ to settle a few disagreements on which the manual was silent, and to fix the las
 - A window over `each` passed although a node of the group lay outside the inner scope, if that node was down at the end.
 - A window over `delivered!` passed although no node that both `to` and `between` admit had ever booted.
 
+The second run of 100,000 seeds disagreed on four, all through faults of the simulator:
+
+- An `after` window with an opener that was already logged counted a value that a crash (one seed) or a later turn (another) had replaced.
+- A send that a wait read after the datagram had arrived named a receiver that was declared in between. The model had been made to
+  imitate this, and the imitation was what broke. The entry now reads as it was logged.
+- A shrunk schedule excused a window over `each` for a missing value, unless the window was also too short.
+
+To see that the model can fail, someone other than its author planted 14 one-line bugs before reading it: in partitions, gates, link order,
+pauses, crashes, syncs, deadlines and windows. The default 1,000 seeds caught all 14. The rarest disagreed on 2 seeds and the commonest on 338.
+
 More often the manual was silent. For example, a step declared for the present happens 1 ns later, a shrunk schedule's
 constant latency keeps order on every link, and a window over a watch is judged by the watch's own condition.
 

@@ -7,6 +7,8 @@ use std::ops::{Index, IndexMut};
 pub(crate) struct Flight {
     pub id: EventId,
     pub datagram: Datagram,
+    /// The datagram as it was sent, if its receiver was declared only while it travelled.
+    before_arrival: Option<Box<Datagram>>,
     pub payload: Vec<u8>,
     /// The node that has, had or will have the address. Unlike `datagram.to`, it need not have been declared yet.
     pub receiver: Option<NodeId>,
@@ -16,6 +18,21 @@ pub(crate) struct Flight {
     pub base_arrival: Option<VirtualTime>,
     /// When it did arrive, once it has. A paused receiver gets it later.
     pub arrival: VirtualTime,
+}
+
+impl Flight {
+    /// The datagram as the entries at its sender show it, however late they are read.
+    pub fn as_sent(&self) -> &Datagram {
+        self.before_arrival.as_deref().unwrap_or(&self.datagram)
+    }
+
+    pub fn arrive(&mut self, receiver: NodeId, now: VirtualTime) {
+        if self.datagram.to.is_none() {
+            self.before_arrival = Some(Box::new(self.datagram));
+            self.datagram.to = Some(receiver);
+        }
+        self.arrival = now;
+    }
 }
 
 #[derive(Default)]
@@ -40,6 +57,7 @@ impl Flights {
         let flight = Flight {
             id,
             datagram,
+            before_arrival: None,
             payload: Vec::new(),
             receiver: address::owner(datagram.destination),
             earliest: datagram.sent,

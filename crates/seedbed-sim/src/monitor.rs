@@ -106,18 +106,19 @@ impl<'a, E> Seen<'a, E> {
     #[inline]
     pub(crate) fn of(record: &LogRecord, event: Option<&'a E>, world: &'a World) -> Option<Self> {
         let datagram = |slot| &world.network.flight(slot).datagram;
+        let sent = |slot| world.network.flight(slot).as_sent();
         let payload = |slot| world.network.flight(slot).payload.as_slice();
         let cut = |index: usize, healed| {
             let cut = world.network.cuts().get(index);
             Happening::Partition { from: &cut.from, to: &cut.to, one_way: cut.one_way, healed }
         };
         let what = match record.kind {
-            RecordKind::Send(slot) => Happening::Sent(datagram(slot), payload(slot)),
+            RecordKind::Send(slot) => Happening::Sent(sent(slot), payload(slot)),
             RecordKind::Deliver(slot) => Happening::Delivered(datagram(slot), payload(slot)),
             RecordKind::Drop(slot, loss) => Happening::Lost(datagram(slot), loss),
-            RecordKind::Duplicate(slot) => Happening::Duplicated(datagram(slot)),
-            RecordKind::Delay(slot, latency) => Happening::Delayed(datagram(slot), latency),
-            RecordKind::Hold(slot) => Happening::Held(datagram(slot)),
+            RecordKind::Duplicate(slot) => Happening::Duplicated(sent(slot)),
+            RecordKind::Delay(slot, latency) => Happening::Delayed(sent(slot), latency),
+            RecordKind::Hold(slot) => Happening::Held(sent(slot)),
             RecordKind::Timer(_, peer) => Happening::Timer(peer),
             RecordKind::Synced(_) => Happening::Synced,
             RecordKind::Command(_) => Happening::Commanded,

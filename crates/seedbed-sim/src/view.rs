@@ -101,12 +101,14 @@ impl<'a> View<'a> {
         node.published.get(name).is_some_and(|value| value.position > self.position().max(node.latest_turn))
     }
 
-    /// The last publication of each value at each node, from this position up to the entry that is being shown.
+    /// The last publication of each value in each node's latest turn, from this position up to the entry that is being
+    /// shown.
     pub(crate) fn last_publications<E>(self, since: usize) -> Vec<Seen<'a, E>> {
         let mut last = BTreeMap::new();
-        for record in self.0.log().between(since..self.position()) {
+        for (position, record) in (since..).zip(self.0.log().between(since..self.position())) {
             if let Some(seen @ Seen { node, what: Happening::Published(name, _), .. }) =
                 Seen::of(record, None, self.0)
+                && position >= self.0.nodes[node.index()].latest_turn
             {
                 last.insert((node, name), seen);
             }

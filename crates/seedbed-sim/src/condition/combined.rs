@@ -132,7 +132,7 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
             };
             Some(Flaw::Idle(format!("{}, which is in the group, {reason}", view.name(node))))
         };
-        self.condition.flaw(view).or_else(|| self.missing.iter().find_map(idle_node))
+        self.condition.flaw(view).into_iter().chain(self.missing.iter().find_map(idle_node)).min()
     }
 
     fn vacuity(&self) -> Option<String> {

@@ -239,14 +239,7 @@ impl Part {
             | (Condition::Delivered(pattern), Fact::Delivered(datagram, receiver))
                 if matches(pattern, datagram, *receiver) =>
             {
-                // A send that is read after its datagram has arrived names the receiver too.
-                let flight = model
-                    .network
-                    .flights
-                    .iter()
-                    .position(|flight| flight.facts_at_send == position + 1 && flight.arrived);
-                self.sight =
-                    Some(Sight::Datagram(flight.map_or(*datagram, |flight| model.as_arrived(flight))));
+                self.sight = Some(Sight::Datagram(*datagram));
             }
             (Condition::Published(state), _) if counts => {
                 if let Some(value) = noted.sets(node, state.name) {

@@ -17,6 +17,16 @@ const JOBS_DEFAULT: &str = "2";
 const RETRIES: usize = 4;
 
 #[test]
+fn they_agree_on_the_rare_seeds_that_once_showed_a_bug_in_the_simulator() {
+    let mut simulator = Simulator::start();
+    for seed in [1465, 6441, 40920, 82040, 92350, 93666] {
+        if let Err(case) = compare_seed(&mut simulator, seed) {
+            panic!("{}", explain(&mut simulator, case));
+        }
+    }
+}
+
+#[test]
 fn the_simulator_agrees_with_the_model() {
     let seeds: Seeds = variable("SEEDBED_SEEDS", SEEDS_DEFAULT).parse().expect("SEEDBED_SEEDS names seeds");
     let jobs: usize = variable("SEEDBED_JOBS", JOBS_DEFAULT).parse().expect("SEEDBED_JOBS is a number");

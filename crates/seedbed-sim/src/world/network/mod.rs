@@ -184,8 +184,7 @@ impl Network {
         let flight = &mut self.flights[slot];
         let Datagram { from, destination, .. } = flight.datagram;
         let owner = routes.owner(destination).ok_or(Loss::Unreachable)?;
-        flight.datagram.to = Some(owner);
-        flight.arrival = now;
+        flight.arrive(owner, now);
         if self.cuts.block(from, owner) {
             return Err(Loss::Partitioned);
         }

@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Entry;
 use crate::stored::{clipped, last_that_fit};
-use crate::{Ending, Failure, FailureSummary, Horizon, LogSummary, Participant, Shrunk, StoredSchedule};
+use crate::{
+    Ending, Failure, FailureSummary, GroupId, Horizon, LogSummary, Participant, Shrunk, StoredSchedule,
+};
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,10 +45,11 @@ pub struct Reproduction {
 impl Reproduction {
     /// What to store about `schedule`, whose attempt had this ending and this failure.
     pub fn new(schedule: StoredSchedule, ending: &Ending, failure: &Failure) -> Self {
-        let Failure { check, cause, message, nodes, location } = failure;
+        let Failure { check, cause, circumstances, message, nodes, location } = failure;
         let failure = Failure {
             check: clipped(check),
             cause: clipped(cause),
+            circumstances: circumstances.iter().map(|phrase| clipped(phrase)).collect(),
             message: clipped(message),
             nodes: nodes.clone(),
             location: location.clone(),
@@ -77,6 +80,11 @@ impl Artifact {
         Self { original: only.clone(), shrunk: only, last_events: last_that_fit(events) }
     }
 
+    /// The group that the failure belongs to.
+    pub fn group(&self) -> GroupId {
+        FailureSummary::from(self).group()
+    }
+
     /// The original or the shrunk reproduction.
     pub fn get(&self, which: Which) -> &Reproduction {
         match which {
@@ -100,6 +108,7 @@ impl From<&Artifact> for FailureSummary {
         Self {
             check: failure.check.clone(),
             cause: failure.cause.clone(),
+            circumstances: failure.circumstances.clone(),
             message: failure.message.clone(),
             shrunk: Shrunk { nodes: log.nodes, decisions: schedule.decisions() as u32 },
         }

@@ -3,7 +3,7 @@
 use crate::encoding::compact;
 use crate::log::Filter;
 use crate::schedule::{Decision, Step};
-use crate::{Digest, EventId, Label, NodeId, Run, Schedule, Vec1, VirtualTime};
+use crate::{Digest, EventId, Label, NodeId, Run, Schedule, Signature, Vec1, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -223,15 +223,25 @@ impl Conclusion {
 pub struct Failure {
     /// The check's name.
     pub check: String,
-    /// The way in which it failed, free of names, times and counts. Failures are grouped by check
-    /// and cause, and shrinking preserves both.
+    /// The way in which it failed, free of names, times and counts.
     pub cause: String,
+    /// What led to the failure, in phrases that are equally free of them. They tell apart bugs that have one cause.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub circumstances: Vec<String>,
     /// What was expected and what was seen.
     pub message: String,
     /// The nodes concerned.
     pub nodes: Vec<NodeId>,
     /// The check's line, or the offending one.
     pub location: Option<Location>,
+}
+
+impl Failure {
+    /// What other failures of the same bug are expected to share with it. Shrinking preserves this.
+    pub fn signature(&self) -> Signature {
+        let Self { check, cause, circumstances, .. } = self.clone();
+        Signature { check, cause, circumstances }
+    }
 }
 
 /// A place in the user's source.

@@ -16,6 +16,7 @@ mod decisions;
 mod digest;
 pub mod encoding;
 mod file;
+mod group;
 pub mod log;
 mod plan;
 pub mod protocol;
@@ -36,6 +37,7 @@ pub use attempt::{
 };
 pub use digest::Digest;
 pub use file::{DecodeError, ReadError, write_whole};
+pub use group::{BadGroupId, GroupId, Signature};
 pub use log::{EventId, NodeId};
 pub use plan::{Plan, Series, TooManyRuns};
 pub use run::{Parameter, Run, Strategy};

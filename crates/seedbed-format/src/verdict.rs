@@ -1,7 +1,7 @@
 //! The one result of a run.
 
 use crate::encoding::{Malformed, tagged};
-use crate::{Coverage, Digest, v1};
+use crate::{Coverage, Digest, GroupId, Signature, v1};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -86,10 +86,26 @@ pub struct FailureSummary {
     pub check: String,
     /// The way in which it failed; see [`Failure::cause`](crate::Failure::cause).
     pub cause: String,
+    /// What led to it; see [`Failure::circumstances`](crate::Failure::circumstances).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub circumstances: Vec<String>,
     /// The shrunk failure's message.
     pub message: String,
     /// The size of the shrunk schedule.
     pub shrunk: Shrunk,
+}
+
+impl FailureSummary {
+    /// What the failures of its group share.
+    pub fn signature(&self) -> Signature {
+        let Self { check, cause, circumstances, .. } = self.clone();
+        Signature { check, cause, circumstances }
+    }
+
+    /// The group that it belongs to.
+    pub fn group(&self) -> GroupId {
+        self.signature().group()
+    }
 }
 
 /// The size of a shrunk schedule.

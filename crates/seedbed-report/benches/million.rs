@@ -26,8 +26,13 @@ fn main() -> std::io::Result<()> {
         coverage,
     };
     let shrunk = Shrunk { nodes: 2, decisions: 3 };
-    let failure =
-        FailureSummary { check: "check".into(), cause: "cause".into(), message: "message".into(), shrunk };
+    let failure = FailureSummary {
+        check: "check".into(),
+        cause: "cause".into(),
+        circumstances: Vec::new(),
+        message: "message".into(),
+        shrunk,
+    };
     let fail = Verdict { outcome: RunOutcome::Fail, failures: vec![failure], ..pass.clone() };
     let run = Run {
         scenario: "network".into(),

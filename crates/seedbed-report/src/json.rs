@@ -5,11 +5,12 @@
 use crate::wording::{kind, payload, peer};
 use crate::{Names, Saved, Tally};
 use seedbed_format::log::Entry;
-use seedbed_format::{Digest, RunOutcome, Shrunk};
+use seedbed_format::{Digest, FailureSummary, GroupId, RunOutcome, Shrunk};
 use serde::Serialize;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::path::Path;
 
 /// Writes `line` to standard output as one line of JSON.
 pub fn print(line: &impl Serialize) -> io::Result<()> {
@@ -30,9 +31,12 @@ pub struct VerdictLine<'a> {
     run: u64,
     scenario: &'a str,
     seed: String,
+    params: &'a BTreeMap<String, String>,
     outcome: RunOutcome,
     #[serde(flatten)]
-    failure: Option<FailureFields<'a>>,
+    first_failure: Option<FailureFields<'a>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    failures: Vec<FailureFields<'a>>,
     log_hash: Option<String>,
     checksum: String,
     nodes: u32,
@@ -41,31 +45,43 @@ pub struct VerdictLine<'a> {
     shrink_cpu_s: f64,
     memory_bytes: u64,
     attempts: u32,
+    /// The file of a run that did not fail. A failure has its own field.
     #[serde(skip_serializing_if = "Option::is_none")]
     artifact: Option<Cow<'a, str>>,
 }
 
 #[derive(Debug, Serialize)]
 struct FailureFields<'a> {
+    group: GroupId,
     check: &'a str,
     cause: &'a str,
+    circumstances: &'a [String],
     message: &'a str,
     shrunk: Shrunk,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    artifact: Option<Cow<'a, str>>,
 }
 
 impl<'a> From<Saved<'a>> for VerdictLine<'a> {
     fn from(Saved { number, run, verdict, artifact }: Saved<'a>) -> Self {
+        let artifact = artifact.map(Path::to_string_lossy);
+        let fields = |failure: &'a FailureSummary| FailureFields {
+            group: failure.group(),
+            check: &failure.check,
+            cause: &failure.cause,
+            circumstances: &failure.circumstances,
+            message: &failure.message,
+            shrunk: failure.shrunk,
+            artifact: artifact.clone(),
+        };
         Self {
             run: number,
             scenario: &run.scenario,
             seed: run.seed.to_string(),
+            params: &run.parameters,
             outcome: verdict.outcome,
-            failure: verdict.failure().map(|failure| FailureFields {
-                check: &failure.check,
-                cause: &failure.cause,
-                message: &failure.message,
-                shrunk: failure.shrunk,
-            }),
+            first_failure: verdict.failure().map(fields),
+            failures: verdict.failures.iter().map(fields).collect(),
             log_hash: verdict.log_hash.map(|hash| hash.to_string()),
             checksum: verdict.checksum.to_string(),
             nodes: verdict.nodes,
@@ -74,8 +90,38 @@ impl<'a> From<Saved<'a>> for VerdictLine<'a> {
             shrink_cpu_s: verdict.shrink_cpu.as_secs_f64(),
             memory_bytes: verdict.memory,
             attempts: verdict.attempts,
-            artifact: artifact.map(|path| path.to_string_lossy()),
+            artifact: artifact.filter(|_| verdict.failures.is_empty()),
         }
+    }
+}
+
+/// The line for a group of failures, with its smallest example.
+#[derive(Debug, Serialize)]
+#[serde(tag = "type", rename = "group")]
+pub struct GroupLine<'a> {
+    id: GroupId,
+    check: &'a str,
+    cause: &'a str,
+    circumstances: &'a [String],
+    runs: u64,
+    known: bool,
+    run: u64,
+    artifact: Option<Cow<'a, str>>,
+}
+
+impl<'a> GroupLine<'a> {
+    /// The lines for the groups of a tally, the commonest first.
+    pub fn all(tally: &'a Tally) -> impl Iterator<Item = Self> {
+        tally.groups.sorted().into_iter().map(|group| Self {
+            id: group.id,
+            check: &group.signature.check,
+            cause: &group.signature.cause,
+            circumstances: &group.signature.circumstances,
+            runs: group.runs,
+            known: false,
+            run: group.smallest.number,
+            artifact: group.smallest.artifact.as_deref().map(Path::to_string_lossy),
+        })
     }
 }
 

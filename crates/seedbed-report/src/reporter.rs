@@ -1,7 +1,7 @@
 //! Everything that a command prints and writes about a sweep, from the first verdict to the last.
 
 use crate::files::{self, OpenedArtifact, Plots};
-use crate::json::{self, SummaryLine, VerdictLine};
+use crate::json::{self, GroupLine, SummaryLine, VerdictLine};
 use crate::progress::{Progress, say};
 use crate::tally::Example;
 use crate::text::printable;
@@ -11,7 +11,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
-/// How many runs that did not pass get a line as they arrive. A failure gets one only if its cause is new.
+/// How many runs that did not pass get a line as they arrive. A failure gets one only if its group is new.
 const ANNOUNCED_MAX: usize = 20;
 /// How many groups' stories the terminal gets. The HTML report has more.
 const STORIES_MAX: usize = 3;
@@ -130,6 +130,7 @@ impl Reporter {
             Ok(())
         });
         if output.json {
+            GroupLine::all(&tally).try_for_each(|line| json::print(&line))?;
             json::print(&SummaryLine::new(sweep, &tally))?;
         }
         written.map(|()| tally.status())

@@ -97,6 +97,7 @@ impl HostedBoot for UnsealedBoot {
             Box::new(Failure {
                 check: "no-panic".into(),
                 cause: "node code panicked".into(),
+                circumstances: Vec::new(),
                 message: panic_message(&*panic),
                 nodes: vec![activation.node],
                 location: None,

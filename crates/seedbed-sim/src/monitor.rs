@@ -247,6 +247,7 @@ impl Review<'_> {
         self.fail_with(Failure {
             check: check.into(),
             cause: cause.into(),
+            circumstances: Vec::new(),
             message: message.into(),
             nodes: nodes.into(),
             location: Some(std::panic::Location::caller().into()),

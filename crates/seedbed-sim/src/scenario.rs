@@ -57,6 +57,7 @@ impl Stage<'_> {
             let failure = Failure {
                 check: "scenario-completes".into(),
                 cause: "the scenario's code panicked".into(),
+                circumstances: Vec::new(),
                 message: panic_message(&*panic),
                 nodes: Vec::new(),
                 location: sim.world.host.panic_location(),

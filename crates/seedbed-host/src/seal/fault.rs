@@ -123,6 +123,13 @@ impl Fault {
                 ("no-escape", format!("a node {action}"), message, location)
             }
         };
-        Failure { check: check.into(), cause, message, nodes: Vec::new(), location }
+        Failure {
+            check: check.into(),
+            cause,
+            circumstances: Vec::new(),
+            message,
+            nodes: Vec::new(),
+            location,
+        }
     }
 }

@@ -1,12 +1,12 @@
-//! Failures grouped by check and cause, each group with its smallest example.
+//! Failures grouped by their signatures, each group with its smallest example.
 //!
 //! The example does not depend on the order in which verdicts arrive.
 
 use super::saved::Saved;
 use crate::text::{clipped, command, counted, shell_word};
-use seedbed_format::{FailureSummary, Run, RunOutcome};
+use seedbed_format::{FailureSummary, GroupId, Run, RunOutcome, Signature};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -24,12 +24,20 @@ pub(crate) struct Example {
     /// The processor time of its own attempt.
     #[cfg_attr(not(feature = "cli"), expect(dead_code))]
     pub cpu: Duration,
+    /// The failure that it is an example of.
     pub failure: Option<FailureSummary>,
     pub artifact: Option<PathBuf>,
 }
 
 impl From<Saved<'_>> for Example {
     fn from(saved: Saved<'_>) -> Self {
+        Self::of(saved, saved.verdict.failure())
+    }
+}
+
+impl Example {
+    /// The run as an example of one of its failures.
+    fn of(saved: Saved<'_>, failure: Option<&FailureSummary>) -> Self {
         let clip = |failure: &FailureSummary| FailureSummary {
             message: clipped(&failure.message, MESSAGE_MAX),
             ..failure.clone()
@@ -39,13 +47,11 @@ impl From<Saved<'_>> for Example {
             run: saved.run.clone(),
             outcome: saved.verdict.outcome,
             cpu: saved.verdict.cpu,
-            failure: saved.verdict.failure().map(clip),
+            failure: failure.map(clip),
             artifact: saved.artifact.map(PathBuf::from),
         }
     }
-}
 
-impl Example {
     /// Which run it is and, for a failure, how small it became.
     pub fn title(&self) -> String {
         let title = format!("run {}: {}, seed {}", self.number, self.run.scenario, self.run.seed);
@@ -77,57 +83,66 @@ impl Example {
     }
 }
 
-/// The failures that share a check and a cause.
+/// The failures that share a signature.
 #[derive(Debug)]
 pub(crate) struct FailureGroup {
-    pub check: String,
-    pub cause: String,
+    pub id: GroupId,
+    pub signature: Signature,
     pub runs: u64,
     pub smallest: Example,
 }
 
 impl FailureGroup {
     pub fn title(&self) -> String {
-        if self.cause.is_empty() { self.check.clone() } else { format!("{}: {}", self.check, self.cause) }
+        self.signature.to_string()
     }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct FailureGroups {
-    by_cause: BTreeMap<(String, String), FailureGroup>,
+    by_id: BTreeMap<GroupId, FailureGroup>,
     /// Failures whose group would have been one too many.
     pub ungrouped: u64,
 }
 
 impl FailureGroups {
+    /// Counts the run once in the group of each of its failures.
     pub fn add(&mut self, saved: Saved<'_>) {
-        let Some(failure) = saved.verdict.failure() else { return };
-        let key = (failure.check.clone(), failure.cause.clone());
-        let full = self.by_cause.len() == GROUPS_MAX;
-        match self.by_cause.get_mut(&key) {
+        let mut counted = BTreeSet::new();
+        for failure in &saved.verdict.failures {
+            let id = failure.group();
+            if counted.insert(id) {
+                self.add_to(id, saved, failure);
+            }
+        }
+    }
+
+    fn add_to(&mut self, id: GroupId, saved: Saved<'_>, failure: &FailureSummary) {
+        let full = self.by_id.len() == GROUPS_MAX;
+        match self.by_id.get_mut(&id) {
             Some(group) => {
                 group.runs += 1;
                 let known = group.smallest.failure.as_ref().map(|failure| failure.shrunk);
                 if (Some(failure.shrunk), saved.number) < (known, group.smallest.number) {
-                    group.smallest = saved.into();
+                    group.smallest = Example::of(saved, Some(failure));
                 }
             }
             None if full => self.ungrouped += 1,
             None => {
-                let (check, cause) = key.clone();
-                self.by_cause.insert(key, FailureGroup { check, cause, runs: 1, smallest: saved.into() });
+                let smallest = Example::of(saved, Some(failure));
+                self.by_id.insert(id, FailureGroup { id, signature: failure.signature(), runs: 1, smallest });
             }
         }
     }
 
     #[cfg(feature = "cli")]
     pub fn len(&self) -> usize {
-        self.by_cause.len()
+        self.by_id.len()
     }
 
     /// The groups, the commonest first.
     pub fn sorted(&self) -> Vec<&FailureGroup> {
-        let mut groups: Vec<_> = self.by_cause.values().collect();
+        let mut groups: Vec<_> = self.by_id.values().collect();
         groups.sort_by_key(|group| Reverse(group.runs));
         groups
     }

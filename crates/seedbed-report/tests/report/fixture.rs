@@ -154,6 +154,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
         failure: Failure {
             check: word.into(),
             cause: "a part is missing".into(),
+            circumstances: Vec::new(),
             message: format!("{word} expected 16 records, got 12"),
             nodes: vec![ADA, BOB],
             location: Some(Location { file: "tests/replies.rs".into(), line: 31, column: 13 }),

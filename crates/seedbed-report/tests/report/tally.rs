@@ -15,7 +15,13 @@ fn verdict(outcome: RunOutcome) -> Verdict {
 
 fn failure(cause: &str, nodes: u32) -> Verdict {
     let shrunk = Shrunk { nodes, decisions: 1 };
-    let failure = FailureSummary { check: "check".into(), cause: cause.into(), message: "so".into(), shrunk };
+    let failure = FailureSummary {
+        check: "check".into(),
+        cause: cause.into(),
+        circumstances: Vec::new(),
+        message: "so".into(),
+        shrunk,
+    };
     Verdict { failures: vec![failure], ..verdict(RunOutcome::Fail) }
 }
 

@@ -37,6 +37,7 @@ impl<L: Launch> Sim<L> {
             self.world.fail(Failure {
                 check: "checks-complete".into(),
                 cause: "the run checked nothing".into(),
+                circumstances: Vec::new(),
                 message: "no node booted, and the scenario reached no `check` or `sometimes`".into(),
                 nodes: Vec::new(),
                 location: None,

@@ -220,7 +220,14 @@ impl<L: Launch> Sim<L> {
 
     fn fail(&mut self, check: &str, cause: &str, message: String, location: Location) -> Stopped {
         let (check, cause) = (check.into(), cause.into());
-        self.world.fail(Failure { check, cause, message, nodes: Vec::new(), location: Some(location) });
+        self.world.fail(Failure {
+            check,
+            cause,
+            circumstances: Vec::new(),
+            message,
+            nodes: Vec::new(),
+            location: Some(location),
+        });
         Stopped(())
     }
 

@@ -229,7 +229,14 @@ impl<E: Message> Guard<E> {
 
     fn fail(&self, cause: &str, message: String, nodes: Vec<NodeId>, review: &mut Review<'_>) {
         let (check, location) = (self.name.clone(), Some(self.location.clone()));
-        review.fail_with(Failure { check, cause: cause.into(), message, nodes, location });
+        review.fail_with(Failure {
+            check,
+            cause: cause.into(),
+            circumstances: Vec::new(),
+            message,
+            nodes,
+            location,
+        });
     }
 }
 

@@ -167,6 +167,7 @@ fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
         review.fail_with(Failure {
             check: check.name().into(),
             cause: cause.into(),
+            circumstances: Vec::new(),
             message,
             nodes,
             location: None,

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use seedbed_fleet::builds::{BuildSource, Pack, serve_pack};
 use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{AuditFinding, SweepId};
@@ -40,6 +41,7 @@ fn canary(run: u64, case: &str) -> Lease {
         memory_limit: 64 << 20,
         memory: 1,
         audited: None,
+        at_once: false,
     }
 }
 
@@ -49,7 +51,7 @@ struct Fleet {
     /// Each coordinator's sessions with the worker.
     calls: Vec<mpsc::UnboundedReceiver<Connection>>,
     term: u64,
-    _worker: Child,
+    worker: Child,
 }
 
 impl Fleet {
@@ -89,7 +91,7 @@ impl Fleet {
             .arg("--slots=1")
             .env("SEEDBED_LOG", "off")
             .kill_on_drop(true);
-        Self { directory, calls, term: 0, _worker: worker.spawn().unwrap() }
+        Self { directory, calls, term: 0, worker: worker.spawn().unwrap() }
     }
 
     /// Lets the next coordinator win an election.
@@ -108,6 +110,7 @@ impl Fleet {
                     held: join.held,
                     reports: Vec::new(),
                     alarms: Vec::new(),
+                    kept: None,
                     downloads: 0,
                 };
             }
@@ -125,6 +128,8 @@ struct Leader {
     held: Vec<Job>,
     reports: Vec<JobReport>,
     alarms: Vec<Job>,
+    /// What the worker said that it kept, if it is draining.
+    kept: Option<Vec<Job>>,
     downloads: u32,
 }
 
@@ -150,6 +155,7 @@ impl Leader {
                     self.tell(ToWorker::BuildSource { build_file, manifest, source }).await;
                 }
                 Ok(FromWorker::Alarm(job, _)) => self.alarms.push(job),
+                Ok(FromWorker::Drain(kept)) => self.kept = Some(kept),
                 Ok(FromWorker::Join(_)) => panic!("the worker joined twice"),
                 Err(_) => self.connection.sender.beat().await.unwrap(),
             }
@@ -196,6 +202,23 @@ async fn the_successor_of_a_paused_leader_gets_what_was_not_confirmed() {
     let mut successor = fleet.elect().await;
     assert_eq!(successor.held, [job(1), job(2), job(3)]);
     assert_eq!(passed(successor.report().await.result), unconfirmed);
+}
+
+#[tokio::test]
+async fn sigterm_lets_the_running_job_finish_and_gives_back_the_queued_one() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    let running = Lease { wall_limit: Duration::from_secs(3), ..canary(1, "spin") };
+    leader.tell(ToWorker::Leases(vec![canary(0, "map-order"), running, canary(2, "spin")])).await;
+    passed(leader.report().await.result);
+
+    let worker = Pid::from_raw(fleet.worker.id().unwrap() as i32).unwrap();
+    kill_process(worker, Signal::TERM).unwrap();
+
+    assert!(unfinished(leader.report().await.result).0.contains("still running"));
+    assert_eq!(leader.kept, Some(vec![job(0), job(1)]));
+    leader.tell(ToWorker::Confirmed(vec![job(0), job(1)])).await;
+    assert!(tokio::time::timeout(PATIENCE, fleet.worker.wait()).await.unwrap().unwrap().success());
 }
 
 #[tokio::test]

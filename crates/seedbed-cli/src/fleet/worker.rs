@@ -7,10 +7,15 @@ use std::process::ExitCode;
 use seedbed_fleet::config::WorkerConfig;
 use seedbed_fleet::sandbox::Sandbox;
 use seedbed_fleet::worker;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 
-use super::process::{start_logging, stop_signal};
+use super::process::start_logging;
 
 /// Execute a cluster's runs on this machine
+///
+/// SIGTERM drains the worker: it exits once its running jobs have been reported. Ctrl-C or a second SIGTERM stops it
+/// at once.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  seedbed worker worker.toml --data /var/cache/seedbed")]
 pub struct Args {
@@ -37,9 +42,20 @@ impl Args {
         // Unlike this program's path, the link still works after an upgrade has replaced the file.
         let sandbox = Sandbox::new("/proc/self/exe".as_ref(), &self.config)?;
         start_logging();
+        // The first SIGTERM drains the worker. A second one, or Ctrl-C, ends its attempts at once.
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let drain = Notify::new();
+        let terminated_twice = async {
+            terminate.recv().await;
+            drain.notify_one();
+            terminate.recv().await;
+        };
         tokio::select! {
-            Err(error) = worker::run(&config, &endpoint, &sandbox) => Err(error),
-            () = stop_signal()? => Ok(ExitCode::SUCCESS),
+            drained = worker::run(&config, &endpoint, &sandbox, drain.notified()) => drained?,
+            () = terminated_twice => {}
+            _ = interrupt.recv() => {}
         }
+        Ok(ExitCode::SUCCESS)
     }
 }

@@ -88,6 +88,9 @@ async fn receive_messages(
                 term.spawn(answer);
             }
             FromWorker::Alarm(job, alarm) => results::note_alarm(term, worker, job, alarm).await,
+            FromWorker::Drain(_) => {
+                term.with_state(|state, now| state.dispatcher.leave(worker.location.worker, now));
+            }
             FromWorker::Join(_) => tracing::debug!("worker {} introduced itself twice", worker.name),
         }
     }
@@ -143,7 +146,17 @@ async fn fill_in(term: &Term, grants: Vec<(Job, u64, Arc<Submission>)>) -> Vec<L
         };
         let run = open.plan.run(job.run).expect("only planned runs are leased");
         let SweepSpec { build, build_file, wall_limit, memory_limit, .. } = open.sweep.spec;
-        leases.push(Lease { job, build, build_file, run, wall_limit, memory_limit, memory, audited });
+        leases.push(Lease {
+            job,
+            build,
+            build_file,
+            run,
+            wall_limit,
+            memory_limit,
+            memory,
+            audited,
+            at_once: false,
+        });
     }
     leases
 }

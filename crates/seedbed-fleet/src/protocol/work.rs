@@ -2,7 +2,8 @@
 //!
 //! A session opens with [`FromWorker::Join`]. The leader then pushes leases, enough to fill the worker's
 //! slots and a short queue behind them, and the worker starts them in the order given. A worker keeps each
-//! report until it is confirmed, and sends it again in every new session.
+//! report until it is confirmed, and sends it again in every new session. A confirmation answers one report, in the
+//! session that carried it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -115,6 +116,8 @@ pub enum FromWorker {
     },
     /// A running job has failed or diverged, and its report will follow. No later attempt may pass it.
     Alarm(Job, FailureAlarm),
+    /// The worker is draining. It will report these jobs, has dropped all others, and ignores further leases.
+    Drain(Vec<Job>),
 }
 
 /// A worker's description of itself.
@@ -147,6 +150,7 @@ pub struct JobReport {
     /// The job.
     pub job: Job,
     /// Its result.
+    #[serde(with = "separately")]
     pub result: JobResult,
 }
 
@@ -155,6 +159,26 @@ impl JobReport {
     /// verdict of its own for the leader to compare.
     pub fn is_early_audit(&self) -> bool {
         self.job.is_audit() && matches!(self.result, JobResult::Verdict { .. })
+    }
+}
+
+/// Encodes a result apart from the message that carries it. One that the leader cannot read then ends its own
+/// attempt. Were the whole message refused, the worker would send it again in every session.
+mod separately {
+    use bytes::Bytes;
+    use seedbed_format::encoding::tagged;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::JobResult;
+
+    pub fn serialize<S: Serializer>(result: &JobResult, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&tagged::encode(result))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<JobResult, D::Error> {
+        Ok(tagged::decode(&Bytes::deserialize(deserializer)?).unwrap_or_else(|error| {
+            JobResult::unfinished(format!("the leader cannot read the worker's report: {error}"), true)
+        }))
     }
 }
 
@@ -230,6 +254,9 @@ pub struct Lease {
     /// The stage of an audit. It is `None` for a run, and for an early audit, which begins before its run has a
     /// verdict and is executed and reported like a run.
     pub audited: Option<AuditStage>,
+    /// Whether the job passes the queue, and shares a core with a running attempt if every slot is taken.
+    #[serde(default)]
+    pub at_once: bool,
 }
 
 /// What an audit must do once its run has a verdict.
@@ -239,4 +266,30 @@ pub enum AuditStage {
     Trace(Bytes),
     /// Take the next step in finding the first event at which two logs differ.
     Dispute(Box<Dispute>),
+}
+
+#[cfg(test)]
+mod tests {
+    use seedbed_format::encoding::tagged;
+
+    use super::*;
+
+    #[test]
+    fn an_unreadable_result_uses_a_try_and_spoils_no_other_report() {
+        #[derive(Serialize)]
+        struct RawReport {
+            job: Job,
+            result: Bytes,
+        }
+        let job = Job::audit(SweepId(1), 2);
+        let results = [tagged::encode(&"nonsense"), tagged::encode(&JobResult::Audited(AuditFinding::Match))];
+        let message =
+            tagged::encode(&Vec::from(results.map(|result| RawReport { job, result: result.into() })));
+
+        let reports: Vec<JobReport> = tagged::decode(&message).unwrap();
+
+        assert_eq!(reports[0].job, job);
+        assert!(matches!(reports[0].result, JobResult::Unfinished { uses_try: true, .. }));
+        assert!(matches!(reports[1].result, JobResult::Audited(AuditFinding::Match)));
+    }
 }

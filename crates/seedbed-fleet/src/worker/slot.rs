@@ -14,7 +14,7 @@ use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
 
 use super::local_builds::ReadyBuild;
 use crate::ledger::AuditFinding;
-use crate::protocol::work::{AuditStage, Job, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
+use crate::protocol::work::{AuditStage, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
 
 /// An idle slot stops its build after this long, which lets the cache evict it.
 const IDLE_MAX: Duration = Duration::from_secs(30);
@@ -36,8 +36,8 @@ impl Slot {
     /// which may answer with another lease for the same build. A run that fails or diverges is first passed to `alarm`.
     pub fn new(
         wrapper: Vec<OsString>,
-        alarm: impl Fn(Job, FailureAlarm) + Send + 'static,
-        done: impl Fn(Lease, JobResult) -> Option<Lease> + Send + 'static,
+        alarm: impl Fn(FailureAlarm) + Send + 'static,
+        done: impl Fn(JobResult) -> Option<Lease> + Send + 'static,
     ) -> Self {
         let (tasks, inbox) = mpsc::channel::<SlotTask>();
         std::thread::spawn(move || {
@@ -45,10 +45,8 @@ impl Slot {
             loop {
                 match inbox.recv_timeout(IDLE_MAX) {
                     Ok(mut task) => loop {
-                        let result = execute(&mut started, &task, &wrapper, |seen| {
-                            alarm(task.lease.job, seen.clone())
-                        });
-                        let Some(next) = done(task.lease, result) else { break };
+                        let result = execute(&mut started, &task, &wrapper, |seen| alarm(seen.clone()));
+                        let Some(next) = done(result) else { break };
                         task.lease = next;
                     },
                     Err(mpsc::RecvTimeoutError::Timeout) => started = None,

@@ -1,0 +1,195 @@
+//! What a worker decides, without I/O: events and time go in, and attempts and messages come out.
+//!
+//! After each event the driver calls [`Worker::poll_effect`] and [`Worker::poll_start`] until they return `None`. It
+//! calls them again at [`Worker::wake_at`].
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use seedbed_format::Digest;
+use seedbed_runner::FailureAlarm;
+
+use super::Capacity;
+use super::jobs::{Jobs, SlotId};
+use super::reports::Reports;
+use crate::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease};
+
+/// While slots have work queued, their verdicts gather for this long. Short runs then share their messages and syncs.
+const GATHER_TIME: Duration = Duration::from_millis(5);
+
+/// Something that the driver must do.
+#[derive(Debug)]
+pub(crate) enum WorkerEffect {
+    /// Send this in the current session.
+    Send(FromWorker),
+    /// End the attempt in this slot. The slot must still report that it has ended.
+    Interrupt(SlotId),
+    /// Check this build against its digest before its next use.
+    Recheck(Digest),
+}
+
+/// Every job that a worker holds, from its lease until its report is confirmed.
+pub(crate) struct Worker {
+    identity: Join,
+    jobs: Jobs,
+    reports: Reports,
+    /// Each is kept until its job is cancelled or its report is confirmed.
+    alarms: BTreeMap<Job, FailureAlarm>,
+    effects: VecDeque<WorkerEffect>,
+    /// Reports are not sent before this time.
+    gather_until: Instant,
+    is_connected: bool,
+    is_draining: bool,
+}
+
+impl Worker {
+    /// A worker that holds nothing, and has no leader yet.
+    pub fn new(identity: Join, now: Instant) -> Worker {
+        Worker {
+            jobs: Jobs::new(Capacity { slots: identity.slots, memory: identity.memory }),
+            identity,
+            reports: Reports::new(),
+            alarms: BTreeMap::new(),
+            effects: VecDeque::new(),
+            gather_until: now,
+            is_connected: false,
+            is_draining: false,
+        }
+    }
+
+    /// A session has begun, with a leader that knows nothing of earlier ones.
+    pub fn handle_connected(&mut self) {
+        self.effects.retain(|effect| !matches!(effect, WorkerEffect::Send(_)));
+        self.is_connected = true;
+        self.reports.begin_session();
+        self.send(FromWorker::Join(Join { held: self.held(), ..self.identity.clone() }));
+        if self.is_draining {
+            self.send(FromWorker::Drain(self.held()));
+        }
+        for (job, alarm) in self.alarms.clone() {
+            self.send(FromWorker::Alarm(job, alarm));
+        }
+    }
+
+    /// The session has ended. The worker carries on with what it holds.
+    pub fn handle_lost(&mut self) {
+        self.is_connected = false;
+    }
+
+    /// Queues a lease, unless its job is held already or the worker is draining.
+    pub fn handle_lease(&mut self, lease: Lease) {
+        // A retry may overtake the confirmation of the attempt before it. It then waits in the queue.
+        let is_done =
+            self.reports.get(lease.job).is_some_and(|it| !matches!(it, JobResult::Unfinished { .. }));
+        if !is_done && !self.is_draining {
+            self.jobs.accept(lease);
+        }
+    }
+
+    /// The leader no longer needs this job's report.
+    pub fn handle_confirmed(&mut self, job: Job, now: Instant) {
+        if self.reports.confirm(job, now) {
+            self.alarms.remove(&job);
+        }
+    }
+
+    /// Drops a job that is queued or running. A report that it has already is still sent.
+    pub fn handle_cancel(&mut self, job: Job) {
+        if self.reports.get(job).is_none() {
+            self.alarms.remove(&job);
+        }
+        self.effects.extend(self.jobs.cancel(job).map(WorkerEffect::Interrupt));
+    }
+
+    /// The attempt in `slot` has failed or diverged, and goes on to gather the evidence.
+    pub fn handle_alarm(&mut self, slot: SlotId, alarm: FailureAlarm) {
+        if let Some(job) = self.jobs.running_in(slot) {
+            self.alarms.insert(job, alarm.clone());
+            self.send(FromWorker::Alarm(job, alarm));
+        }
+    }
+
+    /// The attempt in `slot` has ended. Returns the slot's next job if that is for the same build, since a round
+    /// trip through the driver takes as long as a short run.
+    pub fn handle_ended(&mut self, slot: SlotId, result: JobResult, now: Instant) -> Option<Lease> {
+        let ended = self.jobs.finish(slot);
+        let job = ended.job?;
+        let has_verdict = !job.is_audit() && matches!(result, JobResult::Verdict { .. });
+        if let JobResult::Unfinished { reason, .. } = &result {
+            tracing::warn!("run {} of sweep {} did not finish: {reason}", job.run, job.sweep);
+            // The cause may be a cached build that has been damaged or deleted since it was checked.
+            self.effects.push_back(WorkerEffect::Recheck(ended.build));
+        }
+        self.reports.keep(JobReport { job, result });
+        let follows =
+            |next: &Lease| has_verdict && next.build == ended.build && may_start(next, &self.reports);
+        let next = self.jobs.start_first_in(slot, follows);
+        if next.is_none() {
+            // The slot may have nothing to do until the leader hears of this.
+            self.gather_until = now;
+        }
+        next
+    }
+
+    /// A build cannot be had, so every queued job that needs it ends as unfinished.
+    pub fn handle_build_failed(&mut self, build: Digest, reason: &str, uses_try: bool) {
+        let ends = |lease: &Lease| lease.build == build && self.reports.get(lease.job).is_none();
+        for job in self.jobs.remove_queued(ends) {
+            self.reports.keep(JobReport { job, result: JobResult::unfinished(reason, uses_try) });
+        }
+    }
+
+    /// Gives back the queued jobs and takes no new ones. Those that are running finish, and are reported.
+    pub fn drain(&mut self) {
+        self.is_draining = true;
+        self.jobs.remove_queued(|_| true);
+        self.send(FromWorker::Drain(self.held()));
+    }
+
+    /// Whether the worker was told to drain, and can now stop without losing work.
+    pub fn is_drained(&self) -> bool {
+        self.is_draining && self.jobs.running().next().is_none() && self.reports.are_delivered()
+    }
+
+    /// The next thing to do. An alarm always comes out before its job's report.
+    pub fn poll_effect(&mut self, now: Instant) -> Option<WorkerEffect> {
+        if self.effects.is_empty() && self.wake_at().is_some_and(|time| time <= now) {
+            while self.reports.can_send() {
+                let batch = self.reports.next_batch(now);
+                self.send(FromWorker::Reports(batch));
+            }
+            self.gather_until = now + GATHER_TIME;
+        }
+        self.effects.pop_front()
+    }
+
+    /// The next attempt to start, and its slot. `is_here` says whether a build is on this machine.
+    pub fn poll_start(&mut self, is_here: impl Fn(Digest) -> bool) -> Option<(SlotId, Lease)> {
+        self.jobs.start_next(|lease| is_here(lease.build) && may_start(lease, &self.reports))
+    }
+
+    /// When there will be reports to send, if no event comes first.
+    pub fn wake_at(&self) -> Option<Instant> {
+        (self.is_connected && self.reports.can_send()).then_some(self.gather_until)
+    }
+
+    /// The jobs that have not started, whose builds the driver must obtain.
+    pub fn queued(&self) -> impl Iterator<Item = &Lease> {
+        self.jobs.queued()
+    }
+
+    /// The jobs awaiting confirmation, then those running, then those queued.
+    pub fn held(&self) -> Vec<Job> {
+        self.reports.jobs().chain(self.jobs.running()).chain(self.queued().map(|lease| lease.job)).collect()
+    }
+
+    fn send(&mut self, message: FromWorker) {
+        if self.is_connected {
+            self.effects.push_back(WorkerEffect::Send(message));
+        }
+    }
+}
+
+fn may_start(lease: &Lease, reports: &Reports) -> bool {
+    reports.get(lease.job).is_none() && !reports.take_too_much_memory()
+}

@@ -1,0 +1,216 @@
+//! The worker's state machine, one event at a time.
+
+use std::time::{Duration, Instant};
+
+use seedbed_format::{Digest, Evidence, Seeds, Series, Trace};
+
+use super::machine::{Worker, WorkerEffect};
+use super::reports::{HELD_BYTES_MAX, PROMPT, WINDOW_BYTES_MIN};
+use crate::ledger::SweepId;
+use crate::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease};
+use crate::wire::FRAME_BYTES_MAX;
+
+const HERE: Digest = Digest([1; 32]);
+const ON_ITS_WAY: Digest = Digest([2; 32]);
+const MOMENT: Duration = Duration::from_millis(10);
+
+fn job(run: u64) -> Job {
+    Job::run(SweepId(1), run)
+}
+
+fn lease(run: u64, memory: u64) -> Lease {
+    Lease {
+        job: job(run),
+        build: HERE,
+        build_file: HERE,
+        run: Series::new("scenario", Seeds::only(run)).run(run),
+        wall_limit: Duration::from_secs(1),
+        memory,
+        memory_limit: memory,
+        audited: None,
+        at_once: false,
+    }
+}
+
+fn verdict(trace_bytes: usize) -> JobResult {
+    let (verdict, _) =
+        Trace { build: HERE, run: lease(0, 0).run, evidence: Evidence::Inconclusive(vec![]) }.verdict();
+    JobResult::Verdict { verdict: verdict.into(), trace: vec![0; trace_bytes].into() }
+}
+
+fn unfinished() -> JobResult {
+    JobResult::unfinished("died", true)
+}
+
+struct Fixture {
+    worker: Worker,
+    now: Instant,
+}
+
+impl Fixture {
+    /// A connected worker with 100 bytes of memory, which has been given these leases.
+    fn new(slots: u32, leases: impl IntoIterator<Item = Lease>) -> Fixture {
+        let now = Instant::now();
+        let identity = Join { machine: "a".into(), process: 1, port: 0, slots, memory: 100, held: vec![] };
+        let mut worker = Worker::new(identity, now);
+        worker.handle_connected();
+        leases.into_iter().for_each(|lease| worker.handle_lease(lease));
+        Fixture { worker, now }
+    }
+
+    /// Starts all that can start, and returns their runs.
+    fn start(&mut self) -> Vec<u64> {
+        std::iter::from_fn(|| self.worker.poll_start(|build| build == HERE)).map(|it| it.1.job.run).collect()
+    }
+
+    /// Ends a slot's attempt, and returns the run that it goes straight on to.
+    fn end(&mut self, slot: usize, result: JobResult) -> Option<u64> {
+        self.worker.handle_ended(slot, result, self.now).map(|lease| lease.job.run)
+    }
+
+    /// The reports that are sent a moment later.
+    fn reports(&mut self) -> Vec<JobReport> {
+        self.now += MOMENT;
+        let batches =
+            std::iter::from_fn(|| self.worker.poll_effect(self.now)).filter_map(|effect| match effect {
+                WorkerEffect::Send(FromWorker::Reports(reports)) => Some(reports),
+                _ => None,
+            });
+        batches.flatten().collect()
+    }
+
+    /// Confirms the next reports after `delay`, and returns their number.
+    fn confirm_after(&mut self, delay: Duration) -> usize {
+        let reports = self.reports();
+        self.now += delay;
+        reports.iter().for_each(|report| self.worker.handle_confirmed(report.job, self.now));
+        reports.len()
+    }
+}
+
+#[test]
+fn a_large_job_waits_for_memory_and_is_not_overtaken() {
+    let mut it = Fixture::new(4, [lease(0, 60), lease(1, 60), lease(2, 10), lease(3, 500)]);
+    assert_eq!(it.start(), [0]);
+    assert_eq!((it.end(0, verdict(0)), it.start()), (Some(1), vec![2]));
+    assert_eq!(it.end(0, verdict(0)), None);
+    assert_eq!(it.end(1, verdict(0)), Some(3), "a job beyond the whole budget runs alone");
+}
+
+#[test]
+fn a_job_without_its_build_holds_up_no_other_and_ends_if_the_build_cannot_be_had() {
+    let mut it = Fixture::new(1, [Lease { build: ON_ITS_WAY, ..lease(0, 1) }, lease(1, 1), lease(2, 1)]);
+    assert_eq!(it.start(), [1]);
+    it.worker.handle_build_failed(ON_ITS_WAY, "gone", false);
+    assert_eq!(Vec::from_iter(it.reports().iter().map(|report| report.job)), [job(0)]);
+    assert_eq!(it.worker.held(), [job(0), job(1), job(2)]);
+}
+
+#[test]
+fn work_pauses_while_reports_pile_up_and_none_is_dropped() {
+    let mut it = Fixture::new(1, (0..3).map(|run| lease(run, 1)));
+    it.start();
+    assert_eq!(it.end(0, verdict(HELD_BYTES_MAX / 2)), Some(1));
+    assert_eq!((it.end(0, verdict(HELD_BYTES_MAX / 2)), it.start()), (None, vec![]));
+    assert_eq!((it.confirm_after(MOMENT), it.start()), (1, vec![2]));
+    assert_eq!(it.confirm_after(MOMENT), 1);
+}
+
+#[test]
+fn a_job_that_is_queued_running_or_done_is_not_taken_twice() {
+    let mut it = Fixture::new(1, (0..3).map(|run| lease(run, 1)));
+    it.start();
+    it.end(0, verdict(0));
+    (0..3).for_each(|run| it.worker.handle_lease(lease(run, 1)));
+    assert_eq!(it.worker.held(), [job(0), job(1), job(2)]);
+}
+
+#[test]
+fn a_cancelled_attempt_gives_no_report_even_if_its_job_is_leased_again() {
+    let mut it = Fixture::new(1, [lease(0, 1), lease(1, 1)]);
+    it.start();
+    (0..2).for_each(|run| it.worker.handle_cancel(job(run)));
+    it.worker.handle_lease(lease(0, 1));
+    assert!(it.start().is_empty(), "the slot is taken until the attempt ends");
+    assert_eq!((it.end(0, verdict(0)), it.reports().len()), (None, 0));
+    assert_eq!(it.start(), [0]);
+}
+
+#[test]
+fn a_slot_goes_straight_on_only_to_the_first_job() {
+    let mut it = Fixture::new(1, [lease(0, 1), Lease { build: ON_ITS_WAY, ..lease(1, 1) }, lease(2, 1)]);
+    it.start();
+    assert_eq!(it.end(0, verdict(0)), None);
+}
+
+#[test]
+fn a_retry_that_overtakes_a_confirmation_starts_after_it() {
+    let mut it = Fixture::new(1, [lease(0, 1)]);
+    it.start();
+    it.end(0, unfinished());
+    it.worker.handle_lease(lease(0, 1));
+    assert!(it.start().is_empty());
+    it.confirm_after(MOMENT);
+    assert_eq!(it.start(), [0]);
+}
+
+#[test]
+fn reports_are_resent_only_as_fast_as_they_are_confirmed() {
+    let mut it = Fixture::new(1, (0..200).map(|run| lease(run, 1)));
+    it.start();
+    while it.end(0, verdict(WINDOW_BYTES_MIN / 4)).is_some() {}
+    assert_eq!([(); 3].map(|()| it.confirm_after(MOMENT)), [4, 8, 16]);
+    assert_eq!([(); 3].map(|()| it.confirm_after(2 * PROMPT)), [32, 16, 8]);
+    it.confirm_after(MOMENT);
+
+    it.worker.handle_connected();
+    assert_eq!((it.reports().len(), it.reports().len()), (4, 0));
+}
+
+#[test]
+fn an_early_audit_that_waits_for_its_verdict_holds_up_no_job_and_no_report() {
+    let audits = (0..2).map(|run| Lease { job: Job::audit(SweepId(1), run), ..lease(run, 1) });
+    let mut it = Fixture::new(1, audits.chain([lease(0, 1)]));
+    for bytes in [HELD_BYTES_MAX / 2, HELD_BYTES_MAX / 2, 0] {
+        assert_eq!(it.start().len(), 1);
+        it.end(0, verdict(bytes));
+        assert_eq!(it.reports().len(), 1);
+    }
+}
+
+#[test]
+fn a_report_that_no_frame_can_carry_uses_a_try() {
+    let mut it = Fixture::new(1, [lease(0, 1)]);
+    it.start();
+    it.end(0, verdict(FRAME_BYTES_MAX));
+    assert!(matches!(it.reports()[0].result, JobResult::Unfinished { uses_try: true, .. }));
+}
+
+#[test]
+fn a_draining_worker_reports_what_is_running_and_starts_nothing() {
+    let mut it = Fixture::new(1, [lease(0, 1), lease(1, 1)]);
+    it.start();
+    it.worker.drain();
+    it.worker.handle_lease(lease(2, 1));
+    assert_eq!((it.worker.held(), it.worker.is_drained()), (vec![job(0)], false));
+    assert_eq!((it.end(0, verdict(0)), it.worker.is_drained()), (None, false));
+    it.confirm_after(MOMENT);
+    assert!(it.worker.is_drained());
+}
+
+#[test]
+fn a_job_for_at_once_passes_the_queue_and_takes_a_spare_slot() {
+    let mut it = Fixture::new(1, (0..4).map(|run| lease(run, 1)));
+    assert_eq!(it.start(), [0]);
+    (2..4).for_each(|run| it.worker.handle_lease(Lease { at_once: true, ..lease(run, 1) }));
+    assert_eq!(it.start(), [2]);
+    assert_eq!((it.end(1, verdict(0)), it.start()), (None, vec![3]));
+    assert_eq!((it.end(1, verdict(0)), it.start()), (None, vec![]));
+}
+
+#[test]
+fn a_job_that_was_overtaken_starts_as_soon_as_its_build_arrives() {
+    let mut it = Fixture::new(1, [Lease { build: ON_ITS_WAY, ..lease(0, 1) }, lease(1, 1)]);
+    assert_eq!(it.start(), [1]);
+    assert_eq!(it.worker.poll_start(|_| true).map(|(_, lease)| lease.job), Some(job(0)));
+}

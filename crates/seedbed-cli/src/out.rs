@@ -72,9 +72,18 @@ impl OutFolder {
 
     /// Saves a run's file, with its build beside it, and returns the file's path.
     pub fn save(&self, judged: &JudgedRun, build: &Build) -> anyhow::Result<PathBuf> {
-        self.will_write(&self.path.join(judged.trace.file_name(judged.verdict.checksum)))?;
+        self.will_write_run(&judged.trace, judged.verdict.checksum)?;
         self.will_write(&Build::kept_path(&self.path, build.digest()))?;
         Ok(build.save_with(&judged.trace, &self.path)?)
+    }
+
+    /// Lists the files of a run and of its later failures, which are about to be written here. Returns the run's.
+    pub fn will_write_run(&self, trace: &Trace, checksum: Digest) -> io::Result<PathBuf> {
+        let file = self.path.join(trace.file_name(checksum));
+        for index in 0..trace.artifacts().len().max(1) {
+            self.will_write(&Trace::failure_path(&file, index))?;
+        }
+        Ok(file)
     }
 
     /// Lists a file that is about to be written here, unless it exists already.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::log::Entry;
 use crate::stored::{clipped, last_that_fit};
 use crate::{
-    Ending, Failure, FailureSummary, GroupId, Horizon, LogSummary, Participant, Shrunk, StoredSchedule,
+    Attempt, Choices, Ending, Failure, FailureSummary, GroupId, Horizon, LogSummary, Participant, Run,
+    Shrunk, StoredSchedule, Until,
 };
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
@@ -21,6 +22,9 @@ pub struct Artifact {
     /// The end of the shrunk schedule's event log, so that a failure can be read without its build.
     /// If many nodes remain, it holds only the events of those that the failure names.
     pub last_events: Vec<Entry>,
+    /// Later failures of the run that could not be shrunk free of this one, and so are taken for its damage.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub consequences: Vec<Failure>,
 }
 
 /// A schedule, and the failure that it produces.
@@ -40,11 +44,15 @@ pub struct Reproduction {
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]
     pub rules: u32,
+    /// Where a replay stops, if other failures come before this one.
+    #[serde(default, skip_serializing_if = "Until::is_first_failure")]
+    pub until: Until,
 }
 
 impl Reproduction {
     /// What to store about `schedule`, whose attempt had this ending and this failure.
     pub fn new(schedule: StoredSchedule, ending: &Ending, failure: &Failure) -> Self {
+        let until = Until::reaching(failure, !ending.conclusion.earlier_failures().is_empty());
         let Failure { check, cause, circumstances, message, nodes, location } = failure;
         let failure = Failure {
             check: clipped(check),
@@ -61,7 +69,13 @@ impl Reproduction {
             participants: ending.participants.clone(),
             horizon: ending.horizon(),
             rules: ending.rules,
+            until,
         }
+    }
+
+    /// An attempt of `run` that stops at this failure.
+    pub fn attempt(&self, run: &Run, choices: Choices) -> Attempt {
+        Attempt { until: self.until.clone(), ..Attempt::new(run.clone(), choices) }
     }
 }
 
@@ -77,7 +91,12 @@ pub enum Which {
 impl Artifact {
     /// An artifact in which `only` is both schedules. It keeps as much of the end of `events` as fits.
     pub fn of_one(only: Reproduction, events: Vec<Entry>) -> Self {
-        Self { original: only.clone(), shrunk: only, last_events: last_that_fit(events) }
+        Self {
+            original: only.clone(),
+            shrunk: only,
+            last_events: last_that_fit(events),
+            consequences: Vec::new(),
+        }
     }
 
     /// The group that the failure belongs to.

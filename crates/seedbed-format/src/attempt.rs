@@ -3,7 +3,7 @@
 use crate::encoding::compact;
 use crate::log::Filter;
 use crate::schedule::{Decision, Step};
-use crate::{Digest, EventId, Label, NodeId, Run, Schedule, Signature, Vec1, VirtualTime};
+use crate::{Digest, EventId, Label, NodeId, Run, Schedule, Signature, Until, Vec1, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -30,10 +30,13 @@ pub struct Attempt {
     /// Present if the attempt is one of the shrinker's controls.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub control: Option<Control>,
+    /// The failure at which it stops.
+    #[serde(default, skip_serializing_if = "Until::is_first_failure")]
+    pub until: Until,
 }
 
 impl Attempt {
-    /// An attempt that runs to its end and returns no log.
+    /// An attempt that runs to its end or its first failure, and returns no log.
     pub fn new(run: Run, choices: Choices) -> Self {
         Self {
             run,
@@ -43,6 +46,7 @@ impl Attempt {
             give_up_at: VirtualTime::NEVER,
             horizon: None,
             control: None,
+            until: Until::FirstFailure,
         }
     }
 }
@@ -164,6 +168,12 @@ pub struct Ending {
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]
     pub rules: u32,
+    /// Whether it stopped at a failure only because of [`Attempt::until`].
+    #[serde(default)]
+    pub could_go_on: bool,
+    /// How often each of its distinct failures happened.
+    #[serde(default)]
+    pub instances: Vec<u64>,
 }
 
 impl Ending {
@@ -195,7 +205,7 @@ pub enum Workload {
 pub enum Conclusion {
     /// The scenario returned and every window closed.
     Passed,
-    /// These checks failed, in this order.
+    /// These were its distinct failures, in order.
     Failed(Vec1<Failure>),
     /// The simulator stopped early, for this reason. Never a pass.
     Unfinished(String),
@@ -209,11 +219,19 @@ impl Conclusion {
         Self::Failed(Vec1::new(failure))
     }
 
-    /// The first failure, if there was any.
+    /// The last distinct failure, if there was any. An attempt that reached [`Attempt::until`] stopped at this one.
     pub fn failure(&self) -> Option<&Failure> {
         match self {
-            Self::Failed(failures) => Some(failures.first()),
+            Self::Failed(failures) => Some(failures.last()),
             _ => None,
+        }
+    }
+
+    /// The failures before that one.
+    pub fn earlier_failures(&self) -> &[Failure] {
+        match self {
+            Self::Failed(failures) => &failures[..failures.len() - 1],
+            _ => &[],
         }
     }
 }
@@ -237,6 +255,9 @@ pub struct Failure {
 }
 
 impl Failure {
+    /// The check that fails when a node's code panics.
+    pub const NO_PANIC: &str = "no-panic";
+
     /// What other failures of the same bug are expected to share with it. Shrinking preserves this.
     pub fn signature(&self) -> Signature {
         let Self { check, cause, circumstances, .. } = self.clone();

@@ -119,11 +119,13 @@ impl Trace {
     }
 
     /// Writes the file into `directory`, creating that if need be, and returns its path. The file
-    /// appears whole or not at all.
+    /// appears whole or not at all. Each later failure gets a file of its own beside it.
     pub fn save_in(&self, directory: &Path) -> io::Result<PathBuf> {
         let file = self.encode();
         let path = directory.join(self.file_name(Digest::of(&file)));
-        write_whole(&path, 0o666, |out| out.write_all(&file))?;
+        for (path, file) in self.later_files(&path).chain([(path.clone(), file)]) {
+            write_whole(&path, 0o666, |out| out.write_all(&file))?;
+        }
         Ok(path)
     }
 }

@@ -9,7 +9,7 @@ use crate::Digest;
 use crate::encoding::compact;
 
 /// What all failures of one bug are expected to share. It has no line numbers, times, node names or addresses.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Signature {
     /// The check's name.
     pub check: String,

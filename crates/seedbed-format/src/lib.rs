@@ -27,6 +27,7 @@ mod stored;
 mod suggest;
 mod suite;
 mod trace;
+mod until;
 mod v1;
 mod verdict;
 
@@ -48,5 +49,6 @@ pub use stored::StoredSchedule;
 pub use suggest::{suggest, suggest_scenario};
 pub use suite::{Suite, SuiteError};
 pub use trace::{Evidence, LogSummary, Trace};
+pub use until::Until;
 pub use vec1::Vec1;
 pub use verdict::{FailureSummary, RunOutcome, Shrunk, Verdict};

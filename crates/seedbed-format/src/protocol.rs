@@ -4,8 +4,8 @@
 //! stdout and then serves attempts, one at a time, until stdin closes:
 //!
 //! ```text
-//! runner → build   Terms, Attempt                                    (send_attempt)
-//! build → runner   Reply::Entries…, Reply::Ending?, Reply::Report    (receive_result)
+//! runner → build   Terms, Attempt                                                      (send_attempt)
+//! build → runner   Reply::Entries and Reply::Failure…, Reply::Ending?, Reply::Report   (receive_result)
 //! ```
 //!
 //! Each message is a frame: the bytes `seed`, [`VERSION`] and the body's length as little-endian
@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Malformed, tagged};
 use crate::log::Entry;
-use crate::{Attempt, Ending, Parameter, Strategy, suggest, v1};
+use crate::{Attempt, Ending, Failure, Parameter, Strategy, suggest, v1};
 
 pub use output::without_ci_commands;
 
@@ -171,6 +171,8 @@ pub enum Reply {
     Report(ProcessReport),
     /// The build cannot read the request, for this reason, and has executed nothing.
     Refused(String),
+    /// A failure that has just happened, if the attempt goes on until [`Until::End`](crate::Until::End).
+    Failure(Box<Failure>),
 }
 
 /// How an attempt's process ended.
@@ -215,6 +217,8 @@ pub enum Unfinished {
 pub struct AttemptResult {
     /// The ending, or why there is none.
     pub ending: Result<Ending, Unfinished>,
+    /// The failures that were sent as they happened. They are known even if there is no ending.
+    pub failures: Vec<Failure>,
     /// What the process used.
     pub usage: Usage,
     /// As in [`ProcessReport::output`].
@@ -296,6 +300,7 @@ pub fn receive_result(
     mut on_entry: impl FnMut(Entry),
 ) -> Result<AttemptResult, ProtocolError> {
     let mut ending = Err(Unfinished::Died("its process exited without an ending".into()));
+    let mut failures = Vec::new();
     loop {
         let reply = match receive_frame(from)? {
             (Version::First, body) => v1::protocol::reply(&body)?,
@@ -303,9 +308,10 @@ pub fn receive_result(
         };
         match reply {
             Reply::Entries(entries) => entries.into_iter().for_each(&mut on_entry),
+            Reply::Failure(failure) => failures.push(*failure),
             Reply::Ending(sent) => ending = Ok(*sent),
             Reply::Report(ProcessReport { usage, unfinished, output }) => {
-                return Ok(AttemptResult { ending: unfinished.map_or(ending, Err), usage, output });
+                return Ok(AttemptResult { ending: unfinished.map_or(ending, Err), failures, usage, output });
             }
             Reply::Refused(why) => return Err(ProtocolError::Refused(why)),
         }

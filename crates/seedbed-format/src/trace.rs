@@ -5,6 +5,7 @@
 //! executions, such as a date or a processor time, so two workers that finish the same run write
 //! the same bytes.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -81,7 +82,7 @@ impl Trace {
         }
     }
 
-    /// The log of the run's own attempt, if it finished.
+    /// The log of the run's own attempt, which ends at its first failure, if that attempt finished.
     pub fn log(&self) -> Option<&LogSummary> {
         match &self.evidence {
             Evidence::Passed(log) => Some(log),
@@ -110,6 +111,31 @@ impl Trace {
             Evidence::Failed(artifacts) => Some(artifacts.first_mut()),
             _ => None,
         }
+    }
+
+    /// The trace with the failure at `index` as its only one, if it has that many.
+    ///
+    /// Commands work on the first failure of a file, so each later one is also saved like this, at its
+    /// [`failure_path`](Self::failure_path).
+    pub fn of_failure(&self, index: usize) -> Option<Self> {
+        let evidence = Evidence::failed(self.artifacts().get(index)?.clone());
+        Some(Self { build: self.build, run: self.run.clone(), evidence })
+    }
+
+    /// The file of the failure at `index`, for the run whose file is `path`. The first failure's is the run's own, and
+    /// the second failure of `a.seedbed` is in `a.failure2.seedbed`.
+    pub fn failure_path(path: &Path, index: usize) -> PathBuf {
+        if index == 0 {
+            path.into()
+        } else {
+            path.with_extension(format!("failure{}.{}", index + 1, Self::EXTENSION))
+        }
+    }
+
+    /// The path and the bytes of each later failure's file, for the run whose file is `path`.
+    pub fn later_files(&self, path: &Path) -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
+        (1..)
+            .map_while(move |index| Some((Self::failure_path(path, index), self.of_failure(index)?.encode())))
     }
 
     fn failures(&self) -> Vec<FailureSummary> {

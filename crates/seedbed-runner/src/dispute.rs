@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Choices, Digest, Divergence, Run, Trace};
+use seedbed_format::{Attempt, Choices, Digest, Divergence, Run, Trace, Until};
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::{Execution, keep_first_difference};
@@ -31,6 +31,9 @@ const BLOCK_ENTRIES: u64 = 256;
 pub struct Dispute {
     /// What is known so far. The author's side is the first.
     pub divergence: Divergence,
+    /// Where both logs end.
+    #[serde(default)]
+    until: Until,
     next: Option<DisputeStep>,
 }
 
@@ -64,26 +67,31 @@ impl Dispute {
 }
 
 impl Runner {
-    /// Repeats a trace's run from its seed. If the event log differs, this machine is the auditor.
+    /// Repeats a trace's run from its seed, as far as its last failure. If the event log differs, this machine is the
+    /// auditor.
     pub fn audit(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
         self.check_build(trace)?;
-        let log =
-            trace.log().ok_or_else(|| Error::Input("an inconclusive run has no log to audit".into()))?;
-        let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
+        let last = trace.artifacts().last().map(|artifact| &artifact.original);
+        let until = last.map(|last| last.until.clone()).unwrap_or_default();
+        let log = last
+            .map(|last| &last.log)
+            .or(trace.log())
+            .ok_or_else(|| Error::Input("an inconclusive run has no log to audit".into()))?;
+        let attempt = Attempt { until: until.clone(), ..Attempt::new(trace.run.clone(), Choices::Strategy) };
         let audit = Execution::new("its audit", &attempt, &self.attempt(&attempt, drop)?);
         let divergence = Execution::new("the run", &attempt, log.clone()).divergence_from(&audit);
-        Ok(divergence.map(|divergence| Dispute { divergence, next: Some(DisputeStep::HashBlocks) }))
+        Ok(divergence.map(|divergence| Dispute { divergence, until, next: Some(DisputeStep::HashBlocks) }))
     }
 
     /// Takes the next step in a dispute about `run`. It ends after three at most, whoever takes them.
     pub fn continue_dispute(&mut self, run: &Run, dispute: Dispute) -> Result<Dispute, Error> {
-        let Dispute { mut divergence, next: Some(step) } = dispute else { return Ok(dispute) };
-        let attempt = Attempt::new(run.clone(), Choices::Strategy);
+        let Dispute { mut divergence, until, next: Some(step) } = dispute else { return Ok(dispute) };
+        let attempt = Attempt { until: until.clone(), ..Attempt::new(run.clone(), Choices::Strategy) };
         let next = match self.step(&attempt, &mut divergence, step) {
             Err(Error::LogMismatch { .. }) => self.locate(&mut divergence, &attempt, &attempt).map(|()| None),
             other => other,
         }?;
-        Ok(Dispute { divergence, next })
+        Ok(Dispute { divergence, until, next })
     }
 
     fn step(

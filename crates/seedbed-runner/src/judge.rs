@@ -1,29 +1,19 @@
 //! From attempts to a verdict.
 //!
-//! A failure counts only after it has been replayed from its recorded decisions, shrunk, and the
-//! shrunk schedule replayed too, all in fresh processes. A replay with another event log makes the
-//! verdict `diverged`. An attempt that does not finish decides nothing, but a run in which a check has failed
-//! can no longer pass.
+//! A run first stops at its first failure, which is [confirmed](crate::confirm) before the
+//! [later ones](crate::later_failures) are. An attempt that does not finish decides nothing, but a run in which a
+//! check has failed can no longer pass.
 
 use std::time::Duration;
 
-use seedbed_format::log::Filter;
 use seedbed_format::protocol::Usage;
-use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, Ending, Evidence, Failure, Reproduction, Run, StoredSchedule,
-    Trace, Verdict,
-};
+use seedbed_format::{Attempt, Choices, Ending, Evidence, Run, Trace, Verdict};
 
+use crate::confirm::Confirmed;
 use crate::divergence::Execution;
+use crate::later_failures::Continuation;
 use crate::runner::On;
-use crate::shrink::{first_survey, shrink};
 use crate::{Error, FailureAlarm, Runner, Tries};
-
-/// How much of the shrunk schedule's event log an artifact keeps.
-const LAST_EVENTS: u32 = 1000;
-
-/// If more nodes than this remain, an artifact keeps only the events of those that the failure names.
-const NODES_LOGGED_MAX: u32 = 8;
 
 /// A run that has a verdict, with the trace that supports it.
 #[derive(Clone, Debug)]
@@ -89,7 +79,7 @@ impl Runner {
         self.usage = Usage::default();
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let ending = self.attempt(&attempt, drop)?;
-        let cpu = self.usage.cpu;
+        let (mut cpu, mut coverage) = (self.usage.cpu, ending.coverage.clone());
 
         let execution = Execution::new("the run", &attempt, &ending);
         let evidence = match ending.conclusion.failure() {
@@ -105,10 +95,15 @@ impl Runner {
             Some(failure) => {
                 let alarm = FailureAlarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
                 on_alarm(&alarm);
+                let continuation = ending.could_go_on.then(|| self.go_on(run)).transpose()?;
+                cpu = self.usage.cpu;
+                if let Some(whole) = continuation.as_ref().and_then(|each| each.ending.as_ref()) {
+                    coverage.clone_from(&whole.coverage);
+                }
                 // A replay also has to load its schedule, so a run that barely met the limit needs a longer one.
                 let limit = self.options.terms.limits.cpu;
                 self.options.terms.limits.cpu = limit.max(cpu.saturating_mul(2));
-                let confirmed = self.confirm(&execution, &ending, failure);
+                let confirmed = self.confirm_all(&attempt, &ending, continuation.as_ref());
                 self.options.terms.limits.cpu = limit;
                 confirmed.map_err(|error| match error {
                     Error::Unfinished(why) => {
@@ -124,7 +119,7 @@ impl Runner {
             cpu,
             shrink_cpu: self.usage.cpu - cpu,
             memory: self.usage.peak_memory,
-            coverage: ending.coverage,
+            coverage,
             ..judged.verdict
         };
         Ok(judged)
@@ -134,100 +129,19 @@ impl Runner {
         Trace { build: self.build.digest(), run: run.clone(), evidence }
     }
 
-    /// Replays a failure, shrinks it, and replays the result.
-    fn confirm(
-        &mut self,
-        execution: &Execution,
-        failed: &Ending,
-        failure: &Failure,
-    ) -> Result<Evidence, Error> {
-        let recorded =
-            failed.schedule.as_ref().ok_or_else(|| Error::Unfinished("no schedule was recorded".into()))?;
-        let run = &execution.attempt.run;
-        let replay = Attempt::new(run.clone(), Choices::Recorded(recorded.clone()));
-        // Shrinking begins by replaying the whole run too, and one execution serves both.
-        let replay = Attempt { survey: first_survey(failed), ..replay };
-        let replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
-        if let Some(divergence) =
-            self.compare(execution, &Execution::new("its replay", &replay, &replayed))?
-        {
-            return Ok(Evidence::Diverged(divergence));
-        }
-
-        let budget = self.options.shrink_budget;
-        let mut replayed = Some(replayed);
-        let mut try_candidate = |candidate: &Attempt| {
-            let known = replayed.take().filter(|_| *candidate == replay);
-            match known.map_or_else(|| self.execute(On::First, candidate, &mut drop), Ok) {
-                Err(Error::Unfinished(_)) => Ok(None),
-                other => other.map(Some),
-            }
-        };
-        let schedule = shrink(run, failed, budget, &mut try_candidate)?;
-
-        // A shrunk schedule that is too long to store gives way to the original, which the seed can regenerate.
-        let stalled = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
-        let schedule = if stalled { recorded.clone() } else { schedule };
-        let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
-        let evidence = match self
-            .execute_twice(&Attempt::new(run.clone(), Choices::Recorded(schedule)), "the shrunk schedule")
-        {
-            Ok((_, evidence)) => evidence,
-            // The original has been replayed, so the failure stands without a shrunk schedule.
-            Err(Error::Unfinished(_)) => return Ok(Evidence::failed(Artifact::of_one(original, Vec::new()))),
-            Err(error) => return Err(error),
-        };
-        match evidence {
-            Evidence::Failed(artifacts)
-                if artifacts.first().shrunk.failure.check == original.failure.check =>
-            {
-                let (Artifact { shrunk, last_events, .. }, _) = artifacts.split_off_first();
-                let shrunk = if stalled { original.clone() } else { shrunk };
-                Ok(Evidence::failed(Artifact { original, shrunk, last_events }))
-            }
-            Evidence::Diverged(_) => Ok(evidence),
-            // The shrunk schedule no longer fails as it did for the shrinker, so the node is not deterministic.
-            // Another try of the run might pass and hide the failure, so the recorded schedule decides.
-            _ => {
-                let (ending, evidence) =
-                    self.execute_twice(&Attempt { survey: None, ..replay.clone() }, "the recorded schedule")?;
-                let divergence = self.compare(execution, &Execution::new("its replay", &replay, &ending))?;
-                Ok(divergence.map_or(evidence, Evidence::Diverged))
-            }
-        }
-    }
-
-    /// Executes a replay on both servers. If it fails, the decisions that took effect are both schedules of the
-    /// resulting artifact.
-    pub(crate) fn execute_twice(
+    /// Confirms the first failure, at which `attempt` stopped, and then those of the continuation.
+    fn confirm_all(
         &mut self,
         attempt: &Attempt,
-        description: &'static str,
-    ) -> Result<(Ending, Evidence), Error> {
-        let ending = self.attempt(attempt, drop)?;
-        let mut last_events = Vec::new();
-        let logged = Attempt { log: last_events_of(&ending), ..attempt.clone() };
-        let again = self.attempt_on(On::Second, &logged, &mut |entry| last_events.push(entry))?;
-        let execution = Execution::new(description, attempt, &ending);
-        let evidence = match (
-            self.compare(&execution, &Execution::new("its replay", attempt, &again))?,
-            &ending.conclusion,
-        ) {
-            (Some(divergence), _) => Evidence::Diverged(divergence),
-            (None, Conclusion::Failed(failures)) => {
-                let schedule = ending.schedule.clone().expect("a failed attempt reports its schedule");
-                let shrunk = Reproduction::new(StoredSchedule::Whole(schedule), &ending, failures.first());
-                Evidence::failed(Artifact::of_one(shrunk, last_events))
+        failed: &Ending,
+        continuation: Option<&Continuation>,
+    ) -> Result<Evidence, Error> {
+        match (self.confirm(attempt, failed)?, continuation) {
+            (Confirmed::Diverged(divergence), _) => Ok(Evidence::Diverged(divergence)),
+            (Confirmed::Failure(first), None) => Ok(Evidence::failed(first.artifact)),
+            (Confirmed::Failure(first), Some(continuation)) => {
+                self.confirm_later(first.artifact, continuation)
             }
-            (None, _) => Evidence::Passed(execution.log),
-        };
-        Ok((ending, evidence))
+        }
     }
-}
-
-/// Which entries an artifact keeps of a failure's log.
-fn last_events_of(ending: &Ending) -> Option<Filter> {
-    let failure = ending.conclusion.failure()?;
-    let nodes = if ending.nodes > NODES_LOGGED_MAX { failure.nodes.clone() } else { Vec::new() };
-    Some(Filter { nodes, last: Some(LAST_EVENTS), ..Filter::default() })
 }

@@ -19,11 +19,13 @@
 
 mod build;
 mod cargo;
+mod confirm;
 mod dispute;
 mod divergence;
 mod error;
 mod jobs;
 mod judge;
+mod later_failures;
 mod regressions;
 mod repeats;
 mod replay;

@@ -51,7 +51,7 @@ impl Runner {
             return self.replay_and_print(&attempt, log);
         };
         self.check_build(trace)?;
-        let attempt = |choices| Attempt::new(trace.run.clone(), choices);
+        let attempt = |choices| of.attempt(&trace.run, choices);
         let mut regenerated = self.replay_attempt(&attempt(Choices::Strategy), &of.log)?;
         if regenerated.divergence.is_some() {
             return Ok(regenerated);
@@ -95,8 +95,7 @@ impl Runner {
             return Ok(whole.clone());
         }
         self.check_build(trace)?;
-        let attempt = Attempt::new(trace.run.clone(), Choices::Strategy);
-        expect_schedule(of, &mut self.attempt(&attempt, drop)?)
+        expect_schedule(of, &mut self.attempt(&of.attempt(&trace.run, Choices::Strategy), drop)?)
     }
 
     /// Regenerates a trace's event log, and passes the entries that `filter` admits to `on_entry`.
@@ -118,7 +117,7 @@ impl Runner {
         // Regenerating the schedule regenerates its log too.
         self.check_build(trace)?;
         let log = Some(narrowed(filter, &of.log));
-        let attempt = Attempt { log, ..Attempt::new(trace.run.clone(), Choices::Strategy) };
+        let attempt = Attempt { log, ..of.attempt(&trace.run, Choices::Strategy) };
         let mut ending = self.attempt(&attempt, on_entry)?;
         ending.schedule = Some(expect_schedule(of, &mut ending)?);
         Ok(ending)
@@ -156,7 +155,7 @@ impl Runner {
         let recorded = artifact.get(which);
         let choices = Choices::Recorded(self.schedule(trace, recorded)?);
         let horizon = recorded.horizon.filter(|_| self.version() != Version::First);
-        let attempt = Attempt { horizon, ..Attempt::new(run.clone(), choices) };
+        let attempt = Attempt { horizon, ..recorded.attempt(&run, choices) };
         let (ending, evidence) = self.execute_twice(&attempt, "the adapted schedule")?;
         self.print_attempt(&attempt, Some(ending.log_hash))?;
         let passes = match &evidence {
@@ -215,22 +214,22 @@ impl Runner {
         which: Which,
     ) -> Result<(Attempt, &'t LogSummary), Error> {
         self.check_build(trace)?;
-        let (choices, log) = match (&trace.evidence, which) {
+        match (&trace.evidence, which) {
             (Evidence::Failed(artifacts), _) => {
                 let reproduction = artifacts.first().get(which);
-                (Choices::Recorded(self.schedule(trace, reproduction)?), &reproduction.log)
+                let choices = Choices::Recorded(self.schedule(trace, reproduction)?);
+                Ok((reproduction.attempt(&trace.run, choices), &reproduction.log))
             }
-            (Evidence::Passed(log), Which::Original) => (Choices::Strategy, log),
-            (Evidence::Passed(_), Which::Shrunk) => return Err(only_failures(trace, "a shrunk schedule")),
-            (Evidence::Diverged(_) | Evidence::Inconclusive(_), _) => {
-                return Err(Error::Input(format!(
-                    "the run's verdict is `{}`, so its event log cannot be regenerated; \
+            (Evidence::Passed(log), Which::Original) => {
+                Ok((Attempt::new(trace.run.clone(), Choices::Strategy), log))
+            }
+            (Evidence::Passed(_), Which::Shrunk) => Err(only_failures(trace, "a shrunk schedule")),
+            (Evidence::Diverged(_) | Evidence::Inconclusive(_), _) => Err(Error::Input(format!(
+                "the run's verdict is `{}`, so its event log cannot be regenerated; \
                      `seedbed replay` shows what the file holds",
-                    trace.outcome()
-                )));
-            }
-        };
-        Ok((Attempt::new(trace.run.clone(), choices), log))
+                trace.outcome()
+            ))),
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use std::ffi::OsString;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{Guard, Hello, ProtocolError, ScenarioListing, Terms, Usage, Version};
-use seedbed_format::{Attempt, Conclusion, Ending, Strategy, suggest};
+use seedbed_format::{Attempt, Conclusion, Ending, Failure, Strategy, suggest};
 
 use crate::server::Server;
 use crate::{Build, Cancel, Error};
@@ -65,6 +65,8 @@ pub struct Runner {
     pub(crate) usage: Usage,
     /// The end of what the latest attempt printed.
     pub(crate) output: String,
+    /// The failures that the latest attempt sent as they happened.
+    pub(crate) sent_failures: Vec<Failure>,
 }
 
 impl Runner {
@@ -81,6 +83,7 @@ impl Runner {
             servers,
             usage: Usage::default(),
             output: String::new(),
+            sent_failures: Vec::new(),
         })
     }
 
@@ -198,6 +201,7 @@ impl Runner {
         self.usage.cpu += result.usage.cpu;
         self.usage.peak_memory = self.usage.peak_memory.max(result.usage.peak_memory);
         self.output = result.output;
+        self.sent_failures = result.failures;
         result.ending.map_err(|why| Error::Unfinished(format!("{why}{}", last_line_clause(&self.output))))
     }
 }

@@ -34,6 +34,9 @@ pub trait Host {
     /// Takes an entry that the attempt's filter selected.
     fn log(&mut self, entry: Entry);
 
+    /// Takes a failure as it happens, so that it is known even if the attempt never ends.
+    fn failed(&mut self, _failure: &Failure) {}
+
     /// Where the scenario's own code has just panicked, if the host knows.
     fn panic_location(&mut self) -> Option<Location> {
         None
@@ -95,7 +98,7 @@ impl HostedBoot for UnsealedBoot {
     ) -> Result<(), Box<Failure>> {
         catch_unwind(AssertUnwindSafe(|| program.run(&mut self.0, input, port))).map_err(|panic| {
             Box::new(Failure {
-                check: "no-panic".into(),
+                check: Failure::NO_PANIC.into(),
                 cause: "node code panicked".into(),
                 circumstances: Vec::new(),
                 message: panic_message(&*panic),

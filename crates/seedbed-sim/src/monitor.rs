@@ -174,7 +174,7 @@ pub trait Monitor<E>: 'static {
     /// Called when an alarm that this monitor set is due, before any event of that instant.
     fn on_alarm(&mut self, _token: u64, _review: &mut Review<'_>) {}
 
-    /// Called when a run that has not failed is about to end. This is its last chance to fail the run.
+    /// Called when the scenario has returned and the run is about to end. This is its last chance to fail the run.
     fn finish(&mut self, _review: &mut Review<'_>) {}
 
     /// Called once when the run has ended, however it ended, to say what was reached and exercised.
@@ -238,7 +238,8 @@ impl Review<'_> {
         self.requests.push(Request::SetAlarm(alarm, purpose));
     }
 
-    /// Fails the run.
+    /// Fails the run. An attempt may go on afterwards to find other failures, so a monitor should then carry on as if
+    /// the event had been right, or else ignore what follows from it.
     ///
     /// `cause` names the way in which the check failed, without names, times or counts: failures
     /// are grouped by it and shrinking preserves it. `nodes` are those that shrinking starts from.

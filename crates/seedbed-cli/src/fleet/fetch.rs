@@ -87,8 +87,12 @@ impl Args {
             files => files?.swap_remove(0),
         };
         let trace = Trace::decode(&file)?;
-        write_file(&self.out, 0o666, &file)?;
+        write_run(&self.out, &file, &trace)?;
         say(&format!("run {run} ({}) is in {}", trace.outcome(), shell_word(&self.out.to_string_lossy())));
+        for (index, artifact) in trace.artifacts().iter().enumerate().skip(1) {
+            let path = shell_word(&Trace::failure_path(&self.out, index).to_string_lossy()).to_string();
+            say(&format!("its later failure of {:?} is also in {path}", artifact.shrunk.failure.check));
+        }
         Ok(ExitCode::SUCCESS)
     }
 
@@ -101,8 +105,9 @@ impl Args {
                 BadInput(format!("the sweep's runs are 0..{}", sweep.totals.planned))
             );
             let wanted: Vec<_> = verdicts.iter().filter(|saved| runs.contains(&saved.run)).collect();
-            let name =
-                |saved: &SavedVerdict, _| Ok(self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION)));
+            let name = |saved: &SavedVerdict, _: &Trace| {
+                Ok(self.out.join(format!("{}.{}", saved.run, Trace::EXTENSION)))
+            };
             missing -= save_traces(client, sweep.id, &wanted, name).await?.len() as u64;
         }
         let saved = runs.end - runs.start - missing;
@@ -119,14 +124,15 @@ pub async fn save_traces(
     client: &mut Client,
     sweep: SweepId,
     mut verdicts: &[&SavedVerdict],
-    name: impl Fn(&SavedVerdict, Trace) -> io::Result<PathBuf>,
+    name: impl Fn(&SavedVerdict, &Trace) -> io::Result<PathBuf>,
 ) -> anyhow::Result<HashMap<u64, PathBuf>> {
     let mut paths = HashMap::new();
     while !verdicts.is_empty() {
         let files = client.traces_of(sweep, verdicts).await?;
         let writes = files.iter().cloned().zip(verdicts).map(async |(file, saved)| {
-            let (run, path) = (saved.run, name(saved, Trace::decode(&file)?)?);
-            spawn_blocking(move || write_file(&path, 0o666, &file).map(|()| (run, path))).await?
+            let trace = Trace::decode(&file)?;
+            let (run, path) = (saved.run, name(saved, &trace)?);
+            spawn_blocking(move || write_run(&path, &file, &trace).map(|()| (run, path))).await?
         });
         paths.extend(stream::iter(writes).buffer_unordered(WRITES_AT_ONCE).try_collect::<Vec<_>>().await?);
         verdicts = verdicts.get(files.len()..).unwrap_or_default();
@@ -138,6 +144,12 @@ pub async fn save_traces(
 pub async fn keep_build(client: &mut Client, spec: &SweepSpec, directory: &Path) -> anyhow::Result<()> {
     let path = Build::kept_path(directory, spec.build);
     if path.exists() { Ok(()) } else { write_file(&path, 0o777, &client.build(spec).await?) }
+}
+
+/// Writes a run's file as it was stored, and beside it one for each later failure of its `trace`.
+fn write_run(path: &Path, file: &[u8], trace: &Trace) -> anyhow::Result<()> {
+    write_file(path, 0o666, file)?;
+    trace.later_files(path).try_for_each(|(path, file)| write_file(&path, 0o666, &file))
 }
 
 pub fn write_file(path: &Path, mode: u32, contents: &[u8]) -> anyhow::Result<()> {

@@ -186,16 +186,13 @@ impl Files<'_> {
         client: &mut Client,
         update: &SweepUpdate,
     ) -> anyhow::Result<HashMap<u64, PathBuf>> {
-        let directory = self.folder.path();
         let wanted: Vec<_> =
             update.verdicts.iter().filter(|saved| saved.verdict.outcome != RunOutcome::Pass).collect();
         if !wanted.is_empty() {
             self.keep_build(client, &update.sweep).await?;
         }
-        let name = |saved: &SavedVerdict, trace: Trace| {
-            let file = directory.join(trace.file_name(saved.verdict.checksum));
-            self.folder.will_write(&file).map(|()| file)
-        };
+        let name =
+            |saved: &SavedVerdict, trace: &Trace| self.folder.will_write_run(trace, saved.verdict.checksum);
         save_traces(client, update.sweep.id, &wanted, name).await
     }
 

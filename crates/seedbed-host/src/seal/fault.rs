@@ -3,8 +3,8 @@
 //! A node that escapes, crashes or panics cannot be unwound: it may be inside C code or a signal
 //! handler. It runs on a stack of its own instead, and a fault just switches back to the simulator.
 //!
-//! Invariant: abandoned frames are never resumed or dropped. The simulator calls no node after a
-//! failure, and the process exits soon after.
+//! Invariant: abandoned frames are never resumed or dropped. After a panic the simulator crashes the boot,
+//! or ends the attempt. After an escape it always ends the attempt.
 
 use std::cell::Cell;
 
@@ -107,7 +107,7 @@ impl Fault {
                 let location =
                     location.or_else(|| unsealed(|| backtrace.before_panic_hook().source())?.line());
                 let place = location.as_ref().map_or(String::new(), |at| format!(" at {at}"));
-                ("no-panic", format!("a node panicked{place}"), message, location)
+                (Failure::NO_PANIC, format!("a node panicked{place}"), message, location)
             }
             Self::Escape { action, detail, backtrace } => {
                 let mut message =

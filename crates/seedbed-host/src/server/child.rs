@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, Reply, Terms};
-use seedbed_format::{Attempt, Location};
+use seedbed_format::{Attempt, Failure, Location};
 use seedbed_sim::{Activation, Host, HostedBoot};
 
 use crate::registry;
@@ -118,6 +118,10 @@ impl Host for SealedHost {
         if replies.entries.len() == BATCH {
             replies.flush_entries();
         }
+    }
+
+    fn failed(&mut self, failure: &Failure) {
+        outside(|| self.0.borrow_mut().send(&Reply::Failure(Box::new(failure.clone()))));
     }
 
     fn panic_location(&mut self) -> Option<Location> {

@@ -9,7 +9,7 @@ pub use divergence::difference;
 
 use crate::Status;
 use crate::text::{command, counted, printable, run_title};
-use seedbed_format::{Artifact, Evidence, Failure, Location, Trace};
+use seedbed_format::{Artifact, Evidence, Failure, Location, Trace, Vec1};
 use std::path::Path;
 use std::{env, fs};
 
@@ -21,7 +21,9 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
         Evidence::Passed(log) => {
             text += &format!("{} in {} of virtual time.\n", counted(log.events, "event"), log.time)
         }
-        Evidence::Failed(artifacts) => text.extend(artifacts.iter().map(failure)),
+        Evidence::Failed(artifacts) => {
+            text += &(failure(artifacts.first()) + &later_failures(artifacts, file))
+        }
         Evidence::Diverged(divergence) => text += &difference(divergence),
         Evidence::Inconclusive(reasons) => {
             for (reason, attempt) in reasons.iter().zip(1..) {
@@ -53,6 +55,23 @@ pub(crate) fn commands(trace: &Trace, file: &Path) -> Vec<(&'static str, String)
         Evidence::Diverged(_) => vec![("view", view)],
         Evidence::Passed(_) | Evidence::Inconclusive(_) => vec![("replay", replay)],
     }
+}
+
+/// A line for each failure that the first one led to, and for each later one with its own file.
+fn later_failures(artifacts: &Vec1<Artifact>, file: Option<&Path>) -> String {
+    let title = |failure: &Failure| printable(&format!("{}: {}", failure.check, failure.cause)).to_string();
+    let mut text = String::new();
+    for consequence in &artifacts.first().consequences {
+        text += &format!("\nLater, and never without this failure: {}\n", title(consequence));
+    }
+    for (index, artifact) in artifacts.iter().enumerate().skip(1) {
+        text += &format!("\nLater, the run also failed {}\n", title(&artifact.shrunk.failure));
+        if let Some(file) = file {
+            text +=
+                &format!("  {} --shrunk\n", printable(&command("replay", &Trace::failure_path(file, index))));
+        }
+    }
+    text
 }
 
 fn failure(artifact: &Artifact) -> String {

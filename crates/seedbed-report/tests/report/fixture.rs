@@ -146,6 +146,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
     let reproduction = Reproduction {
         horizon: None,
         rules: 1,
+        until: Default::default(),
         schedule: StoredSchedule::Whole(Schedule {
             decisions: vec![decision; 2 + bystanders as usize].into(),
             ..Schedule::default()
@@ -180,7 +181,7 @@ pub fn trace(scenario: &str, seed: u64, evidence: Evidence) -> Trace {
 /// The race, found among 500 nodes and shrunk to these many bystanders.
 pub fn failed(word: &str, bystanders: u32) -> Evidence {
     let ((original, _), (shrunk, log)) = (race(498, word), race(bystanders, word));
-    Evidence::failed(Artifact { original, shrunk, last_events: log.entries })
+    Evidence::failed(Artifact { original, shrunk, last_events: log.entries, consequences: Vec::new() })
 }
 
 pub fn passed() -> Evidence {

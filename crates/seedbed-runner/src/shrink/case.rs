@@ -1,7 +1,7 @@
 //! A failing schedule, with what the shrinker needs to know about it.
 
 use seedbed_format::schedule::{Action, Decision};
-use seedbed_format::{Ending, Failure, Horizon, NodeId, Schedule, VirtualTime, Workload};
+use seedbed_format::{Ending, Failure, Horizon, NodeId, Schedule, Signature, Until, VirtualTime, Workload};
 
 /// A run with more events than this is long.
 const LONG_EVENTS: u64 = 100_000;
@@ -11,6 +11,8 @@ const LONG_EVENTS: u64 = 100_000;
 pub(super) struct Case {
     pub schedule: Schedule,
     pub failure: Failure,
+    /// The other failures that come before it.
+    pub earlier: Vec<Signature>,
     pub time: VirtualTime,
     pub events: u64,
     /// How many nodes booted.
@@ -30,6 +32,7 @@ impl Case {
             ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
         };
         Some(Self {
+            earlier: ending.conclusion.earlier_failures().iter().map(Failure::signature).collect(),
             horizon: ending.horizon(),
             removable: ids(true).collect(),
             fixed: ids(false).collect(),
@@ -42,14 +45,20 @@ impl Case {
         })
     }
 
+    /// Where its variations stop. Once a case is free of earlier failures, they must be too.
+    pub fn until(&self) -> Until {
+        Until::reaching(&self.failure, !self.earlier.is_empty())
+    }
+
     /// Whether the decision is a step that the scenario declared, and that its checks may rely on.
     pub fn declares(&self, decision: &Decision) -> bool {
         matches!((&self.workload, decision), (Some(Workload::Declared { steps, .. }), Decision::Step(step)) if steps.contains(&step.id))
     }
 
-    /// The measure that the shrinker minimises. A node gives about as much to read as four decisions.
+    /// The measure that the shrinker minimises. A node gives about as much to read as four decisions, and an
+    /// earlier failure as much as four nodes.
     pub fn size(&self) -> usize {
-        4 * self.nodes as usize + self.schedule.decisions.len()
+        16 * self.earlier.len() + 4 * self.nodes as usize + self.schedule.decisions.len()
     }
 
     /// Whether listing every datagram of the run would cost more than it could gain.

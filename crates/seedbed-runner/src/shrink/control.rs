@@ -12,7 +12,7 @@ use super::case::Case;
 use super::constraints::{Baseline, Needs};
 use super::trials::Trials;
 use seedbed_format::schedule::{Action, Decision, Step};
-use seedbed_format::{Conclusion, NodeId, VirtualTime, Workload};
+use seedbed_format::{NodeId, VirtualTime, Workload};
 use std::collections::BTreeSet;
 
 /// The causes with which the simulator's own checks say that something did not happen in time.
@@ -77,7 +77,7 @@ fn passing_baselines<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<Vec<B
     let mut passing = Vec::new();
     for baseline in [Baseline::DeclaredPrompts, Baseline::AllPrompts] {
         let ending = trials.control(case, baseline, VirtualTime::NEVER)?;
-        passing.extend(ending.filter(|ending| ending.conclusion == Conclusion::Passed).map(|_| baseline));
+        passing.extend(ending.filter(|ending| trials.passes(ending)).map(|_| baseline));
     }
     Ok(passing)
 }
@@ -92,7 +92,7 @@ fn fails_in_silence<E>(trials: &mut Trials<'_, E>, case: &Case, baseline: Baseli
     for _ in 0..=BISECTIONS {
         let Some(ending) = trials.control(case, baseline, start)? else { return Ok(true) };
         let is_same = trials.is_same_failure(&ending);
-        if is_same || ending.conclusion == Conclusion::Passed || ending.time > case.time {
+        if is_same || trials.passes(&ending) || ending.time > case.time {
             (late_enough, fails) = (start, is_same);
         } else {
             too_early = start;

@@ -3,8 +3,8 @@
 use super::case::Case;
 use super::constraints::{Baseline, Needs};
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Control, Ending, Failure, NodeId, Run, Schedule, Sketch, Strategy, Survey,
-    VirtualTime,
+    Attempt, Choices, Conclusion, Control, Ending, Failure, NodeId, Run, Schedule, Signature, Sketch,
+    Strategy, Survey, Until, VirtualTime,
 };
 use std::time::Duration;
 
@@ -35,6 +35,9 @@ pub(super) const LAST_PASS: Share = (7, 8);
 pub(super) struct Trials<'a, E> {
     run: &'a Run,
     wanted: Failure,
+    /// The other failures that came before it in the original, and where an attempt stops that may go past those.
+    earlier: Vec<Signature>,
+    until: Until,
     /// What is left of the budget, in simulated events.
     pub budget: u64,
     /// What the deleting passes must leave.
@@ -57,6 +60,8 @@ impl<'a, E> Trials<'a, E> {
         Self {
             run,
             wanted: original.failure.clone(),
+            earlier: original.earlier.clone(),
+            until: original.until(),
             budget,
             needs: Needs::default(),
             baseline: None,
@@ -81,7 +86,12 @@ impl<'a, E> Trials<'a, E> {
 
     fn vary(&mut self, parent: &Case, choices: Choices) -> Result<Option<Case>, E> {
         let attempt = Attempt::new(self.run.clone(), choices);
-        self.judge(&Attempt { give_up_at: parent.time + SLACK, horizon: parent.horizon, ..attempt })
+        self.judge(&Attempt {
+            give_up_at: parent.time + SLACK,
+            horizon: parent.horizon,
+            until: parent.until(),
+            ..attempt
+        })
     }
 
     /// Replaces `case` if `schedule` fails in the same way, and says whether it did.
@@ -93,13 +103,14 @@ impl<'a, E> Trials<'a, E> {
     pub fn search(&mut self, network: Schedule, salt: u64, length: Duration) -> Result<Option<Case>, E> {
         let run = Run { strategy: Strategy::Guided, ..self.run.clone() };
         let attempt = Attempt::new(run, Choices::Search { network, salt });
-        self.judge(&Attempt { give_up_at: VirtualTime::ZERO + length, ..attempt })
+        self.judge(&Attempt { give_up_at: VirtualTime::ZERO + length, until: self.until.clone(), ..attempt })
     }
 
     /// Replays a case to describe the conversation among `nodes`. `None` if it did not fail in the same way.
     pub fn survey(&mut self, case: &Case, nodes: &[NodeId]) -> Result<Option<Survey>, E> {
         let mut attempt = Attempt::new(self.run.clone(), Choices::Recorded(case.schedule.clone()));
         attempt.survey = Some(nodes.into());
+        attempt.until = case.until();
         Ok(self.execute(&attempt)?.and_then(|ending| ending.survey))
     }
 
@@ -131,7 +142,12 @@ impl<'a, E> Trials<'a, E> {
 
     fn control_attempt(&self, case: &Case, baseline: Baseline, silent_from: VirtualTime) -> Attempt {
         let attempt = Attempt::new(self.run.clone(), Choices::Recorded(baseline.of(case)));
-        Attempt { horizon: case.horizon, control: Some(Control { silent_from }), ..attempt }
+        Attempt {
+            horizon: case.horizon,
+            control: Some(Control { silent_from }),
+            until: self.until.clone(),
+            ..attempt
+        }
     }
 
     /// Whether the attempt failed the same check as the original, with the same cause and at the same line.
@@ -140,6 +156,16 @@ impl<'a, E> Trials<'a, E> {
         (ending.conclusion.failure()).is_some_and(|failure| {
             (&failure.check, &failure.cause, &failure.location) == (check, cause, location)
         })
+    }
+
+    /// Whether a control passed, apart from the failures that the original went on past.
+    pub fn passes(&self, ending: &Ending) -> bool {
+        match &ending.conclusion {
+            Conclusion::Failed(failures) => {
+                failures.iter().all(|each| self.earlier.contains(&each.signature()))
+            }
+            other => *other == Conclusion::Passed,
+        }
     }
 
     fn judge(&mut self, attempt: &Attempt) -> Result<Option<Case>, E> {
@@ -153,7 +179,7 @@ impl<'a, E> Trials<'a, E> {
         if self.passed.as_ref() == Some(&control) {
             return Ok(true);
         }
-        let passes = self.spend(&control)?.is_some_and(|ending| ending.conclusion == Conclusion::Passed);
+        let passes = self.spend(&control)?.is_some_and(|ending| self.passes(&ending));
         if passes {
             self.passed = Some(control);
         }

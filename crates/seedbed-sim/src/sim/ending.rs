@@ -64,7 +64,8 @@ impl<L: Launch> Sim<L> {
                 coverage.reached.insert(name.into(), self.world.log().counts[tag]);
             }
         }
-        let conclusion = self.world.conclusion.take().unwrap_or(Conclusion::Passed);
+        let conclusion =
+            self.world.failures.conclusion().or(self.world.conclusion.take()).unwrap_or(Conclusion::Passed);
         let failed = matches!(conclusion, Conclusion::Failed(_));
         let is_described = failed || self.entries.is_some();
         let participants = self.view().nodes().filter(|_| is_described).map(|id| {
@@ -102,6 +103,8 @@ impl<L: Launch> Sim<L> {
             survey,
             workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
             rules: RULES,
+            could_go_on: world.failures.could_go_on,
+            instances: world.failures.instances(),
         }
     }
 }

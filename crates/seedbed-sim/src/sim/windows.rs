@@ -177,6 +177,9 @@ impl<E: Message> Guard<E> {
     }
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
+        if matches!(self.phase, Phase::Closed) {
+            return;
+        }
         self.witnesses.retain_mut(|witness| witness.check(seen, review).is_none());
         if self.violation.check(seen, review).is_some() {
             let nodes = self.culprits(seen, review.view);
@@ -189,6 +192,9 @@ impl<E: Message> Guard<E> {
                 message += &format!(" ({})", names.join(", "));
             }
             self.fail("it happened", message, nodes, review);
+            // If the run goes on, this window has said all that it has to say.
+            self.phase = Phase::Closed;
+            review.retire();
         }
     }
 

@@ -156,7 +156,7 @@ impl World {
         // A turn that panicked is applied at once, or the scenario could hide the panic by crashing the node first.
         if let Some(failure) = self.turns.open(handled, is_stand_in) {
             while self.apply_next_effect() {}
-            self.fail(*failure);
+            self.fail_in_turn(handled, *failure);
         }
     }
 

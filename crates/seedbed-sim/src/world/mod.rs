@@ -7,6 +7,7 @@
 //! monitors and the scenario see the world as it is at each entry of the log. `docs/order.md` has the rules.
 
 mod actions;
+mod failures;
 mod inputs;
 mod network;
 mod nodes;
@@ -26,7 +27,7 @@ use crate::log::Log;
 use crate::queue::{Due, Task};
 use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::{Move, Strategy};
-use seedbed_format::{Conclusion, EventId, Failure, VirtualTime};
+use seedbed_format::{Conclusion, EventId, VirtualTime};
 use strategy_view::StrategyView;
 
 pub(crate) struct World {
@@ -38,6 +39,7 @@ pub(crate) struct World {
     pub scheduler: scheduler::Scheduler,
     strategy: Box<dyn Strategy>,
     pub host: Box<dyn Host>,
+    pub failures: failures::Failures,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
 }
@@ -53,6 +55,7 @@ impl World {
             scheduler: scheduler::Scheduler::new(faults),
             strategy,
             host,
+            failures: failures::Failures::default(),
             conclusion: None,
         };
         world.set_links(Links::default());
@@ -89,6 +92,7 @@ impl World {
         if let Err(reason) = self.timeline.count_event() {
             self.conclusion.get_or_insert(Conclusion::Unfinished(reason));
         }
+        self.limit_continuation();
         true
     }
 
@@ -149,16 +153,6 @@ impl World {
     pub fn record_check(&mut self, name: &str, kind: fn(Span) -> RecordKind) {
         let name = self.timeline.log.bytes.store(name.as_bytes());
         self.timeline.record(self.timeline.root(), None, NO_NODE, false, kind(name));
-    }
-
-    /// Ends the run with this failure, unless it has ended already.
-    pub fn fail(&mut self, failure: Failure) {
-        if self.conclusion.is_none() {
-            let name = self.timeline.log.bytes.store(failure.check.as_bytes());
-            let cause = self.log().latest().map(|latest| latest.cause.unwrap_or(latest.id));
-            self.timeline.record(self.timeline.root(), cause, NO_NODE, false, RecordKind::CheckFailed(name));
-            self.conclusion = Some(Conclusion::failed(failure));
-        }
     }
 
     /// Forgets the log's older entries, and frees the flights that only they referred to.

@@ -352,7 +352,8 @@ impl Fixture {
     }
 
     #[track_caller]
-    pub fn fails(&self, cause: &str) {
+    pub fn fails(&mut self, cause: &str) {
         self.expect(Some(cause));
+        self.judge.findings.violation = None;
     }
 }

@@ -4,7 +4,7 @@
 
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
-use crate::discovery::history::Member;
+use crate::discovery::history::{Member, NodeMap};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, LookupId, PeerTag, RequestId};
@@ -19,26 +19,37 @@ enum Open {
 
 pub(super) struct RequestEndsOnce {
     open: Duties<Open>,
+    /// What has been reported as overdue. If the run goes on, each of these may still end once.
+    overdue: NodeMap<Vec<Open>>,
 }
 
 impl Default for RequestEndsOnce {
     fn default() -> Self {
-        RequestEndsOnce { open: Duties::new(CHECK) }
+        RequestEndsOnce { open: Duties::new(CHECK), overdue: NodeMap::default() }
     }
 }
 
 impl Checker for RequestEndsOnce {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
-        if let Observation::Emitted { node, event } = seen {
-            self.emitted(node, event, history, findings);
+        match seen {
+            Observation::Emitted { node, event } => self.emitted(node, event, history, findings),
+            Observation::Crashed { node } => self.overdue.get_mut(node).clear(),
+            _ => {}
         }
         if let Some((node, open)) = self.open.overdue(seen, history, findings) {
             report_overdue(node, &open, history, findings);
+            self.overdue.get_mut(node).push(open);
         }
     }
 }
 
 impl RequestEndsOnce {
+    /// Closes what has ended, in time or not, and says whether it was open.
+    fn close(&mut self, node: NodeId, has_ended: impl Fn(&Open) -> bool, findings: &mut Findings) -> bool {
+        self.open.close(node, &has_ended, findings)
+            || self.overdue.get_mut(node).extract_if(.., |open| has_ended(open)).next().is_some()
+    }
+
     fn emitted(&mut self, node: NodeId, event: &Event, history: &History, findings: &mut Findings) {
         let (profile, started) = (&history[node].profile, history.now);
         let (rule, was_open) = match *event {
@@ -57,11 +68,11 @@ impl RequestEndsOnce {
             }
             Event::RequestEnded { request, .. } => {
                 let has_ended = |open: &Open| matches!(*open, Open::Request { id, .. } if id == request);
-                (Rule::RequestEnds, self.open.close(node, has_ended, findings))
+                (Rule::RequestEnds, self.close(node, has_ended, findings))
             }
             Event::LookupEnded { lookup, .. } => {
                 let has_ended = |open: &Open| matches!(*open, Open::Lookup { id, .. } if id == lookup);
-                (Rule::LookupEnds, self.open.close(node, has_ended, findings))
+                (Rule::LookupEnds, self.close(node, has_ended, findings))
             }
             _ => return,
         };
@@ -117,6 +128,15 @@ mod tests {
         fixture.wait(millis(700)).ask(ADA, BOB);
         fixture.wait(REQUEST_DEADLINE - millis(700)).end(punctual, Reply::Missing).wait(millis(700)).holds();
         fixture.wait(micros(1)).fails("a request outlived its deadline");
+    }
+
+    #[test]
+    fn a_request_that_ends_late_has_not_ended_twice() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture.wait(2 * REQUEST_DEADLINE).fails("a request outlived its deadline");
+        fixture.end(request, Reply::Missing).holds();
+        fixture.end(request, Reply::Missing).fails("a request ended twice");
     }
 
     #[test]

@@ -1,0 +1,107 @@
+//! The failures of an attempt, and whether it goes on past them.
+//!
+//! A run that ended at its first failure would never show a rare bug that comes after a common one. So an attempt can
+//! be asked to go on, with [`Until`]. Failures that have one signature count as one, and only the first is logged.
+
+use super::World;
+use super::turns::Handled;
+use crate::dice::{Branch, follow};
+use crate::record::{NO_NODE, RecordKind};
+use seedbed_format::{Conclusion, Failure, Signature, Until, Vec1};
+use std::time::Duration;
+
+/// How long a node stays down after a panic, as if a supervisor restarted it.
+const DOWNTIME_AFTER_PANIC: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(crate) struct Failures {
+    pub until: Until,
+    /// The first failure with each signature, in order.
+    distinct: Vec<Distinct>,
+    /// The position of the log at which the attempt gives up. There is none before the first failure.
+    last_position: Option<usize>,
+    /// Whether the attempt stopped at a failure only because it was asked to.
+    pub could_go_on: bool,
+}
+
+struct Distinct {
+    failure: Failure,
+    signature: Signature,
+    instances: u64,
+}
+
+impl Failures {
+    /// How often each distinct failure has happened.
+    pub fn instances(&self) -> Vec<u64> {
+        self.distinct.iter().map(|each| each.instances).collect()
+    }
+
+    /// The attempt's conclusion if any check has failed. Whatever happens afterwards cannot change that.
+    pub fn conclusion(&self) -> Option<Conclusion> {
+        let failures = self.distinct.iter().map(|each| each.failure.clone()).collect();
+        Vec1::try_from_vec(failures).ok().map(Conclusion::Failed)
+    }
+}
+
+impl World {
+    /// Ends the run with a failure that it cannot go on from, unless it has ended already.
+    pub fn fail(&mut self, failure: Failure) {
+        if self.conclusion.is_none() {
+            self.record_failure(failure);
+            self.conclusion = self.failures.conclusion();
+        }
+    }
+
+    /// Records a failure that the run can go on from, and ends the run if the attempt is to stop there.
+    pub fn fail_and_go_on(&mut self, failure: Failure) {
+        if self.conclusion.is_some() {
+            return;
+        }
+        let signature = self.record_failure(failure);
+        self.failures.could_go_on = self.failures.until.stops_at(&signature);
+        if self.failures.could_go_on || self.failures.distinct.len() == Until::FAILURES_MAX {
+            self.conclusion = self.failures.conclusion();
+        }
+    }
+
+    /// Records the failure that stopped a node's code. If the run goes on after a panic, the node crashes and is
+    /// restarted. An escape always ends the run, since it may have left the C library half way through a call.
+    pub(super) fn fail_in_turn(&mut self, Handled { id, node, .. }: Handled, failure: Failure) {
+        if failure.check != Failure::NO_PANIC {
+            return self.fail(failure);
+        }
+        self.fail_and_go_on(failure);
+        if self.conclusion.is_none() {
+            let crash = follow(id, Branch::End, 1);
+            self.crash(node, crash, false);
+            let (time, boot) = (self.now() + DOWNTIME_AFTER_PANIC, follow(crash, Branch::End, 0));
+            self.nodes.boot_at(time, node, boot, &mut self.timeline);
+        }
+    }
+
+    /// Ends a run that has gone on for too long since its first failure.
+    #[inline]
+    pub(super) fn limit_continuation(&mut self) {
+        if self.failures.last_position.is_some_and(|last| self.log().end() >= last) {
+            self.conclusion = self.failures.conclusion();
+        }
+    }
+
+    /// Counts a failure, logs it if it is the first with its signature, and returns that signature.
+    fn record_failure(&mut self, failure: Failure) -> Signature {
+        let signature = failure.signature();
+        if let Some(earlier) = self.failures.distinct.iter_mut().find(|each| each.signature == signature) {
+            earlier.instances += 1;
+            return signature;
+        }
+        let name = self.timeline.log.bytes.store(failure.check.as_bytes());
+        let cause = self.log().latest().map(|latest| latest.cause.unwrap_or(latest.id));
+        self.timeline.record(self.timeline.root(), cause, NO_NODE, false, RecordKind::CheckFailed(name));
+        if self.failures.until == Until::End {
+            self.host.failed(&failure);
+        }
+        self.failures.last_position.get_or_insert(self.timeline.log.end() + Until::EVENTS_MAX as usize);
+        self.failures.distinct.push(Distinct { failure, signature: signature.clone(), instances: 1 });
+        signature
+    }
+}

@@ -11,8 +11,25 @@ pub(super) struct Violation {
     pub check: Check,
     /// The way in which it failed, the same for every instance. Shrinking preserves it.
     pub cause: &'static str,
+    /// What led to it, which tells apart bugs that have one cause. Shrinking preserves this too.
+    pub circumstance: Option<&'static str>,
     pub message: String,
     pub nodes: Vec<NodeId>,
+}
+
+/// The way in which a check failed, and perhaps what led to that. A check gives the first alone, or both as a pair.
+pub(super) struct Cause(&'static str, Option<&'static str>);
+
+impl From<&'static str> for Cause {
+    fn from(cause: &'static str) -> Self {
+        Cause(cause, None)
+    }
+}
+
+impl From<(&'static str, &'static str)> for Cause {
+    fn from((cause, circumstance): (&'static str, &'static str)) -> Self {
+        Cause(cause, Some(circumstance))
+    }
 }
 
 /// A check's wish to look at a node again. A run does not end while one is pending.
@@ -60,11 +77,11 @@ impl Findings {
     pub fn fail(
         &mut self,
         check: Check,
-        cause: &'static str,
+        cause: impl Into<Cause>,
         nodes: impl IntoIterator<Item = NodeId>,
         message: String,
     ) {
-        let nodes = nodes.into_iter().collect();
-        self.violation.get_or_insert(Violation { check, cause, message, nodes });
+        let (Cause(cause, circumstance), nodes) = (cause.into(), nodes.into_iter().collect());
+        self.violation.get_or_insert(Violation { check, cause, circumstance, message, nodes });
     }
 }

@@ -5,6 +5,7 @@
 //! own. `docs/discovery.md` is the manual.
 
 mod checks;
+mod circumstances;
 mod findings;
 #[cfg(test)]
 mod fixture;

@@ -162,12 +162,12 @@ fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
     for alarm in judge.findings.alarms_cancelled.drain(..) {
         review.cancel_alarm(alarm.at, token(alarm));
     }
-    if let Some(Violation { check, cause, message, nodes }) = judge.findings.violation.take() {
+    if let Some(Violation { check, cause, circumstance, message, nodes }) = judge.findings.violation.take() {
         // No line of the user's is at fault, and one of the kit's would only distract.
         review.fail_with(Failure {
             check: check.name().into(),
             cause: cause.into(),
-            circumstances: Vec::new(),
+            circumstances: circumstance.into_iter().map(String::from).collect(),
             message,
             nodes,
             location: None,

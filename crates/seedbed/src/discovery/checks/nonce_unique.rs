@@ -4,6 +4,7 @@ use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::wording::hex;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Event};
 
 const CHECK: Check = Check::NonceUnique;
@@ -12,29 +13,53 @@ type Nonce = [u8; 12];
 /// The start of an authentication tag, which stands for the bytes that were encrypted.
 type Tag = [u8; 4];
 
+/// The encryptions with one key.
+struct Uses {
+    first_at: VirtualTime,
+    /// Whose datagram led to the first.
+    peer: Option<NodeId>,
+    by_nonce: FxHashMap<Nonce, Tag>,
+}
+
 #[derive(Default)]
 pub(super) struct NonceUnique {
-    /// Every encryption so far, by key and nonce.
-    used: FxHashMap<Digest, FxHashMap<Nonce, Tag>>,
+    /// Every encryption so far, by key.
+    used: FxHashMap<Digest, Uses>,
 }
 
 impl Checker for NonceUnique {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::Emitted { node, event: &Event::Encrypted { key, nonce, tag } } = seen {
             findings.exercise(Rule::NonceUnique);
-            let earlier = self.used.entry(key).or_default().insert(nonce, tag);
-            if earlier.is_some_and(|earlier| earlier != tag) {
-                report(node, key, nonce, history, findings);
+            let uses = self.used.entry(key).or_insert_with(|| Uses {
+                first_at: history.now,
+                peer: history.handled_by(node).map(|handling| handling.from),
+                by_nonce: FxHashMap::default(),
+            });
+            if uses.by_nonce.insert(nonce, tag).is_some_and(|earlier| earlier != tag) {
+                report(node, key, nonce, uses, history, findings);
             }
         }
     }
 }
 
-fn report(node: NodeId, key: Digest, nonce: Nonce, history: &History, findings: &mut Findings) {
+fn report(node: NodeId, key: Digest, nonce: Nonce, uses: &Uses, history: &History, findings: &mut Findings) {
     let nonce = hex(&nonce);
     let message = format!("{} used key {key:?} and nonce {nonce} again, for other bytes", history[node].name);
     let peer = history.handled_by(node).map(|handling| handling.from);
-    findings.fail(CHECK, "a key and nonce were used twice", [node].into_iter().chain(peer), message);
+    let circumstance = if history[node].booted_at > uses.first_at {
+        "with a key from before the node restarted"
+    } else if uses.peer.is_some_and(|peer| history[peer].booted_at > uses.first_at) {
+        "with a key from before the peer restarted"
+    } else {
+        "with no restart since the key was made"
+    };
+    findings.fail(
+        CHECK,
+        ("a key and nonce were used twice", circumstance),
+        [node].into_iter().chain(peer),
+        message,
+    );
 }
 
 #[cfg(test)]

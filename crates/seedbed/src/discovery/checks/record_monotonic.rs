@@ -4,7 +4,7 @@
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Digest, Event, PeerTag, Record};
+use seedbed_node::discovery::{Digest, Event, PeerTag, Record, kind};
 
 const CHECK: Check = Check::RecordMonotonic;
 
@@ -41,7 +41,14 @@ fn published(node: NodeId, new: &Record, history: &History, findings: &mut Findi
     findings.exercise(Rule::OwnRecordRises);
     if let Some(regression) = regression((old.seq, old.content), (new.seq, new.content)) {
         let message = format!("{} published {regression}", member.name);
-        findings.fail(CHECK, "a node's own sequence number did not rise", [node], message);
+        let circumstance = if member.is_ready() {
+            "within one boot"
+        } else if new.seq <= 1 {
+            "when a restart began the count again"
+        } else {
+            "when a restart lost a recent change"
+        };
+        findings.fail(CHECK, ("a node's own sequence number did not rise", circumstance), [node], message);
     }
 }
 
@@ -54,7 +61,20 @@ fn stored(node: NodeId, peer: PeerTag, new: (u64, Digest), history: &History, fi
         let message =
             format!("{} stored {}'s record with {regression}", history[node].name, history.name_of(peer));
         let nodes = [node].into_iter().chain(source).chain(subject);
-        findings.fail(CHECK, "a stored sequence number did not rise", nodes, message);
+        let circumstance = origin(node, peer, history);
+        findings.fail(CHECK, ("a stored sequence number did not rise", circumstance), nodes, message);
+    }
+}
+
+/// What made a node store a record of `owner`.
+fn origin(node: NodeId, owner: PeerTag, history: &History) -> &'static str {
+    let from_owner = history.handled_by(node).filter(|handling| history[handling.from].tag() == Some(owner));
+    match from_owner.map(|handling| handling.label.kind) {
+        None => "with nothing arriving from the record's owner",
+        Some(kind::Challenge) => "when the owner's challenge arrived",
+        Some(kind::Handshake) => "when the owner's handshake arrived",
+        Some(kind::Nodes) => "when the owner's list of nodes arrived",
+        Some(_) => "when another message of the owner arrived",
     }
 }
 

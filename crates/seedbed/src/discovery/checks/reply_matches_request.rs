@@ -28,12 +28,18 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
     }
     findings.exercise(Rule::ReplyMatchesRequest);
     let (name, id, peer_name) = (&history[node].name, request.id.0, &history[peer].name);
+    let circumstance = if request.shares_wire_id {
+        "while two open requests had one id"
+    } else {
+        "with no other open request of that id"
+    };
+    let cause = ("a request took another's reply", circumstance);
     let sent_at =
         history.handled_by(node).filter(|handling| handling.from == peer).map_or(history.now, |h| h.sent_at);
     if request.answers.first().is_none_or(|first| first.at > sent_at) {
         let message =
             format!("{name}'s request {id} ended with a reply that {peer_name} gave to another request");
-        findings.fail(CHECK, "a request took another's reply", [node, peer], message);
+        findings.fail(CHECK, cause, [node, peer], message);
     } else if request.answers.iter().all(|answer| answer.records != *records) {
         let answered = |record| request.answers.iter().any(|answer| answer.records.contains(record));
         let strays: RecordTags = records.iter().filter(|&record| !answered(record)).collect();
@@ -41,7 +47,7 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
             let strays = history.list(&strays);
             let message =
                 format!("the reply to {name}'s request {id} holds {strays}, which {peer_name} never gave it");
-            findings.fail(CHECK, "a request took another's reply", [node, peer], message);
+            findings.fail(CHECK, cause, [node, peer], message);
         }
     }
 }

@@ -5,28 +5,60 @@
 //! more parts than the node's profile says that it reads is excused too.
 
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
-use crate::discovery::history::{Answer, Request};
+use crate::discovery::history::{Answer, NodeMap, Request};
 use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{RecordTags, Reply};
+use std::collections::{BTreeSet, VecDeque};
 
 const CHECK: Check = Check::ReplyWhole;
 
+/// How many of the parts that last reached a node are remembered, to say what led to a violation.
+const PARTS_KEPT: usize = 32;
+
+/// The arrival of one part of a reply.
+struct Part {
+    from: NodeId,
+    sent_at: VirtualTime,
+    number: u8,
+    total: u8,
+}
+
 #[derive(Default)]
-pub(super) struct ReplyWhole;
+pub(super) struct ReplyWhole {
+    latest_parts: NodeMap<VecDeque<Part>>,
+}
 
 impl Checker for ReplyWhole {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        if let Observation::Delivered { datagram, .. } = seen
+            && datagram.label.parts > 1
+        {
+            let parts = self.latest_parts.get_mut(datagram.to);
+            if parts.len() == PARTS_KEPT {
+                parts.pop_front();
+            }
+            let (number, total) = (datagram.label.part, datagram.label.parts);
+            parts.push_back(Part { from: datagram.from, sent_at: datagram.sent_at, number, total });
+        }
         if let Observation::RequestOver(&EndedRequest {
             node, request, reply: Reply::Complete(records), ..
         }) = seen
             && !request.over_parts_limit
         {
-            judge(node, request, records, history, findings);
+            judge(node, request, records, self.latest_parts.get_mut(node), history, findings);
         }
     }
 }
 
-fn judge(node: NodeId, request: &Request, records: &RecordTags, history: &History, findings: &mut Findings) {
+fn judge(
+    node: NodeId,
+    request: &Request,
+    records: &RecordTags,
+    parts: &VecDeque<Part>,
+    history: &History,
+    findings: &mut Findings,
+) {
     let answers = &request.answers[..];
     let changed_its_mind = |[one, next]: &[Answer; 2]| one.boot == next.boot && one.records != next.records;
     if answers.iter().all(|answer| answer.records.is_empty()) || answers.array_windows().any(changed_its_mind)
@@ -62,7 +94,32 @@ fn judge(node: NodeId, request: &Request, records: &RecordTags, history: &Histor
         answer.records.len(),
         history.list(&missing),
     );
-    findings.fail(CHECK, cause, [node].into_iter().chain(history.node_of(request.peer)), message);
+    let peer = history.node_of(request.peer);
+    let is_of_reply =
+        |part: &&Part| Some(part.from) == peer && answers.iter().any(|answer| answer.at == part.sent_at);
+    let parts: Vec<_> = parts.iter().filter(is_of_reply).collect();
+    findings.fail(CHECK, (cause, circumstance(&parts, answers)), [node].into_iter().chain(peer), message);
+}
+
+/// Which parts had arrived when the node took a reply to be complete.
+fn circumstance(parts: &[&Part], answers: &[Answer]) -> &'static str {
+    let Some(last) = parts.last() else { return "with no part of a split reply at hand" };
+    let boot_of =
+        |part: &Part| answers.iter().find(|answer| answer.at == part.sent_at).map(|answer| answer.boot);
+    let numbers: BTreeSet<_> = parts.iter().map(|part| part.number).collect();
+    if parts.len() == 1 {
+        "when the first part arrived"
+    } else if parts.iter().any(|part| boot_of(part) > boot_of(last)) {
+        "when a part from an earlier boot arrived"
+    } else if parts.iter().any(|part| boot_of(part) < boot_of(last)) {
+        "when parts from two boots had arrived"
+    } else if numbers.len() >= usize::from(last.total) {
+        "when every part had arrived"
+    } else if parts.len() >= usize::from(last.total) {
+        "when a part had arrived twice"
+    } else {
+        "when only some parts had arrived"
+    }
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@
 //! nodes that promise to survive it.
 
 use super::{Checker, EndedRequest, Findings, History, Observation, Rule};
+use crate::discovery::circumstances;
 
 #[derive(Default)]
 pub(super) struct UndisturbedRequestSucceeds;
@@ -39,7 +40,11 @@ pub(super) fn must_succeed(rule: Rule, ended: &EndedRequest<'_>, history: &Histo
             request.started,
             history.reply_text(reply),
         );
-        findings.fail(rule.check(), "a request to a live peer failed", [node, peer], message);
+        let circumstance = match history.handled_by(node) {
+            Some(_) => circumstances::input(history, node),
+            None => circumstances::stage(history, node, request),
+        };
+        findings.fail(rule.check(), ("a request to a live peer failed", circumstance), [node, peer], message);
     }
 }
 

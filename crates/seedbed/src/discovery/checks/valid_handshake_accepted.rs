@@ -3,7 +3,7 @@
 //! No fault excuses a refusal. Accepting any handshake from a peer answers every challenge sent to it until then.
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
-use crate::discovery::history::Member;
+use crate::discovery::history::{Challenge, Member};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Event, kind};
@@ -15,6 +15,7 @@ struct Owed {
     challenger: NodeId,
     peer: NodeId,
     issued_at: VirtualTime,
+    circumstance: &'static str,
 }
 
 #[derive(Default)]
@@ -48,20 +49,53 @@ impl ValidHandshakeAccepted {
         {
             findings.exercise(Rule::HandshakeAccepted);
             findings.set_alarm(CHECK, challenger, history.now);
-            self.owed = Some(Owed { challenger, peer: challenge.peer, issued_at: challenge.issued_at });
+            let circumstance = circumstance(challenger, challenge, history);
+            self.owed =
+                Some(Owed { challenger, peer: challenge.peer, issued_at: challenge.issued_at, circumstance });
         }
     }
 
     /// The node has finished with the last datagram, so what it still owes it has refused.
     fn settle(&mut self, history: &History, findings: &mut Findings) {
-        if let Some(Owed { challenger, peer, issued_at }) = self.owed.take() {
+        if let Some(Owed { challenger, peer, issued_at, circumstance }) = self.owed.take() {
             let Member { name, profile, .. } = &history[challenger];
             let message = format!(
                 "{name} refused {}'s answer to the challenge that it sent at {issued_at}, which lasts {:?}",
                 history[peer].name, profile.challenge_lifetime,
             );
-            findings.fail(CHECK, "a valid handshake was refused", [challenger, peer], message);
+            findings.fail(
+                CHECK,
+                ("a valid handshake was refused", circumstance),
+                [challenger, peer],
+                message,
+            );
         }
+    }
+}
+
+/// What has happened to a challenge that could have made its challenger forget it.
+fn circumstance(challenger: NodeId, challenge: &Challenge, history: &History) -> &'static str {
+    let later = || {
+        let unexpired = history.challenges.unexpired(challenger, history.now);
+        unexpired.skip_while(|other| !std::ptr::eq(*other, challenge)).skip(1)
+    };
+    let next_to_peer = later().find(|other| other.peer == challenge.peer);
+    if next_to_peer
+        .is_some_and(|next| next.addressing.to_former_address != challenge.addressing.to_former_address)
+    {
+        "after a challenge to another address of the peer"
+    } else if challenge.met_other_handshake && next_to_peer.is_none() {
+        "after another handshake from the peer"
+    } else if next_to_peer.is_some() {
+        "after a second challenge to the peer"
+    } else if challenge.addressing.held_former_address {
+        "after the peer had moved"
+    } else if later().any(|other| other.issued_at == challenge.issued_at) {
+        "after a challenge to another peer at the same instant"
+    } else if challenge.request_ended {
+        "after a request to the peer had ended"
+    } else {
+        "with nothing else between the two nodes"
     }
 }
 

@@ -23,6 +23,20 @@ pub(crate) struct Challenge {
     pub answer_arrived: bool,
     /// Whether the challenger has since accepted a handshake from the peer.
     pub closed: bool,
+    pub addressing: Addressing,
+    /// Whether a handshake from the peer that does not answer it has arrived since.
+    pub met_other_handshake: bool,
+    /// Whether one of the challenger's own requests to the peer has ended since.
+    pub request_ended: bool,
+}
+
+/// How a challenge relates to a change of its peer's address.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Addressing {
+    /// The datagram that provoked it left before the peer moved.
+    pub to_former_address: bool,
+    /// The challenger's table held a record from before the peer moved.
+    pub held_former_address: bool,
 }
 
 /// Each node's recent challenges, oldest first.
@@ -54,6 +68,7 @@ impl Challenges {
         member: &Member,
         peer: NodeId,
         digest: Digest,
+        addressing: Addressing,
         now: VirtualTime,
     ) {
         let lifetime = member.profile.challenge_lifetime;
@@ -71,6 +86,9 @@ impl Challenges {
             answers: Vec::new(),
             answer_arrived: false,
             closed: false,
+            addressing,
+            met_other_handshake: false,
+            request_ended: false,
         });
     }
 
@@ -81,8 +99,11 @@ impl Challenges {
         }
     }
 
-    /// Notes that a handshake has reached `node`.
-    pub(super) fn receive(&mut self, node: NodeId, handshake: Digest) {
+    /// Notes that a handshake from `peer` has reached `node`.
+    pub(super) fn receive(&mut self, node: NodeId, peer: NodeId, handshake: Digest) {
+        for challenge in self.sent_to(node, peer) {
+            challenge.met_other_handshake |= !challenge.answers.contains(&handshake);
+        }
         if let Some(answered) =
             self.0.get_mut(node).iter_mut().rfind(|known| known.answers.contains(&handshake))
         {
@@ -92,9 +113,16 @@ impl Challenges {
 
     /// Notes that `node` has accepted a handshake from `peer`.
     pub(super) fn accept(&mut self, node: NodeId, peer: NodeId) {
-        for challenge in self.0.get_mut(node).iter_mut().filter(|challenge| challenge.peer == peer) {
-            challenge.closed = true;
-        }
+        self.sent_to(node, peer).for_each(|challenge| challenge.closed = true);
+    }
+
+    /// Notes that a request of `node` to `peer` has ended.
+    pub(super) fn end_request(&mut self, node: NodeId, peer: NodeId) {
+        self.sent_to(node, peer).for_each(|challenge| challenge.request_ended = true);
+    }
+
+    fn sent_to(&mut self, node: NodeId, peer: NodeId) -> impl Iterator<Item = &mut Challenge> {
+        self.0.get_mut(node).iter_mut().filter(move |challenge| challenge.peer == peer)
     }
 
     pub(super) fn forget(&mut self, node: NodeId) {

@@ -42,6 +42,13 @@ pub(crate) struct TableEntry {
     pub since: VirtualTime,
 }
 
+/// The first record that a node published at its present address, if it had another before.
+#[derive(Clone, Copy)]
+pub(crate) struct Move {
+    pub at: VirtualTime,
+    pub seq: u64,
+}
+
 /// A discovery node that takes part in the run.
 pub(crate) struct Member {
     pub name: String,
@@ -49,6 +56,7 @@ pub(crate) struct Member {
     pub bootnodes: Vec<Record>,
 
     pub boots: u32,
+    pub booted_at: VirtualTime,
     /// Its address, while it is up.
     pub addr: Option<SocketAddr>,
     /// When this boot published its first record.
@@ -63,6 +71,7 @@ pub(crate) struct Member {
     pub published_at: VirtualTime,
     /// Whether its disk has been lost since it published that record.
     pub wiped: bool,
+    pub moved: Option<Move>,
 
     pub table: FxHashMap<PeerTag, TableEntry>,
     /// The open requests and lookups, oldest first.
@@ -79,6 +88,7 @@ impl Member {
             profile,
             bootnodes,
             boots: 0,
+            booted_at: VirtualTime::NEVER,
             addr: None,
             ready_at: None,
             paused_at: None,
@@ -87,6 +97,7 @@ impl Member {
             record: None,
             published_at: VirtualTime::NEVER,
             wiped: false,
+            moved: None,
             table: FxHashMap::default(),
             requests: Vec::new(),
             lookups: Vec::new(),
@@ -152,7 +163,9 @@ impl Member {
 
     pub(super) fn publish(&mut self, record: &Record, now: VirtualTime) {
         self.ready_at.get_or_insert(now);
-        self.record = Some(record.clone());
+        if self.record.replace(record.clone()).is_some_and(|earlier| earlier.addr != record.addr) {
+            self.moved = Some(Move { at: now, seq: record.seq });
+        }
         self.published_at = now;
         self.wiped = false;
     }
@@ -161,6 +174,7 @@ impl Member {
         self.resume(now);
         self.addr = Some(addr);
         self.boots += 1;
+        self.booted_at = now;
     }
 
     pub(super) fn crash(&mut self) {

@@ -3,19 +3,22 @@
 mod challenges;
 mod links;
 mod member;
+mod progress;
 mod requests;
 
-pub(super) use challenges::Challenges;
+pub(super) use challenges::{Challenge, Challenges};
 pub(super) use member::{Member, NodeMap};
 pub(super) use requests::{Answer, Lookup, Request};
 
 use super::observation::{MemberDatagram, Observation};
+use challenges::Addressing;
 use links::LinkFaults;
 use member::TableEntry;
+use progress::Progress;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Event, PeerTag, Profile, Record, RecordTags, kind};
+use seedbed_node::{Label, VirtualTime};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -24,6 +27,7 @@ use std::time::Duration;
 pub(super) struct Handling {
     pub from: NodeId,
     pub to: NodeId,
+    pub label: Label,
     pub sent_at: VirtualTime,
     /// Its digest, if it is a challenge.
     challenge: Option<Digest>,
@@ -148,7 +152,12 @@ impl History {
             Observation::Held { from, to } => self.links.hold(from, to),
             Observation::Released { from, to } => self.links.release(from, to),
             Observation::Emitted { node, event } => self.emitted(node, event),
-            Observation::RequestOver(ended) => self[ended.node].credit_lookup(ended.request, ended.reply),
+            Observation::RequestOver(ended) => {
+                self[ended.node].credit_lookup(ended.request, ended.reply);
+                if let Some(peer) = ended.peer {
+                    self.challenges.end_request(ended.node, peer);
+                }
+            }
             Observation::Transmitted { .. }
             | Observation::Commanded { .. }
             | Observation::LookupOver { .. }
@@ -175,11 +184,13 @@ impl History {
         }
         let now = self.now;
         self[from].last_sent.insert(to, now);
-        if self[to].profile.parts_limit.is_some_and(|limit| label.parts > limit)
-            && let Some(sender) = self[from].tag()
-        {
-            for request in self[to].requests.iter_mut().filter(|request| request.peer == sender) {
-                request.over_parts_limit = true;
+        if self[to].profile.parts_limit.is_some_and(|limit| label.parts > limit) {
+            self.requests_mut(to, from).for_each(|request| request.over_parts_limit = true);
+        }
+        if Progress::can_ask(label.kind) {
+            for Request { progress, .. } in self.requests_mut(from, to) {
+                progress.sent = true;
+                progress.sent_handshake |= label.kind == kind::Handshake;
             }
         }
         if label.kind == kind::Handshake
@@ -189,7 +200,8 @@ impl History {
         }
         if label.kind == kind::Challenge {
             let challenger = self.members.get(from).and_then(Option::as_ref).expect("senders are members");
-            self.challenges.issue(from, challenger, to, Digest::of(payload), self.now);
+            let addressing = self.addressing(from, to);
+            self.challenges.issue(from, challenger, to, Digest::of(payload), addressing, self.now);
         } else if label.kind == kind::Handshake
             && let Some(Handling { from: challenger, challenge: Some(challenge), .. }) = self.handled_by(from)
             && challenger == to
@@ -198,14 +210,34 @@ impl History {
         }
     }
 
+    /// How the challenge that `node` is sending relates to the last move of `peer`.
+    fn addressing(&self, node: NodeId, peer: NodeId) -> Addressing {
+        let (Some(moved), Some(tag)) = (self[peer].moved, self[peer].tag()) else {
+            return Addressing::default();
+        };
+        Addressing {
+            to_former_address: self.handled_by(node).is_some_and(|handling| handling.sent_at < moved.at),
+            held_former_address: self[node].table.get(&tag).is_some_and(|held| held.seq < moved.seq),
+        }
+    }
+
+    /// The open requests of `node` to `peer`.
+    fn requests_mut(&mut self, node: NodeId, peer: NodeId) -> impl Iterator<Item = &mut Request> {
+        let tag = self[peer].tag();
+        self[node].requests.iter_mut().filter(move |request| Some(request.peer) == tag)
+    }
+
     fn delivered(&mut self, MemberDatagram { from, to, label, payload, sent_at }: MemberDatagram<'_>) {
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
-        self.handling = Some(Handling { from, to, sent_at, challenge });
+        self.handling = Some(Handling { from, to, label: *label, sent_at, challenge });
+        if label.kind == kind::Challenge {
+            self.requests_mut(to, from).for_each(|request| request.progress.challenged = true);
+        }
         if !self[to].is_ready() {
             self.links.disturb(from, to, false, self.now);
         }
         if label.kind == kind::Handshake {
-            self.challenges.receive(to, Digest::of(payload));
+            self.challenges.receive(to, from, Digest::of(payload));
             if self.handshakes.remove(&(from, to)).is_some_and(|handshake| handshake.overtaken) {
                 self.links.disturb(from, to, false, self.now);
             }
@@ -222,10 +254,25 @@ impl History {
                 self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
-                let answers = Vec::new();
-                let request =
-                    Request { id, origin, peer, to, wire_id, started: now, answers, over_parts_limit: false };
-                self[node].requests.push(request);
+                let requests = &mut self[node].requests;
+                let mut shares_wire_id = false;
+                for other in
+                    requests.iter_mut().filter(|other| (other.peer, other.wire_id) == (peer, wire_id))
+                {
+                    (other.shares_wire_id, shares_wire_id) = (true, true);
+                }
+                requests.push(Request {
+                    id,
+                    origin,
+                    peer,
+                    to,
+                    wire_id,
+                    started: now,
+                    over_parts_limit: false,
+                    shares_wire_id,
+                    progress: Progress::default(),
+                    answers: Vec::new(),
+                });
             }
             Event::LookupStarted { lookup: id, target, .. } => {
                 let member = &mut self[node];
@@ -244,6 +291,8 @@ impl History {
             Event::HandshakeAccepted { peer } => {
                 if let Some(peer) = self.node_of(peer) {
                     self.challenges.accept(node, peer);
+                    self.requests_mut(node, peer)
+                        .for_each(|request| request.progress.accepted_handshake = true);
                 }
             }
             Event::Stored { peer, seq, content } => {

@@ -1,5 +1,6 @@
 //! Open requests and lookups, with the evidence on which their ends are judged.
 
+use super::progress::Progress;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, RecordTags, Reply, RequestId};
 use std::net::SocketAddr;
@@ -14,6 +15,9 @@ pub(crate) struct Request {
     pub started: VirtualTime,
     /// Whether the peer has since sent a reply of more parts than the asker reads.
     pub over_parts_limit: bool,
+    /// Whether another open request to the same peer has had its id on the wire.
+    pub shares_wire_id: bool,
+    pub progress: Progress,
     /// What the peer said each time that a copy of this request reached it, in order.
     pub answers: Vec<Answer>,
 }

@@ -13,14 +13,15 @@ use seedbed_format::{Digest, Plan};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use super::term::{BEAT_INTERVAL, Term};
+use super::leader::LeaderEvent;
+use super::term::Term;
 use crate::ledger::{
     CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, SweepId, SweepSpec,
 };
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response,
 };
-use crate::wire::{Connection, encoded_size};
+use crate::wire::{BEAT_INTERVAL, Connection, encoded_size};
 
 /// Lets a build's chunks arrive while earlier ones are being synced and replicated.
 const REQUESTS_AT_ONCE: usize = 6;
@@ -150,7 +151,7 @@ impl Session<'_> {
     }
 
     async fn change_sweeps(&self, command: Command) -> ReplyResult {
-        self.write(vec![command]).await.inspect(|_| self.term.sweeps_changed.notify_one())
+        self.write(vec![command]).await.inspect(|_| self.term.tell(LeaderEvent::SweepsChanged))
     }
 
     async fn write(&self, commands: Vec<Command>) -> ReplyResult {

@@ -8,8 +8,9 @@ use std::time::{Duration, Instant};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use metrics::histogram;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 
+use super::leader::Ticket;
 use crate::ledger::{Command, CommandResult, Ledger, LedgerError};
 use crate::wire::encoded_size;
 
@@ -18,56 +19,41 @@ const WRITES_IN_FLIGHT: usize = 4;
 const BATCH_BYTES: usize = 1 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-type Queued = (Command, oneshot::Sender<CommandResult>);
+type Queued = (Ticket, Command);
 
-pub(super) struct Commits(mpsc::UnboundedSender<Queued>);
-
-impl Commits {
-    /// The queue, and the task that serves it for as long as it is polled.
-    pub(super) fn new(ledger: Ledger) -> (Commits, impl Future<Output = ()>) {
-        let (queue, mut queued) = mpsc::unbounded_channel();
-        let task = async move {
-            let mut writes = FuturesUnordered::new();
-            loop {
-                tokio::select! {
-                    Some(first) = queued.recv(), if writes.len() < WRITES_IN_FLIGHT => {
-                        writes.push(write(&ledger, batch(first, &mut queued)));
-                    }
-                    Some(()) = writes.next() => {}
-                    else => return,
-                }
+/// Commits each queued command, and passes on the ledger's answer once a quorum has synced it.
+pub(super) async fn commit_all(
+    ledger: &Ledger,
+    mut queued: mpsc::UnboundedReceiver<Queued>,
+    on_answer: impl Fn(Ticket, CommandResult),
+) {
+    let mut writes = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            Some(first) = queued.recv(), if writes.len() < WRITES_IN_FLIGHT => {
+                writes.push(write(ledger, batch(first, &mut queued)));
             }
-        };
-        (Commits(queue), task)
-    }
-
-    /// Completes once a quorum has synced the command. If the term ends first, it never does.
-    pub(super) async fn commit(&self, command: Command) -> CommandResult {
-        let (reply, answer) = oneshot::channel();
-        if self.0.send((command, reply)).is_ok()
-            && let Ok(answer) = answer.await
-        {
-            return answer;
+            Some(answers) = writes.next() => answers.for_each(|(ticket, answer)| on_answer(ticket, answer)),
+            else => return,
         }
-        std::future::pending().await
     }
 }
 
 fn batch(first: Queued, queued: &mut mpsc::UnboundedReceiver<Queued>) -> Vec<Queued> {
-    let mut bytes = encoded_size(&first.0);
+    let mut bytes = encoded_size(&first.1);
     let mut batch = vec![first];
     while bytes < BATCH_BYTES
         && let Ok(next) = queued.try_recv()
     {
-        bytes += encoded_size(&next.0);
+        bytes += encoded_size(&next.1);
         batch.push(next);
     }
     batch
 }
 
 /// Commands are idempotent, so a write of unknown outcome is repeated until the term ends.
-async fn write(ledger: &Ledger, batch: Vec<Queued>) {
-    let (commands, replies): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+async fn write(ledger: &Ledger, batch: Vec<Queued>) -> impl Iterator<Item = (Ticket, CommandResult)> {
+    let (tickets, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let started = Instant::now();
     let answers = loop {
         match ledger.write(commands.clone()).await {
@@ -79,7 +65,5 @@ async fn write(ledger: &Ledger, batch: Vec<Queued>) {
     };
     histogram!("seedbed_commit_seconds").record(started.elapsed());
     histogram!("seedbed_commit_commands").record(commands.len() as f64);
-    for (reply, answer) in replies.into_iter().zip(answers) {
-        let _caller_may_be_gone = reply.send(answer);
-    }
+    tickets.into_iter().zip(answers)
 }

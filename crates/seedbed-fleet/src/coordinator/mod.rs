@@ -1,23 +1,17 @@
 //! The coordinator process: one copy of the ledger, and the services around it.
 //!
 //! Any coordinator replicates, serves builds and reports its status. Workers and clients wait on their
-//! connections until it leads, and are then served by a `Term`, which holds all that a leader keeps in
-//! memory. When leadership is lost, the term's tasks and connections end together.
+//! connections until it leads, and are then served by a `Term`. That drives the state machine in
+//! `leader`, which makes every decision about the work. When leadership is lost, the term's tasks and connections end together.
 
-mod audits;
 mod clients;
 mod commits;
 mod forwarding;
+pub(crate) mod leader;
 mod packs;
-mod parties;
 mod replication;
-mod results;
-mod sessions;
-mod submission;
 mod term;
-mod validation;
 mod workers;
-mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,0 +1,130 @@
+//! The workers that are connected to the leader, and the leases that are sent to them.
+//!
+//! When a worker is lost its jobs are requeued, and those that it had started are listed as unfinished without using
+//! a try. Should it come back, it keeps whichever are still needed.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use super::runs::Unfinished;
+use super::validation::InspectedReport;
+use super::writes::Write;
+use super::{Context, Leader, LeaderEffect, Reservation};
+use crate::dispatch::{WorkerKey, WorkerLocation};
+use crate::ledger::{LedgerView, QueryError, Refusal, StoreError, SweepSpec};
+use crate::protocol::work::{AuditStage, Job, Join, Lease, ToWorker};
+
+/// Names one connection of a worker. The driver chooses it, and never uses it twice in a term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct SessionId(pub u64);
+
+/// A worker's name, in the forms that people and the dispatcher use.
+#[derive(Clone)]
+pub(super) struct WorkerName {
+    pub name: Arc<str>,
+    pub location: WorkerLocation,
+}
+
+pub(super) struct Session {
+    pub worker: WorkerName,
+    /// How many of its alarms are on their way to the ledger.
+    pub unsaved_alarms: usize,
+    /// The reports that wait for those alarms.
+    pub deferred: Vec<(Vec<InspectedReport>, Reservation)>,
+}
+
+/// The one session of each connected worker.
+#[derive(Default)]
+pub(super) struct Sessions {
+    by_id: HashMap<SessionId, Session>,
+    by_worker: HashMap<WorkerKey, SessionId>,
+}
+
+impl Sessions {
+    /// `None` if the session has ended, or has been replaced.
+    pub fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.by_id.get_mut(&id)
+    }
+}
+
+impl Leader {
+    pub(super) fn join(&mut self, id: SessionId, join: &Join, now: Instant) {
+        let name = join.name();
+        let worker = WorkerName { location: WorkerLocation::named(&name), name: name.into() };
+        if let Some(earlier) = self.sessions.by_worker.insert(worker.location.worker, id) {
+            self.sessions.by_id.remove(&earlier);
+            self.effects.push(LeaderEffect::Close(earlier));
+            self.dispatcher.leave(worker.location.worker, now);
+        }
+        self.sessions.by_id.insert(id, Session { worker, unsaved_alarms: 0, deferred: Vec::new() });
+        self.dispatcher.join(join, now);
+    }
+
+    pub(super) fn drain(&mut self, id: SessionId, _kept: &[Job], now: Instant) {
+        if let Some(Session { worker, .. }) = self.sessions.get_mut(id) {
+            tracing::info!("worker {} is draining", worker.name);
+            self.dispatcher.leave(worker.location.worker, now);
+        }
+    }
+
+    pub(super) fn lose(&mut self, id: SessionId, why: &str, now: Instant) {
+        let Some(Session { worker, .. }) = self.sessions.by_id.remove(&id) else { return };
+        tracing::info!("lost worker {}: {why}", worker.name);
+        self.sessions.by_worker.remove(&worker.location.worker);
+        self.effects.push(LeaderEffect::Close(id));
+        let started = self.dispatcher.leave(worker.location.worker, now);
+        for job in started.into_iter().filter(|job| !job.is_audit()) {
+            let reason = format!("worker {} was lost: {why}", worker.name);
+            let lost = Unfinished { id: self.random.u64(..), reason, uses_try: false };
+            self.commit(lost.into_command(job, &worker), Write::LostAttempt);
+        }
+    }
+
+    /// Turns the dispatcher's orders into messages.
+    pub(super) fn send_orders(&mut self, context: Context) -> Result<(), StoreError> {
+        for (worker, orders) in self.dispatcher.take_orders() {
+            let Some(&session) = self.sessions.by_worker.get(&worker) else { continue };
+            if !orders.cancel.is_empty() {
+                self.effects.push(LeaderEffect::Send(session, ToWorker::Cancel(orders.cancel)));
+            }
+            let mut leases = Vec::new();
+            for (job, memory) in orders.lease {
+                match self.lease(job, memory, context.ledger) {
+                    Ok(lease) => leases.push(lease),
+                    // The sweep was deleted a moment ago.
+                    Err(QueryError::Refused(_)) => self.dispatcher.retire(job, context.now),
+                    Err(QueryError::Store(error)) => return Err(error),
+                }
+                // An audit carries its trace, and several artifacts together may be too large for a message.
+                if leases.last().is_some_and(|lease| lease.audited.is_some()) {
+                    self.effects
+                        .push(LeaderEffect::Send(session, ToWorker::Leases(std::mem::take(&mut leases))));
+                }
+            }
+            if !leases.is_empty() {
+                self.effects.push(LeaderEffect::Send(session, ToWorker::Leases(leases)));
+            }
+        }
+        Ok(())
+    }
+
+    fn lease(&self, job: Job, memory: u64, ledger: &LedgerView) -> Result<Lease, QueryError> {
+        let submission = &self.sweeps[&job.sweep];
+        let run = submission.plan.run(job.run).expect("only planned runs are leased");
+        let SweepSpec { build, build_file, wall_limit, memory_limit, .. } = submission.sweep.spec;
+        let audited = if job.is_audit() { self.audit_stage(job, ledger)? } else { None };
+        Ok(Lease { job, build, build_file, run, wall_limit, memory_limit, memory, audited, at_once: false })
+    }
+
+    /// What an audit's lease starts from. It is `None` for an early audit, whose run has no verdict yet.
+    fn audit_stage(&self, job: Job, ledger: &LedgerView) -> Result<Option<AuditStage>, QueryError> {
+        if let Some(dispute) = self.dispatcher.dispute(job) {
+            return Ok(Some(AuditStage::Dispute(dispute)));
+        }
+        match ledger.trace(job.sweep, job.run) {
+            Err(QueryError::Refused(Refusal::NoVerdict(_))) => Ok(None),
+            trace => Ok(Some(AuditStage::Trace(trace?))),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Keeps the dispatcher in step with the ledger, which says which sweeps are open and what they lack.
+//!
+//! The leader reads that when its term begins, whenever a client changes it, and once a second. A sweep that is open
+//! in the ledger although the leader has nothing left of it is read again, so a result that went missing for any
+//! reason only costs a rerun.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use seedbed_format::{Plan, Run, RunOutcome, Verdict};
+
+use super::audits::Parties;
+use super::{Context, Leader, found};
+use crate::dispatch::Backlog;
+use crate::ledger::{LedgerView, QueryError, StoreError, Sweep, SweepId, SweepState};
+use crate::protocol::work::Job;
+
+/// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
+const GRACE: Duration = Duration::from_millis(500);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A new leader learns costs from this many evenly spaced verdicts of each of this many recent sweeps.
+const RECALLED_VERDICTS: u64 = 256;
+const RECALLED_SWEEPS: usize = 8;
+
+/// What never changes about a sweep.
+pub(super) struct Submission {
+    pub sweep: Sweep,
+    pub plan: Arc<Plan>,
+}
+
+impl Submission {
+    fn read(ledger: &LedgerView, id: SweepId) -> Result<Arc<Submission>, QueryError> {
+        Ok(Arc::new(Submission { sweep: ledger.sweep(id)?, plan: ledger.plan(id)?.into() }))
+    }
+}
+
+impl Leader {
+    /// Takes over the sweeps that an earlier leader left open.
+    pub(super) fn resume_sweeps(&mut self, context: Context) -> Result<(), StoreError> {
+        self.refresh(context)?;
+        if !self.sweeps.is_empty() {
+            self.dispatcher.hold_until(context.now + GRACE);
+        }
+        Ok(())
+    }
+
+    /// Closes the sweeps that have ended, and opens those that the leader has nothing of.
+    pub(super) fn refresh(&mut self, context: Context) -> Result<(), StoreError> {
+        self.refresh_at = context.now + REFRESH_INTERVAL;
+        let sweeps = found(context.ledger.sweeps())?.into_iter().flatten();
+        let open: Vec<SweepId> = sweeps.filter(|it| it.state == SweepState::Open).map(|it| it.id).collect();
+        for (ended, _) in self.sweeps.extract_if(.., |id, _| !open.contains(id)) {
+            self.dispatcher.close(ended, context.now);
+        }
+        for audit in Vec::from_iter(self.early_results.keys().copied()) {
+            self.compare_early_results(audit, context)?;
+        }
+        for id in open {
+            if self.dispatcher.open_jobs(id).is_none_or(|jobs| jobs == 0 && !self.is_writing_to(id)) {
+                found(self.open(id, context))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, id: SweepId, Context { ledger, now }: Context) -> Result<(), QueryError> {
+        let (submission, pending) = (Submission::read(ledger, id)?, ledger.pending(id)?);
+        let (sweep, plan) = (submission.sweep.clone(), submission.plan.clone());
+        tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());
+        self.sweeps.insert(id, submission);
+        self.dispatcher.open(Backlog::new(id, plan, &pending, move |run| sweep.audits(run)), now);
+        for run in pending.audits {
+            match Parties::read(ledger, id, run)? {
+                Parties { auditor: Some(auditor), .. } => {
+                    self.dispatcher.continue_dispute(Job::audit(id, run), auditor, None, now)
+                }
+                Parties { author, .. } => self.dispatcher.audit(id, run, author),
+            }
+        }
+        self.dispatcher.tick(now);
+        Ok(())
+    }
+
+    /// A sweep, unless it was deleted. One that has ended is read from the ledger, since a late report may
+    /// contradict one of its verdicts.
+    pub(super) fn submission(
+        &self,
+        id: SweepId,
+        ledger: &LedgerView,
+    ) -> Result<Option<Arc<Submission>>, StoreError> {
+        self.sweeps
+            .get(&id)
+            .map_or_else(|| found(Submission::read(ledger, id)), |open| Ok(Some(open.clone())))
+    }
+}
+
+/// Some finished runs of recent sweeps, from which a new leader learns what runs cost.
+pub(crate) fn sample_costs(ledger: &LedgerView) -> Result<Vec<(Run, Verdict)>, QueryError> {
+    let sweeps = ledger.sweeps()?;
+    let mut samples = Vec::new();
+    for sweep in &sweeps[sweeps.len().saturating_sub(RECALLED_SWEEPS)..] {
+        let (plan, saved) = (ledger.plan(sweep.id)?, sweep.totals.saved());
+        for cursor in (0..saved).step_by(saved.div_ceil(RECALLED_VERDICTS).max(1) as usize) {
+            let verdicts = ledger.verdicts(sweep.id, cursor, 1)?.into_iter();
+            let finished = verdicts.filter(|saved| saved.verdict.outcome != RunOutcome::Inconclusive);
+            samples.extend(
+                finished.filter_map(|saved| Some((plan.run(saved.run)?, saved.verdict.unpack().ok()?))),
+            );
+        }
+    }
+    Ok(samples)
+}

@@ -1,0 +1,88 @@
+//! Checks that a worker's report is a true result of its job, before anything is saved.
+
+use fastrand::Rng;
+use seedbed_format::{Digest, Run, RunOutcome, Trace, Verdict};
+
+use super::sweeps::Submission;
+use crate::ledger::AuditFinding;
+use crate::protocol::work::{Job, JobReport, JobResult, VERDICT_BYTES_MAX};
+use crate::wire::encoded_size;
+
+pub(super) const REASON_BYTES_MAX: usize = 4 << 10;
+
+/// A report whose trace has been read. That is most of the work of checking it, and needs nothing of the leader's
+/// state, so sessions do it side by side.
+pub(crate) struct InspectedReport {
+    report: JobReport,
+    trace: Inspection,
+}
+
+enum Inspection {
+    /// The trace says what the verdict says, about this run of this build.
+    Supports { build: Digest, run: Box<Run> },
+    /// The verdict is too large to save.
+    TooLarge,
+    /// There is no trace, or it does not support the verdict.
+    NoEvidence,
+}
+
+impl From<JobReport> for InspectedReport {
+    fn from(report: JobReport) -> InspectedReport {
+        let trace = match &report.result {
+            JobResult::Verdict { verdict, trace } => inspect(verdict, trace),
+            _ => Inspection::NoEvidence,
+        };
+        InspectedReport { report, trace }
+    }
+}
+
+fn inspect(verdict: &Verdict, file: &[u8]) -> Inspection {
+    if encoded_size(verdict) > VERDICT_BYTES_MAX {
+        return Inspection::TooLarge;
+    }
+    // A worker may not report `inconclusive`, because only the leader knows when a run's tries are used up.
+    if verdict.outcome == RunOutcome::Inconclusive || verdict.checksum != Digest::of(file) {
+        return Inspection::NoEvidence;
+    }
+    match Trace::decode(file) {
+        Ok(trace) if trace.supports(verdict) => {
+            Inspection::Supports { build: trace.build, run: trace.run.into() }
+        }
+        _ => Inspection::NoEvidence,
+    }
+}
+
+impl InspectedReport {
+    pub(super) fn job(&self) -> Job {
+        self.report.job
+    }
+
+    /// The result, with its text bounded. One that is not a true result of its job becomes an unfinished attempt.
+    pub(super) fn validate(self, submission: &Submission, random: &mut Rng) -> JobResult {
+        let JobReport { job, mut result } = self.report;
+        let (reason, uses_try) = match (&mut result, self.trace) {
+            (JobResult::Unfinished { reason, .. }, _) => {
+                clip(reason, REASON_BYTES_MAX);
+                return result;
+            }
+            (JobResult::Audited(AuditFinding::Match) | JobResult::Disputed(_), _) if job.is_audit() => {
+                return result;
+            }
+            (_, Inspection::Supports { build, run })
+                if build == submission.sweep.spec.build
+                    && submission.plan.run(job.run).as_ref() == Some(&run) =>
+            {
+                return result;
+            }
+            (_, Inspection::TooLarge) => {
+                (format!("its failure message and counts take more than {VERDICT_BYTES_MAX} bytes"), true)
+            }
+            _ => ("the worker reported a result that does not belong to this run".to_owned(), false),
+        };
+        JobResult::Unfinished { id: random.u64(..), reason, uses_try }
+    }
+}
+
+pub(super) fn clip(text: &mut String, bytes: usize) {
+    text.truncate(text.floor_char_boundary(bytes));
+}

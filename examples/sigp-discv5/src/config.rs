@@ -13,6 +13,13 @@ const REQUEST_TIMEOUT: Duration = secs(1);
 /// The crate's default limit on a lookup.
 const QUERY_TIMEOUT: Duration = secs(60);
 
+/// The wait before a node whose lookup found nobody tries again to join. The crate leaves joining to its application.
+pub const JOIN_INTERVAL: Duration = secs(3);
+
+/// Joining ends once this many of the closest nodes have answered. Waiting for 16, as other lookups do, costs 500
+/// nodes more than a run's time limit in signature checks.
+pub const JOIN_PEERS: usize = 4;
+
 /// The configuration of a [`Sigp`](crate::Sigp) node. Whatever it does not name has the crate's default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Config {
@@ -46,15 +53,17 @@ impl DiscoveryConfig for Config {
         let request_deadline = 10 * trying;
         Profile {
             request_deadline,
+            reply_timeout: REQUEST_TIMEOUT,
             lookup_deadline: QUERY_TIMEOUT + request_deadline,
             challenge_lifetime: REQUEST_TIMEOUT,
             // An opener and a handshake may each time out, and leave a challenge to expire.
             settling: 2 * trying + REQUEST_TIMEOUT,
             survives_one_loss: self.sends > 1,
-            // The crate does refresh records, but it does not report the pings that would let a check see it.
-            refreshes_records: false,
+            rejoins_within: Some(JOIN_INTERVAL),
+            refreshes_records: true,
             lookup_size: discv5::kbucket::MAX_NODES_PER_BUCKET,
-            reports: Reports { lookup_requests: false, ..Reports::ALL },
+            own_lookup_size: Some(JOIN_PEERS),
+            reports: Reports::TAPPED,
             ..Profile::DEFAULT
         }
     }

@@ -11,7 +11,7 @@ mod config;
 mod node;
 mod request_log;
 
-pub use config::Config;
+pub use config::{Config, JOIN_INTERVAL, JOIN_PEERS};
 pub use node::Sigp;
 pub use request_log::REQUEST_LOG;
 

@@ -5,23 +5,15 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::time::Duration;
 
 use seedbed::discovery::{Command, Event, PeerId, Query, Record, RequestId, Ticket};
 use seedbed::{Link, TokioNode};
 use seedbed_discv5::{Reporter, TableReporter};
-use sigp_discv5::{Config, REQUEST_LOG};
+use sigp_discv5::{Config, JOIN_INTERVAL, JOIN_PEERS, REQUEST_LOG};
 
 use super::release::discv5::{self, ConfigBuilder, Discv5, Enr};
 use super::release::enr::{CombinedKey, NodeId};
 use super::release::talk_target;
-
-/// The wait before a node whose lookup found nobody tries again to join. The crate leaves joining to its application.
-const JOIN_INTERVAL: Duration = Duration::from_secs(3);
-
-/// Joining ends once this many of the closest nodes have answered. Waiting for 16, as other lookups do, costs 500
-/// nodes more than a run's time limit in signature checks.
-const JOIN_PEERS: usize = 4;
 
 /// A running `Discv5` service. Start it as `Tokio<Sigp>`.
 #[derive(Clone)]
@@ -63,9 +55,16 @@ impl TokioNode for Sigp {
                     discv5::Event::NodeInserted { node_id, replaced } => {
                         [node_id].into_iter().chain(replaced).for_each(look_at);
                     }
-                    discv5::Event::Discovered(enr)
-                    | discv5::Event::SessionEstablished(enr, _)
-                    | discv5::Event::UnverifiableEnr { enr, .. } => look_at(enr.node_id()),
+                    discv5::Event::Discovered(enr) | discv5::Event::SessionEstablished(enr, _) => {
+                        look_at(enr.node_id())
+                    }
+                    // The crate has evicted that peer, which may have been its last.
+                    discv5::Event::UnverifiableEnr { enr, .. } => {
+                        look_at(enr.node_id());
+                        if node.service.table_entries_id().is_empty() {
+                            learn(&config.bootnodes);
+                        }
+                    }
                     _ => {}
                 }
             }

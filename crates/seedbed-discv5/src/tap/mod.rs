@@ -1,36 +1,52 @@
 //! Reads a node's datagrams, to label them and to report what the node's API does not show.
 
 mod keyring;
+mod replies;
 mod sessions;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 
 use seedbed::Label;
-use seedbed::discovery::{Digest, Event, Identity, PeerTag, RecordTag, RecordTags, kind};
+use seedbed::discovery::{Digest, Event, Identity, Query, RecordTags, RequestId, WireEvent, kind};
 
+use crate::cipher::Nonce;
 use crate::curve::KeyPair;
 use crate::id::Id;
 use crate::message::{Body, Message};
 use crate::packet::{Auth, Packet};
-use crate::record::Record;
 pub use keyring::Keyring;
-use sessions::Sessions;
+use replies::{Replies, ReplyId};
+use sessions::{Direction, Sessions};
+
+/// How many challenges are kept: of those sent to each peer, and of those received from anyone.
+const CHALLENGES_MAX: usize = 32;
 
 /// Decrypts the traffic of one boot of a node. It sees only bytes, so it works with any implementation.
 ///
-/// It reports `Answered`, `HandshakeAccepted` and `Encrypted`. A [`Reporter`](crate::Reporter) runs one for a tokio
-/// node. Any other host shows it each datagram, and then emits what [`events`](Self::events) returns.
+/// It reports `Answered`, `HandshakeAccepted`, `Encrypted` and `Wire`. A [`Reporter`](crate::Reporter) runs one for a
+/// tokio node. Any other host shows it each datagram, and then emits what [`events`](Self::events) returns.
+///
+/// Its memory is bounded by the number of nodes on the keyring, however long the node runs.
 pub struct Tap {
     key: KeyPair,
     id: Id,
     keyring: Keyring,
-    /// Who was last addressed at each address. A header can be read only with its recipient's id.
-    recipients: HashMap<SocketAddr, Id>,
-    sessions: HashMap<SocketAddr, Sessions>,
-    /// The parts sent so far of the current answer. A node sends the parts of one answer in a row.
-    parts: Vec<Vec<RecordTag>>,
+    peers: BTreeMap<Id, Peer>,
+    /// The data of the latest challenges to this node. A challenge does not say who sent it.
+    challenges_received: VecDeque<Vec<u8>>,
+    replies_sent: Replies,
+    replies_received: Replies,
     events: Vec<Event>,
+}
+
+/// A node on the keyring with which this one has exchanged a packet.
+#[derive(Default)]
+struct Peer {
+    /// Where the node last sent to it.
+    addr: Option<SocketAddr>,
+    challenges_sent: VecDeque<Vec<u8>>,
+    sessions: Sessions,
 }
 
 impl Tap {
@@ -41,9 +57,10 @@ impl Tap {
             id: key.id(),
             key,
             keyring,
-            recipients: HashMap::new(),
-            sessions: HashMap::new(),
-            parts: Vec::new(),
+            peers: BTreeMap::new(),
+            challenges_received: VecDeque::new(),
+            replies_sent: Replies::default(),
+            replies_received: Replies::default(),
             events: Vec::new(),
         }
     }
@@ -54,13 +71,27 @@ impl Tap {
     }
 
     /// Reads a datagram just before the node does.
-    pub fn received(&mut self, from: SocketAddr, datagram: &[u8]) {
+    pub fn received(&mut self, datagram: &[u8]) {
         let Ok(packet) = Packet::decode(datagram, &self.id) else { return };
-        let sessions = self.sessions.entry(from).or_default();
         match &packet.header.auth {
-            Auth::Challenge { .. } => sessions.add_challenge(&packet),
-            Auth::Handshake(handshake) => sessions.add_handshake(&packet, handshake, &self.key, true),
-            Auth::Message { .. } => {}
+            Auth::Challenge { .. } => {
+                push_bounded(&mut self.challenges_received, packet.header_bytes, CHALLENGES_MAX);
+            }
+            Auth::Handshake(handshake) => {
+                if let Some(Peer { sessions, challenges_sent, .. }) = self.peers.get_mut(&handshake.source) {
+                    sessions.add_handshake(
+                        Direction::Received,
+                        &packet,
+                        handshake,
+                        &self.key,
+                        challenges_sent,
+                    );
+                }
+            }
+            &Auth::Message { source } => {
+                let arrived = self.read_reply(source, &packet);
+                self.events.extend(arrived.map(Event::Wire));
+            }
         }
     }
 
@@ -69,72 +100,93 @@ impl Tap {
         std::mem::take(&mut self.events)
     }
 
+    /// Returns an event if the packet completes a reply to the node.
+    fn read_reply(&mut self, source: Id, packet: &Packet) -> Option<WireEvent> {
+        let decrypted = self.peers.get_mut(&source)?.sessions.decrypt(Direction::Received, packet)?;
+        let Message { request_id, body } = Message::decode(&decrypted.plaintext).ok()?;
+        let (peer, wire_id) = (source.tag(), Digest::of(request_id));
+        let records = match body {
+            Body::Pong { .. } | Body::TalkResponse(_) => RecordTags::default(),
+            Body::Nodes { total, records } => {
+                let reply = ReplyId { peer, wire_id, key: decrypted.key };
+                self.replies_received.add(reply, total, &records, &packet.header.nonce).whole?
+            }
+            Body::Ping { .. } | Body::FindNode(_) | Body::TalkRequest { .. } => return None,
+        };
+        Some(WireEvent::ReplyArrived { peer, wire_id, records })
+    }
+
     /// Returns `None` for a datagram that is malformed, or is for a node that is not on the keyring.
     fn read_sent(&mut self, to: SocketAddr, datagram: &[u8]) -> Option<Label> {
         let (recipient, packet) = self.unmask(to, datagram)?;
-        let sessions = self.sessions.entry(to).or_default();
+        let Peer { addr, challenges_sent, sessions } = self.peers.entry(recipient).or_default();
+        *addr = Some(to);
+        let peer = recipient.tag();
         match &packet.header.auth {
             Auth::Challenge { .. } => {
-                sessions.add_challenge(&packet);
+                push_bounded(challenges_sent, packet.header_bytes, CHALLENGES_MAX);
+                self.events.push(Event::Wire(WireEvent::ChallengeSent { peer }));
                 return Some(kind::Challenge.into());
             }
             Auth::Handshake(handshake) => {
-                sessions.add_handshake(&packet, handshake, &self.keyring.key_of(recipient)?, false);
+                let key = self.keyring.key_of(recipient)?;
+                sessions.add_handshake(Direction::Sent, &packet, handshake, &key, &self.challenges_received);
             }
             Auth::Message { .. } => {}
         }
-        let Some(decrypted) = sessions.decrypt_sent(&packet) else { return Some(kind::Opener.into()) };
-        let peer = recipient.tag();
+        let Some(decrypted) = sessions.decrypt(Direction::Sent, &packet) else {
+            self.events.push(Event::Wire(WireEvent::OpenerSent { peer }));
+            return Some(kind::Opener.into());
+        };
         if decrypted.accepts_handshake {
             self.events.push(Event::HandshakeAccepted { peer });
         }
-        let tag = *packet.tag()?.first_chunk()?;
-        self.events.push(Event::Encrypted {
-            key: Digest::of(&decrypted.key),
-            nonce: packet.header.nonce,
-            tag,
-        });
+        let (nonce, tag) = (packet.header.nonce, *packet.tag()?.first_chunk()?);
+        self.events.push(Event::Encrypted { key: Digest::of(&decrypted.key), nonce, tag });
 
-        let label = self.read_message(peer, Message::decode(&decrypted.plaintext).ok()?);
+        let Message { request_id, body } = Message::decode(&decrypted.plaintext).ok()?;
+        let id = ReplyId { peer, wire_id: Digest::of(request_id), key: decrypted.key };
+        let label = self.read_sent_message(to, id, body, &nonce).request(RequestId::of_wire_id(id.wire_id).0);
         let is_handshake = matches!(packet.header.auth, Auth::Handshake(_));
         Some(if is_handshake { Label { kind: kind::Handshake, ..label } } else { label })
     }
 
-    /// Finds the node whose id unmasks the datagram's header.
-    fn unmask(&mut self, to: SocketAddr, datagram: &[u8]) -> Option<(Id, Packet)> {
-        let last = self.recipients.get(&to).copied();
-        let try_id = |id| Some((id, Packet::decode(datagram, &id).ok()?));
-        let (id, packet) = last.into_iter().chain(self.keyring.ids()).find_map(try_id)?;
-        self.recipients.insert(to, id);
-        Some((id, packet))
+    /// Finds the recipient, whose id alone unmasks the header. It is usually whoever was last at that address.
+    fn unmask(&self, to: SocketAddr, datagram: &[u8]) -> Option<(Id, Packet)> {
+        let last_there = self.peers.iter().filter(|(_, peer)| peer.addr == Some(to)).map(|(&id, _)| id);
+        last_there.chain(self.keyring.ids()).find_map(|id| Some((id, Packet::decode(datagram, &id).ok()?)))
     }
 
-    fn read_message(&mut self, peer: PeerTag, Message { request_id, body }: Message<'_>) -> Label {
-        let wire_id = Digest::of(request_id);
-        let mut answered = |records| self.events.push(Event::Answered { peer, wire_id, records });
-        let label = match body {
-            Body::Ping { .. } => kind::Ping.into(),
-            Body::FindNode(_) => kind::FindNodes.into(),
-            Body::TalkRequest { .. } => kind::TalkRequest.into(),
-            Body::Pong { .. } => {
-                answered(RecordTags::default());
-                kind::Pong.into()
+    fn read_sent_message(&mut self, to: SocketAddr, id: ReplyId, body: Body<'_>, nonce: &Nonce) -> Label {
+        let ReplyId { peer, wire_id, .. } = id;
+        let asked = |query| Some(Event::Wire(WireEvent::RequestSent { peer, to, query, wire_id }));
+        let answered = |records| Some(Event::Answered { peer, wire_id, records });
+        let (label, event) = match body {
+            Body::Ping { .. } => (kind::Ping.into(), asked(Query::Ping)),
+            Body::TalkRequest { .. } => (kind::TalkRequest.into(), asked(Query::Talk)),
+            Body::FindNode(distances) => {
+                let distances = distances.into_iter().filter_map(|distance| distance.try_into().ok());
+                (kind::FindNodes.into(), asked(Query::FindNodes(distances.collect())))
             }
-            Body::TalkResponse(_) => {
-                answered(RecordTags::default());
-                kind::TalkReply.into()
-            }
+            Body::Pong { .. } => (kind::Pong.into(), answered(RecordTags::default())),
+            Body::TalkResponse(_) => (kind::TalkReply.into(), answered(RecordTags::default())),
             Body::Nodes { total, records } => {
-                let records = records.into_iter().filter_map(|record| Record::decode_trusted(record).ok());
-                self.parts.push(records.map(|record| record.tag()).collect());
-                let part = self.parts.len() as u64;
-                if part >= total {
-                    answered(self.parts.drain(..).flatten().collect());
-                }
-                Label::new(kind::Nodes).part(part as u8, total as u8)
+                let progress = self.replies_sent.add(id, total, &records, nonce);
+                (
+                    Label::new(kind::Nodes).part(progress.parts, progress.total),
+                    progress.whole.and_then(answered),
+                )
             }
         };
-        // The number is short enough to read in a log. It is never zero, which means "not stated".
-        label.request(1 + (wire_id.bits() % 99_999) as u32)
+        self.events.extend(event);
+        label
     }
+}
+
+/// Appends an item, and drops the oldest if there are already `limit`.
+fn push_bounded<T>(items: &mut VecDeque<T>, item: T, limit: usize) {
+    if items.len() == limit {
+        items.pop_front();
+    }
+    items.push_back(item);
 }

@@ -4,11 +4,20 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Digest, PeerTag, Query, Record, RecordTags, Ticket};
+use super::{Digest, PeerTag, Query, Record, RecordTags, Ticket, WireEvent};
 
 /// A node's name for one of its requests, unique within a boot. It need not be the id on the wire.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u32);
+
+impl RequestId {
+    /// The number by which labels and failures name a request that is known only from the wire.
+    ///
+    /// It is short enough to read, so it need not be unique. It is never zero, which in a label means "not stated".
+    pub fn of_wire_id(wire_id: Digest) -> RequestId {
+        RequestId(1 + (wire_id.bits() % 99_999) as u32)
+    }
+}
 
 /// A node's name for one of its lookups, unique within a boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -137,4 +146,6 @@ pub enum Event {
         /// The closest nodes that it found, in any order.
         found: RecordTags,
     },
+    /// A tap saw this in the node's datagrams. It stands in for the starts and ends of the node's own requests.
+    Wire(WireEvent),
 }

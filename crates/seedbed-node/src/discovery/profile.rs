@@ -12,6 +12,9 @@ pub struct Profile {
     pub command_deadline: Duration,
     /// The longest that a request stays open, queueing, handshakes and retries included.
     pub request_deadline: Duration,
+    /// The shortest that the node waits for the whole reply to a request that it has sent. The kit needs it only for
+    /// requests that it learns of from [`Wire`](super::Event::Wire) events.
+    pub reply_timeout: Duration,
     /// The longest that a lookup stays open.
     pub lookup_deadline: Duration,
     /// How long after first sending a challenge the node accepts an answer to it.
@@ -29,10 +32,12 @@ pub struct Profile {
     /// The longest that the node stays with an empty table before it asks its bootnodes again, if it ever does.
     pub rejoins_within: Option<Duration>,
     /// Whether the node fetches a stored peer's record when a reply to its ping shows that there is a newer one.
-    /// It must report those pings, with [`Origin::Liveness`](super::Origin::Liveness).
+    /// It must report those pings, with [`Origin::Liveness`](super::Origin::Liveness) or from the wire.
     pub refreshes_records: bool,
     /// How many nodes a lookup returns, given enough of them.
     pub lookup_size: usize,
+    /// How many nodes a lookup returns that the node began by itself, if that is not `lookup_size`.
+    pub own_lookup_size: Option<usize>,
     /// How many records at one logarithmic distance the table is sure to have room for.
     pub bucket_size: usize,
     /// The optional events that the node emits.
@@ -45,6 +50,7 @@ impl Profile {
         boot_deadline: Duration::from_secs(5),
         command_deadline: Duration::from_secs(1),
         request_deadline: Duration::from_secs(10),
+        reply_timeout: Duration::from_millis(500),
         lookup_deadline: Duration::from_secs(70),
         challenge_lifetime: Duration::from_secs(1),
         settling: Duration::from_secs(3),
@@ -54,6 +60,7 @@ impl Profile {
         rejoins_within: None,
         refreshes_records: false,
         lookup_size: 16,
+        own_lookup_size: None,
         bucket_size: 16,
         reports: Reports::NONE,
     };
@@ -65,8 +72,10 @@ impl Profile {
 /// scenario is not green until it has exercised the checks that these events are for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Reports {
-    /// The start and end of the requests that lookups make. `lookup-finds-closest` needs them.
+    /// The start and end of the requests that lookups make. `lookup-finds-closest` needs these or `wire`.
     pub lookup_requests: bool,
+    /// [`Wire`](super::Event::Wire) events from a tap, and the start and end of every lookup, commanded or not.
+    pub wire: bool,
     /// `Answered`. `reply-whole` and `reply-matches-request` need it, and the requester's `wire_id`.
     pub answers: bool,
     /// `HandshakeAccepted`. `valid-handshake-accepted` needs it, and labels on challenges and handshakes.
@@ -78,16 +87,31 @@ pub struct Reports {
 }
 
 impl Reports {
-    /// Every event.
-    pub const ALL: Reports =
-        Reports { lookup_requests: true, answers: true, handshakes: true, encryptions: true, table: true };
+    /// Every event that a node can emit without a tap.
+    pub const ALL: Reports = Reports {
+        lookup_requests: true,
+        wire: false,
+        answers: true,
+        handshakes: true,
+        encryptions: true,
+        table: true,
+    };
+
+    /// Every event of a node that is seen through a tap.
+    pub const TAPPED: Reports = Reports { lookup_requests: false, wire: true, ..Reports::ALL };
 
     /// None of the optional events.
     pub const NONE: Reports = Reports {
         lookup_requests: false,
+        wire: false,
         answers: false,
         handshakes: false,
         encryptions: false,
         table: false,
     };
+
+    /// Whether the kit learns of the requests that lookups make, from the node or from a tap.
+    pub fn shows_lookup_requests(self) -> bool {
+        self.lookup_requests || self.wire
+    }
 }

@@ -40,6 +40,12 @@ impl PeerTag {
     pub fn distance(self, other: PeerTag) -> u64 {
         self.bits() ^ other.bits()
     }
+
+    /// The logarithmic distance between two ids, unless they are too close for their tags to tell.
+    pub fn log_distance(self, other: PeerTag) -> Option<u16> {
+        let bits = self.distance(other).checked_ilog2()? + 1;
+        Some((256 - 8 * self.0.len() as u32 + bits) as u16)
+    }
 }
 
 impl fmt::Debug for PeerTag {

@@ -21,6 +21,7 @@ pub(super) const ADAS_BOOTNODE: NodeId = DEE;
 pub(super) const BOOT_DEADLINE: Duration = secs(2);
 pub(super) const COMMAND_DEADLINE: Duration = millis(100);
 pub(super) const REQUEST_DEADLINE: Duration = millis(1500);
+pub(super) const REPLY_TIMEOUT: Duration = millis(500);
 pub(super) const LOOKUP_DEADLINE: Duration = secs(20);
 pub(super) const CHALLENGE_LIFETIME: Duration = secs(1);
 pub(super) const SETTLING: Duration = secs(3);
@@ -30,6 +31,7 @@ pub(super) const PROFILE: Profile = Profile {
     boot_deadline: BOOT_DEADLINE,
     command_deadline: COMMAND_DEADLINE,
     request_deadline: REQUEST_DEADLINE,
+    reply_timeout: REPLY_TIMEOUT,
     lookup_deadline: LOOKUP_DEADLINE,
     challenge_lifetime: CHALLENGE_LIFETIME,
     settling: SETTLING,
@@ -39,6 +41,7 @@ pub(super) const PROFILE: Profile = Profile {
     rejoins_within: Some(REJOINS_WITHIN),
     refreshes_records: true,
     lookup_size: 2,
+    own_lookup_size: None,
     bucket_size: 1,
     reports: Reports::ALL,
 };
@@ -311,6 +314,30 @@ impl Fixture {
 
     pub fn end(&mut self, asked: Asked, reply: Reply) -> &mut Fixture {
         self.emit(asked.from, Event::RequestEnded { request: asked.id, reply })
+    }
+
+    /// A tap sees a node send a request of its own.
+    pub fn ask_on_wire(&mut self, from: NodeId, to: NodeId, query: Query) -> Asked {
+        let asked = Asked { from, to, id: RequestId(self.serial()), at: self.judge.history.now };
+        self.send_on_wire(asked, query);
+        asked
+    }
+
+    /// A tap sees this request sent, for the first time or again.
+    pub fn send_on_wire(&mut self, asked: Asked, query: Query) -> &mut Fixture {
+        let sent = WireEvent::RequestSent {
+            peer: tag(asked.to),
+            to: addr(asked.to),
+            query,
+            wire_id: asked.wire_id(),
+        };
+        self.emit(asked.from, Event::Wire(sent))
+    }
+
+    /// A tap sees the whole reply arrive.
+    pub fn reply_on_wire(&mut self, asked: Asked, named: &[NodeId]) -> &mut Fixture {
+        let (peer, wire_id, records) = (tag(asked.to), asked.wire_id(), records_of(named));
+        self.emit(asked.from, Event::Wire(WireEvent::ReplyArrived { peer, wire_id, records }))
     }
 
     pub fn look_up(&mut self, node: NodeId, target: NodeId) -> LookupId {

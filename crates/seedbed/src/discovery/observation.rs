@@ -25,6 +25,8 @@ pub(super) struct EndedRequest<'a> {
     pub peer: Option<NodeId>,
     /// Whether the request went to that node's address, and nothing excuses a failure.
     pub undisturbed: bool,
+    /// Whether this end is inferred from the wire. `reply` is then what reached the node, not what it made of that.
+    pub inferred: bool,
 }
 
 impl EndedRequest<'_> {
@@ -89,7 +91,7 @@ pub(super) enum Observation<'a> {
         node: NodeId,
         event: &'a Event,
     },
-    /// Follows the `RequestEnded` of a request that was open.
+    /// Follows the `RequestEnded` of a request that was open, or the wire event from which an end is inferred.
     RequestOver(&'a EndedRequest<'a>),
     /// Follows the `LookupEnded` of a lookup that was open.
     LookupOver {

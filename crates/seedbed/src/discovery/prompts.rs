@@ -4,7 +4,7 @@
 //! when the shrinker removes the restarts and updates before it, or the nodes that it mentions.
 
 use super::kit::{DiscoveryNode, Shared};
-use seedbed_node::discovery::{Command, Event, PAYLOAD_LIMIT, PeerId, Query, Ticket};
+use seedbed_node::discovery::{Command, Event, PAYLOAD_LIMIT, PeerId, Query, Ticket, WireEvent};
 use seedbed_sim::{Dice, NodeId, Prompt, Prompter, StandIn, StandIns, View};
 use serde::{Deserialize, Serialize};
 
@@ -103,7 +103,8 @@ impl<L: DiscoveryNode> StandIns<L> for KitPrompter {
         let state = self.0.borrow();
         let history = &state.judge.history;
         match event {
-            Event::RequestStarted { peer, query, .. } => {
+            Event::RequestStarted { peer, query, .. }
+            | Event::Wire(WireEvent::RequestSent { peer, query, .. }) => {
                 Some(StandIn::Request(Work::Ask(query.clone()).prompt(node, Some(history.owner(*peer)?))))
             }
             Event::Answered { records, .. } => {

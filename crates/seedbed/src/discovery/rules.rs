@@ -62,12 +62,14 @@ impl Rule {
         let updates = !network.update_interval.is_zero();
         let calm = network.calm > 0;
         let joins = network.bootnodes > 0;
-        let lookups_ask = lookups && joins && reports.lookup_requests;
+        let lookups_ask = lookups && joins && reports.shows_lookup_requests();
         let any_requests = requests || lookups_ask;
+        // A tap does not show what a node made of a reply.
+        let reported_requests = requests || (lookups_ask && reports.lookup_requests);
 
         let claimed = match self {
             Rule::BootPublishes => true,
-            Rule::RequestEnds => any_requests,
+            Rule::RequestEnds => reported_requests,
             Rule::RequestStarts => requests,
             Rule::LookupEnds | Rule::LookupStarts => lookups,
             Rule::UpdateIsPublished | Rule::OwnRecordRises => updates,
@@ -75,7 +77,7 @@ impl Rule {
             Rule::DatagramFits => requests || joins,
             Rule::NonceUnique => any_requests && reports.encryptions,
             Rule::HandshakeAccepted => any_requests && reports.handshakes,
-            Rule::ReplyMatchesRequest | Rule::ReplyWhole => any_requests && reports.answers,
+            Rule::ReplyMatchesRequest | Rule::ReplyWhole => reported_requests && reports.answers,
             Rule::StoredRecordRises => updates && any_requests && reports.table,
             Rule::UndisturbedRequestSucceeds => any_requests,
             Rule::CalmRequestSucceeds => calm && any_requests,

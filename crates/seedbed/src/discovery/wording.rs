@@ -2,7 +2,9 @@
 
 use super::history::History;
 use super::kit::{DiscoveryNode, Shared};
-use seedbed_node::discovery::{Command, Event, Origin, PeerTag, Query, Record, RecordTags, Reply};
+use seedbed_node::discovery::{
+    Command, Event, Origin, PeerTag, Query, Record, RecordTags, Reply, RequestId, WireEvent,
+};
 use seedbed_sim::Wording;
 
 impl History {
@@ -72,6 +74,31 @@ impl History {
             Event::LookupEnded { lookup, found } => {
                 format!("LookupEnded {} with {}", lookup.0, self.counted(found))
             }
+            Event::Wire(event) => self.wire_text(event),
+        }
+    }
+
+    fn wire_text(&self, event: &WireEvent) -> String {
+        let number = |wire_id| RequestId::of_wire_id(wire_id).0;
+        match *event {
+            WireEvent::OpenerSent { peer } => format!("OpenerSent to {}", self.name_of(peer)),
+            WireEvent::ChallengeSent { peer } => format!("ChallengeSent to {}", self.name_of(peer)),
+            WireEvent::RequestSent { peer, ref query, wire_id, .. } => {
+                format!(
+                    "RequestSent req={}: {} to {}",
+                    number(wire_id),
+                    query_text(query),
+                    self.name_of(peer)
+                )
+            }
+            WireEvent::ReplyArrived { peer, wire_id, ref records } => {
+                format!(
+                    "ReplyArrived req={} from {} with {}",
+                    number(wire_id),
+                    self.name_of(peer),
+                    self.counted(records)
+                )
+            }
         }
     }
 
@@ -113,7 +140,11 @@ impl<L: DiscoveryNode> Wording<L> for LogWording {
     }
 
     fn is_routine(&self, event: &Event) -> bool {
-        matches!(event, Event::Encrypted { .. })
+        match event {
+            // The other events of a tap only repeat what the log says of a datagram.
+            Event::Wire(event) => !matches!(event, WireEvent::ReplyArrived { .. }),
+            _ => matches!(event, Event::Encrypted { .. }),
+        }
     }
 }
 

@@ -4,10 +4,11 @@
 //! test red. Without, it must pass, which shows that the trigger is the cause.
 
 use seedbed::discovery::kind::{Challenge, Handshake, Nodes, Opener, Ping};
-use seedbed::discovery::{Command, Event, Query, Reply, Ticket};
+use seedbed::discovery::{Command, Event, Kit, Query, Reply, Ticket};
 use seedbed::prelude::*;
+use sigp_discv5::Config;
 
-use crate::split::look_up_through;
+use crate::split::far_buckets_of;
 use crate::{Discv5, pair};
 
 macro_rules! finding {
@@ -124,22 +125,29 @@ finding!(stale_handshake, stale_handshake_burns_challenge => "valid-handshake-ac
     a_handshake_after_a_restart_is_accepted);
 
 fn lookup_with_late_tail(sim: &mut Sim<Discv5>, duplicate: bool) -> Outcome {
-    let (mut sim, ada, bob) = pair(sim)?;
+    let node = Config::for_run(sim, 18, 1);
+    let mut sim = Kit::new(sim);
+    let (ada, bob) = (sim.start("ada", &node), sim.start("bob", &node));
+    let others: Vec<_> = (2..18).map(|number| sim.start(&format!("n{number}"), &node)).collect();
+    // The lookups with which nodes join must be over, or they would use these records too.
+    sim.run_for(secs(1))?;
+    let (bobs, others) = (sim.record(bob), others.iter().map(|&other| sim.record(other)).collect());
+    sim.command(bob, Command::Learn(others));
+    sim.command(ada, Command::Learn(vec![bobs.clone()]));
     if duplicate {
         sim.duplicate(packet!(Nodes { part: 1, .. }).from(bob));
     }
     let tail = sim.hold(packet!(Nodes { part: 2.., .. }).from(bob));
 
-    let tries_everyone = look_up_through(&mut sim, ada, bob)?;
+    let lookup = sim.look_up(ada, far_buckets_of(&bobs));
     sim.wait(tail.caught(1)).within(secs(1))?;
     sim.run_for(millis(200))?;
     sim.release(tail);
 
-    tries_everyone(&mut sim)
+    sim.wait(lookup).within(secs(30)).map(drop)
 }
 
-finding!(lookup_with_late_tail, duplicate_part_counted => "the lookup tries every node in the reply",
-    a_lookup_waits_for_a_late_part);
+finding!(lookup_with_late_tail, duplicate_part_counted => "lookup-finds-closest", a_lookup_waits_for_a_late_part);
 
 /// Gives how the second of two requests ended.
 fn request_behind_handshake(sim: &mut Sim<Discv5>, overtakes: bool) -> Outcome<Reply> {

@@ -4,6 +4,7 @@ mod crowd;
 mod findings;
 mod mixed;
 mod split;
+mod tapped;
 
 use std::num::NonZeroU8;
 

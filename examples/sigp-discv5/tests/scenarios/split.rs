@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use seedbed::discovery::{Command, Event, Kit, Record};
+use seedbed::discovery::{Command, Event, Kit, PeerId, Record};
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
 use seedbed_discv5::id::Id;
@@ -13,6 +13,13 @@ use crate::Discv5;
 /// More than fit in one part, and fewer than a lookup asks before it is content.
 const NAMED: usize = 12;
 
+/// A target for which a lookup asks this node for its three farthest buckets: the target's distance and its neighbours.
+pub fn far_buckets_of(node: &Record) -> PeerId {
+    let mut target = node.id;
+    target.0[0] ^= 0x40;
+    target
+}
+
 /// Has Ada, who knows only Bob, start a lookup. His reply names `NAMED` nodes that do not exist.
 ///
 /// The result runs the lookup to its end, and checks that she tried them all.
@@ -21,10 +28,8 @@ pub fn look_up_through(
     ada: NodeId,
     bob: NodeId,
 ) -> Outcome<impl FnOnce(&mut Kit<'_, Discv5>) -> Outcome + use<>> {
-    // A lookup asks for the target's distance and its two neighbours: here, Bob's three farthest buckets.
     let bobs = sim.record(bob);
-    let mut target = bobs.id;
-    target.0[0] ^= 0x40;
+    let target = far_buckets_of(&bobs);
     let is_far = |record: &Record| Id(record.id.0).log_distance(&Id(bobs.id.0)) >= 254;
     let named = sim.strangers(3 * NAMED as u16).into_iter().filter(is_far).take(NAMED).collect();
 

@@ -21,7 +21,7 @@ struct Duty<T> {
 }
 
 /// One check's open duties. `T` says what must be done.
-pub(super) struct Duties<T> {
+pub(crate) struct Duties<T> {
     check: Check,
     open: NodeMap<Vec<Duty<T>>>,
 }

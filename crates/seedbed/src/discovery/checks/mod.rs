@@ -7,7 +7,7 @@
 mod boot_publishes;
 mod command_takes_effect;
 mod datagram_fits;
-mod duties;
+pub(super) mod duties;
 mod lookup_finds_closest;
 mod nonce_unique;
 mod record_monotonic;

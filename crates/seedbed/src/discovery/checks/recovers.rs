@@ -117,7 +117,7 @@ fn must_find_someone(
     findings: &mut Findings,
 ) {
     let member = &history[node];
-    if !member.profile.reports.lookup_requests {
+    if !member.profile.reports.shows_lookup_requests() {
         return;
     }
     let held_before = member.table.iter().filter(|(_, entry)| entry.since < lookup.started);

@@ -14,6 +14,7 @@ pub(super) struct ReplyMatchesRequest;
 impl Checker for ReplyMatchesRequest {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::RequestOver(ended) = seen
+            && !ended.inferred
             && let Some(records) = ended.reply.records()
         {
             judge(ended, records, history, findings);

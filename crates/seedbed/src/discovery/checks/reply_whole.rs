@@ -42,7 +42,11 @@ impl Checker for ReplyWhole {
             parts.push_back(Part { from: datagram.from, sent_at: datagram.sent_at, number, total });
         }
         if let Observation::RequestOver(&EndedRequest {
-            node, request, reply: Reply::Complete(records), ..
+            node,
+            request,
+            reply: Reply::Complete(records),
+            inferred: false,
+            ..
         }) = seen
             && !request.over_parts_limit
         {

@@ -1,10 +1,12 @@
 //! What has been observed of one node.
 
+use super::wire::Wire;
 use super::{Lookup, Request};
+use crate::discovery::observation::EndedRequest;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, Reply, RequestId};
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Profile, Record, RequestId};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -77,6 +79,7 @@ pub(crate) struct Member {
     /// The open requests and lookups, oldest first.
     pub(super) requests: Vec<Request>,
     pub(super) lookups: Vec<Lookup>,
+    pub(super) wire: Wire,
     /// When this boot last sent to each peer.
     pub(super) last_sent: FxHashMap<NodeId, VirtualTime>,
 }
@@ -101,6 +104,7 @@ impl Member {
             table: FxHashMap::default(),
             requests: Vec::new(),
             lookups: Vec::new(),
+            wire: Wire::default(),
             last_sent: FxHashMap::default(),
         }
     }
@@ -142,9 +146,11 @@ impl Member {
         self.paused_at.unwrap_or(now) - self.paused_for
     }
 
-    pub fn close_lookup(&mut self, id: LookupId) -> Option<Lookup> {
+    pub fn close_lookup(&mut self, id: LookupId, now: VirtualTime) -> Option<Lookup> {
         let place = self.lookups.iter().position(|lookup| lookup.id == id)?;
-        Some(self.lookups.remove(place))
+        let mut lookup = self.lookups.remove(place);
+        self.finish_lookup_on_wire(&mut lookup, now);
+        Some(lookup)
     }
 
     pub fn close_request(&mut self, id: RequestId) -> Option<Request> {
@@ -153,11 +159,17 @@ impl Member {
     }
 
     /// Tells the lookup that made a request, if one did, how it ended.
-    pub(super) fn credit_lookup(&mut self, request: &Request, reply: &Reply) {
+    pub(super) fn credit_lookup(
+        &mut self,
+        &EndedRequest { request, reply, inferred, .. }: &EndedRequest<'_>,
+    ) {
         if let Some(lookup) =
             self.lookups.iter_mut().find(|lookup| request.origin == Origin::Lookup(lookup.id))
         {
             lookup.note_reply(request.peer, reply);
+            if inferred && reply.is_complete() {
+                lookup.note_answer_on_wire(request.peer);
+            }
         }
     }
 
@@ -182,6 +194,7 @@ impl Member {
         self.ready_at = None;
         self.requests.clear();
         self.lookups.clear();
+        self.wire = Wire::default();
         self.table.clear();
     }
 

@@ -5,6 +5,7 @@ mod links;
 mod member;
 mod progress;
 mod requests;
+mod wire;
 
 pub(super) use challenges::{Challenge, Challenges};
 pub(super) use member::{Member, NodeMap};
@@ -153,8 +154,8 @@ impl History {
             Observation::Released { from, to } => self.links.release(from, to),
             Observation::Emitted { node, event } => self.emitted(node, event),
             Observation::RequestOver(ended) => {
-                self[ended.node].credit_lookup(ended.request, ended.reply);
-                if let Some(peer) = ended.peer {
+                self[ended.node].credit_lookup(ended);
+                if let Some(peer) = ended.peer.filter(|_| !ended.inferred) {
                     self.challenges.end_request(ended.node, peer);
                 }
             }
@@ -221,10 +222,11 @@ impl History {
         }
     }
 
-    /// The open requests of `node` to `peer`.
+    /// The open requests of `node` to `peer`, and the recent ones that a tap has seen.
     fn requests_mut(&mut self, node: NodeId, peer: NodeId) -> impl Iterator<Item = &mut Request> {
         let tag = self[peer].tag();
-        self[node].requests.iter_mut().filter(move |request| Some(request.peer) == tag)
+        let Member { requests, wire, .. } = &mut self[node];
+        requests.iter_mut().chain(wire.requests_mut()).filter(move |request| Some(request.peer) == tag)
     }
 
     fn delivered(&mut self, MemberDatagram { from, to, label, payload, sent_at }: MemberDatagram<'_>) {
@@ -274,17 +276,20 @@ impl History {
                     answers: Vec::new(),
                 });
             }
-            Event::LookupStarted { lookup: id, target, .. } => {
+            Event::LookupStarted { lookup: id, target, ticket } => {
                 let member = &mut self[node];
                 let due = member.unpaused(now) + member.profile.lookup_deadline;
+                let own_size = member.profile.own_lookup_size.filter(|_| ticket.is_none());
                 member.lookups.push(Lookup {
                     id,
                     target,
+                    size: own_size.unwrap_or(member.profile.lookup_size),
                     started: now,
                     due,
                     calm: now >= calm,
                     named: Vec::new(),
                     unanswered: Vec::new(),
+                    answered_on_wire: Vec::new(),
                 });
             }
             Event::Answered { peer, wire_id, ref records } => self.answered(node, peer, wire_id, records),
@@ -306,6 +311,7 @@ impl History {
             Event::RequestEnded { .. }
             | Event::LookupEnded { .. }
             | Event::Encrypted { .. }
+            | Event::Wire(_)
             | Event::Bootstrapped => {}
         }
     }

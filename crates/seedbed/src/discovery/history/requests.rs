@@ -6,6 +6,7 @@ use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, RecordTags, Rep
 use std::net::SocketAddr;
 
 /// A request that has started and not ended.
+#[derive(Clone)]
 pub(crate) struct Request {
     pub id: RequestId,
     pub origin: Origin,
@@ -23,6 +24,7 @@ pub(crate) struct Request {
 }
 
 /// All the parts that a peer sent for one copy of a request.
+#[derive(Clone)]
 pub(crate) struct Answer {
     pub at: VirtualTime,
     /// Which boot of the peer gave it.
@@ -34,6 +36,8 @@ pub(crate) struct Answer {
 pub(crate) struct Lookup {
     pub id: LookupId,
     pub target: PeerTag,
+    /// How many nodes it returns, given enough of them.
+    pub size: usize,
     pub started: VirtualTime,
     /// Its deadline, on its node's unpaused clock.
     pub due: VirtualTime,
@@ -43,9 +47,24 @@ pub(crate) struct Lookup {
     pub named: Vec<PeerTag>,
     /// The peers that it asked without getting a whole reply.
     pub unanswered: Vec<PeerTag>,
+    /// The peers whose replies a tap saw reach it.
+    pub answered_on_wire: Vec<PeerTag>,
 }
 
 impl Lookup {
+    /// Whether its replies are known from a tap, and not from the node's own reports.
+    pub fn is_tapped(&self) -> bool {
+        !self.answered_on_wire.is_empty()
+    }
+
+    /// Notes that one of its requests, which has counted as unanswered since a tap saw it sent, got its reply.
+    pub(super) fn note_answer_on_wire(&mut self, peer: PeerTag) {
+        if let Some(index) = self.unanswered.iter().position(|&asked| asked == peer) {
+            self.unanswered.remove(index);
+        }
+        self.answered_on_wire.push(peer);
+    }
+
     /// Notes how one of its requests ended.
     pub(super) fn note_reply(&mut self, peer: PeerTag, reply: &Reply) {
         match reply {

@@ -1,0 +1,45 @@
+//! What a tap reports of a node that does not report the requests that it makes by itself.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Digest, PeerTag, Query, RecordTags};
+
+/// Something that a tap saw in a node's datagrams.
+///
+/// The wire does not show why a request was made, or what the node did with the reply. The kit infers the first, and
+/// holds the node only to the replies that it had no reason to ignore.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WireEvent {
+    /// The node sent an undecryptable packet, in place of a request for which it has no session.
+    OpenerSent {
+        /// The recipient.
+        peer: PeerTag,
+    },
+    /// The node challenged a peer, because it could not read a packet of that peer's.
+    ChallengeSent {
+        /// The recipient.
+        peer: PeerTag,
+    },
+    /// The node sent a request, for the first time or again.
+    RequestSent {
+        /// Who is asked.
+        peer: PeerTag,
+        /// Where it is sent.
+        to: SocketAddr,
+        /// What is asked.
+        query: Query,
+        /// A digest of the request id on the wire.
+        wire_id: Digest,
+    },
+    /// Every part of a reply has now reached the node. Emitted before the node handles the last one.
+    ReplyArrived {
+        /// Who answered.
+        peer: PeerTag,
+        /// A digest of the request id on the wire.
+        wire_id: Digest,
+        /// The records in all the parts. A part that arrived twice counts once.
+        records: RecordTags,
+    },
+}

@@ -1,0 +1,319 @@
+//! The requests that a tap has seen a node send, and what can be inferred about them.
+//!
+//! The wire shows neither why a request was made nor whether the node was still waiting when its reply came. Both are
+//! inferred, and any doubt counts in the node's favour.
+
+use super::progress::Progress;
+use super::{Lookup, Member, Request};
+use rustc_hash::FxHashMap;
+use seedbed_node::VirtualTime;
+use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RequestId};
+use std::net::SocketAddr;
+use std::ops::RangeInclusive;
+
+/// What a tap has shown of one boot of a node.
+#[derive(Default)]
+pub(crate) struct Wire {
+    /// The requests first sent within the last request deadline, oldest first.
+    requests: Vec<SeenRequest>,
+    /// The lookups that ended within the last request deadline.
+    ended_lookups: Vec<EndedLookup>,
+    /// The latest series of openers to each peer. A series ends when none is sent for the settling time.
+    openers: FxHashMap<PeerTag, RangeInclusive<VirtualTime>>,
+    /// When the node last challenged each peer.
+    challenges: FxHashMap<PeerTag, VirtualTime>,
+}
+
+/// A lookup that may have left requests in the node's queues.
+struct EndedLookup {
+    target: PeerTag,
+    ended: VirtualTime,
+    /// The peers for which a request may have had to wait.
+    busy: Vec<PeerTag>,
+}
+
+struct SeenRequest {
+    request: Request,
+    resent: bool,
+    answered: bool,
+}
+
+impl Wire {
+    pub(super) fn requests_mut(&mut self) -> impl Iterator<Item = &mut Request> {
+        self.requests.iter_mut().map(|seen| &mut seen.request)
+    }
+
+    fn position(&self, peer: PeerTag, wire_id: Digest) -> Option<usize> {
+        self.requests
+            .iter()
+            .position(|seen| seen.request.peer == peer && seen.request.wire_id == Some(wire_id))
+    }
+}
+
+impl Member {
+    pub fn opener_sent(&mut self, peer: PeerTag, now: VirtualTime) {
+        let first = self.opening_since(peer, now).unwrap_or(now);
+        self.wire.openers.insert(peer, first..=now);
+    }
+
+    pub fn challenge_sent(&mut self, peer: PeerTag, now: VirtualTime) {
+        self.wire.challenges.insert(peer, now);
+    }
+
+    /// Notes that a request was sent. Says whether it is new, and one that the node does not report itself.
+    pub fn request_sent(
+        &mut self,
+        peer: PeerTag,
+        to: SocketAddr,
+        query: &Query,
+        wire_id: Digest,
+        now: VirtualTime,
+    ) -> bool {
+        self.forget_old(now);
+        if let Some(index) = self.wire.position(peer, wire_id) {
+            self.wire.requests[index].resent = true;
+            return false;
+        }
+        let is_open = |wire_id| self.requests.iter().any(|open| open.peer == peer && open.wire_id == wire_id);
+        let (reported, may_be_reported) = (is_open(Some(wire_id)), is_open(None));
+        let origin = match query {
+            _ if reported => None,
+            Query::Ping => Some(Origin::Liveness),
+            Query::FindNodes(distances) => self.note_lookup_request(peer, distances).map(Origin::Lookup),
+            Query::Talk => None,
+        };
+        let request = Request {
+            id: RequestId::of_wire_id(wire_id),
+            origin: origin.filter(|_| !may_be_reported).unwrap_or(Origin::Upkeep),
+            peer,
+            to,
+            wire_id: Some(wire_id),
+            started: now,
+            over_parts_limit: false,
+            shares_wire_id: false,
+            progress: Progress::default(),
+            answers: Vec::new(),
+        };
+        self.wire.requests.push(SeenRequest { request, resent: false, answered: false });
+        !reported
+    }
+
+    /// A request that a tap has seen, unless it is older than the request deadline.
+    pub fn seen_request(&self, peer: PeerTag, wire_id: Digest) -> Option<&Request> {
+        Some(&self.wire.requests[self.wire.position(peer, wire_id)?].request)
+    }
+
+    /// Notes a FINDNODE as unanswered in each open lookup that may have made it. Returns the lookup, if only one can have.
+    fn note_lookup_request(&mut self, peer: PeerTag, distances: &[u16]) -> Option<LookupId> {
+        let may_ask = |target: PeerTag| peer.log_distance(target).is_none_or(|far| distances.contains(&far));
+        let mut askers = Vec::new();
+        for lookup in self.lookups.iter_mut().filter(|lookup| may_ask(lookup.target)) {
+            lookup.unanswered.push(peer);
+            askers.push(lookup);
+        }
+        let [lookup] = &askers[..] else { return None };
+        let may_be_left_over =
+            self.wire.ended_lookups.iter().any(|ended| may_ask(ended.target) && ended.busy.contains(&peer));
+        // A request to the target itself looks like the fetch of a record.
+        (lookup.target != peer && !may_be_left_over).then_some(lookup.id)
+    }
+
+    /// When the series of openers to a peer began, if it had not ended by `time`.
+    fn opening_since(&self, peer: PeerTag, time: VirtualTime) -> Option<VirtualTime> {
+        let series = self.wire.openers.get(&peer)?;
+        (time <= *series.end() + self.profile.settling).then_some(*series.start())
+    }
+
+    /// Notes that a whole reply has arrived. Returns its request, if that is known.
+    ///
+    /// If the node may have stopped waiting, the request's origin becomes `Upkeep`, so that no check expects the node
+    /// to act on the reply.
+    pub fn reply_arrived(&mut self, peer: PeerTag, wire_id: Digest, now: VirtualTime) -> Option<Request> {
+        let index = self.wire.position(peer, wire_id)?;
+        let is_awaited = self.is_awaited(&self.wire.requests[index], now);
+        let seen = &mut self.wire.requests[index];
+        seen.answered = true;
+        let origin = if is_awaited { seen.request.origin } else { Origin::Upkeep };
+        Some(Request { origin, ..seen.request.clone() })
+    }
+
+    /// Whether the node must still be waiting for this request's reply, and able to read it.
+    fn is_awaited(&self, seen: &SeenRequest, now: VirtualTime) -> bool {
+        let Request { peer, started, over_parts_limit, .. } = seen.request;
+        let (timeout, settling) = (self.profile.reply_timeout, self.profile.settling);
+        // When one request times out, a node may give up on all its requests to that peer.
+        let has_timed_out = |other: &SeenRequest| {
+            let Request { peer: asked, started: sent, .. } = other.request;
+            asked == peer && !other.answered && sent + timeout <= now && started <= sent + settling
+        };
+        // A challenge shows that the two disagree about their session.
+        let has_challenged = self.wire.challenges.get(&peer).is_some_and(|&sent| started <= sent + settling);
+        // The node's timer may have started with an opener.
+        let waiting_since = self.opening_since(peer, started).map_or(started, |first| first.min(started));
+        now < waiting_since + timeout
+            && !seen.resent
+            && !over_parts_limit
+            && !has_challenged
+            && !self.wire.requests.iter().any(has_timed_out)
+    }
+
+    /// Forgets the requests and lookups that are older than the request deadline.
+    fn forget_old(&mut self, now: VirtualTime) {
+        let is_recent = |time: VirtualTime| now <= time + self.profile.request_deadline;
+        self.wire.ended_lookups.retain(|lookup| is_recent(lookup.ended));
+        self.wire.requests.retain(|seen| is_recent(seen.request.started));
+    }
+
+    /// Completes what is known of a lookup that has just ended.
+    ///
+    /// A request that waits for a session does not show on the wire. So a peer with which the node was opening one counts
+    /// as asked in vain, unless it has answered this lookup.
+    pub(super) fn finish_lookup_on_wire(&mut self, lookup: &mut Lookup, now: VirtualTime) {
+        self.forget_old(now);
+        let Wire { requests, ended_lookups, openers, challenges } = &mut self.wire;
+        let openers = openers.iter().map(|(peer, series)| (peer, series.end()));
+        let mut busy: Vec<_> =
+            requests.iter().filter(|seen| !seen.answered).map(|seen| seen.request.peer).collect();
+        for (&peer, &sent) in openers.chain(challenges.iter()) {
+            let settled = sent + self.profile.settling;
+            if lookup.started <= settled && !lookup.answered_on_wire.contains(&peer) {
+                lookup.unanswered.push(peer);
+                busy.push(peer);
+            }
+        }
+        if !busy.is_empty() {
+            ended_lookups.push(EndedLookup { target: lookup.target, ended: now, busy });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::fixture::*;
+
+    const LEFT_OUT: &str = "a lookup left out a closer node";
+
+    /// What a lookup for Bob asks of a peer.
+    fn towards_bob(peer: NodeId) -> Query {
+        Query::FindNodes(vec![tag(peer).log_distance(tag(BOB)).unwrap()])
+    }
+
+    fn opener(peer: NodeId) -> Event {
+        Event::Wire(WireEvent::OpenerSent { peer: tag(peer) })
+    }
+
+    fn end_lookup(fixture: &mut Fixture, lookup: LookupId) {
+        fixture.emit(ADA, Event::LookupEnded { lookup, found: records_of(&[DEE]) });
+    }
+
+    /// Ada looks for Bob. Dee's reply names Cal, whom she does not return. Other things happen before and meanwhile.
+    fn leaves_out_cal(before: impl Fn(&mut Fixture), meanwhile: impl Fn(&mut Fixture, Asked)) -> Fixture {
+        let mut fixture = Fixture::of(Check::LookupFindsClosest);
+        before(&mut fixture);
+        let lookup = fixture.look_up(ADA, BOB);
+        let request = fixture.ask_on_wire(ADA, DEE, towards_bob(DEE));
+        meanwhile(&mut fixture, request);
+        end_lookup(fixture.reply_on_wire(request, &[CAL]), lookup);
+        fixture
+    }
+
+    fn before(act: impl Fn(&mut Fixture) -> &mut Fixture) -> Fixture {
+        leaves_out_cal(|fixture| _ = act(fixture), |_, _| {})
+    }
+
+    fn meanwhile(act: impl Fn(&mut Fixture) -> &mut Fixture) -> Fixture {
+        leaves_out_cal(|_| {}, |fixture, _| _ = act(fixture))
+    }
+
+    #[test]
+    fn a_lookup_must_try_a_named_node_even_during_faults_and_even_if_it_is_dead() {
+        meanwhile(|fixture| fixture).fails(LEFT_OUT);
+        meanwhile(|fixture| fixture.crash(CAL, false)).fails(LEFT_OUT);
+        meanwhile(|fixture| fixture.emit(ADA, opener(CAL))).holds();
+        leaves_out_cal(|_| {}, |fixture, _| _ = fixture.ask_on_wire(ADA, CAL, towards_bob(CAL))).holds();
+    }
+
+    #[test]
+    fn a_node_that_answered_must_be_returned() {
+        meanwhile(|fixture| {
+            let request = fixture.emit(ADA, opener(CAL)).ask_on_wire(ADA, CAL, towards_bob(CAL));
+            fixture.reply_on_wire(request, &[])
+        })
+        .fails(LEFT_OUT);
+    }
+
+    #[test]
+    fn a_reply_binds_only_until_the_timeout_which_may_begin_with_an_opener() {
+        meanwhile(|fixture| fixture.wait(REPLY_TIMEOUT - micros(1))).fails(LEFT_OUT);
+        meanwhile(|fixture| fixture.wait(REPLY_TIMEOUT)).undecided();
+        before(|fixture| fixture.emit(ADA, opener(DEE)).wait(millis(1))).fails(LEFT_OUT);
+        before(|fixture| fixture.emit(ADA, opener(DEE)).wait(REPLY_TIMEOUT).emit(ADA, opener(DEE)))
+            .undecided();
+        before(|fixture| fixture.emit(ADA, opener(DEE)).wait(SETTLING + micros(1))).fails(LEFT_OUT);
+    }
+
+    #[test]
+    fn a_reply_does_not_bind_after_a_challenge_a_resend_or_the_timeout_of_another_request() {
+        let challenge = || Event::Wire(WireEvent::ChallengeSent { peer: tag(DEE) });
+        meanwhile(|fixture| fixture.emit(ADA, challenge())).undecided();
+        leaves_out_cal(|_| {}, |fixture, request| _ = fixture.send_on_wire(request, towards_bob(DEE)))
+            .undecided();
+        before(|fixture| {
+            fixture.ask_on_wire(ADA, DEE, Query::Ping);
+            fixture.wait(REPLY_TIMEOUT)
+        })
+        .undecided();
+    }
+
+    #[test]
+    fn a_reply_does_not_bind_if_another_lookup_may_have_asked() {
+        let other_lookup = |target| leaves_out_cal(|fixture| _ = fixture.look_up(ADA, target), |_, _| {});
+        // Ada and Bob are at the same distance from Dee, and Cal is not.
+        other_lookup(ADA).undecided();
+        other_lookup(CAL).fails(LEFT_OUT);
+
+        let ended_lookup = |waits_for| {
+            before(move |fixture| {
+                let lookup = fixture.look_up(ADA, ADA);
+                end_lookup(fixture.emit(ADA, opener(waits_for)), lookup);
+                fixture
+            })
+        };
+        ended_lookup(DEE).undecided();
+        ended_lookup(BOB).fails(LEFT_OUT);
+    }
+
+    #[test]
+    fn an_undisturbed_request_must_get_its_reply_on_the_wire() {
+        let ping = |meanwhile: fn(&mut Fixture, Asked) -> &mut Fixture| {
+            let mut fixture = Fixture::of(Check::UndisturbedRequestSucceeds);
+            let request = fixture.ask_on_wire(ADA, BOB, Query::Ping);
+            meanwhile(&mut fixture, request).wait(2 * REQUEST_DEADLINE);
+            fixture
+        };
+        ping(|fixture, request| fixture.reply_on_wire(request, &[])).holds();
+        ping(|fixture, _| fixture.delay(BOB, ADA)).undecided();
+        ping(|fixture, _| fixture).fails("a request to a live peer failed");
+    }
+
+    #[test]
+    fn a_ping_obliges_a_node_to_fetch_a_newer_record_unless_it_was_commanded() {
+        let stale = || {
+            let mut fixture = Fixture::of(Check::Recovers);
+            fixture.store(ADA, BOB, 1).publish(BOB, 2, "new").calm();
+            fixture
+        };
+        let mut fixture = stale();
+        let ping = fixture.ask_on_wire(ADA, BOB, Query::Ping);
+        fixture.reply_on_wire(ping, &[]).wait(secs(60)).fails("a newer record was not fetched");
+
+        let mut fixture = stale();
+        let ping = fixture.ask_with(Ticket(1), ADA, BOB);
+        fixture
+            .send_on_wire(ping, Query::Ping)
+            .reply_on_wire(ping, &[])
+            .end(ping, complete([]))
+            .wait(secs(60))
+            .holds();
+    }
+}

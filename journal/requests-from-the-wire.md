@@ -48,7 +48,8 @@ The reference node runs behind the same tap, as the scenario `tapped`. Any failu
 - **One flag stood for both sources of a lookup's requests.** The kit then demanded that `request-ends-once` judge them, which the wire
   cannot allow, and `crowd` went red. `Reports::wire` is now separate.
 
-After the first of these was mended, 200 runs of 4 to 24 nodes (4.4 million datagrams) raised no alarm, nor did 100 more after all three.
+After the first of these was mended, 200 runs of 4 to 24 nodes (4.4 million datagrams) raised no alarm, nor did 100 more after all three,
+nor 30 runs of 50 nodes.
 
 ## What else failed
 

@@ -74,6 +74,7 @@ pub(crate) struct Effects {
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
     /// Why the node's code stopped after its last effect, if it did not return.
+    #[serde(with = "seedbed_format::encoding::tagged")]
     pub failure: Option<Box<Failure>>,
 }
 

@@ -150,11 +150,10 @@ impl<'a, E> Trials<'a, E> {
         }
     }
 
-    /// Whether the attempt failed the same check as the original, with the same cause and at the same line.
+    /// Whether the attempt failed with the same signature as the original, and at the same line.
     pub fn is_same_failure(&self, ending: &Ending) -> bool {
-        let Failure { check, cause, location, .. } = &self.wanted;
         (ending.conclusion.failure()).is_some_and(|failure| {
-            (&failure.check, &failure.cause, &failure.location) == (check, cause, location)
+            failure.signature() == self.wanted.signature() && failure.location == self.wanted.location
         })
     }
 

@@ -28,7 +28,7 @@ pub(super) fn stage(history: &History, node: NodeId, request: &Request) -> &'sta
         "after the peer's own handshake was accepted"
     } else if !request.answers.is_empty() {
         "after the peer had answered"
-    } else if progress.sent_handshake {
+    } else if progress.handshake_sent_at.is_some() {
         "after a handshake was sent"
     } else if progress.challenged {
         "with the peer's challenge unanswered"

@@ -71,9 +71,14 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, f
             history.name_of(missed),
             found.len(),
         );
+        let circumstance = if lookup.named_with_copy.contains(&missed) {
+            "after a part of the reply that named it arrived twice"
+        } else {
+            "with no part of that reply repeated"
+        };
         findings.fail(
             CHECK,
-            "a lookup left out a closer node",
+            ("a lookup left out a closer node", circumstance),
             [node].into_iter().chain(history.node_of(missed)),
             message,
         );

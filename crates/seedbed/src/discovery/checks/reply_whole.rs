@@ -20,6 +20,7 @@ const PARTS_KEPT: usize = 32;
 struct Part {
     from: NodeId,
     sent_at: VirtualTime,
+    arrived_at: VirtualTime,
     number: u8,
     total: u8,
 }
@@ -39,7 +40,13 @@ impl Checker for ReplyWhole {
                 parts.pop_front();
             }
             let (number, total) = (datagram.label.part, datagram.label.parts);
-            parts.push_back(Part { from: datagram.from, sent_at: datagram.sent_at, number, total });
+            parts.push_back(Part {
+                from: datagram.from,
+                sent_at: datagram.sent_at,
+                arrived_at: history.now,
+                number,
+                total,
+            });
         }
         if let Observation::RequestOver(&EndedRequest {
             node,
@@ -102,20 +109,23 @@ fn judge(
     let is_of_reply =
         |part: &&Part| Some(part.from) == peer && answers.iter().any(|answer| answer.at == part.sent_at);
     let parts: Vec<_> = parts.iter().filter(is_of_reply).collect();
-    findings.fail(CHECK, (cause, circumstance(&parts, answers)), [node].into_iter().chain(peer), message);
+    findings.fail(CHECK, (cause, circumstance(&parts, request)), [node].into_iter().chain(peer), message);
 }
 
 /// Which parts had arrived when the node took a reply to be complete.
-fn circumstance(parts: &[&Part], answers: &[Answer]) -> &'static str {
+fn circumstance(parts: &[&Part], request: &Request) -> &'static str {
+    let answers = &request.answers;
     let Some(last) = parts.last() else { return "with no part of a split reply at hand" };
     let boot_of =
         |part: &Part| answers.iter().find(|answer| answer.at == part.sent_at).map(|answer| answer.boot);
+    let latest_boot = parts.iter().filter_map(|part| boot_of(part)).max();
+    let of_earlier_boots = || parts.iter().filter(|part| boot_of(part) < latest_boot);
     let numbers: BTreeSet<_> = parts.iter().map(|part| part.number).collect();
     if parts.len() == 1 {
         "when the first part arrived"
-    } else if parts.iter().any(|part| boot_of(part) > boot_of(last)) {
-        "when a part from an earlier boot arrived"
-    } else if parts.iter().any(|part| boot_of(part) < boot_of(last)) {
+    } else if of_earlier_boots().any(|part| Some(part.arrived_at) >= request.progress.handshake_sent_at) {
+        "when a part from an earlier boot had arrived after the last handshake"
+    } else if of_earlier_boots().next().is_some() {
         "when parts from two boots had arrived"
     } else if numbers.len() >= usize::from(last.total) {
         "when every part had arrived"

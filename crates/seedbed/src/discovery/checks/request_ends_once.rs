@@ -4,6 +4,7 @@
 
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::circumstances;
 use crate::discovery::history::{Member, NodeMap};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
@@ -81,7 +82,8 @@ impl RequestEndsOnce {
             let peer = history.handled_by(node).map(|handling| handling.from);
             let message =
                 format!("{} ended what was not open: {}", history[node].name, history.event_text(event));
-            findings.fail(CHECK, "a request ended twice", [node].into_iter().chain(peer), message);
+            let cause = ("a request ended twice", circumstances::input(history, node));
+            findings.fail(CHECK, cause, [node].into_iter().chain(peer), message);
         }
     }
 }
@@ -97,7 +99,9 @@ fn report_overdue(node: NodeId, open: &Open, history: &History, findings: &mut F
                 profile.request_deadline,
             );
             let nodes = [node].into_iter().chain(history.node_of(peer));
-            findings.fail(CHECK, "a request outlived its deadline", nodes, message);
+            let request = history[node].request(id).expect("a request that is overdue is open");
+            let cause = ("a request outlived its deadline", circumstances::stage(history, node, request));
+            findings.fail(CHECK, cause, nodes, message);
         }
         Open::Lookup { id, started } => {
             let message = format!(

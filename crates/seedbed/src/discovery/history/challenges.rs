@@ -24,7 +24,7 @@ pub(crate) struct Challenge {
     /// Whether the challenger has since accepted a handshake from the peer.
     pub closed: bool,
     pub addressing: Addressing,
-    /// Whether a handshake from the peer that does not answer it has arrived since.
+    /// Whether a handshake from the peer that does not answer it arrived while it was the latest to that peer.
     pub met_other_handshake: bool,
     /// Whether one of the challenger's own requests to the peer has ended since.
     pub request_ended: bool,
@@ -101,8 +101,8 @@ impl Challenges {
 
     /// Notes that a handshake from `peer` has reached `node`.
     pub(super) fn receive(&mut self, node: NodeId, peer: NodeId, handshake: Digest) {
-        for challenge in self.sent_to(node, peer) {
-            challenge.met_other_handshake |= !challenge.answers.contains(&handshake);
+        if let Some(latest) = self.sent_to(node, peer).last() {
+            latest.met_other_handshake |= !latest.answers.contains(&handshake);
         }
         if let Some(answered) =
             self.0.get_mut(node).iter_mut().rfind(|known| known.answers.contains(&handshake))

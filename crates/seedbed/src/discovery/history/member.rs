@@ -153,6 +153,11 @@ impl Member {
         Some(lookup)
     }
 
+    /// The open request with this id.
+    pub fn request(&self, id: RequestId) -> Option<&Request> {
+        self.requests.iter().find(|request| request.id == id)
+    }
+
     pub fn close_request(&mut self, id: RequestId) -> Option<Request> {
         let place = self.requests.iter().position(|request| request.id == id)?;
         Some(self.requests.remove(place))
@@ -166,7 +171,7 @@ impl Member {
         if let Some(lookup) =
             self.lookups.iter_mut().find(|lookup| request.origin == Origin::Lookup(lookup.id))
         {
-            lookup.note_reply(request.peer, reply);
+            lookup.note_reply(request, reply);
             if inferred && reply.is_complete() {
                 lookup.note_answer_on_wire(request.peer);
             }

@@ -148,7 +148,7 @@ impl History {
             Observation::Paused { node } => self[node].pause(now),
             Observation::Resumed { node } => self[node].resume(now),
             Observation::Sent(datagram) => self.sent(datagram),
-            Observation::Delivered { datagram, .. } => self.delivered(datagram),
+            Observation::Delivered { datagram, again } => self.delivered(datagram, again),
             Observation::Disturbed { from, to, lost } => self.links.disturb(from, to, lost, now),
             Observation::Held { from, to } => self.links.hold(from, to),
             Observation::Released { from, to } => self.links.release(from, to),
@@ -191,7 +191,9 @@ impl History {
         if Progress::can_ask(label.kind) {
             for Request { progress, .. } in self.requests_mut(from, to) {
                 progress.sent = true;
-                progress.sent_handshake |= label.kind == kind::Handshake;
+                if label.kind == kind::Handshake {
+                    progress.handshake_sent_at = Some(now);
+                }
             }
         }
         if label.kind == kind::Handshake
@@ -229,11 +231,17 @@ impl History {
         requests.iter_mut().chain(wire.requests_mut()).filter(move |request| Some(request.peer) == tag)
     }
 
-    fn delivered(&mut self, MemberDatagram { from, to, label, payload, sent_at }: MemberDatagram<'_>) {
+    fn delivered(
+        &mut self,
+        MemberDatagram { from, to, label, payload, sent_at }: MemberDatagram<'_>,
+        again: bool,
+    ) {
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
         self.handling = Some(Handling { from, to, label: *label, sent_at, challenge });
         if label.kind == kind::Challenge {
             self.requests_mut(to, from).for_each(|request| request.progress.challenged = true);
+        } else if again && label.parts > 1 {
+            self.requests_mut(to, from).for_each(|request| request.progress.part_copied = true);
         }
         if !self[to].is_ready() {
             self.links.disturb(from, to, false, self.now);
@@ -288,6 +296,7 @@ impl History {
                     due,
                     calm: now >= calm,
                     named: Vec::new(),
+                    named_with_copy: Vec::new(),
                     unanswered: Vec::new(),
                     answered_on_wire: Vec::new(),
                 });

@@ -1,7 +1,7 @@
 //! How far a request has got. Two bugs that both lose requests usually lose them at different stages.
 
-use seedbed_node::Kind;
 use seedbed_node::discovery::kind;
+use seedbed_node::{Kind, VirtualTime};
 
 /// What has passed between a node and a peer while one of its requests to that peer was open. Datagrams are
 /// encrypted, so what was done for other requests to the same peer counts too.
@@ -11,10 +11,12 @@ pub(crate) struct Progress {
     pub sent: bool,
     /// A challenge from the peer has arrived.
     pub challenged: bool,
-    /// The node has sent a handshake.
-    pub sent_handshake: bool,
+    /// When the node last sent a handshake.
+    pub handshake_sent_at: Option<VirtualTime>,
     /// The node has accepted a handshake from the peer.
     pub accepted_handshake: bool,
+    /// The network has delivered a copy of a part of a split reply.
+    pub part_copied: bool,
 }
 
 impl Progress {

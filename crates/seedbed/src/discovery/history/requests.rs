@@ -45,6 +45,8 @@ pub(crate) struct Lookup {
     pub calm: bool,
     /// The peers that its replies named, with repeats.
     pub named: Vec<PeerTag>,
+    /// Those that were named by a reply of which a part arrived twice.
+    pub named_with_copy: Vec<PeerTag>,
     /// The peers that it asked without getting a whole reply.
     pub unanswered: Vec<PeerTag>,
     /// The peers whose replies a tap saw reach it.
@@ -66,10 +68,16 @@ impl Lookup {
     }
 
     /// Notes how one of its requests ended.
-    pub(super) fn note_reply(&mut self, peer: PeerTag, reply: &Reply) {
+    pub(super) fn note_reply(&mut self, request: &Request, reply: &Reply) {
         match reply {
-            Reply::Complete(records) => self.named.extend(records.iter().map(|record| record.peer())),
-            Reply::Partial(_) | Reply::Missing => self.unanswered.push(peer),
+            Reply::Complete(records) => {
+                let peers = || records.iter().map(|record| record.peer());
+                self.named.extend(peers());
+                if request.progress.part_copied {
+                    self.named_with_copy.extend(peers());
+                }
+            }
+            Reply::Partial(_) | Reply::Missing => self.unanswered.push(request.peer),
         }
     }
 }

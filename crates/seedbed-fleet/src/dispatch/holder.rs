@@ -69,6 +69,8 @@ pub(super) struct LeaseHolder {
     failed_last_job: bool,
     strikes: u32,
     benched_until: Option<Instant>,
+    /// Whether it is finishing what it has, and takes nothing new.
+    pub(super) is_draining: bool,
 }
 
 impl LeaseHolder {
@@ -83,6 +85,7 @@ impl LeaseHolder {
             failed_last_job: false,
             strikes: 0,
             benched_until: None,
+            is_draining: false,
         }
     }
 
@@ -115,13 +118,14 @@ impl LeaseHolder {
     /// Whether a lease would start at once. A worker back from the bench gets one at a time.
     pub(super) fn has_free_slot(&self, now: Instant) -> bool {
         let slots = if self.strikes >= STRIKES_TO_BENCH { 1 } else { self.slots };
-        !self.is_benched(now) && self.running.len() < slots
+        self.takes_leases(now) && self.running.len() < slots
     }
 
     /// Whether its slots would run dry within `horizon`.
     pub(super) fn runs_dry_within(&self, horizon: Duration, now: Instant) -> bool {
         let work = self.queued_weight + self.running.iter().map(|held| held.remaining(now)).sum::<Duration>();
         !self.failed_last_job
+            && !self.is_draining
             && self.queued.len() < self.slots * LEASES_PER_SLOT_MAX
             && work < horizon * self.slots as u32
     }
@@ -147,6 +151,10 @@ impl LeaseHolder {
             earlier().all(|location| location.machine != self.location.machine),
             progress.assignee.is_none_or(|assignee| assignee == self.location),
         ]
+    }
+
+    pub(super) fn takes_leases(&self, now: Instant) -> bool {
+        !self.is_draining && !self.is_benched(now)
     }
 
     pub(super) fn is_benched(&self, now: Instant) -> bool {

@@ -143,6 +143,16 @@ impl Dispatcher {
         started
     }
 
+    /// Leases nothing more to a worker, and requeues its jobs except those that it has `kept`.
+    pub fn drain(&mut self, worker: WorkerKey, kept: &[Job], now: Instant) {
+        let Some(holder) = self.holders.get_mut(&worker) else { return };
+        holder.is_draining = true;
+        for job in holder.jobs().filter(|job| !kept.contains(job)).collect::<Vec<_>>() {
+            self.release(worker, job, now);
+            self.requeue(job);
+        }
+    }
+
     /// A worker has a job's result, which is a `verdict` unless the job is an audit. Other copies stop.
     pub fn finished(&mut self, worker: WorkerKey, job: Job, verdict: Option<&Verdict>, now: Instant) {
         self.release(worker, job, now);
@@ -267,7 +277,7 @@ impl Dispatcher {
         progress.dispute = dispute;
         // The job is leased at once. In the urgent queue it would block other jobs until this one worker had a free
         // slot.
-        if self.holders.contains_key(&assignee.worker) {
+        if self.holders.get(&assignee.worker).is_some_and(|holder| !holder.is_draining) {
             self.lease(assignee.worker, job, now);
         } else {
             self.requeue(job);
@@ -454,7 +464,7 @@ impl Placement<'_> {
     fn suits(&self, progress: &JobProgress, cost: Cost) -> bool {
         let fitness = self.holder.fitness(progress, cost);
         let better =
-            |other: &LeaseHolder| !other.is_benched(self.now) && other.fitness(progress, cost) > fitness;
+            |other: &LeaseHolder| other.takes_leases(self.now) && other.fitness(progress, cost) > fitness;
         self.holder.has_room_for(cost) && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }
 }

@@ -35,6 +35,8 @@ pub enum Command {
     Up(super::up::Args),
     /// Show each coordinator, and the leader's workers. Fails if none leads
     Status(StatusArgs),
+    Issue(super::keys::IssueArgs),
+    Revoke(super::keys::RevokeArgs),
 }
 
 #[derive(clap::Args)]
@@ -49,6 +51,8 @@ impl Command {
             Self::Init { directory, coordinators } => init(directory, &coordinators),
             Self::Up(args) => args.execute(json).await,
             Self::Status(args) => args.execute(json).await,
+            Self::Issue(args) => args.execute(json),
+            Self::Revoke(args) => args.execute(json),
         }
     }
 }
@@ -70,6 +74,7 @@ fn init(directory: PathBuf, coordinators: &[String]) -> anyhow::Result<ExitCode>
     }
     say(&format!("On each worker:\n  seedbed worker {}", word(files.worker())));
     say(&format!("To submit:\n  seedbed sweep SUITE --cluster {}", word(files.client())));
+    say(&format!("Keep {} to yourself. It issues further keys.", word(files.authority())));
     Ok(ExitCode::SUCCESS)
 }
 
@@ -86,6 +91,11 @@ impl StatusArgs {
             match status {
                 Ok(status) => {
                     say(&format!("{address}: {}", describe(&status, saved)));
+                    if !status.revoked.is_empty() {
+                        let keys: Vec<_> = status.revoked.iter().map(ToString::to_string).collect();
+                        say(&format!("  revoked keys: {}", keys.join(", ")));
+                    }
+                    line["revoked"] = serde_json::to_value(status.revoked)?;
                     line["rejoined"] = status.ledger.phase.has_rejoined().into();
                     line["ledger"] = serde_json::to_value(status.ledger)?;
                     line["load"] = serde_json::to_value(status.load)?;
@@ -105,7 +115,7 @@ impl StatusArgs {
 }
 
 /// `saved` is how many entries the leader has applied, if there is one.
-fn describe(CoordinatorStatus { ledger, load }: &CoordinatorStatus, saved: Option<u64>) -> String {
+fn describe(CoordinatorStatus { ledger, load, .. }: &CoordinatorStatus, saved: Option<u64>) -> String {
     let behind = saved.unwrap_or_default().saturating_sub(ledger.applied);
     if ledger.phase.has_rejoined() && behind > USUAL_LAG {
         return format!("coordinator {}: catching up, {behind} log entries behind the leader", ledger.id);
@@ -123,7 +133,7 @@ fn a_follower_that_lags_is_shown_as_catching_up() {
 
     let phase = LedgerPhase::Following { leader: 3 };
     let ledger = LedgerStatus { id: 2, phase, term: 1, applied: 1000, purged: 0, disk_bytes: 0 };
-    let follower = CoordinatorStatus { ledger, load: None };
+    let follower = CoordinatorStatus { ledger, load: None, revoked: Vec::new() };
     for saved in [None, Some(990), Some(1000 + USUAL_LAG)] {
         assert_eq!(describe(&follower, saved), "coordinator 2: following coordinator 3");
     }

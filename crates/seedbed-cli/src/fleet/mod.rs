@@ -4,6 +4,7 @@ mod cluster;
 mod coordinator;
 mod fetch;
 mod follow;
+mod keys;
 mod process;
 mod sweep;
 mod sweeps;

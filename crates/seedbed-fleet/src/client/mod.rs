@@ -25,8 +25,10 @@ use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, Wir
 /// How long a client waits for a leader before it gives up, or says why it is waiting.
 const LEADER_WAIT: Duration = Duration::from_secs(10);
 const STATUS_LIMIT: Duration = Duration::from_secs(3);
-/// A mebibyte, which is one entry of the log and holds up other sweeps' verdicts only briefly.
-const CHUNKS_PER_REQUEST: usize = 4;
+/// Each request of an upload is one entry of the log, and verdicts wait behind those that are under way. Together
+/// these are 2 MiB.
+const CHUNKS_PER_REQUEST: usize = 2;
+const REQUESTS_IN_FLIGHT: usize = 4;
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -36,6 +38,9 @@ pub enum ClientError {
         "no coordinator has led for {LEADER_WAIT:?}:\n{0}\nCheck that a majority are running, and that the cluster file is theirs."
     )]
     Unreachable(String),
+    /// The coordinators do not accept this client's file.
+    #[error("the cluster refuses this file:\n{0}")]
+    Refused(String),
     /// The leader said no.
     #[error(transparent)]
     Rejected(#[from] Rejection),
@@ -67,7 +72,8 @@ impl Client {
         Client { link: LeaderLink::new(endpoint, Service::Sweeps), seen: Position::default(), on_delay: None }
     }
 
-    /// From now on waits for a leader however long it takes, and tells `on_delay` why, now and then.
+    /// From now on waits for a leader however long it takes, unless the coordinators refuse this client. It tells
+    /// `on_delay` why, now and then.
     pub fn never_give_up(&mut self, on_delay: impl FnMut(String) + Send + 'static) {
         self.on_delay = Some(Box::new(on_delay));
     }
@@ -163,14 +169,17 @@ impl Client {
         Ok(self.call_all(vec![request]).await?.remove(0))
     }
 
-    /// Sends the requests together. Every response is awaited, so that none is taken for a later call's.
+    /// Sends the requests, a few at a time. Every response is awaited, so that none is taken for a later call's.
     async fn call_all(&mut self, requests: Vec<ClientRequest>) -> Result<Vec<ClientReply>, ClientError> {
         let asks: Vec<RequestEnvelope> =
             requests.into_iter().map(|request| RequestEnvelope { seen: self.seen, request }).collect();
-        asks.iter().for_each(|ask| self.link.send(ask.clone()));
-        let mut replies = Vec::new();
+        let (mut replies, mut sent) = (Vec::new(), 0);
         let mut deadline = Instant::now() + LEADER_WAIT;
         while replies.len() < asks.len() {
+            for ask in asks.iter().take(replies.len() + REQUESTS_IN_FLIGHT).skip(sent) {
+                self.link.send(ask.clone());
+                sent += 1;
+            }
             match timeout_at(deadline, self.link.next()).await {
                 Ok(LeaderEvent::Message(response)) => {
                     replies.push(response.map(|(reply, position)| {
@@ -178,12 +187,11 @@ impl Client {
                         reply
                     }));
                 }
-                Ok(LeaderEvent::Connected(_)) => {
-                    asks[replies.len()..].iter().for_each(|ask| self.link.send(ask.clone()))
-                }
+                Ok(LeaderEvent::Connected(_)) => sent = replies.len(),
                 Ok(LeaderEvent::Lost) => deadline = Instant::now() + LEADER_WAIT,
                 // A leader that is merely slow is waited for: one without a quorum steps down.
                 Err(_) if self.link.is_connected() => deadline += LEADER_WAIT,
+                Err(_) if self.link.is_refused() => return Err(ClientError::Refused(self.link.obstacles())),
                 Err(_) => {
                     let obstacles = self.link.obstacles();
                     let Some(on_delay) = &mut self.on_delay else {

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 
 use super::certificates::Authority;
+use super::keys::{AuthorityFile, key_of};
 use super::{ClientConfig, ConfigError, CoordinatorConfig, Membership, SIZES, WorkerConfig};
 use crate::durable;
 use crate::ledger::{Ledger, LedgerSettings};
@@ -30,6 +31,11 @@ impl ClusterFiles {
     /// The configuration of coordinator `id`.
     pub fn coordinator(&self, id: CoordinatorId) -> PathBuf {
         self.0.join(format!("coordinator-{id}.toml"))
+    }
+
+    /// The key that issues the others, and the list of those issued.
+    pub fn authority(&self) -> PathBuf {
+        self.0.join("authority.toml")
     }
 
     /// The configuration that all workers share.
@@ -64,7 +70,12 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
     let authority = Authority::new(&id).map_err(|error| problem(&error))?;
     let membership = |role| {
         let tls = authority.issue(role).map_err(|error| problem(&error))?;
-        Ok(Membership { id: id.clone(), coordinators: layout.coordinators.clone(), tls })
+        Ok(Membership {
+            id: id.clone(),
+            coordinators: layout.coordinators.clone(),
+            revoked: Default::default(),
+            tls,
+        })
     };
     for (id, &listen) in (1..).zip(&listens) {
         let config = CoordinatorConfig {
@@ -77,24 +88,22 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
         };
         let data = directory.join(&config.data);
         Ledger::init(&data, &config.cluster.identity()).map_err(|error| ConfigError::new(&data, error))?;
-        write(&files.coordinator(id), &config)?;
+        write_new(&files.coordinator(id), &config)?;
     }
-    let widest = listens.iter().find(|listen| !listen.ip().is_loopback()).unwrap_or(&listens[0]);
-    let worker = WorkerConfig {
-        listen: SocketAddr::new(widest.ip(), 0),
-        data: "worker".into(),
-        slots: None,
-        memory_mib: None,
-        cluster: membership(Role::Worker)?,
-    };
-    write(&files.worker(), &worker)?;
-    write(&files.client(), &ClientConfig { cluster: membership(Role::Submitter)? })?;
+    let (worker, client) = (membership(Role::Worker)?, membership(Role::Submitter)?);
+    let issued = [
+        (key_of(directory, &worker)?, "worker.toml".into()),
+        (key_of(directory, &client)?, "client.toml".into()),
+    ];
+    write_new(&files.authority(), &AuthorityFile { key: authority.key(), issued: issued.into() })?;
+    write_new(&files.worker(), &WorkerConfig::new(worker))?;
+    write_new(&files.client(), &ClientConfig { cluster: client })?;
     durable::sync_directory(directory).map_err(|error| problem(&error))?;
     Ok(files)
 }
 
 /// Where to listen in order to be reached at `address`.
-fn listen_address(address: &str) -> Result<SocketAddr, String> {
+pub(super) fn listen_address(address: &str) -> Result<SocketAddr, String> {
     let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
     let (host, port) = parts.ok_or_else(|| format!("`{address}` is not a HOST:PORT"))?;
     let ip: IpAddr = match address.parse::<SocketAddr>() {
@@ -106,7 +115,8 @@ fn listen_address(address: &str) -> Result<SocketAddr, String> {
     Ok(SocketAddr::new(ip, port))
 }
 
-fn write(path: &Path, config: &impl Serialize) -> Result<(), ConfigError> {
+/// Writes a file that only its owner can read. Overwrites nothing.
+pub(super) fn write_new(path: &Path, config: &impl Serialize) -> Result<(), ConfigError> {
     let text = toml::to_string_pretty(config).map_err(|error| ConfigError::new(path, error))?;
     let mut options = OpenOptions::new();
     let written = options.write(true).create_new(true).mode(0o600).open(path).and_then(|mut file| {

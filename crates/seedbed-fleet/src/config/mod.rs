@@ -2,18 +2,21 @@
 //!
 //! A file holds everything that its process needs, certificates included, and lives outside the data
 //! directory: a process whose data is gone still knows who it is and whom to ask. A relative `data` path
-//! is relative to the file.
+//! is relative to the file. A fourth file, which no process reads, holds the key that issues others.
 
 mod certificates;
 mod init;
+mod keys;
+mod reload;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use init::{ClusterFiles, Layout, init};
+pub use keys::{Holder, issue, revoke};
 
 use crate::ledger::LedgerSettings;
 use crate::wire::{CoordinatorId, Endpoint, Role};
@@ -90,6 +93,14 @@ impl CoordinatorConfig {
 }
 
 impl WorkerConfig {
+    /// The default settings. Workers listen on loopback only if all coordinators do.
+    fn new(cluster: Membership) -> WorkerConfig {
+        let listens = cluster.coordinators.iter().filter_map(|address| init::listen_address(address).ok());
+        let widest = listens.map(|listen| listen.ip()).min_by_key(IpAddr::is_loopback);
+        let listen = SocketAddr::new(widest.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), 0);
+        WorkerConfig { listen, data: "worker".into(), slots: None, memory_mib: None, cluster }
+    }
+
     /// Reads the file, and checks that its certificate is a worker's.
     pub fn load(path: &Path) -> Result<(WorkerConfig, Endpoint), ConfigError> {
         let mut config: WorkerConfig = read(path, "worker.toml")?;
@@ -104,6 +115,15 @@ impl ClientConfig {
     pub fn load(path: &Path) -> Result<Endpoint, ConfigError> {
         endpoint(path, &read::<ClientConfig>(path, "client.toml")?.cluster, Role::Submitter)
     }
+}
+
+/// The `[cluster]` table of any kind of file.
+fn read_membership(path: &Path) -> Result<Membership, ConfigError> {
+    #[derive(Deserialize)]
+    struct AnyFile {
+        cluster: Membership,
+    }
+    Ok(read::<AnyFile>(path, "file")?.cluster)
 }
 
 fn read<T: DeserializeOwned>(path: &Path, usual_name: &str) -> Result<T, ConfigError> {
@@ -129,7 +149,10 @@ fn endpoint(path: &Path, cluster: &Membership, expected: Role) -> Result<Endpoin
     }
     let endpoint = Endpoint::new(cluster).map_err(|error| ConfigError::new(path, error))?;
     match endpoint.role() {
-        role if role == expected => Ok(endpoint),
+        role if role == expected => {
+            reload::follow_edits(path, &endpoint);
+            Ok(endpoint)
+        }
         role => Err(ConfigError::new(path, format!("holds a {role}'s certificate, not a {expected}'s"))),
     }
 }

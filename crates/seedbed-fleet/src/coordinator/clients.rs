@@ -21,7 +21,7 @@ use crate::ledger::{
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response,
 };
-use crate::wire::{BEAT_INTERVAL, Connection, encoded_size};
+use crate::wire::{Connection, encoded_size};
 
 /// Lets a build's chunks arrive while earlier ones are being synced and replicated.
 const REQUESTS_AT_ONCE: usize = 6;
@@ -50,7 +50,7 @@ pub(super) async fn serve(term: &Term, connection: Connection) -> anyhow::Result
     };
     tokio::select! {
         ended = answer => ended,
-        ended = sender.forward(&mut outbox, BEAT_INTERVAL) => Ok(ended?),
+        ended = sender.forward(&mut outbox) => Ok(ended?),
     }
 }
 

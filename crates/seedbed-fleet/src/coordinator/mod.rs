@@ -8,6 +8,7 @@ mod clients;
 mod commits;
 mod forwarding;
 pub(crate) mod leader;
+mod metric_help;
 mod packs;
 mod replication;
 mod term;
@@ -31,7 +32,7 @@ use crate::config::CoordinatorConfig;
 use crate::ledger::{Leadership, Ledger, LedgerConfig, LedgerPhase};
 use crate::protocol::sweeps::CoordinatorStatus;
 use crate::wire::{
-    Accepted, Caller, Connection, Endpoint, LeaderStatus, Listener, Role, SILENCE_MAX, Service,
+    Accepted, Caller, Connection, Endpoint, KeyId, LeaderStatus, Listener, Role, SILENCE_MAX, Service,
 };
 use packs::Packs;
 use replication::Replication;
@@ -56,6 +57,7 @@ pub async fn run(
     if let Some(address) = config.metrics {
         let exporter = PrometheusBuilder::new().with_http_listener(address);
         exporter.install().with_context(|| format!("cannot serve metrics at {address}"))?;
+        metric_help::describe();
     }
     tracing::info!("coordinator {} listens at {}", config.id, listener.address());
 
@@ -117,13 +119,25 @@ impl Coordinator {
         let mut callers = JoinSet::new();
         loop {
             let accepted = listener.accept().await;
-            let (coordinator, address) = (self.clone(), accepted.caller.address);
+            let (coordinator, Caller { key, address, .. }) = (self.clone(), accepted.caller);
             callers.spawn(async move {
-                if let Err(error) = coordinator.serve(accepted).await {
+                if let Err(error) = coordinator.until_revoked(key, coordinator.serve(accepted)).await {
                     tracing::debug!("the connection from {address} ended: {error:#}");
                 }
             });
             while callers.try_join_next().is_some() {}
+        }
+    }
+
+    async fn until_revoked(
+        &self,
+        key: KeyId,
+        serve: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        tokio::select! {
+            biased;
+            revoked = self.endpoint.revocation_of(key) => Err(revoked.into()),
+            served = serve => served,
         }
     }
 
@@ -140,7 +154,10 @@ impl Coordinator {
             Service::Status => connection.send(&self.status()).await?,
             Service::Work | Service::Sweeps => self.serve_as_leader(caller, connection).await?,
             Service::Forward => forwarding::forward(&self.ledger, &self.endpoint, caller, connection).await?,
-            Service::Forwarded => self.serve_as_leader(connection.recv().await?, connection).await?,
+            Service::Forwarded => {
+                let caller: Caller = connection.recv().await?;
+                self.until_revoked(caller.key, self.serve_as_leader(caller, connection)).await?;
+            }
         }
         Ok(())
     }
@@ -169,7 +186,7 @@ impl Coordinator {
         if term.is_none() && matches!(ledger.phase, LedgerPhase::Leading { .. }) {
             ledger.phase = LedgerPhase::Electing;
         }
-        CoordinatorStatus { ledger, load: term.map(|term| term.load()) }
+        CoordinatorStatus { ledger, load: term.map(|term| term.load()), revoked: self.endpoint.revoked() }
     }
 
     /// Tells a caller why this coordinator does not lead, until it does.
@@ -182,7 +199,9 @@ impl Coordinator {
                 return Ok(term);
             }
             let status = match &*phases.borrow_and_update() {
-                &LedgerPhase::Following { leader } => LeaderStatus::Following(leader),
+                &LedgerPhase::Following { leader } => {
+                    LeaderStatus::Following { leader, addresses: self.endpoint.addresses() }
+                }
                 phase => LeaderStatus::Waiting(phase.to_string()),
             };
             connection.send(&status).await?;

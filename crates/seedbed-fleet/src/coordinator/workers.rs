@@ -12,7 +12,7 @@ use seedbed_format::Digest;
 use super::leader::{InspectedReport, LeaderEvent, SessionId};
 use super::term::Term;
 use crate::protocol::work::{FromWorker, Join, ToWorker};
-use crate::wire::{BEAT_INTERVAL, Connection, Receiver, WireError, encoded_size};
+use crate::wire::{Connection, Receiver, WireError, encoded_size};
 
 /// A worker that has sent nothing for this long, not even a heartbeat, is lost.
 const WORKER_SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ pub(super) async fn serve(term: &Arc<Term>, connection: Connection, ip: IpAddr) 
     term.tell(LeaderEvent::Joined(session, join));
     let ended = tokio::select! {
         ended = receive_messages(term, receiver, session, serves_at) => ended,
-        ended = sender.forward(&mut messages, BEAT_INTERVAL) => ended,
+        ended = sender.forward(&mut messages) => ended,
     };
     if let Err(error) = ended {
         term.sources().remove(serves_at);

@@ -3,6 +3,7 @@
 //! Each [`RequestEnvelope`] gets one [`Response`], in order, but asks that are sent together may take effect in any
 //! order. Every request is idempotent, so a client that loses its session asks the next leader again.
 
+use crate::wire::KeyId;
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
@@ -116,4 +117,7 @@ pub struct CoordinatorStatus {
     pub ledger: ledger::LedgerStatus,
     /// The workers and the work, if it leads.
     pub load: Option<FleetLoad>,
+    /// The keys that it refuses.
+    #[serde(default)]
+    pub revoked: Vec<KeyId>,
 }

@@ -1,7 +1,7 @@
 //! Making and accepting connections with one process's certificate.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -11,12 +11,15 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use super::directory::Directory;
 use super::membership::{Membership, authority_name};
-use super::{ClusterIdentity, Connection, CoordinatorId, Disagreement, Role, Service, WireError};
+use super::paced::PacedSocket;
+use super::{ClusterIdentity, Connection, CoordinatorId, Disagreement, KeyId, Role, Service, WireError};
 
 /// Long enough for a one-core coordinator that a thousand workers call at once.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -28,7 +31,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Endpoint {
     role: Role,
     identity: ClusterIdentity,
-    coordinators: Arc<[String]>,
+    key: KeyId,
+    directory: Arc<watch::Sender<Directory>>,
     connector: TlsConnector,
     acceptor: TlsAcceptor,
 }
@@ -49,7 +53,7 @@ impl Endpoint {
         let certificate =
             CertificateDer::from_pem_slice(tls.certificate.as_bytes()).map_err(unusable("certificate"))?;
         let key = PrivateKeyDer::from_pem_slice(tls.key.as_bytes()).map_err(unusable("key"))?;
-        let role = role_of(&certificate)?;
+        let (role, key_id) = holder_of(&certificate)?;
 
         #[allow(
             deprecated,
@@ -78,7 +82,8 @@ impl Endpoint {
         Ok(Endpoint {
             role,
             identity: membership.identity(),
-            coordinators: membership.coordinators.as_slice().into(),
+            key: key_id,
+            directory: Arc::new(watch::Sender::new(Directory::new(membership))),
             connector: Arc::new(client).into(),
             acceptor: Arc::new(server).into(),
         })
@@ -89,20 +94,55 @@ impl Endpoint {
         self.role
     }
 
+    /// The id of this process's own key.
+    pub fn key(&self) -> KeyId {
+        self.key
+    }
+
     /// Every coordinator's id, in order.
     pub fn coordinators(&self) -> impl Iterator<Item = CoordinatorId> + use<> {
-        1..=self.coordinators.len() as CoordinatorId
+        1..=self.identity.coordinators as CoordinatorId
     }
 
     /// The address by which this process reaches coordinator `id`, if the cluster has one.
-    pub fn address_of(&self, id: CoordinatorId) -> Option<&str> {
-        self.coordinators.get((id as usize).checked_sub(1)?).map(String::as_str)
+    pub fn address_of(&self, id: CoordinatorId) -> Option<String> {
+        self.directory.borrow().addresses.get((id as usize).checked_sub(1)?).cloned()
+    }
+
+    /// The address by which this process reaches each coordinator, in order.
+    pub fn addresses(&self) -> Vec<String> {
+        self.directory.borrow().addresses.clone()
+    }
+
+    /// Follows any move among the addresses that coordinator `from` says it uses.
+    pub(super) fn hear_addresses(&self, from: CoordinatorId, addresses: Vec<String>) {
+        self.directory.send_modify(|directory| directory.hear(from, addresses));
+    }
+
+    /// The keys that this process refuses.
+    pub fn revoked(&self) -> Vec<KeyId> {
+        self.directory.borrow().revoked.iter().copied().collect()
+    }
+
+    /// Completes once `key` has been revoked.
+    pub async fn revocation_of(&self, key: KeyId) -> WireError {
+        let mut directory = self.directory.subscribe();
+        directory
+            .wait_for(|directory| directory.revoked.contains(&key))
+            .await
+            .expect("`self` holds the sender");
+        WireError::Revoked(key)
+    }
+
+    /// A handle through which edits to this process's file are applied.
+    pub fn reloader(&self) -> Reloader {
+        Reloader { identity: self.identity.clone(), directory: Arc::downgrade(&self.directory) }
     }
 
     /// Connects to coordinator `id`. Whoever answers must hold that coordinator's certificate.
     pub async fn connect(&self, id: CoordinatorId, service: Service) -> Result<Connection, WireError> {
         let unknown = || WireError::Untrusted(format!("the cluster has no coordinator {id}"));
-        self.dial(self.address_of(id).ok_or_else(unknown)?, Role::Coordinator(id), service).await
+        self.dial(&self.address_of(id).ok_or_else(unknown)?, Role::Coordinator(id), service).await
     }
 
     /// Connects to the worker that serves builds at `address`.
@@ -113,11 +153,12 @@ impl Endpoint {
     async fn dial(&self, address: &str, expected: Role, service: Service) -> Result<Connection, WireError> {
         let name = ServerName::try_from(expected.certificate_name()).expect("a role's name is a DNS name");
         within_handshake_limit(async {
-            let socket = TcpStream::connect(address).await?;
-            tune(&socket)?;
+            let began = Instant::now();
+            let mut socket = tune(TcpStream::connect(address).await?)?;
+            socket.set_round_trip(began.elapsed());
             let connector = self.connector.with_alpn(vec![service.protocol().to_vec()]);
             let stream = connector.connect(name, socket).await?;
-            exchange_identities(&self.identity, Connection::new(stream.into())).await
+            greet(self, Connection::new(stream.into()), None).await
         })
         .await
     }
@@ -128,6 +169,30 @@ impl Endpoint {
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
         Ok(Listener { socket: socket.listen(BACKLOG)?, endpoint: self.clone(), handshakes: JoinSet::new() })
+    }
+}
+
+/// Changes the addresses and the revoked keys of an [`Endpoint`] and its clones, without keeping them alive.
+pub struct Reloader {
+    identity: ClusterIdentity,
+    directory: Weak<watch::Sender<Directory>>,
+}
+
+impl Reloader {
+    /// Whether the endpoint or a clone of it still exists.
+    pub fn is_in_use(&self) -> bool {
+        self.directory.strong_count() > 0
+    }
+
+    /// Applies what the process's file says now, unless it describes another cluster.
+    pub fn reload(&self, membership: &Membership) -> Result<(), Disagreement> {
+        if membership.identity() != self.identity {
+            return Err(Disagreement { ours: self.identity.clone(), theirs: membership.identity() });
+        }
+        if let Some(directory) = self.directory.upgrade() {
+            directory.send_modify(|directory| directory.reload(membership));
+        }
+        Ok(())
     }
 }
 
@@ -153,6 +218,8 @@ pub struct Accepted {
 pub struct Caller {
     /// What its certificate says it is.
     pub role: Role,
+    /// The key that it proved to hold.
+    pub key: KeyId,
     /// Where it called from.
     pub address: SocketAddr,
 }
@@ -191,16 +258,18 @@ impl Listener {
 }
 
 async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Result<Accepted, WireError> {
-    tune(&socket)?;
-    let stream = endpoint.acceptor.accept(socket).await?;
-    let (_, session) = stream.get_ref();
+    let began = Instant::now();
+    let mut stream = endpoint.acceptor.accept(tune(socket)?).await?;
+    let (socket, session) = stream.get_mut();
+    socket.set_round_trip(began.elapsed());
     let certificates = session.peer_certificates().expect("the verifier demands a certificate");
-    let role = role_of(&certificates[0])?;
+    let (role, key) = holder_of(&certificates[0])?;
     let asked = Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(service.protocol()));
     match asked {
         Some(service) if role.may_use(service) => {
-            let connection = exchange_identities(&endpoint.identity, Connection::new(stream.into())).await?;
-            Ok(Accepted { connection, caller: Caller { role, address }, service })
+            let revoked = endpoint.directory.borrow().revoked.get(&key).copied();
+            let connection = greet(&endpoint, Connection::new(stream.into()), revoked).await?;
+            Ok(Accepted { connection, caller: Caller { role, key, address }, service })
         }
         Some(service) => Err(WireError::Untrusted(format!("a {role} may not use the {service:?} service"))),
         None => Err(WireError::Untrusted("the caller named no service".into())),
@@ -210,34 +279,55 @@ async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Re
 /// Turns on TCP keepalives. Connections between followers are idle until an election, which must not be delayed by
 /// a tunnel or NAT that has forgotten them. The probes also close the connection of a client whose machine has
 /// vanished.
-fn tune(socket: &TcpStream) -> std::io::Result<()> {
-    sockopt::set_socket_keepalive(socket, true)?;
-    sockopt::set_tcp_keepidle(socket, KEEPALIVE_INTERVAL)?;
-    sockopt::set_tcp_keepintvl(socket, KEEPALIVE_INTERVAL)?;
-    socket.set_nodelay(true)
+fn tune(socket: TcpStream) -> std::io::Result<PacedSocket> {
+    sockopt::set_socket_keepalive(&socket, true)?;
+    sockopt::set_tcp_keepidle(&socket, KEEPALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(&socket, KEEPALIVE_INTERVAL)?;
+    socket.set_nodelay(true)?;
+    PacedSocket::new(socket)
 }
 
 async fn within_handshake_limit<T>(work: impl Future<Output = Result<T, WireError>>) -> Result<T, WireError> {
     timeout(HANDSHAKE_LIMIT, work).await.map_err(|_| WireError::Silent(HANDSHAKE_LIMIT))?
 }
 
-fn role_of(certificate: &CertificateDer<'_>) -> Result<Role, WireError> {
+fn holder_of(certificate: &CertificateDer<'_>) -> Result<(Role, KeyId), WireError> {
     let parsed = webpki::EndEntityCert::try_from(certificate).map_err(unusable("certificate"))?;
     let role = parsed.valid_dns_names().find_map(Role::from_certificate_name);
-    role.ok_or_else(|| WireError::Untrusted("the certificate names no role".into()))
+    let role = role.ok_or_else(|| WireError::Untrusted("the certificate names no role".into()))?;
+    Ok((role, KeyId::of(&parsed.subject_public_key_info())))
 }
 
 fn unusable<E: std::fmt::Display>(field: &'static str) -> impl Fn(E) -> WireError {
     move |error| WireError::Untrusted(format!("unusable TLS {field}: {error}"))
 }
 
-/// Returns the connection if the process at its other end belongs to the same cluster as this one.
-async fn exchange_identities(
-    ours: &ClusterIdentity,
+/// The first message in each direction.
+#[derive(Serialize, Deserialize)]
+struct Greeting {
+    id: String,
+    coordinators: usize,
+    /// Whether the sender is about to hang up, because the other end's key has been revoked.
+    #[serde(default)]
+    revoked: bool,
+}
+
+/// Returns the connection if the process at its other end belongs to the same cluster, and neither end's key is
+/// refused. `revoked` is the other end's key, if this end refuses it.
+async fn greet(
+    endpoint: &Endpoint,
     mut connection: Connection,
+    revoked: Option<KeyId>,
 ) -> Result<Connection, WireError> {
-    connection.send(ours).await?;
-    let theirs = connection.recv().await?;
+    let ours = &endpoint.identity;
+    connection
+        .send(&Greeting { id: ours.id.clone(), coordinators: ours.coordinators, revoked: revoked.is_some() })
+        .await?;
+    let greeting: Greeting = connection.recv().await?;
+    if let Some(key) = revoked.or(greeting.revoked.then_some(endpoint.key)) {
+        return Err(WireError::Revoked(key));
+    }
+    let theirs = ClusterIdentity { id: greeting.id, coordinators: greeting.coordinators };
     if *ours != theirs {
         return Err(Disagreement { ours: ours.clone(), theirs }.into());
     }

@@ -14,12 +14,12 @@ use seedbed_format::encoding::tagged;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_rustls::TlsStream;
 
-use super::Disagreement;
+use super::paced::PacedSocket;
+use super::{Disagreement, KeyId};
 
 /// The largest message that may be sent or received.
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
@@ -49,7 +49,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub(super) fn new(stream: TlsStream<TcpStream>) -> Connection {
+    pub(super) fn new(stream: TlsStream<PacedSocket>) -> Connection {
         let (read, write) = tokio::io::split(stream);
         Connection {
             sender: Sender { stream: write, buffer: Vec::new(), echoes: None },
@@ -90,7 +90,7 @@ impl Connection {
 
 /// The writing half of a [`Connection`].
 pub struct Sender {
-    stream: WriteHalf<TlsStream<TcpStream>>,
+    stream: WriteHalf<TlsStream<PacedSocket>>,
     buffer: Vec<u8>,
     /// Set by [`Connection::echo_heartbeats`].
     echoes: Option<Silence>,
@@ -110,14 +110,13 @@ impl Sender {
     }
 
     /// Sends what arrives in `outbox` until it closes, and a heartbeat whenever it has been empty for
-    /// `beat_interval`. Messages that are waiting together share one write.
+    /// [`BEAT_INTERVAL`]. Messages that are waiting together share one write.
     pub async fn forward<T: Serialize>(
         &mut self,
         outbox: &mut mpsc::UnboundedReceiver<T>,
-        beat_interval: Duration,
     ) -> Result<(), WireError> {
         loop {
-            match timeout(beat_interval.min(BEAT_INTERVAL), outbox.recv()).await {
+            match timeout(BEAT_INTERVAL, outbox.recv()).await {
                 Ok(Some(message)) => self.append(&message)?,
                 Ok(None) => return Ok(()),
                 Err(_) if self.echoes.as_ref().is_some_and(|silence| silence.duration() > QUIET_AFTER) => {}
@@ -152,7 +151,7 @@ impl Sender {
 
 /// The reading half of a [`Connection`].
 pub struct Receiver {
-    stream: ReadHalf<TlsStream<TcpStream>>,
+    stream: ReadHalf<TlsStream<PacedSocket>>,
     buffer: BytesMut,
     silence_max: Option<Duration>,
     /// Outlives a cancelled `recv`, so that calling it in a `select!` loop does not restart the clock.
@@ -263,7 +262,22 @@ pub enum WireError {
     /// The certificates are unusable, or do not allow what was asked.
     #[error("{0}")]
     Untrusted(String),
+    /// The other side has been told to refuse this process's key.
+    #[error("the key {0} has been revoked; ask the cluster's operator for a new file")]
+    Revoked(KeyId),
     /// The other side has another idea of the cluster.
     #[error(transparent)]
     Disagreement(#[from] Disagreement),
+}
+
+impl WireError {
+    /// Whether the two ends met and did not accept each other, so that trying again is unlikely to help.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            // This is how rustls reports a failed handshake.
+            WireError::Io(error) => error.kind() == std::io::ErrorKind::InvalidData,
+            WireError::Untrusted(_) | WireError::Revoked(_) | WireError::Disagreement(_) => true,
+            _ => false,
+        }
+    }
 }

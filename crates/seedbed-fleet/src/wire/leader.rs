@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep};
 
-use super::route::{Notice, Route, RouteWatcher, Session};
+use super::route::{Notice, Obstacle, Route, RouteWatcher, Session};
 use super::{BEAT_INTERVAL, CoordinatorId, Endpoint, QUIET_AFTER, Service};
 
 /// Messages read ahead of the caller. Beyond this the leader is held back by TCP.
@@ -50,9 +50,7 @@ pub struct LeaderLink<In, Out> {
 
 /// What a link knows of one coordinator.
 struct Contact {
-    /// Why it is not serving the link.
-    obstacle: String,
-    follows_a_leader: bool,
+    obstacle: Obstacle,
     /// Whether it has been asked to forward a session, and that connection has not ended.
     is_forwarding: bool,
     asked_to_forward_at: Option<Instant>,
@@ -77,8 +75,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         };
         for id in endpoint.coordinators() {
             let contact = Contact {
-                obstacle: "no answer yet".to_owned(),
-                follows_a_leader: false,
+                obstacle: Obstacle::Other("no answer yet".to_owned()),
                 is_forwarding: false,
                 asked_to_forward_at: None,
             };
@@ -115,6 +112,13 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         self.session.is_some()
     }
 
+    /// Whether a majority of the coordinators refuse this process, so that waiting for a leader is of no use.
+    pub fn is_refused(&self) -> bool {
+        let refuses =
+            |contact: &&Contact| matches!(&contact.obstacle, Obstacle::Failed(error) if error.is_refusal());
+        self.coordinators.values().filter(refuses).count() > self.coordinators.len() / 2
+    }
+
     /// The last thing heard of each coordinator, a line each, to explain a wait.
     pub fn obstacles(&self) -> String {
         let line = |(&id, Contact { obstacle, .. }): (&CoordinatorId, &Contact)| {
@@ -127,19 +131,19 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         let is_current = self.session.as_ref().is_some_and(|(current, _)| *current == route);
         match notice {
             Notice::Leading(session) if self.prefers(route, &session) => {
-                self.note_obstacle(route, "leads, but has not answered".to_owned(), false);
+                self.note_obstacle(route, Obstacle::Other("leads, but has not answered".to_owned()));
                 self.move_to(route, session);
                 Some(LeaderEvent::Connected(route.coordinator()))
             }
             // Dropping the session hangs up on it.
             Notice::Leading(_) => None,
             Notice::Message(message) => is_current.then_some(LeaderEvent::Message(message)),
-            Notice::Waiting { reason, follows_a_leader } => {
-                self.note_obstacle(route, reason, follows_a_leader);
+            Notice::Waiting(obstacle) => {
+                self.note_obstacle(route, obstacle);
                 None
             }
-            Notice::Ended(reason) => {
-                self.note_obstacle(route, reason, false);
+            Notice::Ended(obstacle) => {
+                self.note_obstacle(route, obstacle);
                 if let Route::Forwarded(id) = route {
                     self.coordinators.entry(id).and_modify(|contact| contact.is_forwarding = false);
                 }
@@ -171,10 +175,9 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         }
     }
 
-    fn note_obstacle(&mut self, route: Route, obstacle: String, follows_a_leader: bool) {
+    fn note_obstacle(&mut self, route: Route, obstacle: Obstacle) {
         if let Route::Direct(id) = route {
-            let contact = self.coordinators.get_mut(&id).expect("every route leads to a coordinator");
-            (contact.obstacle, contact.follows_a_leader) = (obstacle, follows_a_leader);
+            self.coordinators.entry(id).and_modify(|contact| contact.obstacle = obstacle);
         }
     }
 
@@ -190,7 +193,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
         }
         // Ties are broken at random, which spreads a fleet over the followers.
         let follower = (self.coordinators.iter_mut())
-            .filter(|(_, contact)| contact.follows_a_leader && !contact.is_forwarding)
+            .filter(|(_, contact)| matches!(contact.obstacle, Obstacle::Follows(_)) && !contact.is_forwarding)
             .min_by_key(|(_, contact)| (contact.asked_to_forward_at, fastrand::u8(..)));
         let Some((&id, contact)) = follower else { return };
         contact.is_forwarding = true;

@@ -1,8 +1,10 @@
 //! What a process needs in order to connect to its cluster: the coordinators' addresses, and its certificates.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::ClusterIdentity;
+use super::{ClusterIdentity, KeyId};
 
 /// How a process belongs to its cluster: the `[cluster]` table of every file.
 #[derive(Clone, Serialize, Deserialize)]
@@ -12,6 +14,9 @@ pub struct Membership {
     pub id: String,
     /// The `host:port` by which this process reaches each coordinator, in order of their ids.
     pub coordinators: Vec<String>,
+    /// The keys of workers and submitters that this process refuses.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub revoked: BTreeSet<KeyId>,
     /// This process's credentials.
     pub tls: Credentials,
 }

@@ -5,18 +5,22 @@
 //! caller's code only if that role may use that service, and both sides have one [`ClusterIdentity`]. Messages
 //! travel in frames of at most [`FRAME_BYTES_MAX`].
 
+mod directory;
 mod endpoint;
 mod frame;
 mod identity;
+mod key_id;
 mod leader;
 mod membership;
+mod paced;
 mod role;
 mod route;
 
-pub use endpoint::{Accepted, Caller, Endpoint, Listener};
+pub use endpoint::{Accepted, Caller, Endpoint, Listener, Reloader};
 pub(crate) use frame::encoded_size;
 pub use frame::{BEAT_INTERVAL, Connection, FRAME_BYTES_MAX, QUIET_AFTER, Receiver, Sender, WireError};
 pub use identity::{ClusterIdentity, Disagreement};
+pub use key_id::KeyId;
 pub use leader::{LeaderEvent, LeaderLink};
 pub(crate) use membership::authority_name;
 pub use membership::{Credentials, Membership};

@@ -1,5 +1,6 @@
 //! One connection of a [`LeaderLink`](super::LeaderLink): to a coordinator, or through one to the leader.
 
+use std::fmt;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -8,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::frame::Silence;
-use super::{BEAT_INTERVAL, Connection, CoordinatorId, Endpoint, Service, WireError};
+use super::{Connection, CoordinatorId, Endpoint, Service, WireError};
 
 /// How long a coordinator may send nothing before its connection is made afresh.
 pub const SILENCE_MAX: Duration = Duration::from_secs(8);
@@ -26,8 +27,13 @@ pub enum LeaderStatus {
     },
     /// It neither leads nor follows, for this reason.
     Waiting(String),
-    /// It follows this leader, and will forward a session to it.
-    Following(CoordinatorId),
+    /// It follows a leader, and will forward a session to it.
+    Following {
+        /// The leader.
+        leader: CoordinatorId,
+        /// The addresses by which it reaches each coordinator, from which a caller learns that one has moved.
+        addresses: Vec<String>,
+    },
 }
 
 /// A way to the leader. A link has at most one connection on each.
@@ -53,12 +59,29 @@ pub(super) struct Session<Out> {
     pub(super) silence: Silence,
 }
 
+/// Why a coordinator is not serving a link.
+pub(super) enum Obstacle {
+    Follows(CoordinatorId),
+    Failed(WireError),
+    Other(String),
+}
+
+impl fmt::Display for Obstacle {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Obstacle::Follows(leader) => write!(f, "following coordinator {leader}"),
+            Obstacle::Failed(error) => error.fmt(f),
+            Obstacle::Other(reason) => f.write_str(reason),
+        }
+    }
+}
+
 /// What happened on a route.
 pub(super) enum Notice<In, Out> {
-    Waiting { reason: String, follows_a_leader: bool },
+    Waiting(Obstacle),
     Leading(Session<Out>),
     Message(In),
-    Ended(String),
+    Ended(Obstacle),
 }
 
 /// Makes the connection on one route, and tells the link what happens on it.
@@ -89,11 +112,11 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
     }
 
     pub(super) async fn connect_once(&mut self) {
-        let reason = match self.attend().await {
-            Ok(()) => "led an earlier term".to_owned(),
-            Err(error) => error.to_string(),
+        let obstacle = match self.attend().await {
+            Ok(()) => Obstacle::Other("led an earlier term".to_owned()),
+            Err(error) => Obstacle::Failed(error),
         };
-        self.tell(Notice::Ended(reason)).await;
+        self.tell(Notice::Ended(obstacle)).await;
     }
 
     /// Returns `Ok` if the link has dropped the session.
@@ -104,12 +127,17 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
         };
         receiver.limit_silence(SILENCE_MAX);
         let term = loop {
-            let (reason, follows_a_leader) = match receiver.recv().await? {
+            let obstacle = match receiver.recv().await? {
                 LeaderStatus::Leading { term } => break term,
-                LeaderStatus::Waiting(reason) => (reason, false),
-                LeaderStatus::Following(leader) => (format!("following coordinator {leader}"), true),
+                LeaderStatus::Waiting(reason) => Obstacle::Other(reason),
+                LeaderStatus::Following { leader, addresses } => {
+                    if let Route::Direct(id) = self.route {
+                        self.endpoint.hear_addresses(id, addresses);
+                    }
+                    Obstacle::Follows(leader)
+                }
             };
-            self.tell(Notice::Waiting { reason, follows_a_leader }).await;
+            self.tell(Notice::Waiting(obstacle)).await;
             self.retry_ms = RETRY_MS_FIRST;
         };
         let (outbox, mut queued) = mpsc::unbounded_channel();
@@ -122,7 +150,7 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
             }
         };
         tokio::select! {
-            ended = sender.forward(&mut queued, BEAT_INTERVAL) => ended,
+            ended = sender.forward(&mut queued) => ended,
             ended = read => ended,
         }
     }

@@ -1,6 +1,7 @@
 //! How links and clients treat coordinators that claim to lead. The test plays the coordinators.
 
 use std::net::TcpListener;
+use std::time::Duration;
 
 use seedbed_fleet::client::{ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::CoordinatorConfig;
@@ -9,8 +10,11 @@ use seedbed_fleet::protocol::sweeps::{ClientReply, RequestEnvelope, Response};
 use seedbed_fleet::wire::{
     Connection, CoordinatorId, LeaderEvent, LeaderLink, LeaderStatus, Service, WireError,
 };
+use tokio::time::timeout;
 
 use crate::fixture::{Cluster, story};
+
+const POLL: Duration = Duration::from_millis(20);
 
 type TestLink = LeaderLink<String, String>;
 
@@ -100,5 +104,30 @@ fn a_worker_and_a_client_that_cannot_reach_the_leader_work_through_a_follower() 
         cluster.worker("a").await.pass(3).await;
 
         assert_eq!(cluster.read(sweep, ReadUntil::Ended).await.verdicts.len(), 3);
+    });
+}
+
+#[test]
+fn a_worker_learns_of_a_new_address_that_only_the_coordinators_files_have() {
+    story(async {
+        let cluster = Cluster::start(3);
+        let leader = cluster.leader().await;
+        let endpoint = cluster.worker_endpoint();
+        let mut link = TestLink::new(&endpoint, Service::Work);
+        while !link.obstacles().contains("following") {
+            let _event = timeout(POLL, link.next()).await;
+        }
+
+        // This is another way to write the same address.
+        let old = endpoint.address_of(leader).unwrap();
+        let new = old.replace(':', ":0");
+        for file in (1..=3).map(|id| cluster.files.coordinator(id)) {
+            std::fs::write(&file, std::fs::read_to_string(&file).unwrap().replace(&old, &new)).unwrap();
+        }
+
+        while endpoint.address_of(leader).unwrap() != new {
+            let _event = timeout(POLL, link.next()).await;
+        }
+        endpoint.connect(leader, Service::Work).await.unwrap();
     });
 }

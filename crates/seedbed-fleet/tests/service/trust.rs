@@ -1,6 +1,9 @@
 use std::os::unix::fs::PermissionsExt;
 
-use seedbed_fleet::config::{self, ClientConfig, CoordinatorConfig, Layout, Membership, WorkerConfig};
+use seedbed_fleet::client::{Client, ClientError};
+use seedbed_fleet::config::{
+    self, ClientConfig, CoordinatorConfig, Holder, Layout, Membership, WorkerConfig,
+};
 use seedbed_fleet::wire::{Endpoint, FRAME_BYTES_MAX, Service, WireError};
 
 use crate::fixture::{Cluster, story};
@@ -148,4 +151,44 @@ fn a_file_with_a_line_removed_or_another_id_is_refused_at_once() {
         assert!(refusal_after(&|cluster| cluster.coordinators.truncate(length)).contains("keep its line"));
     }
     assert!(refusal_after(&|cluster| cluster.id = "another".into()).contains("`cluster.id` is not"));
+}
+
+#[test]
+fn an_issued_key_works_at_once_and_a_revoked_one_loses_its_session_without_a_restart() {
+    story(async {
+        let cluster = Cluster::start(3);
+        let [ci, spare] = ["ci.toml", "spare.toml"].map(|name| cluster.files.0.join(name));
+        let key = config::issue(&cluster.files, Holder::Submitter, &ci).unwrap();
+        config::issue(&cluster.files, Holder::Worker, &spare).unwrap();
+        let mut leaked = Client::new(&ClientConfig::load(&ci).unwrap());
+        leaked.never_give_up(drop);
+        leaked.sweeps().await.unwrap();
+
+        config::revoke(&cluster.files, &key.to_string()).unwrap();
+        config::revoke(&cluster.files, cluster.files.worker().to_str().unwrap()).unwrap();
+
+        let refusal = loop {
+            if let Err(ClientError::Refused(refusal)) = leaked.sweeps().await {
+                break refusal;
+            }
+        };
+        assert!(refusal.contains(&format!("the key {key} has been revoked")), "{refusal}");
+        let old_worker = cluster.worker_endpoint().connect(1, Service::Builds).await;
+        assert!(matches!(old_worker, Err(WireError::Revoked(_))));
+        WorkerConfig::load(&spare).unwrap().1.connect(1, Service::Work).await.unwrap();
+        cluster.client().sweeps().await.unwrap();
+    });
+}
+
+#[test]
+fn only_a_workers_or_submitters_key_of_this_cluster_can_be_revoked() {
+    let (ours, theirs) = (Cluster::configure(3), Cluster::configure(1));
+    let refusal = |which: &str| config::revoke(&ours.files, which).unwrap_err().to_string();
+    assert!(refusal("0123456789abcdef").contains("lists no key"));
+    assert!(refusal(theirs.files.worker().to_str().unwrap()).contains("another cluster"));
+    assert!(refusal(ours.files.coordinator(2).to_str().unwrap()).contains("cannot be revoked"));
+    assert!(
+        config::issue(&ours.files, Holder::Worker, &ours.files.client()).is_err(),
+        "nothing is overwritten"
+    );
 }

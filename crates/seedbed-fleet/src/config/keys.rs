@@ -1,0 +1,122 @@
+//! Issuing and revoking the keys of workers and submitters, in the directory that [`init`](super::init()) wrote.
+//!
+//! Neither needs a running cluster, and no process holds the authority's key. So no key that a process holds can be
+//! used to issue another, or to revoke one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::Write;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::certificates::Authority;
+use super::init::write_new;
+use super::{ClientConfig, ClusterFiles, ConfigError, CoordinatorConfig, WorkerConfig, read};
+use crate::durable;
+use crate::wire::{Endpoint, KeyId, Membership, Role};
+
+/// The file that only the operator holds.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct AuthorityFile {
+    /// The authority's private key, as PEM text.
+    pub(super) key: String,
+    /// The name of the file that each key was written to.
+    pub(super) issued: BTreeMap<KeyId, String>,
+}
+
+/// Whom a key can be issued to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    /// A worker, or any number of them.
+    Worker,
+    /// Someone who submits and reads sweeps.
+    Submitter,
+}
+
+/// Writes a configuration file with a new key to `out`, which must not exist.
+pub fn issue(files: &ClusterFiles, holder: Holder, out: &Path) -> Result<KeyId, ConfigError> {
+    let path = files.authority();
+    if !path.exists() {
+        let problem = "not found; keys are issued with this file, which `seedbed cluster init` writes. A cluster from \
+                       a release that wrote none needs a backup and a restore to get one";
+        return Err(ConfigError::new(&path, problem));
+    }
+    let mut record: AuthorityFile = read(&path, "authority.toml")?;
+    let (CoordinatorConfig { cluster, .. }, _) = CoordinatorConfig::load(&files.coordinator(1))?;
+    let role = match holder {
+        Holder::Worker => Role::Worker,
+        Holder::Submitter => Role::Submitter,
+    };
+    let tls = Authority::load(&cluster.id, &cluster.tls.authority, &record.key)
+        .and_then(|authority| authority.issue(role))
+        .map_err(|error| ConfigError::new(&path, error))?;
+    let cluster = Membership { tls, ..cluster };
+    let key = key_of(&path, &cluster)?;
+    match holder {
+        Holder::Worker => write_new(out, &WorkerConfig::new(cluster))?,
+        Holder::Submitter => write_new(out, &ClientConfig { cluster })?,
+    }
+    record.issued.insert(key, out.file_name().unwrap_or_default().to_string_lossy().into_owned());
+    replace(&path, &toml::to_string_pretty(&record).map_err(|error| ConfigError::new(&path, error))?)?;
+    Ok(key)
+}
+
+/// Adds a key to `cluster.revoked` in every coordinator's file. `which` is the key's id, or a file that holds it.
+pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
+    let key = match which.parse() {
+        Ok(key) => require_issued(files, key)?,
+        Err(_) => revocable_key_in(Path::new(which), files)?,
+    };
+    let (_, first) = CoordinatorConfig::load(&files.coordinator(1))?;
+    for path in first.coordinators().map(|id| files.coordinator(id)) {
+        let revoked: BTreeSet<KeyId> = CoordinatorConfig::load(&path)?.0.cluster.revoked;
+        let keys: toml_edit::Array = revoked.union(&[key].into()).map(KeyId::to_string).collect();
+        let text = std::fs::read_to_string(&path).map_err(|error| ConfigError::new(&path, error))?;
+        // The file is edited in place, which keeps the operator's comments.
+        let mut file: toml_edit::DocumentMut =
+            text.parse().map_err(|_| ConfigError::new(&path, "not TOML"))?;
+        file["cluster"]["revoked"] = toml_edit::value(keys);
+        replace(&path, &file.to_string())?;
+    }
+    Ok(key)
+}
+
+/// A mistyped id would otherwise leave the operator believing that a key had been revoked.
+fn require_issued(files: &ClusterFiles, key: KeyId) -> Result<KeyId, ConfigError> {
+    let path = files.authority();
+    let is_issued = read::<AuthorityFile>(&path, "authority.toml")?.issued.contains_key(&key);
+    is_issued.then_some(key).ok_or_else(|| ConfigError::new(&path, format!("lists no key {key}")))
+}
+
+fn revocable_key_in(path: &Path, files: &ClusterFiles) -> Result<KeyId, ConfigError> {
+    let cluster = super::read_membership(path)?;
+    let endpoint = Endpoint::new(&cluster).map_err(|error| ConfigError::new(path, error))?;
+    if cluster.id != super::read_membership(&files.coordinator(1))?.id {
+        return Err(ConfigError::new(path, "belongs to another cluster"));
+    }
+    if let Role::Coordinator(_) = endpoint.role() {
+        let problem =
+            "a coordinator's key cannot be revoked; back the cluster up, and restore it as a new one";
+        return Err(ConfigError::new(path, problem));
+    }
+    Ok(endpoint.key())
+}
+
+pub(super) fn key_of(path: &Path, membership: &Membership) -> Result<KeyId, ConfigError> {
+    Ok(Endpoint::new(membership).map_err(|error| ConfigError::new(path, error))?.key())
+}
+
+/// Replaces a file in one step, since a running process may be reading it. The new file is private to the old one's
+/// owner.
+fn replace(path: &Path, text: &str) -> Result<(), ConfigError> {
+    let directory = path.parent().expect("a cluster's files are in a directory");
+    let replaced = tempfile::NamedTempFile::new_in(directory).and_then(|mut file| {
+        std::os::unix::fs::fchown(&file, Some(std::os::unix::fs::MetadataExt::uid(&path.metadata()?)), None)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        durable::sync_directory(directory)
+    });
+    replaced.map_err(|error| ConfigError::new(path, error))
+}

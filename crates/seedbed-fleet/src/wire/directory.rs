@@ -1,0 +1,78 @@
+//! What a process knows of its cluster that can change while it runs: addresses, and revoked keys.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{CoordinatorId, KeyId, Membership};
+
+pub(super) struct Directory {
+    /// Where this process calls each coordinator, in order of their ids.
+    pub(super) addresses: Vec<String>,
+    pub(super) revoked: BTreeSet<KeyId>,
+    /// The addresses in this process's own file, when it was last read.
+    own_list: Vec<String>,
+    /// The addresses that each coordinator last said that it uses.
+    lists_heard: BTreeMap<CoordinatorId, Vec<String>>,
+}
+
+impl Directory {
+    pub(super) fn new(membership: &Membership) -> Directory {
+        Directory {
+            addresses: membership.coordinators.clone(),
+            revoked: membership.revoked.clone(),
+            own_list: membership.coordinators.clone(),
+            lists_heard: BTreeMap::new(),
+        }
+    }
+
+    /// Takes the edits that were made to this process's own file. A revoked key stays revoked.
+    pub(super) fn reload(&mut self, membership: &Membership) {
+        self.revoked.extend(&membership.revoked);
+        let before = std::mem::replace(&mut self.own_list, membership.coordinators.clone());
+        for ((address, old), new) in self.addresses.iter_mut().zip(before).zip(&self.own_list) {
+            if old != *new {
+                move_address(address, new);
+            }
+        }
+    }
+
+    /// Takes the addresses that coordinator `from` uses. When it changes one that this process used too, so does this
+    /// process. Any other difference is left alone, because NAT or a proxy may be the reason for it.
+    pub(super) fn hear(&mut self, from: CoordinatorId, list: Vec<String>) {
+        let before = self.lists_heard.insert(from, list.clone()).unwrap_or_default();
+        for ((address, old), new) in self.addresses.iter_mut().zip(before).zip(&list) {
+            if *address == old {
+                move_address(address, new);
+            }
+        }
+    }
+}
+
+fn move_address(address: &mut String, new: &str) {
+    if address != new {
+        tracing::info!("the coordinator at {address} has moved to {new}");
+        new.clone_into(address);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn list(addresses: [&str; 3]) -> Vec<String> {
+        addresses.map(String::from).to_vec()
+    }
+
+    #[test]
+    fn a_move_is_followed_but_a_proxy_is_kept_and_a_stale_list_undoes_nothing() {
+        let own_list = list(["a", "b", "proxy"]);
+        let (revoked, lists_heard) = Default::default();
+        let mut directory = Directory { addresses: own_list.clone(), own_list, revoked, lists_heard };
+        directory.hear(1, list(["a", "b", "c"]));
+        directory.hear(3, list(["a", "b", "c"]));
+
+        directory.hear(1, list(["a", "new b", "new c"]));
+        directory.hear(3, list(["a", "b", "c"]));
+
+        assert_eq!(directory.addresses, list(["a", "new b", "proxy"]));
+    }
+}

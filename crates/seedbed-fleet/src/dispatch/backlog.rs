@@ -73,7 +73,9 @@ pub struct Backlog {
     pub(super) parked: HashSet<Job>,
     /// The share of the fleet that its leases take up; see [`super::holder::HeldLease::weight`].
     pub(super) weight: Duration,
-    /// When the sweep was opened. It is cleared once the sweep gets a lease, or other runs are stopped to make
+    /// The expected time of the untouched runs, as of the last reordering. One of unknown cost counts as a second.
+    pub(super) untouched_time: Duration,
+    /// When the sweep was opened. It is cleared once the sweep gets a slot, or other runs are stopped to make
     /// room.
     pub(super) waiting_since: Option<Instant>,
 }
@@ -100,6 +102,7 @@ impl Backlog {
             progress: HashMap::new(),
             parked: HashSet::new(),
             weight: Duration::ZERO,
+            untouched_time: Duration::MAX,
             waiting_since: None,
         };
         backlog.sort_more(SORTED_AT_FIRST);
@@ -178,9 +181,9 @@ impl Backlog {
         }
     }
 
-    /// How many runs are waiting, if the sweep has had no lease for longer than `time_limit`. Later calls return 0.
+    /// How many jobs are waiting, if the sweep has had no slot for longer than `time_limit`. Later calls return 0.
     pub(super) fn take_overdue(&mut self, time_limit: Duration, now: Instant) -> u64 {
-        self.waiting_since.take_if(|since| now - *since > time_limit).map_or(0, |_| self.untouched_count)
+        self.waiting_since.take_if(|since| now - *since > time_limit).map_or(0, |_| self.open_jobs())
     }
 
     /// Marks a job as having its result.
@@ -196,17 +199,34 @@ impl Backlog {
         }
     }
 
-    /// Refreshes the estimates and the order, and returns the expected time of the untouched runs.
+    /// Refreshes the estimates and the order, and returns the expected time of the untouched runs of known cost.
     pub(super) fn reorder(&mut self, costs: &Costs) -> Duration {
         self.sort_more(SORTED_PER_TICK);
         self.queues.retain(|queue| !queue.runs.is_empty());
         self.queues.iter_mut().for_each(|queue| queue.cost = costs.estimate(queue.class));
         self.queues.sort_by_key(|queue| (queue.cost.time.unwrap_or(Duration::MAX), queue.class.size));
-        self.queues.iter().filter_map(|queue| Some(queue.cost.time? * queue.runs.len() as u32)).sum()
+        let total = |if_unknown| {
+            self.queues
+                .iter()
+                .map(|queue| queue.cost.time.unwrap_or(if_unknown) * queue.runs.len() as u32)
+                .sum()
+        };
+        self.untouched_time = total(Duration::from_secs(1));
+        total(Duration::ZERO)
+    }
+
+    /// Takes the next job that `suits` the worker in question.
+    pub(super) fn take_next(
+        &mut self,
+        costs: &Costs,
+        suits: impl Fn(&JobProgress, Cost) -> bool,
+    ) -> Option<Job> {
+        let urgent = self.take_urgent(|progress| suits(progress, costs.estimate(progress.class)));
+        urgent.or_else(|| self.take_untouched(|cost| suits(&JobProgress::default(), cost)))
     }
 
     /// Takes the first urgent job that `suits` the worker in question.
-    pub(super) fn take_urgent(&mut self, suits: impl Fn(&JobProgress) -> bool) -> Option<Job> {
+    fn take_urgent(&mut self, suits: impl Fn(&JobProgress) -> bool) -> Option<Job> {
         let mut index = 0;
         while index < self.urgent.len().min(URGENT_LOOKAHEAD) {
             let job = self.urgent[index];
@@ -222,7 +242,7 @@ impl Backlog {
     }
 
     /// Takes the first untouched run whose cost `fits` the worker in question.
-    pub(super) fn take_untouched(&mut self, fits: impl Fn(Cost) -> bool) -> Option<Job> {
+    fn take_untouched(&mut self, fits: impl Fn(Cost) -> bool) -> Option<Job> {
         loop {
             let mut candidates =
                 self.queues.iter_mut().rev().filter(|queue| !queue.runs.is_empty() && fits(queue.cost));

@@ -20,9 +20,15 @@ const STRIKES_TO_BENCH: u32 = 3;
 const BENCH_SECONDS_MAX: u64 = 64;
 /// A run of unknown cost counts as a straggler after this long.
 const STRAGGLER_TIME_UNKNOWN: Duration = Duration::from_secs(20);
-/// Added to twice a run's expected time, to allow for downloading the build.
+/// How late a run must be to count as a straggler. It allows for downloading the build.
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(2);
-const STRAGGLER_GROWTH: u32 = 8;
+const STRAGGLER_GROWTH: u32 = 16;
+/// A run that has taken this long is expected to take much longer.
+const LONG_AFTER: Duration = Duration::from_secs(1);
+/// The time of a shorter run says more about the network than about its worker.
+const TIMED_RUN_MIN: Duration = Duration::from_millis(200);
+/// The weight of the latest run in a worker's slowness.
+const SLOWNESS_GAIN: f64 = 0.3;
 
 /// A lease.
 #[derive(Clone, Copy)]
@@ -42,14 +48,21 @@ impl HeldLease {
         self.cost.time.map_or(QUEUE_TIME_MAX, |time| time.min(QUEUE_TIME_MAX))
     }
 
-    /// Whether, by the latest estimate, it has run for so long that one more than its `copies` might finish
-    /// first. Each further copy waits much longer, since by then the run itself is the likelier cause.
-    pub(super) fn straggles(&self, copies: usize, costs: &Costs, now: Instant) -> bool {
-        let time_limit = costs
-            .estimate(self.class)
-            .time
-            .map_or(STRAGGLER_TIME_UNKNOWN, |time| time * 2 + STRAGGLER_MARGIN);
-        now - self.since > time_limit.saturating_mul(STRAGGLER_GROWTH.saturating_pow(copies as u32 - 1))
+    /// Whether a running lease may keep its slot for a long time yet.
+    pub(super) fn is_long(&self, now: Instant) -> bool {
+        now - self.since > LONG_AFTER || self.cost.time.is_some_and(|time| time > QUEUE_TIME_MAX)
+    }
+
+    /// Whether, by the latest estimate, one more than its `copies` might finish first. That is so if it is late, or if
+    /// its worker's `handicap`, which is how many times slower it is than an idle one, will make it late enough. Each
+    /// further copy waits much longer, since by then the run itself is the likelier cause.
+    pub(super) fn straggles(&self, copies: usize, handicap: f64, costs: &Costs, now: Instant) -> bool {
+        let (time, elapsed) = (costs.estimate(self.class).time, now - self.since);
+        let would_be_overtaken =
+            |time: Duration| time.mul_f64(handicap) > elapsed + time + time / 2 + STRAGGLER_MARGIN;
+        let time_limit = time.map_or(STRAGGLER_TIME_UNKNOWN, |time| time + time / 4 + STRAGGLER_MARGIN);
+        (copies == 1 && time.is_some_and(would_be_overtaken))
+            || elapsed > time_limit.saturating_mul(STRAGGLER_GROWTH.saturating_pow(copies as u32 - 1))
     }
 
     /// The time that a running lease still needs. One that is late is expected to be as late again.
@@ -64,6 +77,8 @@ pub(super) struct LeaseHolder {
     pub(super) memory: u64,
     pub(super) running: Vec<HeldLease>,
     pub(super) queued: VecDeque<HeldLease>,
+    /// How many times their estimates its recent runs took.
+    pub(super) slowness: f64,
     queued_weight: Duration,
     /// Whether its latest report was of an unfinished attempt.
     failed_last_job: bool,
@@ -81,6 +96,7 @@ impl LeaseHolder {
             memory: join.memory,
             running: Vec::new(),
             queued: VecDeque::new(),
+            slowness: 1.0,
             queued_weight: Duration::ZERO,
             failed_last_job: false,
             strikes: 0,
@@ -102,9 +118,41 @@ impl LeaseHolder {
         let Some(index) = self.running.iter().position(|held| held.job == job) else {
             return self.dequeue(self.queued.iter().position(|held| held.job == job)?);
         };
-        let next = self.dequeue(0);
+        let next = if self.spare_slots_in_use() == 0 { self.dequeue(0) } else { None };
         self.running.extend(next.map(|held| HeldLease { since: now, ..held }));
         Some(self.running.swap_remove(index))
+    }
+
+    /// Moves a queued lease to a spare slot.
+    pub(super) fn start_in_spare_slot(&mut self, job: Job, now: Instant) {
+        let index = self.queued.iter().position(|held| held.job == job);
+        let held = index.and_then(|index| self.dequeue(index));
+        self.running.extend(held.map(|held| HeldLease { since: now, ..held }));
+    }
+
+    pub(super) fn spare_slots_in_use(&self) -> usize {
+        self.running.len().saturating_sub(self.slots)
+    }
+
+    /// Whether every ordinary slot is taken, and some spare one is not.
+    pub(super) fn has_spare_slot(&self, now: Instant) -> bool {
+        let is_sound = self.takes_leases(now) && self.strikes < STRIKES_TO_BENCH;
+        is_sound && (self.slots..2 * self.slots).contains(&self.running.len())
+    }
+
+    /// The memory that its running leases are expected to leave.
+    pub(super) fn free_memory(&self) -> u64 {
+        self.running.iter().map(|held| held.cost.memory).fold(self.memory, u64::saturating_sub)
+    }
+
+    /// Compares the time that a running job has taken with its estimate.
+    pub(super) fn learn_slowness(&mut self, job: Job, costs: &Costs, now: Instant) {
+        if let Some(held) = self.running.iter().find(|held| held.job == job)
+            && let Some(time) = costs.estimate(held.class).time.filter(|&time| time > TIMED_RUN_MIN)
+        {
+            let slowness = (now - held.since).div_duration_f64(time).clamp(0.1, 100.0);
+            self.slowness += (slowness - self.slowness) * SLOWNESS_GAIN;
+        }
     }
 
     fn dequeue(&mut self, index: usize) -> Option<HeldLease> {

@@ -10,13 +10,14 @@
 //!   backlog runs out, so that no worker hoards the end of a sweep.
 //! - **Idle slots** take over other workers' queued leases, then start a second copy of each straggler.
 //!   A copy that passes does not count against one that has already seen the run fail or diverge.
-//! - **Long runs** are audited as they go, and may make way for another sweep: see `long_runs`.
+//! - **Long runs** are audited as they go, and share their cores with other sweeps: see `early_audits` and `sharing`.
 
 mod backlog;
 mod costs;
+mod early_audits;
 mod holder;
 mod location;
-mod long_runs;
+mod sharing;
 #[cfg(test)]
 mod tests;
 
@@ -43,8 +44,19 @@ pub const TICK: Duration = Duration::from_millis(100);
 pub struct WorkerOrders {
     /// Jobs to drop.
     pub cancel: Vec<Job>,
-    /// Jobs to do, each with the bytes of memory that it is expected to use.
-    pub lease: Vec<(Job, u64)>,
+    /// Jobs to do.
+    pub lease: Vec<Grant>,
+}
+
+/// The dispatcher's part of a lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Grant {
+    /// The job.
+    pub job: Job,
+    /// How many bytes it is expected to use.
+    pub memory: u64,
+    /// Whether it passes the worker's queue and takes a spare slot.
+    pub at_once: bool,
 }
 
 /// The dispatcher's state, in numbers.
@@ -76,6 +88,8 @@ pub struct Dispatcher {
     held_until: Option<Instant>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
+    /// How many slots the fleet had at the last tick.
+    slots: usize,
     second_copies: u64,
 }
 
@@ -155,9 +169,11 @@ impl Dispatcher {
 
     /// A worker has a job's result, which is a `verdict` unless the job is an audit. Other copies stop.
     pub fn finished(&mut self, worker: WorkerKey, job: Job, verdict: Option<&Verdict>, now: Instant) {
+        self.holders.entry(worker).and_modify(|holder| holder.learn_slowness(job, &self.costs, now));
         self.release(worker, job, now);
         self.holders.entry(worker).and_modify(LeaseHolder::note_finished);
         let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
+        backlog.waiting_since = None;
         if let (Some(class), Some(verdict)) = (backlog.class(job.run), verdict) {
             self.costs.learn(class, verdict);
         }
@@ -295,6 +311,7 @@ impl Dispatcher {
             return;
         }
         while self.holders[&worker].has_free_slot(now) && self.lease_next(worker, now) {}
+        self.fill_spare_slots(worker, now);
         // Waiting until the queue is half empty lets many short runs share a message.
         if self.holders[&worker].runs_dry_within(self.queue_time / 2, now) {
             while self.holders[&worker].runs_dry_within(self.queue_time, now) && self.lease_next(worker, now)
@@ -309,8 +326,8 @@ impl Dispatcher {
             return;
         }
         let waiting: Duration = self.backlogs.values_mut().map(|backlog| backlog.reorder(&self.costs)).sum();
-        let slots: usize = self.holders.values().map(|holder| holder.slots).sum();
-        self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * slots.max(1) as u32));
+        self.slots = self.holders.values().map(|holder| holder.slots).sum();
+        self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * self.slots.max(1) as u32));
         self.start_early_audits(now);
         self.make_way(now);
 
@@ -339,7 +356,7 @@ impl Dispatcher {
             workers: self.holders.len() as u64,
             workers_benched: sum(&|holder| holder.is_benched(now).into()),
             slots: sum(&|holder| holder.slots),
-            slots_busy: sum(&|holder| holder.running.len()),
+            slots_busy: sum(&|holder| holder.running.len().min(holder.slots)),
             sweeps: self.backlogs.len() as u64,
             jobs: self.backlogs.values().map(Backlog::open_jobs).sum(),
             second_copies: self.second_copies,
@@ -352,9 +369,7 @@ impl Dispatcher {
         let mut backlogs: Vec<&mut Backlog> = self.backlogs.values_mut().collect();
         backlogs.sort_by_key(|backlog| backlog.weight);
         let job = backlogs.into_iter().find_map(|backlog| {
-            let urgent = backlog
-                .take_urgent(|progress| placement.suits(progress, self.costs.estimate(progress.class)));
-            urgent.or_else(|| backlog.take_untouched(|cost| placement.suits(&JobProgress::default(), cost)))
+            backlog.take_next(&self.costs, |progress, cost| placement.suits(progress, cost))
         });
         job.inspect(|&job| self.lease(worker, job, now)).is_some()
     }
@@ -364,17 +379,23 @@ impl Dispatcher {
         if idle.is_empty() {
             return;
         }
+        idle.sort_by(|one, other| self.holders[one].slowness.total_cmp(&self.holders[other].slowness));
         // The lease at the back of a queue has the longest to wait.
         let queued = self.holders.iter().flat_map(|(&from, holder)| {
-            holder.queued.iter().rev().take(holder.slots).map(move |&held| (Some(from), held))
+            holder.queued.iter().rev().take(holder.slots).map(move |&held| (from, held, true))
         });
-        let running = self.holders.values().flat_map(|holder| &holder.running);
-        for (queued_at, held) in queued.chain(running.map(|&held| (None, held))).collect::<Vec<_>>() {
+        let running = self
+            .holders
+            .iter()
+            .flat_map(|(&from, holder)| holder.running.iter().map(move |&held| (from, held, false)));
+        for (from, held, is_queued) in queued.chain(running).collect::<Vec<_>>() {
             let progress =
                 self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
-            let straggles =
-                !progress.pass_discarded && held.straggles(progress.holders.len(), &self.costs, now);
-            if queued_at.is_none() && !straggles {
+            let Some(fastest) = idle.first() else { return };
+            let handicap = self.holders[&from].slowness / self.holders[fastest].slowness;
+            let straggles = !progress.pass_discarded
+                && held.straggles(progress.holders.len(), handicap, &self.costs, now);
+            if !is_queued && !straggles {
                 continue;
             }
             let suits = |worker: &WorkerKey| {
@@ -384,26 +405,27 @@ impl Dispatcher {
                     && placement.suits(progress, held.cost)
             };
             let Some(index) = idle.iter().position(suits) else { continue };
-            match queued_at {
-                Some(from) => self.cancel(from, held.job, now),
-                None => self.second_copies += 1,
+            if is_queued {
+                self.cancel(from, held.job, now)
+            } else {
+                self.second_copies += 1
             }
             self.lease(idle[index], held.job, now);
             if !self.holders[&idle[index]].has_free_slot(now) {
-                idle.swap_remove(index);
+                idle.remove(index);
             }
         }
     }
 
     fn lease(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         let cost = self.hold(worker, job, now).expect("only needed jobs are leased");
-        self.orders.entry(worker).or_default().lease.push((job, cost.memory));
+        self.orders.entry(worker).or_default().lease.push(Grant { job, memory: cost.memory, at_once: false });
     }
 
     fn cancel(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         self.release(worker, job, now);
         let order = self.orders.entry(worker).or_default();
-        order.lease.retain(|&(leased, _)| leased != job);
+        order.lease.retain(|grant| grant.job != job);
         order.cancel.push(job);
     }
 
@@ -430,7 +452,6 @@ impl Dispatcher {
         if !holders.contains(&worker) {
             holders.push(worker);
             backlog.weight += held.weight();
-            backlog.waiting_since = None;
             self.holders.get_mut(&worker).expect("only a present worker holds jobs").add(held);
         }
         Some(held.cost)

@@ -11,7 +11,7 @@ use super::runs::Unfinished;
 use super::validation::InspectedReport;
 use super::writes::Write;
 use super::{Context, Leader, LeaderEffect, Reservation};
-use crate::dispatch::{WorkerKey, WorkerLocation};
+use crate::dispatch::{Grant, WorkerKey, WorkerLocation};
 use crate::ledger::{LedgerView, QueryError, Refusal, StoreError, SweepSpec};
 use crate::protocol::work::{AuditStage, Job, Join, Lease, ToWorker};
 
@@ -61,10 +61,10 @@ impl Leader {
         self.dispatcher.join(join, now);
     }
 
-    pub(super) fn drain(&mut self, id: SessionId, _kept: &[Job], now: Instant) {
+    pub(super) fn drain(&mut self, id: SessionId, kept: &[Job], now: Instant) {
         if let Some(Session { worker, .. }) = self.sessions.get_mut(id) {
             tracing::info!("worker {} is draining", worker.name);
-            self.dispatcher.leave(worker.location.worker, now);
+            self.dispatcher.drain(worker.location.worker, kept, now);
         }
     }
 
@@ -89,11 +89,11 @@ impl Leader {
                 self.effects.push(LeaderEffect::Send(session, ToWorker::Cancel(orders.cancel)));
             }
             let mut leases = Vec::new();
-            for (job, memory) in orders.lease {
-                match self.lease(job, memory, context.ledger) {
+            for grant in orders.lease {
+                match self.lease(grant, context.ledger) {
                     Ok(lease) => leases.push(lease),
                     // The sweep was deleted a moment ago.
-                    Err(QueryError::Refused(_)) => self.dispatcher.retire(job, context.now),
+                    Err(QueryError::Refused(_)) => self.dispatcher.retire(grant.job, context.now),
                     Err(QueryError::Store(error)) => return Err(error),
                 }
                 // An audit carries its trace, and several artifacts together may be too large for a message.
@@ -109,12 +109,12 @@ impl Leader {
         Ok(())
     }
 
-    fn lease(&self, job: Job, memory: u64, ledger: &LedgerView) -> Result<Lease, QueryError> {
+    fn lease(&self, Grant { job, memory, at_once }: Grant, ledger: &LedgerView) -> Result<Lease, QueryError> {
         let submission = &self.sweeps[&job.sweep];
         let run = submission.plan.run(job.run).expect("only planned runs are leased");
         let SweepSpec { build, build_file, wall_limit, memory_limit, .. } = submission.sweep.spec;
         let audited = if job.is_audit() { self.audit_stage(job, ledger)? } else { None };
-        Ok(Lease { job, build, build_file, run, wall_limit, memory_limit, memory, audited, at_once: false })
+        Ok(Lease { job, build, build_file, run, wall_limit, memory_limit, memory, audited, at_once })
     }
 
     /// What an audit's lease starts from. It is `None` for an early audit, whose run has no verdict yet.

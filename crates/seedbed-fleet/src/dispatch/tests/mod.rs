@@ -70,9 +70,78 @@ fn audits_of_the_longest_runs_do_not_prolong_a_night() {
     assert!(audits < 20_500 / 20 + 10, "{audits} audits were started");
 }
 
+/// A fleet whose workers each have memory for one storm and nothing beside it.
+fn fleet_without_spare_memory(workers: usize) -> Model {
+    let mut fleet = Model::with_workers(0);
+    for machine in 0..workers {
+        fleet.add(&format!("m{machine}"), Kind { memory: GIB / 4, ..PLAIN });
+    }
+    fleet
+}
+
 #[test]
-fn long_runs_that_fill_a_small_fleet_make_way_once() {
-    let mut fleet = Model::with_workers(8);
+fn small_sweeps_with_new_builds_pass_a_night_of_long_runs_and_waste_none_of_it() {
+    for (workers, slots) in [(2, 2), (16, 2), (100, 1)] {
+        let mut fleet = Model::with_workers(0);
+        fleet.download_time = secs(0.5);
+        for machine in 0..workers {
+            fleet.add(&format!("m{machine}"), Kind { slots, ..PLAIN });
+        }
+        let (slots, small) = (workers * slots, plan(&networks(20, "20..40")));
+        let first = fleet.submit(small.clone());
+        let idle = fleet.finish(first);
+        let night = plan(&series("long", 20 * slots));
+        let (began, shortest) = (fleet.time, bound(&night, slots));
+        let night = fleet.submit(night);
+
+        let mut slowest = Duration::ZERO;
+        let mut rng = fastrand::Rng::with_seed(1);
+        for _ in 0..100 {
+            fleet.run_for(secs(20.0 * rng.f64()));
+            let sweep = fleet.submit(small.clone());
+            slowest = slowest.max(fleet.finish(sweep));
+            fleet.dispatcher.close(sweep, fleet.now());
+        }
+        let wasted = fleet.wasted.div_duration_f64((fleet.time - began) * slots);
+        fleet.finish(night);
+
+        let length = (fleet.time - began).div_duration_f64(shortest);
+        println!(
+            "{slots} slots: {idle:.1?} idle, {slowest:.1?} at worst, {wasted:.3} wasted, {length:.3} of the bound"
+        );
+        assert!(slowest < idle + secs(3.0) && wasted < 0.001);
+    }
+}
+
+#[test]
+fn a_second_night_leaves_spare_slots_for_small_sweeps() {
+    let mut fleet = Model::with_workers(16);
+    for _ in 0..2 {
+        fleet.submit(plan(&series("long", 1000)));
+        fleet.run_for(secs(10.0));
+    }
+    for _ in 0..20 {
+        let sweep = fleet.submit(plan(&networks(20, "20..40")));
+        assert!(fleet.finish(sweep) < secs(3.0));
+        fleet.run_for(secs(30.0));
+    }
+    assert_eq!(fleet.wasted, Duration::ZERO);
+}
+
+#[test]
+fn a_slow_workers_last_run_is_copied_as_soon_as_a_slot_is_idle() {
+    let mut fleet = Model::with_workers(10);
+    fleet.add("slow", Kind { slowness: 4.0, ..PLAIN });
+    let sweep = fleet.submit(plan(&series("storm", 123)));
+
+    let time = fleet.finish(sweep);
+    println!("with a slow machine: {time:.1?}");
+    assert!(time < secs(13.0 * 20.0 + 10.0));
+}
+
+#[test]
+fn long_runs_that_leave_no_memory_make_way_once() {
+    let mut fleet = fleet_without_spare_memory(8);
     let long = fleet.submit(plan(&series("storm", 24)));
     fleet.run_for(secs(0.5));
     let small = plan(&networks(50, "50..91"));
@@ -88,13 +157,14 @@ fn long_runs_that_fill_a_small_fleet_make_way_once() {
 
 #[test]
 fn a_run_that_is_past_halfway_does_not_make_way() {
-    let mut fleet = Model::with_workers(8);
+    let mut fleet = fleet_without_spare_memory(8);
+    let learning = fleet.submit(plan(&series("storm", 8)));
+    fleet.finish(learning);
     let long = fleet.submit(plan(&series("storm", 8)));
     fleet.run_for(secs(10.0));
     fleet.submit(plan(&networks(50, "50..91")));
     fleet.finish(long);
-    let repeats = fleet.starts.iter().filter(|start| start.job.sweep == long && start.time < secs(20.0));
-    assert_eq!(repeats.count(), 8);
+    assert_eq!(fleet.starts.iter().filter(|start| start.job.sweep == long).count(), 8);
 }
 
 #[test]

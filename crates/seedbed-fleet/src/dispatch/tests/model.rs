@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use seedbed_format::{Coverage, Digest, Plan, Run, RunOutcome, Suite, Verdict};
 
-use crate::dispatch::{Backlog, Dispatcher, TICK, WorkerKey, WorkerLocation};
+use crate::dispatch::{Backlog, Dispatcher, Grant, TICK, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
 use crate::protocol::work::{Job, Join};
 
@@ -28,6 +28,7 @@ pub fn plan(suite: &str) -> Plan {
 pub fn time_of(run: &Run) -> Duration {
     let typical = match run.scenario.as_str() {
         "storm" => 20.0,
+        "long" => return secs(70.0 + 170.0 * fastrand::Rng::with_seed(run.seed).f64()),
         "tiny" => 0.002,
         _ => (run.parameters["nodes"].parse::<f64>().unwrap() / 100.0).powf(1.3),
     };
@@ -53,16 +54,46 @@ pub const PLAIN: Kind = Kind { slots: 1, memory: 4 * GIB, slowness: 1.0, broken:
 struct Worker {
     join: Join,
     kind: Kind,
-    /// Each with the number of the attempt.
-    running: BTreeMap<Job, usize>,
-    queued: VecDeque<Job>,
+    running: BTreeMap<Job, Attempt>,
+    queued: VecDeque<Grant>,
+    /// When each sweep's build arrives.
+    builds: BTreeMap<SweepId, Duration>,
+    updated_at: Duration,
+    /// Counts its updates, each of which replaces the wake-up that the last one set.
+    turn: u64,
+}
+
+/// In time on a core of its own.
+struct Attempt {
+    done: Duration,
+    needed: Duration,
+}
+
+impl Worker {
+    /// How many attempts there are for each core, which they share equally.
+    fn sharing(&self) -> f64 {
+        (self.running.len() as f64 / f64::from(self.kind.slots)).max(1.0)
+    }
+
+    /// The next job to start, by the real worker's rules.
+    fn take_next(&mut self, time: Duration) -> Option<Job> {
+        let (running, slots) = (self.running.len(), self.kind.slots as usize);
+        let is_ready = |grant: &Grant| self.builds[&grant.job.sweep] <= time;
+        let at_once = self.queued.iter().position(|grant| grant.at_once && is_ready(grant));
+        if let Some(next) = at_once.filter(|_| running < 2 * slots) {
+            return Some(self.queued.remove(next)?.job);
+        }
+        let next = self.queued.iter().position(is_ready).filter(|_| running < slots)?;
+        self.queued.range_mut(..next).for_each(|overtaken| overtaken.at_once = true);
+        Some(self.queued.remove(next)?.job)
+    }
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
     Tick,
-    Order { worker: WorkerKey, cancel: Vec<Job>, lease: Vec<Job> },
-    Ends { worker: WorkerKey, job: Job, attempt: usize },
+    Order { worker: WorkerKey, cancel: Vec<Job>, lease: Vec<Grant> },
+    Wake { worker: WorkerKey, turn: Option<u64> },
     Report { worker: WorkerKey, job: Job },
 }
 
@@ -93,6 +124,10 @@ pub struct Model {
     pub authors: BTreeMap<Job, String>,
     pub tries: BTreeMap<Job, u32>,
     pub lease_messages: usize,
+    /// How long each worker takes to get each sweep's build.
+    pub download_time: Duration,
+    /// The work of attempts that were cancelled.
+    pub wasted: Duration,
 }
 
 impl Model {
@@ -113,6 +148,8 @@ impl Model {
             authors: BTreeMap::new(),
             tries: BTreeMap::new(),
             lease_messages: 0,
+            download_time: Duration::ZERO,
+            wasted: Duration::ZERO,
         };
         model.after(TICK, Event::Tick);
         for machine in 0..count {
@@ -131,7 +168,9 @@ impl Model {
         let join = Join { machine: machine.into(), process, port: 0, slots, memory, held: Vec::new() };
         self.dispatcher.join(&join, self.now());
         let key = WorkerLocation::named(&join.name()).worker;
-        self.workers.insert(key, Worker { join, kind, running: BTreeMap::new(), queued: VecDeque::new() });
+        let (running, queued, builds) = Default::default();
+        self.workers
+            .insert(key, Worker { join, kind, running, queued, builds, updated_at: self.time, turn: 0 });
         key
     }
 
@@ -151,7 +190,8 @@ impl Model {
         let (worker, now) = (&self.workers[&key], self.now());
         let is_its = |job: &Job| self.holds_early_result(key, *job);
         let results: Vec<Job> = self.early.keys().copied().filter(is_its).collect();
-        let held = results.iter().chain(worker.running.keys()).chain(&worker.queued).copied().collect();
+        let queued = worker.queued.iter().map(|grant| &grant.job);
+        let held = results.iter().chain(worker.running.keys()).chain(queued).copied().collect();
         self.dispatcher.leave(key, now);
         self.dispatcher.join(&Join { held, ..worker.join.clone() }, now);
         results.into_iter().for_each(|job| self.dispatcher.finished_early_audit(key, job, now));
@@ -233,50 +273,64 @@ impl Model {
                 self.after(TICK, Event::Tick);
             }
             Event::Order { worker, cancel, lease } => self.obey(worker, &cancel, &lease),
-            Event::Ends { worker, job, attempt } => {
-                if self.workers.get(&worker).is_some_and(|state| state.running.get(&job) == Some(&attempt)) {
-                    self.after(LATENCY, Event::Report { worker, job });
-                    self.obey(worker, &[job], &[]);
+            Event::Wake { worker, turn } => {
+                if self.workers.get(&worker).is_some_and(|state| turn.is_none_or(|turn| turn == state.turn)) {
+                    self.obey(worker, &[], &[]);
                 }
             }
             Event::Report { worker, job } => self.report(worker, job),
         }
         for (worker, order) in self.dispatcher.take_orders() {
-            for &(job, _) in order.lease.iter().filter(|(job, _)| job.is_audit()) {
+            for &Grant { job, .. } in order.lease.iter().filter(|grant| grant.job.is_audit()) {
                 if self.needed.contains(&Job::run(job.sweep, job.run)) {
                     self.early.entry(job).or_default();
                 }
             }
             self.lease_messages += usize::from(!order.lease.is_empty());
-            let lease = order.lease.iter().map(|(job, _)| *job).collect();
-            self.after(LATENCY, Event::Order { worker, cancel: order.cancel, lease });
+            self.after(LATENCY, Event::Order { worker, cancel: order.cancel, lease: order.lease });
         }
     }
 
-    fn obey(&mut self, key: WorkerKey, cancel: &[Job], lease: &[Job]) {
+    /// Brings a worker up to the present, gives it orders, and starts what it can.
+    fn obey(&mut self, key: WorkerKey, cancel: &[Job], lease: &[Grant]) {
         let Some(mut worker) = self.workers.remove(&key) else { return };
-        worker.running.retain(|job, _| !cancel.contains(job));
-        worker.queued.retain(|job| !cancel.contains(job));
-        worker.queued.extend(lease.iter().filter(|&&job| !self.holds_early_result(key, job)));
-        while worker.running.len() < worker.kind.slots as usize
-            && let Some(job) = worker.queued.pop_front()
-        {
-            let attempt = self.starts.len();
-            worker.running.insert(job, attempt);
-            let memory_in_use = worker.running.keys().map(|&job| memory_of(&self.run_of(job))).sum();
-            self.starts.push(Start {
-                job,
-                worker: key,
-                machine: worker.join.machine.clone(),
-                time: self.time,
-                memory_in_use,
+        let progress = (self.time - worker.updated_at).div_f64(worker.sharing());
+        worker.updated_at = self.time;
+        worker.running.retain(|&job, Attempt { done, needed }| {
+            *done += progress;
+            let has_ended = *done + Duration::from_micros(1) >= *needed;
+            if has_ended {
+                self.after(LATENCY, Event::Report { worker: key, job });
+            } else if cancel.contains(&job) {
+                self.wasted += *done;
+            }
+            !has_ended && !cancel.contains(&job)
+        });
+        worker.queued.retain(|grant| !cancel.contains(&grant.job));
+        for &grant in lease {
+            if let Some(queued) =
+                worker.queued.iter_mut().find(|queued| grant.at_once && queued.job == grant.job)
+            {
+                queued.at_once = true;
+            } else if !self.holds_early_result(key, grant.job) && !worker.running.contains_key(&grant.job) {
+                worker.queued.push_back(grant);
+            }
+            worker.builds.entry(grant.job.sweep).or_insert_with(|| {
+                self.after(self.download_time, Event::Wake { worker: key, turn: None });
+                self.time + self.download_time
             });
-            let time = if worker.kind.broken {
-                LATENCY
-            } else {
-                time_of(&self.run_of(job)).mul_f64(worker.kind.slowness)
-            };
-            self.after(time, Event::Ends { worker: key, job, attempt });
+        }
+        while let Some(job) = worker.take_next(self.time) {
+            let time = time_of(&self.run_of(job)).mul_f64(worker.kind.slowness);
+            let needed = if worker.kind.broken { LATENCY } else { time };
+            worker.running.insert(job, Attempt { done: Duration::ZERO, needed });
+            let memory_in_use = worker.running.keys().map(|&job| memory_of(&self.run_of(job))).sum();
+            let machine = worker.join.machine.clone();
+            self.starts.push(Start { job, worker: key, machine, time: self.time, memory_in_use });
+        }
+        worker.turn += 1;
+        if let Some(left) = worker.running.values().map(|attempt| attempt.needed - attempt.done).min() {
+            self.after(left.mul_f64(worker.sharing()), Event::Wake { worker: key, turn: Some(worker.turn) });
         }
         self.workers.insert(key, worker);
     }

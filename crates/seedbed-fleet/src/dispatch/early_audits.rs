@@ -1,0 +1,29 @@
+//! Auditing a long run while it is under way.
+//!
+//! An audit that waited for its run's verdict would take as long again, and those of the longest runs would end the
+//! sweep. So it starts beside the run, and the two results are compared.
+
+use std::time::{Duration, Instant};
+
+use super::Dispatcher;
+use super::holder::HeldLease;
+
+/// A shorter run's audit can wait. Should the run fail, that saves shrinking it twice.
+const AUDIT_EARLY_AFTER: Duration = Duration::from_secs(1);
+
+impl Dispatcher {
+    pub(super) fn start_early_audits(&mut self, now: Instant) {
+        for holder in self.holders.values() {
+            let is_long = |held: &&HeldLease| !held.job.is_audit() && now - held.since > AUDIT_EARLY_AFTER;
+            for HeldLease { job, .. } in holder.running.iter().filter(is_long) {
+                let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
+                // Only on another machine is an early audit sure to be as good as any later one.
+                if backlog.may_audit_early(job.run)
+                    && self.holders.values().any(|other| !other.location.shares_machine_with(holder.location))
+                {
+                    backlog.audit(job.run, holder.location);
+                }
+            }
+        }
+    }
+}

@@ -1,7 +1,8 @@
 //! How one coordinator's copy of the ledger is configured.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -32,11 +33,20 @@ pub struct LedgerSettings {
     pub log_kib: u64,
     /// Lets a blank disk catch up although another is blank too. Saved verdicts may then be lost.
     pub accept_loss: bool,
+    /// How long a coordinator must be silent before it is retired, so that the others can restart without it.
+    pub retire_seconds: NonZeroU32,
+}
+
+impl LedgerSettings {
+    pub(super) fn retire_after(&self) -> Duration {
+        Duration::from_secs(self.retire_seconds.get().into())
+    }
 }
 
 impl Default for LedgerSettings {
     fn default() -> LedgerSettings {
         let keep_sweeps = NonZeroUsize::new(1000).expect("it is not zero");
-        LedgerSettings { keep_sweeps, keep_days: 30, log_kib: 128 << 10, accept_loss: false }
+        let retire_seconds = NonZeroU32::new(20).expect("it is not zero");
+        LedgerSettings { keep_sweeps, keep_days: 30, log_kib: 128 << 10, accept_loss: false, retire_seconds }
     }
 }

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use super::incarnation::Incarnation;
 use super::raft::Raft;
 use super::replica::{LedgerError, Replica, propose, while_leading};
+use super::roster::Roster;
 use super::store::{self, Store};
 use super::{
     Command, CommandResult, Leadership, LedgerConfig, LedgerPhase, LedgerStatus, LedgerView, Position,
@@ -141,6 +142,12 @@ impl Ledger {
             status.purged = metrics.purged.next_index();
         }
         status
+    }
+
+    /// The coordinator that does not vote, according to this one's log.
+    pub fn retired(&self) -> Option<CoordinatorId> {
+        let metrics = self.0.incarnation()?.raft.get()?.metrics();
+        Roster::of_stored(&metrics.borrow_watched().membership_config).voters.absentee()
     }
 
     fn incarnation(&self) -> Result<Arc<Incarnation>, LedgerError> {

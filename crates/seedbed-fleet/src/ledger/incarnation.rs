@@ -1,12 +1,13 @@
 //! One period of a coordinator's service, from opening its store until it closes it again.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tokio::sync::SetOnce;
 use tokio_util::sync::CancellationToken;
 
 use super::StoreError;
 use super::raft::Raft;
+use super::roster::Roster;
 use super::store::Store;
 use super::survey::DiskSurvey;
 
@@ -16,14 +17,25 @@ pub struct Incarnation {
     pub store: Arc<Store>,
     /// Set once the coordinator has rejoined.
     pub raft: SetOnce<Raft>,
+    /// The retirement for which a witness vouched when this incarnation rejoined. It is therefore committed.
+    pub vouched: OnceLock<Roster>,
     /// Drawn at random, and stored with each of this incarnation's writes; see [`Position`](super::Position).
     pub id: u64,
     pub ended: CancellationToken,
 }
 
 impl Incarnation {
+    /// What a survey learns about this disk.
     pub async fn survey(&self) -> Result<DiskSurvey, StoreError> {
-        let id = self.id;
-        self.store.run(move |store| store.survey(id)).await
+        // This is read before the disk, which may be an old copy until the coordinator has rejoined.
+        let has_rejoined = self.raft.initialized();
+        let (incarnation, vouched) = (self.id, self.vouched.get().copied());
+        let survey = move |store: &Store| {
+            let (report, history) = store.survey()?;
+            let is_committed = vouched == Some(report.roster) || store.applied_roster()? == report.roster;
+            let vouches = has_rejoined && is_committed;
+            Ok(DiskSurvey { incarnation, report, history, vouches, unsurveyed: Vec::new() })
+        };
+        self.store.run(survey).await
     }
 }

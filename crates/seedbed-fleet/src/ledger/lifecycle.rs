@@ -4,7 +4,7 @@
 //! acknowledged, and the next incarnation rejoins as it would after a restart. Damaged data is set aside first, and
 //! rejoining then copies sound data from a peer.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -20,7 +20,7 @@ use super::rejoin::rejoin;
 use super::replica::Replica;
 use super::stalls::{self, QuorumWatch};
 use super::store::{self, Store};
-use super::{LedgerPhase, StopReason, StoreError, upkeep};
+use super::{LedgerPhase, StopReason, StoreError, retirement, upkeep};
 use crate::wire::ClusterIdentity;
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
@@ -95,7 +95,8 @@ impl Replica {
 
     async fn run_incarnation(&self, store: Arc<Store>) -> IncarnationEnd {
         let (raft, ended) = (SetOnce::new(), CancellationToken::new());
-        let incarnation = Arc::new(Incarnation { store, raft, id: fastrand::u64(1..), ended });
+        let incarnation =
+            Arc::new(Incarnation { store, raft, vouched: OnceLock::new(), id: fastrand::u64(1..), ended });
         *self.incarnation.lock().unwrap() = Some(incarnation.clone());
         let ending = tokio::select! {
             biased;
@@ -126,6 +127,7 @@ impl Replica {
             error = upkeep::compact_state(&incarnation.store) => error,
             never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::collect_garbage(self, incarnation) => match never {},
+            never = retirement::call_the_roll(self, incarnation, raft) => match never {},
             never = upkeep::probe_disk(incarnation, raft) => match never {},
             never = stalls::watch_processor() => match never {},
         }

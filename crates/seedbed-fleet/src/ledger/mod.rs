@@ -11,13 +11,14 @@
 //! | `record`, `command`, `status`, `config` | The types that callers see |
 //! | `stored` | The bytes of rows and commands, in every data format |
 //! | `machine` | What each [`Command`] does, and what a [`LedgerView`] shows. It does no I/O |
-//! | `raft_types`, `history`, `survey` | Log entries and votes, and summaries of what a disk holds |
+//! | `raft_types`, `roster`, `history`, `survey` | Log entries and votes, who votes, and summaries of what a disk holds |
 //! | `store` | The log and the state on disk, with checksums |
 //! | `peers`, `snapshot` | Calls to other coordinators |
 //! | `stalls` | Warnings about a slow disk, processor or quorum |
 //! | `raft` | The storage and network that openraft needs |
 //! | `incarnation`, `replica` | What a running coordinator keeps in memory |
 //! | `rejoin` | Catching up before voting, so that an empty or old disk is harmless |
+//! | `retirement` | Leaving a dead coordinator out, so that the others can restart without it |
 //! | `serve` | Answers to other coordinators |
 //! | `upkeep`, `lifecycle` | Periodic maintenance, starting, and recovering from disk failures |
 //! | `handle` | [`Ledger`], through which all of it is used |
@@ -35,6 +36,8 @@ mod raft_types;
 mod record;
 mod rejoin;
 mod replica;
+mod retirement;
+mod roster;
 mod serve;
 mod snapshot;
 mod stalls;

@@ -17,10 +17,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, SetOnce};
+use tokio::time::Instant;
 
 use super::StoreError;
 use super::raft_types::{AppendRequest, LogId, RaftEntry, Vote, VoteRequest, VoteResponse, payload_bytes};
-use super::survey::{DiskReport, DiskSurvey};
+use super::survey::{Attendance, Boots, DiskReport, DiskSurvey};
 use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
 
 /// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
@@ -29,9 +30,6 @@ const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 /// A copy's reply may carry entries, and an install's follows a sync of the whole state.
 const TRANSFER_LIMIT: Duration = Duration::from_secs(10);
 const IDLE_CONNECTIONS_MAX: usize = 8;
-
-/// The process that one coordinator trusts as each of its peers.
-pub type Boots = BTreeMap<CoordinatorId, u64>;
 
 /// A request or reply, with its sender's boot.
 #[derive(Serialize, Deserialize)]
@@ -54,15 +52,13 @@ pub enum PeerRequest {
     Vote(VoteRequest),
     /// Offers the leader's state, which follows in pages if the reply is `Ready`. A second reply ends the call.
     Install(Vote),
+    RollCall,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum PeerReply {
     Identified,
-    /// The answer to a survey. It is `None` until the answering coordinator has itself surveyed every peer. Until
-    /// then a process that it replaced may still be leading, with entries and acknowledgements that this disk does
-    /// not show.
-    Surveyed(Option<(DiskSurvey, Boots)>),
+    Surveyed(DiskSurvey, Boots),
     /// The next entries, read in one view with the report.
     Entries {
         source: DiskReport,
@@ -85,6 +81,9 @@ pub enum PeerReply {
     Unavailable,
     /// Another process answers at the caller's address.
     Fenced,
+    Present(Attendance),
+    /// The caller may copy nothing, since it is not a voter in the peer's log.
+    Retired,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -95,6 +94,8 @@ pub enum PeerError {
     Store(#[from] StoreError),
     #[error("the peer could not serve the request")]
     Unexpected,
+    #[error("one end of the call is retired")]
+    Retired,
 }
 
 /// The connections to every other coordinator.
@@ -103,6 +104,7 @@ pub struct Peers {
     pub boot: u64,
     /// The first peer to say that this process has been replaced.
     pub fenced_by: SetOnce<CoordinatorId>,
+    started_at: Instant,
     endpoint: Endpoint,
     peers: BTreeMap<CoordinatorId, Peer>,
 }
@@ -113,7 +115,9 @@ struct Peer {
     /// Held while asking, so that a slow answer cannot overwrite a later one.
     identifying: tokio::sync::Mutex<()>,
     idle: Mutex<Vec<Connection>>,
+    /// Whether it has answered this process's survey, and so has fenced any that this process replaced.
     surveyed: AtomicBool,
+    answered_at: Mutex<Option<Instant>>,
     serving: RwLock<()>,
 }
 
@@ -121,20 +125,38 @@ impl Peers {
     pub fn new(own_id: CoordinatorId, endpoint: Endpoint) -> Peers {
         let peers =
             endpoint.coordinators().filter(|&id| id != own_id).map(|id| (id, Peer::default())).collect();
-        Peers { own_id, boot: fastrand::u64(..), fenced_by: SetOnce::new(), endpoint, peers }
+        Peers {
+            own_id,
+            boot: fastrand::u64(..),
+            fenced_by: SetOnce::new(),
+            started_at: Instant::now(),
+            endpoint,
+            peers,
+        }
     }
 
     pub fn ids(&self) -> impl Iterator<Item = CoordinatorId> {
         self.peers.keys().copied()
     }
 
-    /// Records that `id` has answered this process's survey, and so has fenced any that it replaced.
-    pub fn note_surveyed(&self, id: CoordinatorId) {
+    /// Asks `id` what is on its disk, and whom it trusts.
+    pub async fn survey(&self, id: CoordinatorId) -> Result<(DiskSurvey, Boots), PeerError> {
+        let PeerReply::Surveyed(survey, boots) = self.call(id, PeerRequest::Survey).await? else {
+            return Err(PeerError::Unexpected);
+        };
         self.peers[&id].surveyed.store(true, Ordering::Relaxed);
+        Ok((survey, boots))
     }
 
-    pub fn have_all_been_surveyed(&self) -> bool {
-        self.peers.values().all(|peer| peer.surveyed.load(Ordering::Relaxed))
+    pub fn unsurveyed(&self) -> Vec<CoordinatorId> {
+        self.ids().filter(|id| !self.peers[id].surveyed.load(Ordering::Relaxed)).collect()
+    }
+
+    /// This process's answer to a roll call. A peer counts as silent once it has not answered for `silence`.
+    pub fn attendance(&self, silence: Duration) -> Attendance {
+        let answered_at = |id: &_| self.peers[id].answered_at.lock().unwrap().unwrap_or(self.started_at);
+        let silent = self.ids().filter(|id| answered_at(id).elapsed() >= silence).collect();
+        Attendance { unsurveyed: self.unsurveyed(), silent, trusted: self.trusted_boots() }
     }
 
     pub fn trusted_boots(&self) -> Boots {
@@ -241,8 +263,11 @@ impl PeerCall<'_> {
         if !self.peers.is_current(self.to, reply.boot).await? {
             return Err(PeerError::Unexpected);
         }
-        if let PeerReply::Fenced = reply.message {
-            let _ = self.peers.fenced_by.set(self.to);
+        match reply.message {
+            PeerReply::Fenced => drop(self.peers.fenced_by.set(self.to)),
+            // A coordinator whose disk has failed is as good as dead.
+            PeerReply::Unavailable => {}
+            _ => *self.peers.peers[&self.to].answered_at.lock().unwrap() = Some(Instant::now()),
         }
         Ok(reply.message)
     }

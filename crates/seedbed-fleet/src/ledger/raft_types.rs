@@ -1,16 +1,15 @@
 //! The types of Raft's log and messages, which the store, the peers and Raft itself all use.
 
-use std::collections::BTreeSet;
 use std::fmt;
 
 use bytes::Bytes;
 use openraft::type_config::alias;
-use openraft::{EmptyNode, EntryPayload, Membership};
+use openraft::{EmptyNode, EntryPayload};
 use serde::{Deserialize, Serialize};
 
+use super::roster::Voters;
 use super::stored::Storable;
 use super::{CommandResult, Position};
-use crate::wire::CoordinatorId;
 
 /// About how much of the log travels in one message.
 pub const MESSAGE_BYTES: usize = 2 << 20;
@@ -47,10 +46,9 @@ pub type VoteResponse = openraft::raft::VoteResponse<Types>;
 
 impl Storable for RaftEntry {}
 
-/// The first entry of every founding disk. It fixes the voters for good, which the rejoin rule assumes.
+/// The first entry of every founding disk. It fixes the number of coordinators for good.
 pub fn founding_entry(coordinators: usize) -> RaftEntry {
-    let voters: BTreeSet<CoordinatorId> = (1..).take(coordinators).collect();
-    let payload = EntryPayload::Membership(Membership::new_with_defaults(vec![voters], []));
+    let payload = EntryPayload::Membership(Voters::Everyone.to_membership(coordinators));
     RaftEntry { log_id: LogId::new(Ballot { term: 0, node_id: 0 }, 0), payload }
 }
 

@@ -18,6 +18,7 @@ use super::raft_types::{LogId, MESSAGE_BYTES, Types, Vote};
 use super::replica::Replica;
 use super::snapshot::{self, Snapshot};
 use super::store::Store;
+use super::survey::DiskSurvey;
 use crate::wire::{Connection, CoordinatorId, WireError};
 
 /// How long a request waits for this coordinator to rejoin. When all start together, this lets the
@@ -29,7 +30,12 @@ const SEND_LIMIT: Duration = Duration::from_secs(30);
 
 /// Answers requests from coordinator `from` until the connection is of no more use.
 pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connection) -> Result<(), PeerError> {
-    let mut caller = Caller { connection, from, peers: &replica.peers };
+    let mut caller = Caller {
+        connection,
+        from,
+        peers: &replica.peers,
+        retire_after: replica.config.settings.retire_after(),
+    };
     loop {
         let request: Stamped<PeerRequest> = within(IDLE_LIMIT, caller.connection.recv()).await?;
         let _serving = match request.message {
@@ -55,6 +61,7 @@ struct Caller<'a> {
     connection: Connection,
     from: CoordinatorId,
     peers: &'a Peers,
+    retire_after: Duration,
 }
 
 impl Caller<'_> {
@@ -64,13 +71,11 @@ impl Caller<'_> {
             PeerRequest::Identify => PeerReply::Identified,
             PeerRequest::Survey => {
                 drop(self.peers.serving(self.from)?.write().await);
-                let is_ready = self.peers.have_all_been_surveyed();
-                PeerReply::Surveyed(if is_ready {
-                    Some((incarnation.survey().await?, self.peers.trusted_boots()))
-                } else {
-                    None
-                })
+                let unsurveyed = self.peers.unsurveyed();
+                let survey = DiskSurvey { unsurveyed, ..incarnation.survey().await? };
+                PeerReply::Surveyed(survey, self.peers.trusted_boots())
             }
+            PeerRequest::RollCall => PeerReply::Present(self.peers.attendance(self.retire_after)),
             PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
             PeerRequest::Append(request) => {
                 match raft().await?.append_entries(request).await.map_err(unavailable)? {
@@ -95,20 +100,28 @@ impl Caller<'_> {
     }
 
     async fn copy(&mut self, store: &Arc<Store>, after: Option<LogId>) -> Result<(), PeerError> {
+        let from = self.from;
         let read = move |store: &Store| {
             let log = store.log.view()?;
+            if !store.roster(&log)?.voters.includes(from) {
+                return Ok((PeerReply::Retired, None));
+            }
+            store.note_copy();
             if log.holds(after)? {
                 let entries = log.entries(after.next_index()..u64::MAX, MESSAGE_BYTES)?;
-                return Ok((PeerReply::Entries { source: Store::report(&log)?, entries }, None));
+                return Ok((PeerReply::Entries { source: store.report(&log)?, entries }, None));
             }
             if after.next_index() >= log.head.purged.next_index() {
                 return Ok((PeerReply::Unavailable, None));
             }
             // The report is read after the state, so that its vote is at least that of any entry applied.
             let snapshot = Snapshot::of(store.state());
-            Ok((PeerReply::Snapshot { source: Store::report(&store.log.view()?)? }, Some(snapshot)))
+            let source = store.report(&store.log.view()?)?;
+            Ok(match source.roster.voters.includes(from) {
+                true => (PeerReply::Snapshot { source }, Some(snapshot)),
+                false => (PeerReply::Retired, None),
+            })
         };
-        store.note_copy();
         let (reply, snapshot) = store.run(read).await?;
         self.reply(reply).await?;
         match snapshot {

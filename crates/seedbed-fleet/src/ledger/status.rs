@@ -80,10 +80,12 @@ pub enum LedgerPhase {
         /// The peer that reaches the other process.
         peer: CoordinatorId,
     },
+    /// It was retired while it was silent, and cannot catch up until the leader has taken it back.
+    Retired,
 }
 
 impl LedgerPhase {
-    /// Whether the coordinator has caught up, and so votes.
+    /// Whether the coordinator has rejoined, and so votes.
     pub fn has_rejoined(&self) -> bool {
         matches!(self, LedgerPhase::Electing | LedgerPhase::Following { .. } | LedgerPhase::Leading { .. })
     }
@@ -132,6 +134,12 @@ impl fmt::Display for LedgerPhase {
                 "stalled: it and coordinator {peer} reach different processes as coordinator {of}; stop the one \
                  that was replaced, and give coordinator {of}'s new address in every file"
             ),
+            LedgerPhase::Retired => {
+                write!(
+                    f,
+                    "retired; a leader takes it back once every coordinator answers, so start any that is down"
+                )
+            }
             LedgerPhase::DiskFailed { reason } => {
                 write!(f, "its disk failed ({reason}); free some space or replace it; retrying")
             }

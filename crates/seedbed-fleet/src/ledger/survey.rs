@@ -1,9 +1,16 @@
-//! What a coordinator tells a rejoining peer about its disk.
+//! What a coordinator tells its peers about its disk, and about whom it reaches.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::history::HistorySummary;
 use super::raft_types::{Ballot, LogId};
+use super::roster::Roster;
+use crate::wire::CoordinatorId;
+
+/// The process that one coordinator trusts as each of its peers.
+pub type Boots = BTreeMap<CoordinatorId, u64>;
 
 /// What is on one coordinator's disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,10 +21,12 @@ pub struct DiskReport {
     pub last: Option<LogId>,
     /// Whether it is known to have lost its history, and has not yet caught up.
     pub blank: bool,
+    /// Its latest roster, committed or not.
+    pub roster: Roster,
 }
 
 /// One coordinator's answer to a survey.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DiskSurvey {
     /// The id of its incarnation, which changes whenever it opens its disk.
     #[serde(rename = "life")]
@@ -25,4 +34,20 @@ pub struct DiskSurvey {
     pub report: DiskReport,
     #[serde(rename = "lineage")]
     pub history: HistorySummary,
+    /// Whether it has rejoined in this incarnation, and knows that its latest roster is committed. This is never
+    /// stored: a disk that says so may be an old copy, from before a retired coordinator was taken back.
+    pub vouches: bool,
+    /// The peers that this process has not yet surveyed. They may still trust a process that it replaced, which may
+    /// be leading with entries and acknowledgements that this disk does not show.
+    pub unsurveyed: Vec<CoordinatorId>,
+}
+
+/// One coordinator's answer to a roll call.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Attendance {
+    /// As in a [`DiskSurvey`].
+    pub unsurveyed: Vec<CoordinatorId>,
+    /// The peers that have not answered it for long enough to be retired.
+    pub silent: Vec<CoordinatorId>,
+    pub trusted: Boots,
 }

@@ -11,6 +11,7 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use super::reachability::Reachability;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use crate::ledger::raft_types::{AppendRequest, Types, Vote, VoteRequest, VoteResponse};
+use crate::ledger::roster::Voters;
 use crate::ledger::snapshot::{self, Snapshot};
 use crate::ledger::store::Store;
 use crate::wire::CoordinatorId;
@@ -37,7 +38,17 @@ impl RaftNetworkFactory<Types> for PeerNetwork {
 }
 
 impl PeerClient {
+    /// The voters in this coordinator's log, if both ends are among them. openraft would send entries to a learner,
+    /// and let a removed voter campaign, but the rejoin rule skips a retired coordinator only because it gains
+    /// nothing that the others could need.
+    async fn require_voters(&self) -> Result<Voters, PeerError> {
+        let voters = self.network.store.run(|store| store.roster(&store.log.view()?)).await?.voters;
+        let both_vote = voters.includes(self.network.peers.own_id) && voters.includes(self.to);
+        if both_vote { Ok(voters) } else { Err(PeerError::Retired) }
+    }
+
     async fn ask_for_vote(&self, request: PeerRequest) -> Result<VoteResponse, RPCError<Types>> {
+        self.require_voters().await?;
         match self.network.peers.call(self.to, request).await? {
             PeerReply::Voted(response) => Ok(response),
             _ => Err(PeerError::Unexpected.into()),
@@ -45,6 +56,7 @@ impl PeerClient {
     }
 
     async fn install(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, PeerError> {
+        self.require_voters().await?;
         // Streaming a whole state to a peer that is still rejoining would be in vain.
         let mut exchange = self.network.peers.open(self.to).await?;
         let PeerReply::Ready = exchange.ask(PeerRequest::Install(vote)).await? else {
@@ -67,7 +79,7 @@ impl RaftNetworkV2<Types> for PeerClient {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         let PeerNetwork { peers, reachability, .. } = &self.network;
-        if !reachability.begin_call(self.to) {
+        if !reachability.begin_call(self.to, self.require_voters().await?) {
             return Err(Unreachable::from_string("no majority answers this leader").into());
         }
         let appended = match peers.call(self.to, PeerRequest::Append(request)).await? {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::timing::ELECTION_MS_MAX;
+use crate::ledger::roster::Voters;
 use crate::wire::CoordinatorId;
 
 /// As long as a follower's lease.
@@ -30,10 +31,11 @@ impl Reachability {
     }
 
     /// Whether `peer` may be sent entries or a heartbeat now. If so, its reply is awaited.
-    pub fn begin_call(&self, peer: CoordinatorId) -> bool {
+    pub fn begin_call(&self, peer: CoordinatorId, voters: Voters) -> bool {
         let mut awaited_since = self.awaited_since.lock().unwrap();
-        let overdue = awaited_since.values().filter(|since| since.elapsed() >= ANSWER_LIMIT).count();
-        let has_majority = self.coordinators - overdue > self.coordinators / 2;
+        let is_overdue = |id| awaited_since.get(&id).is_some_and(|since| since.elapsed() >= ANSWER_LIMIT);
+        let answering = (1..).take(self.coordinators).filter(|&id| voters.includes(id) && !is_overdue(id));
+        let has_majority = answering.count() > self.coordinators / 2;
         if has_majority {
             awaited_since.entry(peer).or_insert_with(Instant::now);
         }
@@ -49,12 +51,12 @@ impl Reachability {
 mod tests {
     use tokio::time::advance;
 
-    use super::{ANSWER_LIMIT, Reachability};
+    use super::{ANSWER_LIMIT, Reachability, Voters};
 
     /// Coordinator 1 of five calls every peer, and hears only from `answering` for a long while.
     async fn after_a_round(answering: &[u64]) -> Reachability {
         let reachability = Reachability::new(5);
-        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
+        assert!((2..=5).all(|peer| reachability.begin_call(peer, Voters::Everyone)));
         answering.iter().for_each(|&peer| reachability.note_reply(peer));
         advance(2 * ANSWER_LIMIT).await;
         reachability
@@ -63,22 +65,30 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_leader_that_stalled_calls_everyone_again() {
         let reachability = after_a_round(&[2, 3, 4, 5]).await;
-        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
+        assert!((2..=5).all(|peer| reachability.begin_call(peer, Voters::Everyone)));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_silent_minority_changes_nothing() {
         let reachability = after_a_round(&[2, 3]).await;
-        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
+        assert!((2..=5).all(|peer| reachability.begin_call(peer, Voters::Everyone)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_retired_coordinator_is_no_part_of_a_majority() {
+        assert!(!after_a_round(&[2, 5]).await.begin_call(2, Voters::Retired(5)));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_minority_is_let_go_until_a_late_reply_makes_it_a_majority() {
         let reachability = after_a_round(&[2]).await;
-        assert_eq!([2, 3, 4, 5].map(|peer| reachability.begin_call(peer)), [false, true, true, true]);
+        assert_eq!(
+            [2, 3, 4, 5].map(|peer| reachability.begin_call(peer, Voters::Everyone)),
+            [false, true, true, true]
+        );
 
         reachability.note_reply(4);
 
-        assert!((2..=5).all(|peer| reachability.begin_call(peer)));
+        assert!((2..=5).all(|peer| reachability.begin_call(peer, Voters::Everyone)));
     }
 }

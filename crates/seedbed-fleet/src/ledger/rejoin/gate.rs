@@ -12,12 +12,16 @@
 //! 4. **Copy up to the floor,** even if a leader exists, and only from a peer that is still at or above it.
 //!    After any failure, begin again with a new [`RejoinGate`].
 //!
+//! One peer may be **skipped**: a retired one, for which a running coordinator, the *witness*, vouches in both rounds,
+//! if that retirement is also the latest roster of the disk that is furthest ahead. See `retirement` for why.
+//!
 //! However many disks go bad, a committed entry then survives as long as one coordinator's disk holds it. The
 //! tests in `model` run this very code, and show that leaving out a step is unsafe.
 
 use std::collections::BTreeMap;
 
 use crate::ledger::raft_types::{Ballot, LogId};
+use crate::ledger::roster::Roster;
 use crate::ledger::survey::{DiskReport, DiskSurvey};
 use crate::wire::CoordinatorId;
 
@@ -44,10 +48,14 @@ pub enum RejoinStep {
 #[derive(Clone, Debug)]
 pub struct RejoinGate {
     own: (CoordinatorId, DiskSurvey),
-    /// Each peer's incarnation, from the first round.
-    incarnations: BTreeMap<CoordinatorId, Option<u64>>,
+    peers: Vec<CoordinatorId>,
+    first_round: BTreeMap<CoordinatorId, DiskSurvey>,
     /// The second round.
     surveys: BTreeMap<CoordinatorId, DiskSurvey>,
+    /// The retirement whose coordinator this attempt skips.
+    retirement: Option<Roster>,
+    /// False once two rounds have failed to justify a skip.
+    may_skip: bool,
     accept_loss: bool,
 }
 
@@ -58,29 +66,86 @@ impl RejoinGate {
         peers: impl IntoIterator<Item = CoordinatorId>,
         accept_loss: bool,
     ) -> RejoinGate {
-        let incarnations = peers.into_iter().map(|peer| (peer, None)).collect();
-        RejoinGate { own, incarnations, surveys: BTreeMap::new(), accept_loss }
+        RejoinGate {
+            own,
+            peers: peers.into_iter().collect(),
+            first_round: BTreeMap::new(),
+            surveys: BTreeMap::new(),
+            retirement: None,
+            may_skip: true,
+            accept_loss,
+        }
     }
 
-    /// Takes a peer's answer to the latest [`RejoinStep::Survey`].
-    pub fn handle_survey(&mut self, peer: CoordinatorId, survey: DiskSurvey) {
-        match self.incarnations[&peer] {
-            None => drop(self.incarnations.insert(peer, Some(survey.incarnation))),
-            Some(incarnation) if incarnation == survey.incarnation => drop(self.surveys.insert(peer, survey)),
-            Some(_) => {
-                self.incarnations.values_mut().for_each(|incarnation| *incarnation = None);
-                self.surveys.clear();
-            }
+    /// The retirement on which this attempt relies. Once the gate opens, it is known to be committed.
+    pub fn retirement(&self) -> Option<Roster> {
+        self.retirement
+    }
+
+    /// The peer whose answer is not needed.
+    pub fn skipped(&self) -> Option<CoordinatorId> {
+        self.retirement?.retired()
+    }
+
+    /// Takes a peer's answer to the latest [`RejoinStep::Survey`]. Returns false if the answer does not count,
+    /// because that peer has yet to survey a coordinator that this attempt does not skip.
+    pub fn handle_survey(&mut self, peer: CoordinatorId, survey: DiskSurvey) -> bool {
+        let vouched = self.vouched_by(peer, &survey);
+        if self.may_skip && vouched > self.retirement {
+            self.start_over(vouched);
+        }
+        if self.skipped() == Some(peer) {
+            return true;
+        }
+        if survey.unsurveyed.iter().any(|&other| self.skipped() != Some(other)) {
+            return false;
+        }
+        match self.first_round.get(&peer) {
+            None => drop(self.first_round.insert(peer, survey)),
+            Some(first) if first.incarnation == survey.incarnation => drop(self.surveys.insert(peer, survey)),
+            Some(_) => self.start_over(self.retirement),
+        }
+        if self.awaited().is_empty() && self.retirement.is_some_and(|roster| !self.justifies_skip(roster)) {
+            self.may_skip = false;
+            self.start_over(None);
+        }
+        true
+    }
+
+    fn start_over(&mut self, retirement: Option<Roster>) {
+        self.retirement = retirement;
+        self.first_round.clear();
+        self.surveys.clear();
+    }
+
+    /// The retirement of a third coordinator for which `peer` vouches. A promoted coordinator passes its own
+    /// retirement as it catches up, so its word on that is worth nothing.
+    fn vouched_by(&self, peer: CoordinatorId, survey: &DiskSurvey) -> Option<Roster> {
+        let retired = survey.report.roster.retired()?;
+        (survey.vouches && retired != peer && retired != self.own.0).then_some(survey.report.roster)
+    }
+
+    fn justifies_skip(&self, retirement: Roster) -> bool {
+        let is_witness = |(&peer, second): (&CoordinatorId, &DiskSurvey)| {
+            [&self.first_round[&peer], second].iter().all(|it| self.vouched_by(peer, it) == Some(retirement))
+        };
+        self.surveys.iter().any(is_witness)
+            && self.furthest().all(|(_, disk)| disk.report.roster == retirement)
+    }
+
+    /// The peers that have not answered in the current round.
+    fn awaited(&self) -> Vec<CoordinatorId> {
+        let first_round = self.peers_where(|peer| !self.first_round.contains_key(peer));
+        if first_round.is_empty() {
+            self.peers_where(|peer| !self.surveys.contains_key(peer))
+        } else {
+            first_round
         }
     }
 
     /// The next step, given what is on our own disk now.
     pub fn poll_step(&self, own: DiskReport) -> RejoinStep {
-        let first_round_is_over = self.incarnations.values().all(Option::is_some);
-        let silent = self.peers_where(|peer| match first_round_is_over {
-            false => self.incarnations[peer].is_none(),
-            true => !self.surveys.contains_key(peer),
-        });
+        let silent = self.awaited();
         if !silent.is_empty() {
             return RejoinStep::Survey(silent);
         }
@@ -116,15 +181,26 @@ impl RejoinGate {
 
     /// Going on would overwrite a saved write, or leave two coordinators with different ledgers.
     fn fork(&self) -> Option<RejoinStep> {
-        let disks = || self.surveys.iter().chain([(&self.own.0, &self.own.1)]);
-        let furthest = disks().map(|(_, disk)| disk.report.last).max()?;
-        disks().filter(|(_, disk)| disk.report.last == furthest).find_map(|(&missing_from, ahead)| {
-            let (&applied_by, _) = disks().find(|(_, disk)| !ahead.history.includes(disk.history.applied))?;
+        self.furthest().find_map(|(&missing_from, ahead)| {
+            let (&applied_by, _) =
+                self.disks().find(|(_, disk)| !ahead.history.includes(disk.history.applied))?;
             Some(RejoinStep::Fork { applied_by, missing_from })
         })
     }
 
+    /// Every surveyed disk, and our own.
+    fn disks(&self) -> impl Iterator<Item = (&CoordinatorId, &DiskSurvey)> {
+        self.surveys.iter().chain([(&self.own.0, &self.own.1)])
+    }
+
+    /// The disks that are furthest ahead.
+    fn furthest(&self) -> impl Iterator<Item = (&CoordinatorId, &DiskSurvey)> {
+        let last = self.disks().filter_map(|(_, disk)| disk.report.last).max();
+        self.disks().filter(move |(_, disk)| disk.report.last == last)
+    }
+
+    /// Those of the peers that are not skipped that pass `test`.
     fn peers_where(&self, test: impl Fn(&CoordinatorId) -> bool) -> Vec<CoordinatorId> {
-        self.incarnations.keys().copied().filter(test).collect()
+        self.peers.iter().copied().filter(|&peer| self.skipped() != Some(peer) && test(&peer)).collect()
     }
 }

@@ -9,22 +9,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
-use tokio::time::sleep;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
 
 use self::gate::{RejoinGate, RejoinStep};
 
 use super::incarnation::Incarnation;
-use super::peers::{Boots, PeerError, PeerReply, PeerRequest, Peers};
+use super::peers::{PeerError, PeerReply, PeerRequest, Peers};
 use super::raft_types::{Ballot, LogId, RaftEntry, Vote, position_of};
 use super::status::LedgerPhase;
 use super::store::Store;
-use super::survey::DiskReport;
+use super::survey::{Boots, DiskReport};
 use super::{StoreError, snapshot};
 use crate::wire::{CoordinatorId, WireError};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const STALL_INTERVAL: Duration = Duration::from_millis(250);
+/// An attempt that has waited this long for a peer begins again, since the others may have retired that peer by now.
+const SURVEY_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Returns once Raft may start in `incarnation`, telling `set_phase` what it is waiting for meanwhile. It returns no
 /// error: a peer's is retried, and the store records its own.
@@ -37,13 +40,21 @@ pub async fn rejoin(
     loop {
         let attempt = async {
             let gate = RejoinGate::new((peers.own_id, incarnation.survey().await?), peers.ids(), accept_loss);
-            RejoinAttempt { gate, trusted_by: BTreeMap::new(), store: &incarnation.store, peers, set_phase }
-                .run()
-                .await
+            let store = &incarnation.store;
+            let mut attempt = RejoinAttempt { gate, trusted_by: BTreeMap::new(), store, peers, set_phase };
+            let has_rejoined = attempt.run().await?;
+            if let Some(retirement) = attempt.gate.retirement().filter(|_| has_rejoined) {
+                incarnation.vouched.get_or_init(|| retirement);
+            }
+            Ok::<_, PeerError>(has_rejoined)
         };
         match attempt.await {
             Ok(true) => return,
             Ok(false) => sleep(STALL_INTERVAL).await,
+            Err(PeerError::Retired) => {
+                set_phase(LedgerPhase::Retired);
+                sleep(STALL_INTERVAL).await;
+            }
             Err(error) => {
                 tracing::debug!("surveying again: {error}");
                 sleep(RETRY_INTERVAL).await;
@@ -63,11 +74,12 @@ struct RejoinAttempt<'a> {
 
 impl RejoinAttempt<'_> {
     /// Returns whether the coordinator has rejoined, and `false` if it must stall and try again.
-    async fn run(mut self) -> Result<bool, PeerError> {
+    async fn run(&mut self) -> Result<bool, PeerError> {
         // Applied entries are committed, so every log that is worth copying agrees with ours that far.
         let mut agreed = self.store.run(Store::applied).await?;
+        let started = Instant::now();
         loop {
-            let own = self.store.run(|store| Store::report(&store.log.view()?)).await?;
+            let own = self.store.run(|store| store.report(&store.log.view()?)).await?;
             let step = self.gate.poll_step(own);
             if let (RejoinStep::RestoreVote(_) | RejoinStep::Copy(_) | RejoinStep::Open, Some(why)) =
                 (&step, self.two_processes())
@@ -75,7 +87,11 @@ impl RejoinAttempt<'_> {
                 return Ok(self.stall(why));
             }
             match step {
-                RejoinStep::Survey(peers) => self.survey(peers).await,
+                RejoinStep::Survey(peers) => {
+                    if !self.survey(peers).await && started.elapsed() > SURVEY_PATIENCE {
+                        return Ok(false);
+                    }
+                }
                 RejoinStep::Stall(blank) => return Ok(self.stall(LedgerPhase::TooManyBlank { blank })),
                 RejoinStep::NoHistory => return Ok(self.stall(LedgerPhase::NoHistory)),
                 RejoinStep::Fork { applied_by, missing_from } => {
@@ -83,7 +99,6 @@ impl RejoinAttempt<'_> {
                 }
                 RejoinStep::RestoreVote(vote) => self.raise_vote(own, Some(vote)).await?,
                 RejoinStep::Copy(from) => {
-                    (self.set_phase)(LedgerPhase::Copying { from });
                     agreed = self.copy(from, agreed, own).await?;
                 }
                 RejoinStep::Open => return Ok(true),
@@ -91,13 +106,18 @@ impl RejoinAttempt<'_> {
         }
     }
 
-    /// Finds a coordinator for which a peer trusts another process than this one does.
+    /// Finds a coordinator for which a peer trusts another process than this one does. For a skipped
+    /// coordinator, the leader makes this check before it promotes it.
     fn two_processes(&self) -> Option<LedgerPhase> {
-        let ours = self.peers.trusted_boots();
-        self.trusted_by.iter().find_map(|(&peer, theirs)| {
-            let (&of, _) = theirs.iter().find(|&(id, boot)| ours.get(id).is_some_and(|ours| ours != boot))?;
-            Some(LedgerPhase::TwoProcesses { of, peer })
-        })
+        let mut ours = self.peers.trusted_boots();
+        ours.retain(|&id, _| self.gate.skipped() != Some(id));
+        self.trusted_by.iter().filter(|&(&peer, _)| self.gate.skipped() != Some(peer)).find_map(
+            |(&peer, theirs)| {
+                let (&of, _) =
+                    theirs.iter().find(|&(id, boot)| ours.get(id).is_some_and(|ours| ours != boot))?;
+                Some(LedgerPhase::TwoProcesses { of, peer })
+            },
+        )
     }
 
     fn stall(&self, why: LedgerPhase) -> bool {
@@ -105,38 +125,41 @@ impl RejoinAttempt<'_> {
         false
     }
 
-    async fn survey(&mut self, peers: Vec<CoordinatorId>) {
-        let replies = join_all(peers.iter().map(|&peer| self.peers.call(peer, PeerRequest::Survey))).await;
-        let mut silent = Vec::new();
-        let mut unready = Vec::new();
-        let mut disagreeing = None;
-        for (peer, reply) in peers.into_iter().zip(replies) {
+    /// Returns whether all of `awaited` that are needed gave an answer that counts.
+    async fn survey(&mut self, mut awaited: Vec<CoordinatorId>) -> bool {
+        let peers = self.peers;
+        let mut replies: FuturesUnordered<_> =
+            awaited.iter().map(|&peer| async move { (peer, peers.survey(peer).await) }).collect();
+        let (mut silent, mut unready, mut disagreeing) = (Vec::new(), Vec::new(), BTreeMap::new());
+        while !awaited.is_empty()
+            && let Some((peer, reply)) = replies.next().await
+        {
             match reply {
-                Ok(PeerReply::Surveyed(survey)) => {
-                    self.peers.note_surveyed(peer);
-                    match survey {
-                        Some((survey, boots)) => {
-                            self.gate.handle_survey(peer, survey);
-                            self.trusted_by.insert(peer, boots);
-                        }
-                        None => unready.push(peer),
-                    }
-                }
-                Err(PeerError::Wire(WireError::Disagreement(disagreement))) => {
-                    disagreeing = Some(LedgerPhase::Disagreeing { peer, disagreement });
-                }
-                _ => silent.push(peer),
+                Ok((survey, boots)) => match self.gate.handle_survey(peer, survey) {
+                    true => drop(self.trusted_by.insert(peer, boots)),
+                    false => unready.push(peer),
+                },
+                Err(PeerError::Wire(WireError::Disagreement(how))) => drop(disagreeing.insert(peer, how)),
+                Err(_) => silent.push(peer),
             }
+            awaited.retain(|&other| other != peer && self.gate.skipped() != Some(other));
         }
-        // Those that are not ready are most likely waiting for the silent ones too.
-        let waiting_for = if silent.is_empty() { unready } else { silent };
-        if let Some(why) = disagreeing {
-            (self.set_phase)(why);
+        let is_needed = |peer: &CoordinatorId| self.gate.skipped() != Some(*peer);
+        if let Some((peer, disagreement)) = disagreeing.into_iter().find(|(peer, _)| is_needed(peer)) {
+            (self.set_phase)(LedgerPhase::Disagreeing { peer, disagreement });
             sleep(STALL_INTERVAL).await;
-        } else if !waiting_for.is_empty() {
-            (self.set_phase)(LedgerPhase::Surveying { waiting_for });
-            sleep(RETRY_INTERVAL).await;
+            return false;
         }
+        silent.retain(is_needed);
+        // Those that are not ready are most likely waiting for the silent ones too.
+        let mut waiting_for = if silent.is_empty() { unready } else { silent };
+        if waiting_for.is_empty() {
+            return true;
+        }
+        waiting_for.sort_unstable();
+        (self.set_phase)(LedgerPhase::Surveying { waiting_for });
+        sleep(RETRY_INTERVAL).await;
+        false
     }
 
     /// Copies the piece of history that follows `agreed`, and returns its end.
@@ -147,7 +170,12 @@ impl RejoinAttempt<'_> {
         own: DiskReport,
     ) -> Result<Option<LogId>, PeerError> {
         let mut exchange = self.peers.open(from).await?;
-        let end = match exchange.ask(PeerRequest::Copy { after: agreed }).await? {
+        let reply = exchange.ask(PeerRequest::Copy { after: agreed }).await?;
+        if let PeerReply::Retired = reply {
+            return Err(PeerError::Retired);
+        }
+        (self.set_phase)(LedgerPhase::Copying { from });
+        let end = match reply {
             PeerReply::Entries { source, entries } if !entries.is_empty() => {
                 self.accept_source(source, own).await?;
                 let end = entries.last().map(|entry| entry.log_id);

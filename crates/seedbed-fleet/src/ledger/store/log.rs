@@ -15,6 +15,7 @@ use crate::ledger::StoreError;
 use crate::ledger::machine::rows::Rows;
 use crate::ledger::machine::rows::{Changes, Key};
 use crate::ledger::raft_types::{LogId, RaftEntry, Vote};
+use crate::ledger::roster::Roster;
 use crate::ledger::stored::Storable;
 use crate::wire::ClusterIdentity;
 
@@ -62,6 +63,11 @@ fn copying_key() -> Key<String> {
     Key::new(4)
 }
 
+/// The rosters among the log's entries, in order, so that the latest is found without reading them all.
+fn rosters_key() -> Key<Vec<Roster>> {
+    Key::new(5)
+}
+
 /// The open log. Only one task at a time may change its entries or its vote.
 pub struct LogStore(Database);
 
@@ -100,14 +106,16 @@ impl LogStore {
     }
 
     pub fn save_vote(&self, vote: Vote) -> Result<(), StoreError> {
-        self.change_head(|head, _| head.vote = Some(vote))
+        self.change_head(|head, _, _| head.vote = Some(vote))
     }
 
     /// Stores consecutive entries, in place of everything from the first one's index on.
     pub fn append(&self, entries: &[RaftEntry]) -> Result<(), StoreError> {
         let Some(last) = entries.last() else { return Ok(()) };
-        self.change_head(|head, changes| {
+        self.change_head(|head, rosters, changes| {
             remove(changes, last.log_id.index + 1..head.last.next_index());
+            rosters.retain(|roster| roster.entry.next_index() <= entries[0].log_id.index);
+            rosters.extend(entries.iter().filter_map(Roster::of_entry));
             for entry in entries {
                 changes.put(entry_key(entry.log_id.index), entry);
             }
@@ -116,7 +124,7 @@ impl LogStore {
     }
 
     pub fn truncate_after(&self, last: Option<LogId>) -> Result<(), StoreError> {
-        self.change_head(|head, changes| {
+        self.change_head(|head, _, changes| {
             if last.next_index() < head.last.next_index() {
                 remove(changes, last.next_index()..head.last.next_index());
                 head.last = last.max(head.purged);
@@ -126,7 +134,7 @@ impl LogStore {
 
     /// Drops the entries up to `through`. The state must hold their effects durably.
     pub fn purge(&self, through: LogId) -> Result<(), StoreError> {
-        self.change_head(|head, changes| {
+        self.change_head(|head, _, changes| {
             remove(changes, head.purged.next_index()..head.last.next_index().min(through.index + 1));
             head.purged = head.purged.max(Some(through));
             head.last = head.last.max(head.purged);
@@ -139,7 +147,7 @@ impl LogStore {
         if self.view()?.holds(applied)? {
             return Ok(());
         }
-        self.change_head(|head, changes| {
+        self.change_head(|head, _, changes| {
             remove(changes, head.purged.next_index()..head.last.next_index());
             head.purged = applied;
             head.last = applied;
@@ -158,11 +166,22 @@ impl LogStore {
         self.change(|changes| changes.put(generation_key(), &generation))
     }
 
-    fn change_head(&self, change: impl FnOnce(&mut LogHead, &mut Changes)) -> Result<(), StoreError> {
-        let mut head = self.view()?.head;
+    /// Also forgets the rosters that fall outside the log's new bounds.
+    fn change_head(
+        &self,
+        change: impl FnOnce(&mut LogHead, &mut Vec<Roster>, &mut Changes),
+    ) -> Result<(), StoreError> {
+        let view = self.view()?;
+        let (mut head, before) = (view.head, view.rosters()?);
         self.change(|changes| {
-            change(&mut head, changes);
+            let mut rosters = before.clone();
+            change(&mut head, &mut rosters, changes);
             changes.put(head_key(), &head);
+            let indexes = head.purged.next_index()..head.last.next_index();
+            rosters.retain(|roster| roster.entry.is_some_and(|entry| indexes.contains(&entry.index)));
+            if rosters != before {
+                changes.put(rosters_key(), &rosters);
+            }
         })
     }
 
@@ -189,6 +208,10 @@ impl LogView {
 
     pub fn generation(&self) -> Result<Option<u64>, StoreError> {
         self.view.rows().row(&generation_key())
+    }
+
+    pub fn rosters(&self) -> Result<Vec<Roster>, StoreError> {
+        Ok(self.view.rows().row(&rosters_key())?.unwrap_or_default())
     }
 
     /// Whether the log can be read from just after `id`: it has that entry, or was purged exactly that far.

@@ -35,7 +35,8 @@ pub use self::state::{StateStore, StateView};
 use super::history::HistorySummary;
 use super::machine::LedgerView;
 use super::raft_types::{LogId, MESSAGE_BYTES, founding_entry, position_of};
-use super::survey::{DiskReport, DiskSurvey};
+use super::roster::{Roster, cluster_size};
+use super::survey::DiskReport;
 use super::{Position, StoreError};
 use crate::durable::{create_directory, sync_directory, sync_tree};
 use crate::wire::ClusterIdentity;
@@ -141,7 +142,7 @@ impl Store {
             None if log.head.last.is_none() => return self.log.save_copying_from(&expected.id),
             None => log.copying_from()?.unwrap_or_else(|| expected.id.clone()),
         };
-        let found = ClusterIdentity { id, coordinators: self.voters()? };
+        let found = ClusterIdentity { id, coordinators: self.coordinators()? };
         let remedy = if found.id != expected.id {
             "use that cluster's file, or this cluster's data directory or an empty one"
         } else if found != *expected {
@@ -154,11 +155,11 @@ impl Store {
         )))
     }
 
-    /// How many voters the history was founded with. Its first entry says so, and is in the state or the log.
-    fn voters(&self) -> Result<usize, StoreError> {
+    /// How many coordinators the history was founded with. Every roster shows that, in the log or in the state.
+    fn coordinators(&self) -> Result<usize, StoreError> {
         Ok(match self.log.view()?.entries(0..1, 0)?.first().map(|entry| &entry.payload) {
-            Some(EntryPayload::Membership(founders)) => founders.voter_ids().count(),
-            _ => self.state().view().meta()?.last_membership.voter_ids().count(),
+            Some(EntryPayload::Membership(founders)) => cluster_size(founders),
+            _ => cluster_size(self.state().view().meta()?.last_membership.membership()),
         })
     }
 
@@ -179,7 +180,7 @@ impl Store {
     }
 
     /// What a survey learns about this disk.
-    pub fn survey(&self, incarnation: u64) -> Result<DiskSurvey, StoreError> {
+    pub fn survey(&self) -> Result<(DiskReport, HistorySummary), StoreError> {
         let generation = self.state();
         // The state is read first, so that the log has all that it has applied.
         let (state, log) = (generation.view(), self.log.view()?);
@@ -192,13 +193,27 @@ impl Store {
             entries.iter().filter_map(position_of).for_each(|write| history.extend_to(write));
             next = last.log_id.index + 1;
         }
-        Ok(DiskSurvey { incarnation, report: Store::report(&log)?, history })
+        Ok((self.report(&log)?, history))
     }
 
-    /// The vote and the end of the log.
-    pub fn report(log: &LogView) -> Result<DiskReport, StoreError> {
+    /// The vote, the end of the log and the latest roster.
+    pub fn report(&self, log: &LogView) -> Result<DiskReport, StoreError> {
         let vote = log.head.vote.map(|vote| vote.leader_id);
-        Ok(DiskReport { vote, last: log.head.last, blank: log.identity()?.is_none() })
+        Ok(DiskReport {
+            vote,
+            last: log.head.last,
+            blank: log.identity()?.is_none(),
+            roster: self.roster(log)?,
+        })
+    }
+
+    /// The latest roster, committed or not. The state is read after `log`, so it has any that was purged from that.
+    pub fn roster(&self, log: &LogView) -> Result<Roster, StoreError> {
+        Ok(log.rosters()?.pop().unwrap_or_default().max(self.applied_roster()?))
+    }
+
+    pub fn applied_roster(&self) -> Result<Roster, StoreError> {
+        Ok(Roster::of_stored(&self.state().view().meta()?.last_membership))
     }
 
     /// The last entry that the state has applied.

@@ -155,11 +155,7 @@ async fn an_old_address_does_not_bring_a_replaced_process_back_into_a_majority()
 async fn answer_as_a_replaced_process(mut connection: Connection) -> Result<(), WireError> {
     loop {
         let message = match connection.recv::<Stamped<PeerRequest>>().await?.message {
-            PeerRequest::Survey => {
-                let survey =
-                    DiskSurvey { incarnation: 1, report: Default::default(), history: Default::default() };
-                PeerReply::Surveyed(Some((survey, Default::default())))
-            }
+            PeerRequest::Survey => PeerReply::Surveyed(DiskSurvey::default(), Default::default()),
             _ => PeerReply::Identified,
         };
         connection.send(&Stamped { boot: 1, message }).await?;

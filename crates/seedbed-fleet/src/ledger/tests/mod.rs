@@ -5,6 +5,7 @@ mod disks;
 mod faults;
 mod files;
 mod races;
+mod retirement;
 mod samples;
 
 use bytes::Bytes;

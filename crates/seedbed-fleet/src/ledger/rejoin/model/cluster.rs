@@ -1,101 +1,22 @@
-//! An abstract Raft cluster whose coordinators rejoin through the real [`RejoinGate`].
+//! An abstract Raft cluster, with bad disks, late requests and a replaced process that lives on.
 //!
 //! Each action is atomic, and stands for one message handled or one durable write. Requests can outlive their
-//! sender, and a copy can lose its source or crash between any two writes. Time is not modelled.
+//! sender, and a copy can lose its source or crash between any two writes. Time is not modelled, so any coordinator
+//! may be retired at any moment.
 //!
 //! Any number of disks may be bad. A committed entry is written off only when no disk holds a copy of it.
 
+use std::collections::BTreeSet;
+
 use super::Shortcut;
-use crate::ledger::Position;
-use crate::ledger::history::HistorySummary;
+use super::disk::{FOUNDING, ModelDisk, ModelEntry, last_id, latest_roster, shared};
+use super::process::{Leading, ModelProcess, ModelRequest, RaftRole};
 use crate::ledger::raft_types::{Ballot, LogId};
-use crate::ledger::rejoin::gate::{RejoinGate, RejoinStep};
-use crate::ledger::survey::{DiskReport, DiskSurvey};
+use crate::ledger::roster::Voters;
+use crate::wire::CoordinatorId;
 
-/// Two entries can share a ballot and an index, yet differ, only if one ballot won two elections.
-#[derive(Clone, Copy, Debug, PartialEq)]
-struct ModelEntry {
-    ballot: Ballot,
-    election: u32,
-}
-
-const FOUNDING: ModelEntry = ModelEntry { ballot: Ballot { term: 0, node_id: 0 }, election: 0 };
-
-fn last_id(log: &[ModelEntry]) -> Option<LogId> {
-    log.last().map(|entry| LogId::new(entry.ballot, log.len() as u64 - 1))
-}
-
-/// The length of the prefix in which two logs have the same ids.
-fn shared(a: &[ModelEntry], b: &[ModelEntry]) -> usize {
-    a.iter().zip(b).take_while(|(a, b)| a.ballot == b.ballot).count()
-}
-
-#[derive(Clone, Debug, Default)]
-struct ModelDisk {
-    vote: Option<Ballot>,
-    /// The first `applied` entries stand for the state, and the first `purged` exist only as that.
-    log: Vec<ModelEntry>,
-    applied: usize,
-    purged: usize,
-    blank: bool,
-}
-
-impl ModelDisk {
-    fn report(&self) -> DiskReport {
-        DiskReport { vote: self.vote, last: last_id(&self.log), blank: self.blank }
-    }
-
-    fn survey(&self, incarnation: u64) -> DiskSurvey {
-        let position =
-            |index: usize| Position { index: index as u64, incarnation: self.log[index].election.into() };
-        let mut history = HistorySummary::default();
-        (0..self.log.len()).for_each(|index| history.extend_to(position(index)));
-        history.applied = self.applied.checked_sub(1).map(position).unwrap_or_default();
-        DiskSurvey { incarnation, report: self.report(), history }
-    }
-
-    /// Takes over `prefix`, keeping what follows it unless there is a conflict.
-    fn merge(&mut self, prefix: &[ModelEntry]) {
-        let known = shared(&self.log, prefix);
-        if known < prefix.len() {
-            self.log.splice(known.., prefix[known..].iter().copied());
-        }
-    }
-}
-
-/// History read from a peer and not yet stored.
-struct Piece {
-    source: DiskReport,
-    /// From the first entry on, for simplicity.
-    prefix: Vec<ModelEntry>,
-    is_snapshot: bool,
-}
-
-enum RaftRole {
-    Rejoining { gate: Box<RejoinGate>, agreed: Vec<ModelEntry>, piece: Option<Piece> },
-    Follower,
-    Candidate { election: u32, granted: Vec<bool> },
-    Leader { election: u32, acknowledged: Vec<usize> },
-}
-
-struct ModelCoordinator {
-    disk: ModelDisk,
-    role: RaftRole,
-    incarnation: u64,
-    backup: ModelDisk,
-    /// Its disk lost data, and it has not yet caught up.
-    bad: bool,
-}
-
-/// A candidate's or leader's request, with its log.
-struct ModelRequest {
-    /// The sender, and its incarnation.
-    from: (usize, u64),
-    to: usize,
-    ballot: Ballot,
-    log: Vec<ModelEntry>,
-    is_append: bool,
-}
+/// A place in [`ClusterModel::processes`].
+pub type Slot = usize;
 
 /// The disk with which a coordinator restarts.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -111,42 +32,78 @@ pub enum ModelAction {
     Campaign,
     /// Asks for a vote or appends, as the role requires.
     Send {
-        to: usize,
+        to: Slot,
         length: usize,
     },
     /// Like `Send`, but the request stays in flight until `Deliver`, and gets no reply.
     SendSlowly {
-        to: usize,
+        to: Slot,
     },
     Deliver,
     Propose,
-    ApplyAndPurge {
+    Apply {
         length: usize,
     },
+    /// Purges all that it has applied.
+    Purge,
     /// Takes the next step of rejoining that involves `to` or nobody.
     Rejoin {
-        to: usize,
+        to: Slot,
         length: usize,
+    },
+    /// Surveys `to` if it has not yet, and as leader notes its answer to the roll call.
+    CallRoll {
+        to: Slot,
+    },
+    /// Ends a leader's roll call, and proposes what follows from it.
+    ChangeVoters {
+        is_overdue: bool,
     },
     BackUp,
     Restart(RestartDisk),
+    /// Starts a replacement on an empty disk, while the old process lives on.
+    Replace,
+    /// Restarts, after leaving a seal on its own disk and with `holder`.
+    StopCleanly {
+        holder: Slot,
+    },
+    /// Skips the gate, if a shortcut lets `to` prove that this disk is not an old copy.
+    ClaimFresh {
+        to: Slot,
+    },
 }
 
 /// A broken promise.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum BrokenPromise {
     ConflictingCommits,
+    AppliedEntryRemoved,
     /// A coordinator that lacks a committed entry could win an election.
     StaleElectable,
     /// openraft refuses to start on such a disk.
     VoteBehindLog,
-    /// Faults have stopped, yet nothing more can be committed.
+    /// Faults have stopped, yet the cluster does not become whole and commit.
     Stuck,
+    /// One coordinator is dead, and the others cannot restart in turn.
+    RestartStalls,
+}
+
+/// How often each rare thing has happened, which shows what a search has reached.
+#[derive(Debug, Default)]
+pub struct Tally {
+    pub double_faults: u64,
+    pub written_off: u64,
+    pub snapshots_installed: u64,
+    pub skips: u64,
+    pub promotions: u64,
 }
 
 pub struct ClusterModel {
-    coordinators: Vec<ModelCoordinator>,
-    committed: Vec<ModelEntry>,
+    pub size: usize,
+    /// The process at each coordinator's address, in order, and then perhaps one that was replaced.
+    pub processes: Vec<ModelProcess>,
+    backups: Vec<ModelDisk>,
+    pub committed: Vec<ModelEntry>,
     /// The lengths of `committed` that end in an entry of the leader that committed it. A shorter copy, if it
     /// has not been applied, cannot be told from one of entries that were never committed.
     commit_points: Vec<usize>,
@@ -154,122 +111,191 @@ pub struct ClusterModel {
     pub many_bad: bool,
     /// Whether a backup stays available after the cluster has forgotten its entries.
     pub keep_orphans: bool,
-    pub double_faults: u32,
-    pub written_off: usize,
-    in_flight: Option<ModelRequest>,
+    pub tally: Tally,
+    in_flight: Option<(Slot, ModelRequest)>,
     elections: u32,
     shortcut: Option<Shortcut>,
-    pub snapshots_installed: u32,
 }
 
 impl ClusterModel {
     pub fn new(size: usize, shortcut: Option<Shortcut>) -> ClusterModel {
         let disk = ModelDisk { log: vec![FOUNDING], ..ModelDisk::default() };
-        let founder = |_| ModelCoordinator {
-            disk: disk.clone(),
-            role: RaftRole::Follower,
-            incarnation: 0,
-            backup: disk.clone(),
-            bad: false,
+        let founder = |id| ModelProcess {
+            trusted: (1..).take(size).filter(|&peer| peer != id).map(|peer| (peer, 0)).collect(),
+            unsurveyed: Vec::new(),
+            ..ModelProcess::new(id, 0, disk.clone(), size)
         };
-        let coordinators = (0..size).map(founder).collect();
         ClusterModel {
-            coordinators,
+            size,
+            processes: (1..).take(size).map(founder).collect(),
+            backups: vec![disk; size],
             committed: vec![FOUNDING],
             commit_points: vec![1],
             many_bad: true,
             keep_orphans: false,
-            double_faults: 0,
-            written_off: 0,
+            tally: Tally::default(),
             in_flight: None,
             elections: 0,
             shortcut,
-            snapshots_installed: 0,
         }
     }
 
-    pub fn commits(&self) -> usize {
-        self.committed.len()
+    pub fn takes(&self, shortcut: Shortcut) -> bool {
+        self.shortcut == Some(shortcut)
     }
 
-    pub fn is_running(&self, id: usize) -> bool {
-        !matches!(self.coordinators[id].role, RaftRole::Rejoining { .. })
+    pub fn is_running(&self, slot: Slot) -> bool {
+        self.processes[slot].is_running()
     }
 
-    pub fn last(&self, id: usize) -> Option<LogId> {
-        last_id(&self.coordinators[id].disk.log)
+    pub fn last(&self, slot: Slot) -> Option<LogId> {
+        last_id(&self.processes[slot].disk.log)
+    }
+
+    /// Whether the process is a voter in its own log.
+    pub fn is_voter(&self, slot: Slot) -> bool {
+        self.processes[slot].disk.roster().voters.includes(self.processes[slot].id)
+    }
+
+    pub fn committed_voters(&self) -> Voters {
+        latest_roster(&self.committed).voters
     }
 
     /// Whether the disk that is furthest ahead lacks an applied entry, so that the rule must stall. Only a
     /// loss can lead to that.
     pub fn is_forked(&self) -> bool {
         let furthest = self.disks().max_by_key(|disk| last_id(&disk.log)).expect("there are coordinators");
-        self.written_off > 0 && self.disks().any(|disk| !furthest.log.starts_with(&disk.log[..disk.applied]))
+        self.tally.written_off > 0
+            && self.disks().any(|disk| !furthest.log.starts_with(&disk.log[..disk.applied]))
     }
 
+    /// A replaced process's disk is not among these, since nobody would copy from it.
     fn disks(&self) -> impl Iterator<Item = &ModelDisk> {
-        self.coordinators.iter().map(|coordinator| &coordinator.disk)
+        self.processes[..self.size].iter().map(|process| &process.disk)
     }
 
-    /// Lets coordinator `id` take `action`, if its role allows that, and checks the result.
-    pub fn step(&mut self, id: usize, action: ModelAction) -> Result<(), BrokenPromise> {
-        let (size, running) = (self.coordinators.len(), self.is_running(id));
-        let own = &mut self.coordinators[id];
+    /// Lets the process in `slot` take `action`, if its role allows that, and checks the result.
+    pub fn step(&mut self, slot: Slot, action: ModelAction) -> Result<(), BrokenPromise> {
+        let (running, is_replaced) = (self.is_running(slot), slot >= self.size);
+        let own = &mut self.processes[slot];
         match action {
             ModelAction::Campaign if running => {
                 self.elections += 1;
-                let term = own.disk.vote.map_or(0, |vote| vote.term) + 1;
-                own.follow(Ballot { term, node_id: id as u64 });
-                own.role = RaftRole::Candidate {
-                    election: self.elections,
-                    granted: (0..size).map(|i| i == id).collect(),
-                };
+                own.follow(Ballot { term: own.disk.vote.map_or(0, |vote| vote.term) + 1, node_id: own.id });
+                own.role = RaftRole::Candidate { election: self.elections, granted: [own.id].into() };
             }
-            ModelAction::Send { to, length } => self.send(id, to, length),
+            ModelAction::Send { to, length } => self.send(slot, to, length),
             ModelAction::SendSlowly { to } => {
-                self.in_flight = own.request(id, to, usize::MAX).or(self.in_flight.take())
+                let request = self.request(slot, to, usize::MAX).filter(|_| to < self.size);
+                self.in_flight = request.map(|request| (to, request)).or(self.in_flight.take());
             }
             ModelAction::Deliver => {
-                if let Some(late) = self.in_flight.take() {
-                    self.coordinators[late.to].handle(&late);
+                if let Some((to, late)) = self.in_flight.take()
+                    && self.identify(to, late.from)
+                {
+                    self.processes[to].handle(&late);
                 }
             }
-            ModelAction::Propose => {
-                if let (RaftRole::Leader { election, .. }, Some(ballot)) = (&own.role, own.disk.vote) {
-                    own.disk.log.push(ModelEntry { ballot, election: *election });
+            ModelAction::Propose => self.propose(slot, None),
+            ModelAction::Apply { length } if running => {
+                let known = own.disk.log.iter().zip(&self.committed).take_while(|(a, b)| a == b).count();
+                own.disk.applied = own.disk.applied.max(known.min(length));
+            }
+            ModelAction::Purge if running => own.disk.purged = own.disk.applied,
+            ModelAction::Rejoin { to, length } => self.rejoin(slot, to, length),
+            ModelAction::CallRoll { to } if running => self.call_roll(slot, to),
+            ModelAction::ChangeVoters { is_overdue } => self.change_voters(slot, is_overdue),
+            _ if is_replaced => {}
+            ModelAction::BackUp => self.backups[slot] = own.disk.clone(),
+            ModelAction::Restart(disk) => drop(self.restart(slot, disk)),
+            ModelAction::Replace if running => {
+                if let Some(replaced) = self.restart(slot, RestartDisk::Empty) {
+                    self.processes.splice(self.size.., [replaced]);
                 }
             }
-            ModelAction::ApplyAndPurge { length } if running => {
-                own.disk.applied = own.disk.applied.max(shared(&own.disk.log, &self.committed).min(length));
-                own.disk.purged = own.disk.applied;
+            ModelAction::StopCleanly { holder } if running => {
+                let seal = Some(own.boot);
+                own.disk.own_seal = seal;
+                (self.processes[holder].peers_seal, self.processes[holder].disk.peers_seal) = (seal, seal);
+                self.restart(slot, RestartDisk::Intact);
             }
-            ModelAction::Rejoin { to, length } => self.rejoin(id, to, length),
-            ModelAction::BackUp => own.backup = own.disk.clone(),
-            ModelAction::Restart(boot) => self.restart(id, boot),
-            ModelAction::Campaign | ModelAction::ApplyAndPurge { .. } => {}
+            ModelAction::ClaimFresh { to } if !running => self.claim_fresh(slot, to),
+            _ => {}
         }
-        self.commit(id)?;
+        self.commit(slot)?;
         self.discard_orphans();
         self.check()
     }
 
-    fn send(&mut self, id: usize, to: usize, length: usize) {
-        let Some(request) = self.coordinators[id].request(id, to, length).filter(|_| self.is_running(to))
-        else {
-            return;
-        };
-        let accepted = self.coordinators[to].handle(&request);
-        let (size, their_vote) = (self.coordinators.len(), self.coordinators[to].disk.vote);
-        let own = &mut self.coordinators[id];
+    /// Whether the process in `slot` would accept a message from this boot of a coordinator.
+    fn would_trust(&self, slot: Slot, (id, boot): (CoordinatorId, u64)) -> bool {
+        self.processes[slot].trusted.get(&id) == Some(&boot) || self.processes[id as usize - 1].boot == boot
+    }
+
+    /// The counterpart of `Peers::is_current`.
+    fn identify(&mut self, slot: Slot, (id, boot): (CoordinatorId, u64)) -> bool {
+        let is_trusted = self.would_trust(slot, (id, boot));
+        let current = self.processes[id as usize - 1].boot;
+        self.processes[slot].trusted.insert(id, if is_trusted { boot } else { current });
+        is_trusted
+    }
+
+    fn name(&self, slot: Slot) -> (CoordinatorId, u64) {
+        (self.processes[slot].id, self.processes[slot].boot)
+    }
+
+    fn can_meet(&self, a: Slot, b: Slot) -> bool {
+        let (name_of_a, name_of_b) = (self.name(a), self.name(b));
+        name_of_a.0 != name_of_b.0 && self.would_trust(a, name_of_b) && self.would_trust(b, name_of_a)
+    }
+
+    /// Whether a call between the two succeeds. If so, each has fenced any process that the other replaced.
+    pub fn meet(&mut self, a: Slot, b: Slot) -> bool {
+        self.can_meet(a, b) && self.identify(a, self.name(b)) && self.identify(b, self.name(a))
+    }
+
+    pub fn propose(&mut self, slot: Slot, voters: Option<Voters>) {
+        let own = &mut self.processes[slot];
+        if let (RaftRole::Leader(leading), Some(ballot)) = (&own.role, own.disk.vote) {
+            own.disk.log.push(ModelEntry { ballot, election: leading.election, voters });
+        }
+    }
+
+    /// Whether the log of `from` allows it to give entries to `to`.
+    pub fn may_feed(&self, from: Slot, to: Slot) -> bool {
+        let (voters, id) = (self.processes[from].disk.roster().voters, self.processes[to].id);
+        voters.includes(id) || (self.takes(Shortcut::FeedLearner) && voters == Voters::Recalled(id))
+    }
+
+    /// What `slot` would send to `to`, subject to the counterpart of `PeerClient::require_voters`.
+    fn request(&self, slot: Slot, to: Slot, length: usize) -> Option<ModelRequest> {
+        let request = self.processes[slot].request(length)?;
+        let may_lead = self.is_voter(slot) || self.takes(Shortcut::RetiredLeads);
+        (may_lead && self.may_feed(slot, to) && self.can_meet(slot, to)).then_some(request)
+    }
+
+    fn is_quorum(&self, slot: Slot, ids: impl IntoIterator<Item = CoordinatorId>) -> bool {
+        let voters = self.processes[slot].disk.roster().voters;
+        ids.into_iter().filter(|&id| voters.includes(id)).count() > self.size / 2
+    }
+
+    fn send(&mut self, slot: Slot, to: Slot, length: usize) {
+        let Some(request) = self.request(slot, to, length).filter(|_| self.is_running(to)) else { return };
+        self.meet(slot, to);
+        let accepted = self.processes[to].handle(&request);
+        let (peer, their_vote) = (self.processes[to].id, self.processes[to].disk.vote);
+        let own = &mut self.processes[slot];
         match &mut own.role {
             RaftRole::Candidate { election, granted } if accepted => {
-                granted[to] = true;
-                if granted.iter().filter(|&&granted| granted).count() > size / 2 {
-                    own.role = RaftRole::Leader { election: *election, acknowledged: vec![0; size] };
+                granted.insert(peer);
+                let (election, granted) = (*election, granted.clone());
+                if self.is_quorum(slot, granted) {
+                    self.processes[slot].role = RaftRole::Leader(Leading { election, ..Leading::default() });
                 }
             }
-            RaftRole::Leader { acknowledged, .. } if accepted => {
-                acknowledged[to] = acknowledged[to].max(request.log.len());
+            RaftRole::Leader(leading) if accepted => {
+                let acknowledged = leading.acknowledged.entry(peer).or_default();
+                *acknowledged = request.log.len().max(*acknowledged);
             }
             _ => {
                 if let Some(higher) = their_vote.filter(|&vote| vote > request.ballot) {
@@ -279,74 +305,77 @@ impl ClusterModel {
         }
     }
 
-    /// A leader commits the entries of its own ballot that a majority has acknowledged, and those before.
-    fn commit(&mut self, id: usize) -> Result<(), BrokenPromise> {
-        let ModelCoordinator { role: RaftRole::Leader { acknowledged, .. }, disk, .. } =
-            &self.coordinators[id]
-        else {
+    /// A leader commits the entries of its own ballot that a quorum has acknowledged, and those before.
+    fn commit(&mut self, slot: Slot) -> Result<(), BrokenPromise> {
+        let ModelProcess { role: RaftRole::Leader(leading), disk, id, .. } = &self.processes[slot] else {
             return Ok(());
         };
-        let mut lengths = acknowledged.clone();
-        lengths[id] = disk.log.len();
-        lengths.sort_unstable();
-        let prefix = &disk.log[..lengths[lengths.len() / 2]];
-        if prefix.last().map(|entry| entry.ballot) != disk.vote || self.committed.starts_with(prefix) {
+        let is_own = |&length: &usize| Some(disk.log[length - 1].ballot) == disk.vote;
+        let has_quorum = |&length: &usize| {
+            let holders = leading.acknowledged.iter().filter(|&(_, &held)| held >= length).map(|(&id, _)| id);
+            self.is_quorum(slot, holders.chain([*id]))
+        };
+        let Some(length) = (leading.committed + 1..=disk.log.len()).filter(is_own).rfind(has_quorum) else {
             return Ok(());
+        };
+        let prefix = &disk.log[..length];
+        if !self.committed.starts_with(prefix) {
+            if !prefix.starts_with(&self.committed) {
+                return Err(BrokenPromise::ConflictingCommits);
+            }
+            self.commit_points.extend((self.committed.len() + 1..=length).filter(is_own));
+            self.committed = prefix.to_vec();
         }
-        if !prefix.starts_with(&self.committed) {
-            return Err(BrokenPromise::ConflictingCommits);
+        if let RaftRole::Leader(leading) = &mut self.processes[slot].role {
+            leading.committed = length;
         }
-        let own_ballot = |&length: &usize| Some(prefix[length - 1].ballot) == disk.vote;
-        self.commit_points.extend((self.committed.len() + 1..=prefix.len()).filter(own_ballot));
-        self.committed = prefix.to_vec();
         Ok(())
     }
 
     fn check(&self) -> Result<(), BrokenPromise> {
-        let size = self.coordinators.len();
-        let voters = || (0..size).filter(|&id| self.is_running(id));
-        for (id, ModelCoordinator { disk, .. }) in self.coordinators.iter().enumerate() {
-            if disk.log.last().is_some_and(|last| *last != FOUNDING && Some(last.ballot) > disk.vote) {
+        for (slot, own) in self.processes.iter().enumerate() {
+            let log = &own.disk.log;
+            if log.last().is_some_and(|last| *last != FOUNDING && Some(last.ballot) > own.disk.vote) {
                 return Err(BrokenPromise::VoteBehindLog);
             }
-            if self.is_running(id)
-                && !disk.log.starts_with(&self.committed)
-                && voters().filter(|&voter| self.last(voter) <= self.last(id)).count() > size / 2
-            {
+            if own.disk.applied > log.len() {
+                return Err(BrokenPromise::AppliedEntryRemoved);
+            }
+            if !own.is_running() || log.starts_with(&self.committed) {
+                continue;
+            }
+            let would_vote = |&voter: &Slot| {
+                self.is_running(voter) && self.last(voter) <= self.last(slot) && self.can_meet(slot, voter)
+            };
+            let voters = (0..self.processes.len()).filter(would_vote).chain([slot]);
+            if self.is_quorum(slot, voters.map(|voter| self.processes[voter].id).collect::<BTreeSet<_>>()) {
                 return Err(BrokenPromise::StaleElectable);
             }
         }
         Ok(())
     }
 
-    fn restart(&mut self, id: usize, boot: RestartDisk) {
-        let others = || self.coordinators.iter().enumerate().filter(|(other, _)| *other != id);
-        let is_double_fault = boot != RestartDisk::Intact && others().any(|(_, peer)| peer.bad);
-        let has_last_history = others().all(|(_, peer)| peer.disk.log.is_empty());
+    /// Returns the process that was running, unless the restart is a fault that this search leaves out.
+    fn restart(&mut self, slot: Slot, with: RestartDisk) -> Option<ModelProcess> {
+        let others = || (0..self.size).filter(|&other| other != slot).map(|other| &self.processes[other]);
+        let is_double_fault = with != RestartDisk::Intact && others().any(|peer| peer.bad);
+        let has_last_history = others().all(|peer| peer.disk.log.is_empty());
         if is_double_fault && (!self.many_bad || has_last_history) {
-            return;
+            return None;
         }
-        self.double_faults += u32::from(is_double_fault);
-        let own = &mut self.coordinators[id];
-        match boot {
-            RestartDisk::Intact => {}
-            RestartDisk::Empty => own.disk = ModelDisk { blank: true, ..ModelDisk::default() },
-            RestartDisk::Old => own.disk = own.backup.clone(),
-        }
-        (own.incarnation, own.bad) = (own.incarnation + 1, own.bad || boot != RestartDisk::Intact);
+        self.tally.double_faults += u64::from(is_double_fault);
+        let own = &mut self.processes[slot];
+        let disk = match with {
+            RestartDisk::Intact => own.disk.clone(),
+            RestartDisk::Empty => ModelDisk { blank: true, ..ModelDisk::default() },
+            RestartDisk::Old => self.backups[slot].clone(),
+        };
+        let bad = own.bad || with != RestartDisk::Intact;
+        let started = ModelProcess { bad, ..ModelProcess::new(own.id, own.boot + 1, disk, self.size) };
+        let stopped = std::mem::replace(own, started);
         self.write_off();
-        self.survey_again(id);
-    }
-
-    /// The operator accepts every loss, which is the more dangerous choice.
-    fn survey_again(&mut self, id: usize) {
-        let size = self.coordinators.len();
-        let skipped = (self.shortcut == Some(Shortcut::SkipOnePeer)).then_some((id + 1) % size);
-        let peers = (0..size).filter(|&peer| peer != id && Some(peer) != skipped).map(|peer| peer as u64);
-        let own = &mut self.coordinators[id];
-        let gate = Box::new(RejoinGate::new((id as u64, own.disk.survey(own.incarnation)), peers, true));
-        own.role =
-            RaftRole::Rejoining { gate, agreed: own.disk.log[..own.disk.applied].to_vec(), piece: None };
+        self.survey_again(slot);
+        Some(stopped)
     }
 
     /// Gives up the committed entries of which no disk has a copy. One bad disk never excuses that.
@@ -356,116 +385,32 @@ impl ClusterModel {
             let point = self.commit_points.iter().rfind(|&&length| length <= held);
             held.min(disk.applied).max(point.copied().unwrap_or(0))
         };
-        if let Some(surviving) = self.disks().map(copied).max().filter(|_| self.double_faults > 0) {
-            self.written_off += self.committed.len() - surviving;
+        if let Some(surviving) = self.disks().map(copied).max().filter(|_| self.tally.double_faults > 0) {
+            self.tally.written_off += (self.committed.len() - surviving) as u64;
             self.committed.truncate(surviving);
             self.commit_points.retain(|&length| length <= surviving);
         }
     }
 
     /// Restoring a backup from a forgotten future forks the history. The rule sees that only once either side has
-    /// applied a write, so walks leave it out, and a story covers it.
+    /// applied a write, so walks leave it out, and a story covers it. A piece that was read before the loss and
+    /// is stored after it is the same case.
     fn discard_orphans(&mut self) {
-        if self.double_faults == 0 || self.keep_orphans {
+        if self.tally.double_faults == 0 || self.keep_orphans {
             return;
         }
         let last = self.disks().map(|disk| last_id(&disk.log)).max().flatten();
-        for own in self.coordinators.iter_mut().filter(|own| last_id(&own.backup.log) > last) {
-            own.backup = own.disk.clone();
-        }
-    }
-
-    /// The counterpart of `rejoin::RejoinAttempt` and `serve::Caller::copy`, one write at a time.
-    fn rejoin(&mut self, id: usize, to: usize, length: usize) {
-        let takes = |shortcut| self.shortcut == Some(shortcut);
-        let [own, peer] =
-            self.coordinators.get_disjoint_mut([id, to]).expect("a peer is another coordinator");
-        let RaftRole::Rejoining { gate, agreed, piece } = &mut own.role else { return };
-        if let Some(Piece { source, prefix, is_snapshot }) = piece {
-            let any_source = takes(Shortcut::AnySource).then_some(source.vote.max(own.disk.vote));
-            match any_source.or(gate.handle_source(*source, own.disk.report())) {
-                None => return self.survey_again(id),
-                Some(vote) if vote > own.disk.vote && !takes(Shortcut::NoSourceVote) => own.disk.vote = vote,
-                Some(_) => {
-                    if takes(Shortcut::ReplaceLog) {
-                        own.disk.log.truncate(prefix.len());
-                    }
-                    own.disk.merge(prefix);
-                    if *is_snapshot {
-                        (own.disk.applied, own.disk.purged) = (prefix.len(), prefix.len());
-                        self.snapshots_installed += 1;
-                    }
-                    *agreed = std::mem::take(prefix);
-                    *piece = None;
-                }
-            }
-            return;
-        }
-        let report = peer.disk.report();
-        match gate.poll_step(own.disk.report()) {
-            RejoinStep::Survey(silent) if silent.contains(&(to as u64)) => {
-                let mut survey = peer.disk.survey(peer.incarnation);
-                survey.report.vote = report.vote.filter(|_| !takes(Shortcut::NoVoteRestore));
-                survey.report.last =
-                    if takes(Shortcut::NoFloor) { last_id(&[FOUNDING]) } else { report.last };
-                if takes(Shortcut::NoFloor) || takes(Shortcut::NoForkCheck) {
-                    survey.history.applied = Position::default();
-                }
-                if takes(Shortcut::SurveyOnce) {
-                    gate.handle_survey(to as u64, survey.clone());
-                }
-                gate.handle_survey(to as u64, survey);
-                // Each now knows the other's boot, and fences any earlier one.
-                let fences = |late: &mut ModelRequest, sender, incarnation, receiver| {
-                    late.from.0 == sender && late.from.1 != incarnation && late.to == receiver
-                };
-                self.in_flight.take_if(|late| {
-                    fences(late, id, own.incarnation, to) || fences(late, to, peer.incarnation, id)
-                });
-            }
-            RejoinStep::RestoreVote(vote) => own.disk.vote = Some(vote),
-            RejoinStep::Copy(from) if from == to as u64 => {
-                let ModelDisk { log, applied, purged, .. } = &peer.disk;
-                let is_snapshot = agreed.len() < *purged;
-                if !is_snapshot && (shared(agreed, log) < agreed.len() || log.len() == agreed.len()) {
-                    return self.survey_again(id);
-                }
-                let end = if is_snapshot { *applied } else { length.clamp(agreed.len() + 1, log.len()) };
-                *piece = Some(Piece { source: report, prefix: log[..end].to_vec(), is_snapshot });
-            }
-            RejoinStep::Survey(_) | RejoinStep::Copy(_) => {}
-            RejoinStep::Stall(_) | RejoinStep::NoHistory | RejoinStep::Fork { .. } => self.survey_again(id),
-            RejoinStep::Open => (own.role, own.disk.blank, own.bad) = (RaftRole::Follower, false, false),
-        }
-    }
-}
-
-impl ModelCoordinator {
-    fn follow(&mut self, ballot: Ballot) {
-        (self.disk.vote, self.role) = (Some(ballot), RaftRole::Follower);
-    }
-
-    fn request(&self, id: usize, to: usize, length: usize) -> Option<ModelRequest> {
-        let log = &self.disk.log;
-        let (log, is_append) = match self.role {
-            RaftRole::Candidate { .. } => (log.clone(), false),
-            RaftRole::Leader { .. } => (log[..length.clamp(self.disk.purged, log.len())].to_vec(), true),
-            _ => return None,
-        };
-        Some(ModelRequest { from: (id, self.incarnation), to, ballot: self.disk.vote?, log, is_append })
-    }
-
-    /// Whether it grants the vote or acknowledges the entries.
-    fn handle(&mut self, request: &ModelRequest) -> bool {
-        let accepted = !matches!(self.role, RaftRole::Rejoining { .. })
-            && Some(request.ballot) >= self.disk.vote
-            && (request.is_append || last_id(&request.log) >= last_id(&self.disk.log));
-        if accepted {
-            self.follow(request.ballot);
-            if request.is_append {
-                self.disk.merge(&request.log);
+        for (backup, own) in self.backups.iter_mut().zip(&self.processes) {
+            if last_id(&backup.log) > last {
+                *backup = own.disk.clone();
             }
         }
-        accepted
+        for slot in 0..self.size {
+            if let RaftRole::Rejoining { piece: Some(piece), .. } = &self.processes[slot].role
+                && last_id(&piece.prefix) > last
+            {
+                self.survey_again(slot);
+            }
+        }
     }
 }

@@ -1,0 +1,111 @@
+//! One coordinator's process in the model: its disk, and what it keeps only in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::disk::{ModelDisk, ModelEntry, last_id};
+use crate::ledger::raft_types::Ballot;
+use crate::ledger::rejoin::gate::RejoinGate;
+use crate::ledger::roster::Roster;
+use crate::ledger::survey::{Attendance, Boots, DiskReport};
+use crate::wire::CoordinatorId;
+
+/// History read from a peer and not yet stored.
+pub struct Piece {
+    pub source: DiskReport,
+    /// From the first entry on, for simplicity.
+    pub prefix: Vec<ModelEntry>,
+    pub is_snapshot: bool,
+}
+
+pub enum RaftRole {
+    Rejoining { gate: Box<RejoinGate>, agreed: Vec<ModelEntry>, piece: Option<Piece> },
+    Follower,
+    Candidate { election: u32, granted: BTreeSet<CoordinatorId> },
+    Leader(Leading),
+}
+
+#[derive(Default)]
+pub struct Leading {
+    pub election: u32,
+    /// How many entries each peer has acknowledged, and how many this leader has committed.
+    pub acknowledged: BTreeMap<CoordinatorId, usize>,
+    pub committed: usize,
+    /// The roll call so far: the answers, and those that had acknowledged the latest roster when they were asked.
+    pub answers: BTreeMap<CoordinatorId, Attendance>,
+    pub holders: BTreeSet<CoordinatorId>,
+}
+
+/// A candidate's or leader's request, with its log.
+pub struct ModelRequest {
+    /// The sender, and its boot.
+    pub from: (CoordinatorId, u64),
+    pub ballot: Ballot,
+    pub log: Vec<ModelEntry>,
+    pub is_append: bool,
+}
+
+pub struct ModelProcess {
+    pub id: CoordinatorId,
+    /// This is also its incarnation, since a process in the model opens its disk only once.
+    pub boot: u64,
+    pub disk: ModelDisk,
+    pub role: RaftRole,
+    pub trusted: Boots,
+    pub unsurveyed: Vec<CoordinatorId>,
+    /// The retirement for which a witness vouched when it rejoined.
+    pub vouched: Option<Roster>,
+    /// The seal that it keeps in memory for a peer. Only shortcuts use it.
+    pub peers_seal: Option<u64>,
+    /// Its disk lost data, and it has not yet caught up.
+    pub bad: bool,
+}
+
+impl ModelProcess {
+    /// A process that has met nobody yet.
+    pub fn new(id: CoordinatorId, boot: u64, disk: ModelDisk, size: usize) -> ModelProcess {
+        ModelProcess {
+            id,
+            boot,
+            disk,
+            role: RaftRole::Follower,
+            trusted: Boots::new(),
+            unsurveyed: (1..).take(size).filter(|&peer| peer != id).collect(),
+            vouched: None,
+            peers_seal: None,
+            bad: false,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        !matches!(self.role, RaftRole::Rejoining { .. })
+    }
+
+    pub fn follow(&mut self, ballot: Ballot) {
+        (self.disk.vote, self.role) = (Some(ballot), RaftRole::Follower);
+    }
+
+    /// A candidate's request for a vote, or a leader's first `length` entries.
+    pub fn request(&self, length: usize) -> Option<ModelRequest> {
+        let log = &self.disk.log;
+        let (log, is_append) = match self.role {
+            RaftRole::Candidate { .. } => (log.clone(), false),
+            RaftRole::Leader(_) => (log[..length.clamp(self.disk.purged, log.len())].to_vec(), true),
+            _ => return None,
+        };
+        Some(ModelRequest { from: (self.id, self.boot), ballot: self.disk.vote?, log, is_append })
+    }
+
+    /// Whether it grants the vote or acknowledges the entries.
+    pub fn handle(&mut self, request: &ModelRequest) -> bool {
+        let accepted = self.is_running()
+            && Some(request.ballot) >= self.disk.vote
+            && (request.is_append || last_id(&request.log) >= last_id(&self.disk.log));
+        if accepted {
+            self.follow(request.ballot);
+            if request.is_append {
+                self.disk.merge(&request.log);
+            }
+        }
+        accepted
+    }
+}

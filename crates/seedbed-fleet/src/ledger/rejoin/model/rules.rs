@@ -1,0 +1,211 @@
+//! The model's use of the product's own rules, the [`RejoinGate`] and the [`RollCall`]. A shortcut is taken by
+//! giving them false input, so that they have no code for it.
+
+use super::Shortcut;
+use super::cluster::{ClusterModel, Slot};
+use super::disk::{FOUNDING, ModelDisk, last_id, latest_roster, rosters, shared};
+use super::process::{Piece, RaftRole};
+use crate::ledger::Position;
+use crate::ledger::rejoin::gate::{RejoinGate, RejoinStep};
+use crate::ledger::retirement::RollCall;
+use crate::ledger::roster::Voters;
+use crate::ledger::survey::{Attendance, DiskSurvey};
+
+impl ClusterModel {
+    /// The counterpart of `Incarnation::survey`.
+    fn answer_survey(&self, slot: Slot) -> DiskSurvey {
+        let own = &self.processes[slot];
+        let roster = own.disk.roster();
+        let is_committed =
+            own.vouched == Some(roster) || latest_roster(&own.disk.log[..own.disk.applied]) == roster;
+        let mut survey = DiskSurvey {
+            incarnation: own.boot,
+            vouches: own.is_running() && (is_committed || self.takes(Shortcut::Uncommitted)),
+            unsurveyed: own.unsurveyed.clone(),
+            ..own.disk.survey()
+        };
+        survey.vouches |= self.takes(Shortcut::Disks);
+        if self.takes(Shortcut::TrustSkipper) {
+            survey.unsurveyed.clear();
+        }
+        if self.takes(Shortcut::NoFurthest) && roster.retired().is_none() {
+            survey.report.roster = rosters(&own.disk.log).find(|it| it.retired().is_some()).unwrap_or(roster);
+            survey.vouches = false;
+        }
+        survey
+    }
+
+    /// The operator accepts every loss, which is the more dangerous choice.
+    pub fn survey_again(&mut self, slot: Slot) {
+        let own = &self.processes[slot];
+        let next = own.id % self.size as u64 + 1;
+        let skipped = (self.takes(Shortcut::Timeout).then_some(next)).or(own
+            .disk
+            .roster()
+            .retired()
+            .filter(|_| self.takes(Shortcut::OwnDisk)));
+        let peers = (1..).take(self.size).filter(|&peer| peer != own.id && Some(peer) != skipped);
+        let gate = Box::new(RejoinGate::new((own.id, self.answer_survey(slot)), peers, true));
+        let agreed = own.disk.log[..own.disk.applied].to_vec();
+        self.processes[slot].role = RaftRole::Rejoining { gate, agreed, piece: None };
+    }
+
+    /// The counterpart of `rejoin::RejoinAttempt`, one write at a time.
+    pub fn rejoin(&mut self, slot: Slot, to: Slot, length: usize) {
+        let (own, peer) = (&self.processes[slot], self.processes[to].id);
+        let RaftRole::Rejoining { gate, piece, .. } = &own.role else { return };
+        if piece.is_some() {
+            return self.store_piece(slot);
+        }
+        let retirement = gate.retirement();
+        match gate.poll_step(own.disk.report()) {
+            RejoinStep::Survey(awaited) if awaited.contains(&peer) => self.survey(slot, to),
+            RejoinStep::RestoreVote(vote) => self.processes[slot].disk.vote = Some(vote),
+            RejoinStep::Copy(from) if from == peer => self.read_piece(slot, to, length),
+            RejoinStep::Survey(_) | RejoinStep::Copy(_) => {}
+            RejoinStep::Stall(_) | RejoinStep::NoHistory | RejoinStep::Fork { .. } => self.survey_again(slot),
+            RejoinStep::Open => {
+                self.tally.skips += u64::from(retirement.is_some());
+                self.processes[slot].vouched = retirement;
+                self.open(slot);
+            }
+        }
+    }
+
+    fn open(&mut self, slot: Slot) {
+        let own = &mut self.processes[slot];
+        (own.role, own.disk.blank, own.disk.own_seal, own.bad) = (RaftRole::Follower, false, None, false);
+    }
+
+    /// The counterpart of `Peers::survey`. Returns whether `to` answered.
+    fn reach(&mut self, slot: Slot, to: Slot) -> bool {
+        let (has_met, peer) = (self.meet(slot, to), self.processes[to].id);
+        self.processes[slot].unsurveyed.retain(|&other| !has_met || other != peer);
+        has_met
+    }
+
+    fn survey(&mut self, slot: Slot, to: Slot) {
+        if !self.reach(slot, to) {
+            return;
+        }
+        let (peer, mut survey) = (self.processes[to].id, self.answer_survey(to));
+        if self.takes(Shortcut::NoVoteRestore) {
+            survey.report.vote = None;
+        }
+        if self.takes(Shortcut::NoFloor) {
+            survey.report.last = last_id(&[FOUNDING]);
+        }
+        if self.takes(Shortcut::NoFloor) || self.takes(Shortcut::NoForkCheck) {
+            survey.history.applied = Position::default();
+        }
+        if !self.takes(Shortcut::SealKept) {
+            self.processes[to].peers_seal = None;
+        }
+        let rounds = if self.takes(Shortcut::SurveyOnce) { 2 } else { 1 };
+        let RaftRole::Rejoining { gate, .. } = &mut self.processes[slot].role else { return };
+        for survey in vec![survey; rounds] {
+            gate.handle_survey(peer, survey);
+        }
+    }
+
+    /// The counterpart of `serve::Caller::copy`.
+    fn read_piece(&mut self, slot: Slot, from: Slot, length: usize) {
+        if !self.meet(slot, from) || !self.may_feed(from, slot) {
+            return self.survey_again(slot);
+        }
+        let [own, peer] = self.processes.get_disjoint_mut([slot, from]).expect("the two have met");
+        let RaftRole::Rejoining { agreed, piece, .. } = &mut own.role else { return };
+        let ModelDisk { log, applied, purged, .. } = &peer.disk;
+        let is_snapshot = agreed.len() < *purged;
+        if !is_snapshot && (shared(agreed, log) < agreed.len() || log.len() == agreed.len()) {
+            return self.survey_again(slot);
+        }
+        let end = if is_snapshot { *applied } else { length.clamp(agreed.len() + 1, log.len()) };
+        *piece = Some(Piece { source: peer.disk.report(), prefix: log[..end].to_vec(), is_snapshot });
+    }
+
+    fn store_piece(&mut self, slot: Slot) {
+        let [any_source, no_source_vote, replace_log] =
+            [Shortcut::AnySource, Shortcut::NoSourceVote, Shortcut::ReplaceLog].map(|it| self.takes(it));
+        let own = &mut self.processes[slot];
+        let RaftRole::Rejoining { gate, agreed, piece } = &mut own.role else { return };
+        let Some(Piece { source, prefix, is_snapshot }) = piece else { return };
+        let unchecked = any_source.then_some(source.vote.max(own.disk.vote));
+        match unchecked.or(gate.handle_source(*source, own.disk.report())) {
+            None => self.survey_again(slot),
+            Some(vote) if vote > own.disk.vote && !no_source_vote => own.disk.vote = vote,
+            Some(_) => {
+                if replace_log {
+                    own.disk.log.truncate(prefix.len());
+                }
+                own.disk.merge(prefix);
+                if *is_snapshot {
+                    (own.disk.applied, own.disk.purged) = (prefix.len(), prefix.len());
+                    self.tally.snapshots_installed += 1;
+                }
+                *agreed = std::mem::take(prefix);
+                *piece = None;
+            }
+        }
+    }
+
+    /// Three ways of proving that a disk is not an old copy, none of which works. A seal can be used only once.
+    pub fn claim_fresh(&mut self, slot: Slot, to: Slot) {
+        let (own, peer) = (&self.processes[slot].disk, &self.processes[to]);
+        let is_sealed = |seal: Option<u64>| seal.is_some() && seal == own.own_seal;
+        if (self.takes(Shortcut::FreshByPeer) && peer.is_running() && peer.disk.report() == own.report())
+            || (self.takes(Shortcut::SealOnDisk) && is_sealed(peer.disk.peers_seal))
+            || (self.takes(Shortcut::SealKept) && is_sealed(peer.peers_seal))
+        {
+            (self.processes[to].peers_seal, self.processes[to].disk.peers_seal) = (None, None);
+            self.processes[slot].unsurveyed.clear();
+            self.open(slot);
+        }
+    }
+
+    /// Since there is no clock, everyone says that everyone is silent.
+    fn attendance(&self, slot: Slot) -> Attendance {
+        let (own, silent) = (&self.processes[slot], (1..).take(self.size).collect());
+        match self.takes(Shortcut::NoFence) {
+            true => Attendance { silent, ..Attendance::default() },
+            false => Attendance { silent, unsurveyed: own.unsurveyed.clone(), trusted: own.trusted.clone() },
+        }
+    }
+
+    /// This allows more than the product, which notes who holds the roster before it asks anyone.
+    pub fn call_roll(&mut self, slot: Slot, to: Slot) {
+        if !self.reach(slot, to) {
+            return;
+        }
+        let (peer, answer) = (self.processes[to].id, self.attendance(to));
+        let counts_anyway = self.takes(Shortcut::MajorityRecall);
+        let own = &mut self.processes[slot];
+        let RaftRole::Leader(leading) = &mut own.role else { return };
+        let acknowledged = leading.acknowledged.get(&peer).copied().unwrap_or(0);
+        if counts_anyway || last_id(&own.disk.log[..acknowledged]) >= own.disk.roster().entry {
+            leading.holders.insert(peer);
+        }
+        leading.answers.insert(peer, answer);
+    }
+
+    /// Raft allows a change only once the one before is committed.
+    pub fn change_voters(&mut self, slot: Slot, is_overdue: bool) {
+        let own_answer = self.attendance(slot);
+        let own = &mut self.processes[slot];
+        let RaftRole::Leader(leading) = &mut own.role else { return };
+        let mut call = RollCall {
+            coordinators: self.size,
+            voters: own.disk.roster().voters,
+            holders: std::mem::take(&mut leading.holders),
+            answers: std::mem::take(&mut leading.answers),
+            is_overdue,
+        };
+        call.holders.insert(own.id);
+        call.answers.insert(own.id, own_answer);
+        let committed = &own.disk.log[..shared(&own.disk.log, &self.committed)];
+        if let Some(voters) = call.next_voters().filter(|_| latest_roster(committed) == own.disk.roster()) {
+            self.tally.promotions += u64::from(voters == Voters::Everyone);
+            self.propose(slot, Some(voters));
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Stories for the shortcuts whose harm takes too many exact steps for a random walk to find.
+//!
+//! Each story loses a verdict with its shortcut. Under the rules, the same actions lose nothing, because some of
+//! them are refused, and the cluster then recovers.
+
+use super::Shortcut;
+use super::cluster::ModelAction::*;
+use super::cluster::RestartDisk::{Empty, Intact, Old};
+use super::cluster::{BrokenPromise, ClusterModel, ModelAction, Slot};
+use super::script::{ALL, Outcome};
+
+const A: Slot = 0;
+const B: Slot = 1;
+const C: Slot = 2;
+const D: Slot = 3;
+const E: Slot = 4;
+
+fn send(to: Slot) -> ModelAction {
+    Send { to, length: ALL }
+}
+
+fn rejoin(to: Slot) -> ModelAction {
+    Rejoin { to, length: ALL }
+}
+
+fn assert_only_the_shortcut_fails(
+    shortcut: Shortcut,
+    size: usize,
+    story: impl Fn(&mut ClusterModel) -> Outcome,
+) {
+    let tell = |shortcut| {
+        let mut model = ClusterModel::new(size, shortcut);
+        model.keep_orphans = true;
+        story(&mut model).and_then(|()| model.check_progress())
+    };
+    assert_eq!(tell(None), Ok(()));
+    assert_eq!(tell(Some(shortcut)), Err(BrokenPromise::StaleElectable));
+}
+
+/// A is elected, and retires the last coordinator. All the others apply that, and are backed up.
+fn retire_the_last(model: &mut ClusterModel) -> Outcome {
+    let survivors = Vec::from_iter(0..model.size - 1);
+    model.elect(A, &Vec::from_iter(0..model.size))?;
+    model.change_with(A, &survivors)?;
+    survivors.iter().try_for_each(|&slot| model.step(slot, BackUp))
+}
+
+/// C is retired and taken back, and then A and C save a verdict.
+fn take_back_and_save(model: &mut ClusterModel) -> Outcome {
+    retire_the_last(model)?;
+    model.change_with(A, &[B, C])?;
+    model.change_with(A, &[B, C])?;
+    model.save(A, &[C])
+}
+
+#[test]
+fn a_source_that_was_rolled_back_must_not_be_copied() {
+    assert_only_the_shortcut_fails(Shortcut::AnySource, 3, |model| {
+        // A's backup holds an entry that is never committed. B commits another, on A and itself.
+        model.act(A, &[Campaign, send(B), send(C), Propose, BackUp])?;
+        model.act(B, &[Campaign, send(C), Propose, send(A)])?;
+        model.act(A, &[Campaign, send(C), Propose])?;
+        // B chooses A as its source, and then A's old entry comes back.
+        model.act(B, &[Restart(Intact), rejoin(A), rejoin(C), rejoin(A), rejoin(C), rejoin(A)])?;
+        model.act(A, &[Restart(Old)])?;
+        model.act(B, &[rejoin(A), rejoin(A), Restart(Intact)])
+    });
+}
+
+#[test]
+fn one_round_of_surveys_misses_a_copy_that_moves() {
+    assert_only_the_shortcut_fails(Shortcut::SurveyOnce, 5, |model| {
+        model.act(A, &[Campaign, send(B), send(C), Propose, send(B)])?;
+        // B forgets its acknowledgement, and hears from all but the leader.
+        model.act(B, &[Restart(Old), rejoin(C), rejoin(D), rejoin(E)])?;
+        // The entry is committed on reaching C, which then has the only copy.
+        model.act(A, &[send(C), Restart(Old), rejoin(B), rejoin(C), rejoin(D), rejoin(E)])?;
+        model.act(B, &[rejoin(A), rejoin(A), rejoin(A)])
+    });
+}
+
+#[test]
+fn a_backup_from_a_lost_history_must_not_overwrite_the_new_one() {
+    assert_only_the_shortcut_fails(Shortcut::NoForkCheck, 3, |model| {
+        // A and B commit an entry in term 2, and both lose it.
+        model.act(A, &[Campaign, Campaign, send(B), Propose, send(B), BackUp, Restart(Empty)])?;
+        model.act(B, &[Restart(Old)])?;
+        model.rejoin_among(&[A, B], &[C])?;
+        // B and C commit another in term 1, which A's backup outranks.
+        model.act(C, &[Campaign, send(B), Propose, send(B), Apply { length: ALL }, Purge])?;
+        model.act(A, &[Restart(Old)])?;
+        model.rejoin_among(&[A], &[B, C])
+    });
+}
+
+#[test]
+fn the_entries_that_follow_a_copied_piece_must_be_kept() {
+    assert_only_the_shortcut_fails(Shortcut::ReplaceLog, 3, |model| {
+        model.act(A, &[Campaign, send(B), send(C), Propose, send(B), Propose])?;
+        // B copies only the first entry before A loses its disk.
+        model.act(B, &[Restart(Intact), rejoin(A), rejoin(C), rejoin(A), rejoin(C)])?;
+        model.act(B, &[Rejoin { to: A, length: 1 }, rejoin(A)])?;
+        model.act(A, &[Restart(Empty)])
+    });
+}
+
+#[test]
+fn a_silent_peer_must_not_be_skipped() {
+    assert_only_the_shortcut_fails(Shortcut::Timeout, 3, |model| {
+        model.act(A, &[Campaign, send(B), Propose, send(B), Restart(Empty)])?;
+        model.rejoin_among(&[A], &[C])
+    });
+}
+
+#[test]
+fn a_disk_that_is_level_with_a_peers_may_be_old() {
+    assert_only_the_shortcut_fails(Shortcut::FreshByPeer, 3, |model| {
+        model.elect(A, &[B, C])?;
+        model.act(A, &[send(C), BackUp, Propose, send(B), Restart(Old), ClaimFresh { to: C }])
+    });
+}
+
+#[test]
+fn a_seal_on_a_peers_disk_can_be_used_twice() {
+    assert_only_the_shortcut_fails(Shortcut::SealOnDisk, 3, |model| {
+        model.elect(A, &[B, C])?;
+        model.act(B, &[StopCleanly { holder: C }, BackUp])?;
+        model.act(C, &[BackUp])?;
+        model.act(B, &[ClaimFresh { to: C }])?;
+        // C's backup brings its half of the seal back, and B's brings the other half.
+        model.act(C, &[Restart(Old)])?;
+        model.rejoin_among(&[B, C], &[A])?;
+        model.save(A, &[B])?;
+        model.act(B, &[Restart(Old), ClaimFresh { to: C }])
+    });
+}
+
+#[test]
+fn a_seal_that_outlives_a_survey_lets_a_backup_in() {
+    assert_only_the_shortcut_fails(Shortcut::SealKept, 3, |model| {
+        model.elect(A, &[B, C])?;
+        model.act(B, &[StopCleanly { holder: C }, BackUp])?;
+        model.rejoin_among(&[B], &[A, C])?;
+        model.save(A, &[B])?;
+        model.act(B, &[Restart(Old), ClaimFresh { to: C }])
+    });
+}
+
+#[test]
+fn a_retirement_on_ones_own_disk_may_be_over() {
+    assert_only_the_shortcut_fails(Shortcut::OwnDisk, 3, |model| {
+        take_back_and_save(model)?;
+        model.act(A, &[Restart(Old)])?;
+        model.rejoin_among(&[A], &[B])
+    });
+}
+
+#[test]
+fn a_retirement_on_every_disk_that_answers_may_be_over() {
+    assert_only_the_shortcut_fails(Shortcut::Disks, 3, |model| {
+        take_back_and_save(model)?;
+        model.act(A, &[Restart(Old)])?;
+        model.act(B, &[Restart(Old)])?;
+        model.rejoin_among(&[A, B], &[])
+    });
+}
+
+#[test]
+fn a_witness_must_know_that_the_retirement_is_committed() {
+    assert_only_the_shortcut_fails(Shortcut::Uncommitted, 3, |model| {
+        model.elect(A, &[B, C])?;
+        model.roll_call(A, &[B])?;
+        // C's retirement is only in A's log, so B and C can go on without A.
+        model.elect(B, &[C])?;
+        model.save(B, &[C])?;
+        model.act(B, &[Restart(Empty)])?;
+        model.rejoin_among(&[B], &[A])
+    });
+}
+
+#[test]
+fn a_coordinator_whose_log_retires_it_must_not_lead() {
+    assert_only_the_shortcut_fails(Shortcut::RetiredLeads, 3, |model| {
+        retire_the_last(model)?;
+        model.change_with(A, &[B, C])?;
+        model.roll_call(A, &[B, C])?;
+        // C catches up as far as its own retirement, and all that followed that is lost.
+        model.act(A, &[Send { to: C, length: 2 }, Restart(Old)])?;
+        model.act(B, &[Restart(Old)])?;
+        model.rejoin_among(&[A, B], &[C])?;
+        model.elect(C, &[A, B])?;
+        // A and B each acknowledge C's verdict, forget it, and skip C.
+        model.save(C, &[A])?;
+        model.act(A, &[Restart(Old)])?;
+        model.rejoin_among(&[A], &[B])?;
+        model.send_to(C, &[B])?;
+        model.act(B, &[Restart(Old)])?;
+        model.rejoin_among(&[B], &[A])
+    });
+}
+
+/// C misses E's recall and a verdict, and so still vouches for the retirement. `offer` tries to give the verdict
+/// to E, whose copy is then the only one.
+fn skip_on_a_lagging_witnesss_word(
+    model: &mut ClusterModel,
+    offer: fn(&mut ClusterModel) -> Outcome,
+) -> Outcome {
+    retire_the_last(model)?;
+    model.roll_call(A, &[B, C, D, E])?;
+    model.save(A, &[B, D])?;
+    offer(model)?;
+    [A, B, D].into_iter().try_for_each(|slot| model.step(slot, Restart(Old)))?;
+    model.rejoin_among(&[A, B, D], &[C])
+}
+
+#[test]
+fn every_voter_must_hold_the_recall_before_the_promotion() {
+    assert_only_the_shortcut_fails(Shortcut::MajorityRecall, 5, |model| {
+        skip_on_a_lagging_witnesss_word(model, |model| {
+            model.roll_call(A, &[B, C, D, E])?;
+            model.send_to(A, &[E])
+        })
+    });
+}
+
+#[test]
+fn a_recalled_coordinator_must_not_catch_up_before_its_promotion() {
+    assert_only_the_shortcut_fails(Shortcut::FeedLearner, 5, |model| {
+        skip_on_a_lagging_witnesss_word(model, |model| model.send_to(A, &[E]))
+    });
+}
+
+#[test]
+fn every_voter_must_survey_a_coordinator_before_its_promotion() {
+    assert_only_the_shortcut_fails(Shortcut::NoFence, 3, |model| {
+        retire_the_last(model)?;
+        // The new B never meets C, so C can win an election with the old B's vote.
+        model.act(B, &[Replace])?;
+        model.rejoin_among(&[B], &[A])?;
+        model.change_with(A, &[B, C])?;
+        model.change_with(A, &[B, C])?;
+        model.save(A, &[B])
+    });
+}
+
+#[test]
+fn a_witness_that_lags_behind_the_furthest_disk_must_not_be_believed() {
+    assert_only_the_shortcut_fails(Shortcut::NoFurthest, 5, |model| {
+        retire_the_last(model)?;
+        model.roll_call(A, &[B, C, D, E])?;
+        // B answers the roll call and is replaced. The new B skips E on the word of C, which lacks the recall.
+        model.act(A, &[send(B), send(D), CallRoll { to: B }])?;
+        model.act(B, &[Replace])?;
+        model.rejoin_among(&[B], &[A, C, D])?;
+        model.send_to(A, &[C])?;
+        model.roll_call(A, &[C, D, E])?;
+        // E, the old B and D can then elect a leader without the verdict.
+        model.send_to(A, &[D, E])?;
+        model.save(A, &[B, C])
+    });
+}
+
+#[test]
+fn a_full_survey_must_not_accept_the_answer_of_a_process_that_skipped() {
+    assert_only_the_shortcut_fails(Shortcut::TrustSkipper, 3, |model| {
+        retire_the_last(model)?;
+        // A's replacement skips C, which therefore still trusts the old A. The retirement is then lost.
+        model.act(A, &[Replace, rejoin(B), rejoin(B)])?;
+        model.act(B, &[Restart(Empty)])?;
+        model.rejoin_among(&[B], &[A, C])?;
+        model.elect(B, &[C])?;
+        model.save(B, &[C])?;
+        model.rejoin_among(&[A], &[B])?;
+        model.save(B, &[A])
+    });
+}

@@ -1,0 +1,120 @@
+//! Seeded random walks over the model.
+
+use fastrand::Rng;
+
+use super::Shortcut;
+use super::cluster::{BrokenPromise, ClusterModel, ModelAction, RestartDisk, Tally};
+use super::script::ALL;
+
+const STEPS_PER_COORDINATOR: usize = 400;
+
+/// One walk, with its own mix of actions and its own shifting partitions. Returns the model as the walk left it.
+fn walk(size: usize, shortcut: Option<Shortcut>, seed: u64) -> Result<ClusterModel, BrokenPromise> {
+    let mut random = Rng::with_seed(seed);
+    let mut model = ClusterModel::new(size, shortcut);
+    model.many_bad = random.bool();
+    let weights = [1, 16, 1, 1, 3, 3, 2, 32, 2, 4, 1, 4, 3, 1, 3, 1, 1, 1, 1];
+    let weights = weights.map(|weight| weight << random.u32(0..3));
+    let menu: Vec<_> =
+        (0..).zip(weights).flat_map(|(kind, weight)| std::iter::repeat_n(kind, weight)).collect();
+    let (mut sides, calm) = (0, 10 << random.u32(0..4));
+    let restart_rarity = size << random.u32(0..3);
+    for _ in 0..STEPS_PER_COORDINATOR * size {
+        if random.u32(0..calm) == 0 {
+            sides = [0, 1 << random.usize(0..size), random.u32(0..2 << size)][random.usize(0..3)];
+        }
+        let slots = model.processes.len();
+        let slot = random.usize(0..slots);
+        let to = (slot + random.usize(1..slots)) % slots;
+        let length = if random.bool() { ALL } else { random.usize(0..model.committed.len() + 3) };
+        let reaches = |to: &usize| (sides >> slot ^ sides >> to) & 1 == 0;
+        let side = || Vec::from_iter((0..size).filter(reaches));
+        let kind = menu[random.usize(0..menu.len())];
+        let action = match kind {
+            0 => ModelAction::Campaign,
+            1 if reaches(&to) => ModelAction::Send { to, length },
+            2 => ModelAction::SendSlowly { to },
+            3 => ModelAction::Deliver,
+            4 => ModelAction::Propose,
+            5 => ModelAction::Apply { length },
+            6 => ModelAction::Purge,
+            7 => ModelAction::Rejoin { to, length },
+            8 => ModelAction::BackUp,
+            9 if reaches(&to) => ModelAction::CallRoll { to },
+            10 => ModelAction::ChangeVoters { is_overdue: random.bool() },
+            // Single actions alone seldom get through a whole retirement and promotion.
+            11..=14 => {
+                match kind {
+                    11 => model.change_with(slot, &side())?,
+                    12 => model.rejoin_among(&[slot], &side())?,
+                    13 => model.elect(slot, &side())?,
+                    _ => model.save(slot, &side())?,
+                }
+                continue;
+            }
+            15.. if random.usize(0..restart_rarity) > 0 => continue,
+            15 => ModelAction::Restart(RestartDisk::Intact),
+            16 => ModelAction::Restart(RestartDisk::Empty),
+            17 => ModelAction::Restart(RestartDisk::Old),
+            18 => ModelAction::Replace,
+            _ => continue,
+        };
+        model.step(slot, action)?;
+    }
+    Ok(model)
+}
+
+fn assert_rule_holds(size: usize, walks: u64) {
+    let (mut commits, mut total) = (0, Tally::default());
+    for seed in 0..walks {
+        let checked = walk(size, None, seed).and_then(|mut model| {
+            commits += model.committed.len() as u64;
+            total.double_faults += model.tally.double_faults;
+            total.written_off += model.tally.written_off;
+            total.snapshots_installed += model.tally.snapshots_installed;
+            total.skips += model.tally.skips;
+            total.promotions += model.tally.promotions;
+            model.check_progress()
+        });
+        assert_eq!(checked, Ok(()), "with seed {seed}");
+    }
+    println!("{size} coordinators, {walks} walks: {commits} commits, {total:?}");
+    let rare = [total.snapshots_installed, total.skips, total.promotions];
+    let reach_enough = commits > 3 * walks && total.double_faults > walks && total.written_off > 0;
+    assert!(
+        reach_enough && rare.iter().all(|&count| count > walks / 10),
+        "the walks reach too little to mean much"
+    );
+}
+
+#[test]
+fn the_rule_holds_for_three_coordinators() {
+    assert_rule_holds(3, 15_000);
+}
+
+#[test]
+fn the_rule_holds_for_five_coordinators() {
+    assert_rule_holds(5, 6_000);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn the_rule_holds_in_a_long_search() {
+    std::thread::scope(|scope| {
+        for size in [3, 5] {
+            scope.spawn(move || assert_rule_holds(size, 1_000_000));
+        }
+    });
+}
+
+#[test]
+fn the_walks_catch_shortcuts() {
+    use Shortcut::*;
+    for shortcut in [NoVoteRestore, NoFloor, Timeout, NoSourceVote, OwnDisk, Uncommitted] {
+        let caught = (0..100_000).find(|&seed| walk(3, Some(shortcut), seed).is_err());
+        println!(
+            "{shortcut:?} is caught by seed {}",
+            caught.unwrap_or_else(|| panic!("{shortcut:?} went unnoticed"))
+        );
+    }
+}

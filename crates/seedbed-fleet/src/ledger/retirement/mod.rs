@@ -1,0 +1,105 @@
+//! Retiring a dead coordinator and taking it back: the [`RollCall`]'s decisions, carried out on a real network.
+
+mod rule;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+
+use futures_util::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::Precondition;
+use openraft::{EntryPayload, ServerState};
+use tokio::time::{Instant, sleep};
+
+pub use self::rule::RollCall;
+use super::incarnation::Incarnation;
+use super::peers::{PeerReply, PeerRequest, Peers};
+use super::raft::Raft;
+use super::raft_types::Ballot;
+use super::replica::{Replica, while_leading};
+use super::roster::{Roster, Voters};
+use super::survey::Attendance;
+use crate::wire::CoordinatorId;
+
+/// How many roll calls fit into the silence after which a coordinator is retired.
+const ROLL_CALLS_PER_SILENCE: u32 = 40;
+/// A recall blocks restarts as a dead voter does, so it is undone after this many roll calls' time.
+const ROLL_CALLS_PER_RECALL: u32 = 10;
+
+/// Calls the roll for as long as this coordinator runs Raft, and changes the voters if it leads. Followers call it
+/// too, so that they can tell the leader whom they hear.
+pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &Raft) -> Infallible {
+    let (peers, silence) = (&replica.peers, replica.config.settings.retire_after());
+    let interval = silence / ROLL_CALLS_PER_SILENCE;
+    let (mut latest, mut latest_since) = (Roster::default(), Instant::now());
+    loop {
+        sleep(interval).await;
+        let leading = LeaderState::of(raft, peers.own_id);
+        let mut answers = ask_everyone(peers).await;
+        let Some(LeaderState { ballot, roster, holders }) = leading else { continue };
+        if std::mem::replace(&mut latest, roster) != roster {
+            latest_since = Instant::now();
+        }
+        answers.insert(peers.own_id, peers.attendance(silence));
+        let coordinators = peers.ids().count() + 1;
+        let is_overdue = latest_since.elapsed() > interval * ROLL_CALLS_PER_RECALL;
+        let call = RollCall { coordinators, voters: roster.voters, holders, answers, is_overdue };
+        let Some(voters) = call.next_voters() else { continue };
+        // The decision holds only for the term and the roster in which the roll call began.
+        let unchanged = [
+            Precondition::CommittedLeaderId { committed_leader_id: ballot },
+            Precondition::LastMembershipLogId { last_membership_log_id: roster.entry },
+        ];
+        let changed = while_leading(replica, incarnation, async |raft| {
+            raft.append_membership(voters.to_membership(coordinators), EntryPayload::Blank, unchanged)
+                .await
+                .ok()
+        });
+        match (changed.await, voters) {
+            (Err(_), _) => {}
+            (Ok(_), Voters::Retired(id)) => {
+                tracing::warn!("coordinator {id} is retired until it answers again")
+            }
+            (Ok(_), Voters::Recalled(id)) => {
+                tracing::info!("coordinator {id} answers again, and is recalled")
+            }
+            (Ok(_), Voters::Everyone) => tracing::info!("every coordinator votes again"),
+        }
+    }
+}
+
+/// What a leader's Raft knows at one instant.
+struct LeaderState {
+    ballot: Ballot,
+    roster: Roster,
+    holders: BTreeSet<CoordinatorId>,
+}
+
+impl LeaderState {
+    fn of(raft: &Raft, own_id: CoordinatorId) -> Option<LeaderState> {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let matched = metrics.replication.as_ref().filter(|_| metrics.state == ServerState::Leader)?;
+        let roster = Roster::of_stored(&metrics.membership_config);
+        let holders = matched.iter().filter(|&(_, &last)| last >= roster.entry).map(|(&id, _)| id);
+        Some(LeaderState {
+            ballot: metrics.vote.leader_id,
+            roster,
+            holders: holders.chain([own_id]).collect(),
+        })
+    }
+}
+
+/// Also surveys the peer that this process skipped when it rejoined, so that the peer fences its predecessor.
+async fn ask_everyone(peers: &Peers) -> BTreeMap<CoordinatorId, Attendance> {
+    let ask = async |peer| {
+        if peers.unsurveyed().contains(&peer) {
+            peers.survey(peer).await.ok()?;
+        }
+        let Ok(PeerReply::Present(answer)) = peers.call(peer, PeerRequest::RollCall).await else {
+            return None;
+        };
+        Some((peer, answer))
+    };
+    join_all(peers.ids().map(ask)).await.into_iter().flatten().collect()
+}

@@ -1,0 +1,133 @@
+//! One coordinator dies and is retired, and the others restart without it.
+
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use super::cluster::{Cluster, soon};
+use crate::ledger::*;
+use crate::wire::CoordinatorId;
+
+/// A cluster with ten verdicts, a short log, and one second's patience.
+async fn impatient_cluster(coordinators: u64) -> Cluster {
+    let mut cluster = Cluster::with_log_kib(coordinators, 8).await;
+    cluster.settings.retire_seconds = NonZeroU32::MIN;
+    cluster.save(0..10).await;
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+    }
+    cluster.ids().for_each(|id| drop(cluster.start(id)));
+    for id in cluster.ids() {
+        cluster.assert_saved(id, 10).await;
+    }
+    cluster
+}
+
+/// Waits until the leader's roster leaves out `retired`, and all of `ids` have applied that.
+async fn until_retired(cluster: &Cluster, retired: Option<CoordinatorId>, ids: &[CoordinatorId]) {
+    // A change of voters announces nothing, so there is no event to wait for.
+    let changed = async {
+        while cluster.leader().await.retired() != retired {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    soon("a change of voters", changed).await;
+    let (_, position) = cluster.write(Vec::new()).await;
+    for &id in ids {
+        soon("a follower", cluster.ledger(id).changes().wait_for(|at| *at >= position)).await.unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_others_restart_in_turn_beside_a_dead_coordinator_and_then_take_its_replacement_back() {
+    for coordinators in [3, 5] {
+        let cluster = impatient_cluster(coordinators).await;
+        let dead = cluster.leader().await.status().id;
+        let live: Vec<_> = cluster.ids().filter(|&id| id != dead).collect();
+        cluster.stop(dead).await;
+        until_retired(&cluster, Some(dead), &live).await;
+
+        // The first turn copies entries. By the second the retirement has been purged, and is only in a snapshot.
+        let mut saved = 10;
+        for _ in 0..2 {
+            for &id in &live {
+                cluster.stop(id).await;
+                cluster.empty_disk(id);
+                cluster.start(id);
+                cluster.assert_saved(id, saved).await;
+            }
+            saved = cluster.save_until_purged(saved).await;
+        }
+
+        cluster.empty_disk(dead);
+        cluster.start(dead);
+        cluster.assert_saved(dead, saved).await;
+        until_retired(&cluster, None, &live).await;
+        for &id in &live[..live.len() / 2] {
+            cluster.stop(id).await;
+        }
+        cluster.save(saved..saved + 10).await;
+        cluster.assert_saved(dead, saved + 10).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivors_that_all_restart_wait_for_the_retired_coordinator() {
+    let cluster = impatient_cluster(3).await;
+    let [leader, follower, dead] = cluster.roles().await;
+    cluster.stop(dead).await;
+    until_retired(&cluster, Some(dead), &[leader, follower]).await;
+    cluster.save(10..20).await;
+
+    cluster.stop(leader).await;
+    cluster.stop(follower).await;
+    cluster.start(leader);
+    cluster.start(follower);
+
+    let waiting = LedgerPhase::Surveying { waiting_for: vec![dead] };
+    assert_eq!(cluster.until(leader, |phase| phase.has_rejoined() || *phase == waiting).await, waiting);
+    cluster.start(dead);
+    cluster.assert_saved(dead, 20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_was_cut_off_is_taken_back_without_a_restart() {
+    let cluster = impatient_cluster(3).await;
+    let [cut, a, b] = cluster.roles().await;
+    cluster.cut_off(&[cut]);
+    until_retired(&cluster, Some(cut), &[a, b]).await;
+    cluster.stop(a).await;
+    cluster.start(a);
+    cluster.save(10..200).await;
+
+    cluster.cut_off(&[]);
+
+    cluster.assert_saved(cut, 200).await;
+    until_retired(&cluster, None, &[cut, a, b]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restart_that_came_too_early_ends_once_the_other_three_retire_the_dead_one() {
+    let cluster = impatient_cluster(5).await;
+    cluster.stop(4).await;
+    cluster.stop(5).await;
+
+    cluster.start(4);
+
+    cluster.assert_saved(4, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retired_coordinator_gets_nothing_until_everyone_answers() {
+    let cluster = impatient_cluster(5).await;
+    cluster.stop(5).await;
+    until_retired(&cluster, Some(5), &[1, 2, 3, 4]).await;
+    cluster.cut_links(&[(1, 4), (2, 4), (3, 4)]);
+    cluster.save(10..20).await;
+
+    cluster.start(5);
+
+    let phase = cluster.until(5, |phase| phase.has_rejoined() || *phase == LedgerPhase::Retired).await;
+    assert_eq!(phase, LedgerPhase::Retired);
+    cluster.cut_off(&[]);
+    cluster.assert_saved(5, 20).await;
+}

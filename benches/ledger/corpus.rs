@@ -60,7 +60,7 @@ impl Corpus {
 
 fn execute(build: &Build, plan: &Plan) -> Result<Vec<(Bytes, Bytes)>> {
     let (mut results, start) = (vec![Default::default(); plan.len() as usize], Instant::now());
-    let jobs = Jobs { count: available_parallelism()?, fail_fast: false };
+    let jobs = Jobs::new(available_parallelism()?);
     jobs.execute(build, &Options::default(), plan, |run, judged| {
         results[run as usize] = (compact::encode(&judged.verdict).into(), judged.file.into());
         anyhow::Ok(())

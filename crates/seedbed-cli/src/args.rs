@@ -192,7 +192,8 @@ fn assignment(text: &str) -> Result<(String, Setting), String> {
     Ok((name.trim().into(), value.parse().map_err(|error| format!("{error}"))?))
 }
 
-fn positive_duration(text: &str) -> Result<Duration, String> {
+/// Parses a length of time that is not zero.
+pub fn positive_duration(text: &str) -> Result<Duration, String> {
     let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     if duration.is_zero() { Err("no attempt could finish in no time".into()) } else { Ok(duration) }
 }

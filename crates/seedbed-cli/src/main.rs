@@ -7,6 +7,7 @@
 
 mod args;
 mod build;
+mod compare;
 mod debug;
 mod exit;
 mod fleet;
@@ -31,6 +32,7 @@ Examples:
   seedbed run network --seeds 0..500  Look for failures on this machine
   seedbed replay FILE --shrunk        Watch one happen again
   seedbed sweep suites/smoke.toml     Run a suite on a local cluster
+  seedbed compare monday tuesday      See which failures are new
 
 Exit status:
   0    finished, and all passed       4    nothing selected
@@ -60,6 +62,7 @@ enum Command {
     View(view::Args),
     Debug(debug::Args),
     Keep(keep::Args),
+    Compare(compare::Args),
     #[command(flatten)]
     Fleet(fleet::Command),
     Sandbox(wrappers::Sandbox),
@@ -84,6 +87,7 @@ fn main() -> ExitCode {
         Command::View(args) => args.execute(json),
         Command::Debug(args) => args.execute(),
         Command::Keep(args) => args.execute(json),
+        Command::Compare(args) => args.execute(json),
         Command::Sandbox(args) => args.execute(),
         Command::Tethered(args) => args.execute(),
         Command::Fleet(command) => command.execute(json),

@@ -1,7 +1,9 @@
 //! `seedbed replay`.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 
+use anyhow::ensure;
 use seedbed_format::{Ending, Evidence, RunOutcome, Trace};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
@@ -15,7 +17,13 @@ Examples:
   seedbed replay target/seedbed/network-17-5be0c41a.seedbed --shrunk
   RUST_LOG=debug seedbed replay FILE --shrunk      With the nodes' own logging
   seedbed replay FILE --shrunk --adapt             Did my change fix it?
-  seedbed replay FILE --adapt --set defect=none    Does it depend on this parameter?";
+  seedbed replay FILE --adapt --set defect=none    Does it depend on this parameter?
+  git bisect run seedbed replay FILE --bisect      Which commit brought it in?";
+
+/// The exit statuses that `git bisect run` understands.
+const GOOD: u8 = 0;
+const BAD: u8 = 1;
+const SKIP: u8 = 125;
 
 /// Replay a trace or artifact, with the build that made it
 #[derive(clap::Args)]
@@ -24,6 +32,10 @@ pub struct Args {
     /// Apply a failure's schedule to changed code or parameters, to confirm a fix
     #[arg(long)]
     adapt: bool,
+    /// Like --adapt --shrunk, with the exit statuses of `git bisect run`: 1 if the code has this very bug, 125 if that
+    /// cannot be tested, and otherwise 0
+    #[arg(long)]
+    bisect: bool,
     #[command(flatten)]
     set: SetArgs,
     #[command(flatten)]
@@ -32,6 +44,9 @@ pub struct Args {
 
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        if self.bisect {
+            return self.bisect();
+        }
         if self.adapt {
             return self.adapt(json);
         }
@@ -106,10 +121,7 @@ impl Args {
         let mut trace = Trace::read(file)?;
         let changed = self.changed_build(&trace)?;
         self.restore(&mut trace, &changed)?;
-        let settings = self.set.settings();
-        let changes =
-            settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect();
-        let adapted = limits.start(&changed)?.adapt(&trace, self.stored.which(), &changes)?;
+        let adapted = limits.start(&changed)?.adapt(&trace, self.stored.which(), &self.changes(&trace))?;
 
         let recorded =
             trace.artifact().map(|artifact| artifact.get(self.stored.which()).failure.check.as_str());
@@ -119,14 +131,19 @@ impl Args {
                 say(&story(failing, None));
                 (failing.outcome().to_string(), failing.outcome().into(), ending)
             }
+            Adapted::FailNearby(ending, failing) => {
+                say(&story(failing, None));
+                say("The stored schedule no longer has its failure, but this one near it does.");
+                (failing.outcome().to_string(), failing.outcome().into(), ending)
+            }
             Adapted::Pass(ending) => {
                 say("PASS every decision of the schedule took effect, and every check held.");
                 ("pass".into(), Status::Passed, ending)
             }
             Adapted::Stale(ending, why) => {
                 say(&format!(
-                    "STALE nothing failed, but the schedule may not have formed its race: {why}. Run the scenario \
-                     over many seeds to confirm the fix."
+                    "STALE nothing failed, but the schedule may not have formed its race: {why}. No schedule near it \
+                     fails in the same way. Run the scenario over many seeds to confirm the fix."
                 ));
                 ("stale".into(), Status::Inconclusive, ending)
             }
@@ -135,6 +152,26 @@ impl Args {
             print_line(&outcome, ending, failed_check(ending) == recorded)?;
         }
         Ok(status.into())
+    }
+
+    fn bisect(&self) -> anyhow::Result<ExitCode> {
+        let mut trace = Trace::read(&self.stored.file)?;
+        ensure!(trace.outcome() == RunOutcome::Fail, BadInput("only a failure can be bisected".into()));
+        trace.run.parameters.extend(self.changes(&trace));
+        let has_bug = |build| Ok(self.stored.limits.start(&build)?.can_reproduce(&trace)?);
+        let (status, text) = match self.changed_build(&trace).and_then(has_bug) {
+            Ok(true) => (BAD, "FAIL this code has the failure".into()),
+            Ok(false) => (GOOD, "PASS neither the schedule nor any near it has the failure".into()),
+            Err(error) => (SKIP, format!("INCONCLUSIVE this code cannot be tested: {error:#}")),
+        };
+        say(&text);
+        Ok(status.into())
+    }
+
+    /// The values that `--set` gives to the parameters of the trace's run.
+    fn changes(&self, trace: &Trace) -> BTreeMap<String, String> {
+        let settings = self.set.settings();
+        settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect()
     }
 
     /// Regenerates a schedule that is stored as its digest. Changed code would make other decisions.

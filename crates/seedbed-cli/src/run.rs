@@ -6,14 +6,16 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::process::ExitCode;
 use std::thread;
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use seedbed_format::{Plan, RunOutcome, Seeds, Series, Strategy};
+use seedbed_format::{KnownFailures, Plan, RunOutcome, Seeds, Series, Strategy};
 use seedbed_report::{Output, Reporter, Saved, Tally};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 use tokio::sync::mpsc;
 
-use crate::args::{BuildArgs, LimitArgs, SetArgs};
+use crate::args::{BuildArgs, LimitArgs, SetArgs, positive_duration};
+use crate::compare::subject;
 use crate::fleet::stop_signal;
 use crate::out::OutFolder;
 
@@ -21,7 +23,11 @@ const EXAMPLES: &str = "\
 Examples:
   seedbed run network --package larkspur --seeds 0..500 --set nodes=50..91
   seedbed run network --package larkspur --set defect=crossed-handshake-keys --fail-fast
+  seedbed run network --package larkspur --for 10m --known suites/nightly.toml
   seedbed run network --package larkspur --seed 17 --traces --json";
+
+/// How many seeds are run unless the user chooses them, or a length of time.
+const SEEDS_DEFAULT: u64 = 100;
 
 /// Run a scenario on this machine, and shrink its failures
 #[derive(clap::Args)]
@@ -32,9 +38,15 @@ pub struct Args {
     /// Run this one seed
     #[arg(long, value_name = "N", value_parser = Seeds::parse_one, conflicts_with = "seeds")]
     seed: Option<u64>,
-    /// Run the seeds from A up to, but not including, B. A count N means 0..N
-    #[arg(long, value_name = "A..B", default_value = "0..100")]
-    seeds: Seeds,
+    /// Run the seeds from A up to, but not including, B. A count N means 0..N [default: 0..100, or with --for as many as there is time for]
+    #[arg(long, value_name = "A..B")]
+    seeds: Option<Seeds>,
+    /// Stop starting seeds after this long, such as 10m. Runs that have started are finished
+    #[arg(long = "for", value_name = "TIME", value_parser = positive_duration)]
+    time_limit: Option<Duration>,
+    /// Tolerate the failures that the [[known]] tables of this file list. It may be a suite
+    #[arg(long, value_name = "FILE")]
+    known: Option<PathBuf>,
     #[command(flatten)]
     set: SetArgs,
     /// What chooses the faults: guided, dense, pct, plain, or a `#[seedbed::strategy]` of the build
@@ -43,7 +55,7 @@ pub struct Args {
     /// How many runs execute at once [default: the number of cores]
     #[arg(long, short, value_name = "N")]
     jobs: Option<NonZeroUsize>,
-    /// Stop at the lowest seed that does not pass
+    /// Stop at the lowest seed that does not pass, unless its failures are known
     #[arg(long)]
     fail_fast: bool,
     /// Write artifacts here, and HTML, JUnit and Markdown reports too [default: only artifacts, in target/seedbed]
@@ -61,8 +73,9 @@ pub struct Args {
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let folder = OutFolder::prepare(self.out.as_deref())?;
-        let seeds = self.seed.map_or(self.seeds, Seeds::only);
-        let settings = self.set.settings();
+        let known = self.known.as_deref().map(KnownFailures::read).transpose()?;
+        let known = known.unwrap_or_default().of_scenario(&self.scenario);
+        let (seeds, settings) = (self.seeds(), self.set.settings());
         let series = Series { scenario: self.scenario.clone(), seeds, strategy: self.strategy, settings };
         let plan = Plan::new(vec![series.clone()])?;
         let build = self.build.resolve()?;
@@ -71,13 +84,21 @@ impl Args {
         runner.check_strategy(&series.scenario, series.strategy)?;
         drop(runner);
         folder.remove_other_builds(build.digest())?;
+        if self.out.is_some() {
+            // `seedbed compare` tries other sweeps' failures on it, so it is needed even if every run passes.
+            folder.will_write(&Build::kept_path(folder.path(), build.digest()))?;
+            build.keep_in(folder.path())?;
+        }
 
-        let tally = Tally::new(plan.len());
+        let tally = if self.time_limit.is_some() { Tally::open_ended() } else { Tally::new(plan.len()) };
+        let tally = tally.with_known(known.clone());
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
         let tally = if self.seed.is_some() { tally.excusing_sometimes() } else { tally };
         let count = self.jobs.map_or_else(thread::available_parallelism, Ok)?;
-        let jobs = Jobs { count, fail_fast: self.fail_fast };
-        let mut reporter = Reporter::start(tally, Output { sweep: None, json, folder: folder.for_reports() });
+        let jobs = Jobs { count, fail_fast: self.fail_fast, known, time_limit: self.time_limit };
+        let subject = subject(SystemTime::now(), build.digest(), build.provenance(), &plan);
+        let mut reporter =
+            Reporter::start(tally, Output { sweep: None, json, folder: folder.for_reports() }).about(subject);
         let ended = execute_until_stopped(jobs, &build, self.limits.options(), plan, |number, judged| {
             let JudgedRun { verdict, trace, unfinished, .. } = &judged;
             unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
@@ -95,6 +116,12 @@ impl Args {
         let status = reporter.finish()?;
         ensure!(ended == Ended::Finished, "interrupted");
         Ok(status.into())
+    }
+
+    fn seeds(&self) -> Seeds {
+        let count = if self.time_limit.is_some() { Plan::RUNS_MAX } else { SEEDS_DEFAULT };
+        let chosen = self.seed.map(Seeds::only).or(self.seeds);
+        chosen.unwrap_or_else(|| Seeds::new(0..count).expect("the range is not empty"))
     }
 }
 

@@ -18,8 +18,12 @@ impl Tally {
             0 => String::new(),
             count => format!(" ({} in audits)", grouped(count)),
         };
+        let known = match self.known_runs() {
+            0 => String::new(),
+            count => format!(" ({} known)", grouped(count)),
+        };
         format!(
-            "{}: {} passed, {} failed, {} diverged{in_audits}, {} inconclusive, {} pending",
+            "{}: {} passed, {} failed{known}, {} diverged{in_audits}, {} inconclusive, {} pending",
             counted(self.planned, "run"),
             grouped(totals.pass),
             grouped(totals.fail),
@@ -27,6 +31,25 @@ impl Tally {
             grouped(totals.inconclusive),
             grouped(self.pending()),
         )
+    }
+
+    /// A line for each known group, each entry of the list that matched nothing, and each `sometimes` that known
+    /// failures kept from being judged.
+    pub fn known_lines(&self) -> Vec<String> {
+        let groups = self.new_and_known_groups().1.into_iter().map(|group| {
+            let (runs, reason) = (counted(group.runs, "run"), group.known.as_deref().unwrap_or_default());
+            format!("KNOWN {} {} ({runs}): {reason}", group.id, group.title())
+        });
+        let unjudged = self.unjudged().into_iter().map(|(scenario, name)| {
+            format!("Not judged: sometimes \"{name}\", since every run of {scenario} had a known failure")
+        });
+        let unmatched = self.unmatched_known().into_iter().map(|entry| {
+            format!(
+                "warning: no run had the known failure {} ({}); remove it if it is fixed",
+                entry.group, entry.reason
+            )
+        });
+        groups.chain(unjudged).chain(unmatched).map(|line| printable(&line)).collect()
     }
 
     /// The work done, in one line.
@@ -92,7 +115,7 @@ impl fmt::Display for Tally {
         }
         writeln!(f, "Work: {}\n", self.effort())?;
 
-        write_some(f, self.groups.sorted().into_iter(), write_group)?;
+        write_some(f, self.new_and_known_groups().0.into_iter(), write_group)?;
         if self.groups.ungrouped > 0 {
             writeln!(f, "FAIL {} with yet other causes\n", counted(self.groups.ungrouped, "run"))?;
         }
@@ -113,6 +136,7 @@ impl fmt::Display for Tally {
             let audits = counted(self.audits.abandoned, "audit");
             writeln!(f, "INCONCLUSIVE {audits} hung or died on every try; the workers' logs say why\n")?;
         }
+        self.known_lines().iter().try_for_each(|line| writeln!(f, "{line}"))?;
         writeln!(f, "{} {}", self.status().word(), self.headline())
     }
 }
@@ -121,7 +145,8 @@ fn write_group(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result 
     writeln!(f, "FAIL {} ({})", printable(&group.title()), counted(group.runs, "run"))?;
     writeln!(f, "  {}", printable(group.smallest.message()))?;
     writeln!(f, "  smallest: {}", printable(&group.smallest.title()))?;
-    writeln!(f, "  {}\n", printable(&group.smallest.command()))
+    writeln!(f, "  {}", printable(&group.smallest.command()))?;
+    writeln!(f, "  group: {}\n", group.id)
 }
 
 /// Writes the first few items, and says so if there are more.

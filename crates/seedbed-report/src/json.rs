@@ -5,7 +5,7 @@
 use crate::wording::{kind, payload, peer};
 use crate::{Names, Saved, Tally};
 use seedbed_format::log::Entry;
-use seedbed_format::{Digest, FailureSummary, GroupId, RunOutcome, Shrunk};
+use seedbed_format::{Digest, FailureSummary, GroupId, RunOutcome, Shrunk, Trace};
 use serde::Serialize;
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -59,20 +59,19 @@ struct FailureFields<'a> {
     message: &'a str,
     shrunk: Shrunk,
     #[serde(skip_serializing_if = "Option::is_none")]
-    artifact: Option<Cow<'a, str>>,
+    artifact: Option<String>,
 }
 
 impl<'a> From<Saved<'a>> for VerdictLine<'a> {
     fn from(Saved { number, run, verdict, artifact }: Saved<'a>) -> Self {
-        let artifact = artifact.map(Path::to_string_lossy);
-        let fields = |failure: &'a FailureSummary| FailureFields {
+        let fields = |(index, failure): (usize, &'a FailureSummary)| FailureFields {
             group: failure.group(),
             check: &failure.check,
             cause: &failure.cause,
             circumstances: &failure.circumstances,
             message: &failure.message,
             shrunk: failure.shrunk,
-            artifact: artifact.clone(),
+            artifact: artifact.map(|path| Trace::failure_path(path, index).to_string_lossy().into_owned()),
         };
         Self {
             run: number,
@@ -80,8 +79,8 @@ impl<'a> From<Saved<'a>> for VerdictLine<'a> {
             seed: run.seed.to_string(),
             params: &run.parameters,
             outcome: verdict.outcome,
-            first_failure: verdict.failure().map(fields),
-            failures: verdict.failures.iter().map(fields).collect(),
+            first_failure: verdict.failures.iter().enumerate().map(fields).next(),
+            failures: verdict.failures.iter().enumerate().map(fields).collect(),
             log_hash: verdict.log_hash.map(|hash| hash.to_string()),
             checksum: verdict.checksum.to_string(),
             nodes: verdict.nodes,
@@ -90,7 +89,7 @@ impl<'a> From<Saved<'a>> for VerdictLine<'a> {
             shrink_cpu_s: verdict.shrink_cpu.as_secs_f64(),
             memory_bytes: verdict.memory,
             attempts: verdict.attempts,
-            artifact: artifact.filter(|_| verdict.failures.is_empty()),
+            artifact: artifact.filter(|_| verdict.failures.is_empty()).map(Path::to_string_lossy),
         }
     }
 }
@@ -105,12 +104,14 @@ pub struct GroupLine<'a> {
     circumstances: &'a [String],
     runs: u64,
     known: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
     run: u64,
     artifact: Option<Cow<'a, str>>,
 }
 
 impl<'a> GroupLine<'a> {
-    /// The lines for the groups of a tally, the commonest first.
+    /// The lines for the groups of a tally, those that are not known first.
     pub fn all(tally: &'a Tally) -> impl Iterator<Item = Self> {
         tally.groups.sorted().into_iter().map(|group| Self {
             id: group.id,
@@ -118,7 +119,8 @@ impl<'a> GroupLine<'a> {
             cause: &group.signature.cause,
             circumstances: &group.signature.circumstances,
             runs: group.runs,
-            known: false,
+            known: group.known.is_some(),
+            reason: group.known.as_deref(),
             run: group.smallest.number,
             artifact: group.smallest.artifact.as_deref().map(Path::to_string_lossy),
         })
@@ -133,6 +135,8 @@ pub struct SummaryLine<'a> {
     planned: u64,
     pass: u64,
     fail: u64,
+    /// The failed runs that had known failures only.
+    known: u64,
     diverged: u64,
     inconclusive: u64,
     pending: u64,
@@ -141,6 +145,8 @@ pub struct SummaryLine<'a> {
     audits_abandoned: u64,
     audit_mismatches: u64,
     unmet: Vec<&'a str>,
+    unjudged: Vec<&'a str>,
+    unmatched_known: Vec<GroupId>,
     unexercised: Vec<&'a str>,
     unused_faults: Vec<&'a str>,
     inconclusive_attempts: u64,
@@ -156,6 +162,7 @@ impl<'a> SummaryLine<'a> {
             planned: tally.planned,
             pass: tally.totals.pass,
             fail: tally.totals.fail,
+            known: tally.known_runs(),
             diverged: tally.totals.diverged,
             inconclusive: tally.totals.inconclusive,
             pending: tally.pending(),
@@ -164,6 +171,8 @@ impl<'a> SummaryLine<'a> {
             audits_abandoned: tally.audits.abandoned,
             audit_mismatches: tally.mismatch_count,
             unmet: names(tally.unmet()),
+            unjudged: names(tally.unjudged()),
+            unmatched_known: tally.unmatched_known().into_iter().map(|entry| entry.group).collect(),
             unexercised: names(tally.unexercised()),
             unused_faults: names(tally.unused_faults()),
             inconclusive_attempts: tally.unfinished_attempts(),

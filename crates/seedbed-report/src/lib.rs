@@ -13,11 +13,15 @@ mod capture;
 mod causes;
 mod closing;
 #[cfg(feature = "cli")]
+mod comparison;
+#[cfg(feature = "cli")]
 mod files;
 #[cfg(feature = "cli")]
 pub mod json;
 #[cfg(feature = "cli")]
 mod progress;
+#[cfg(feature = "cli")]
+mod record;
 #[cfg(feature = "cli")]
 mod reporter;
 mod routine;
@@ -32,7 +36,11 @@ mod wording;
 #[cfg(feature = "cli")]
 pub use capture::Capture;
 #[cfg(feature = "cli")]
+pub use comparison::{ComparedGroup, Comparison, SweepFolder, Trial};
+#[cfg(feature = "cli")]
 pub use progress::say;
+#[cfg(feature = "cli")]
+pub use record::{GroupRecord, Subject, SweepRecord};
 #[cfg(feature = "cli")]
 pub use reporter::{Output, Reporter};
 pub use seedbed_format::protocol::without_ci_commands;

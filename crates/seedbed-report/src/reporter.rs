@@ -5,7 +5,7 @@ use crate::json::{self, GroupLine, SummaryLine, VerdictLine};
 use crate::progress::{Progress, say};
 use crate::tally::Example;
 use crate::text::printable;
-use crate::{Audits, Saved, Status, Tally, story};
+use crate::{Audits, Saved, Status, Subject, Tally, story};
 use seedbed_format::RunOutcome;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -31,6 +31,7 @@ pub struct Output {
 pub struct Reporter {
     tally: Tally,
     output: Output,
+    subject: Option<Subject>,
     progress: Progress,
     announced: usize,
     started: Instant,
@@ -46,7 +47,14 @@ impl Reporter {
     /// Starts showing progress.
     pub fn start(tally: Tally, output: Output) -> Self {
         let progress = Progress::start(&tally);
-        Self { tally, output, progress, announced: 0, started: Instant::now(), plots: Plots::default() }
+        let (started, plots) = (Instant::now(), Plots::default());
+        Self { tally, output, subject: None, progress, announced: 0, started, plots }
+    }
+
+    /// Says what the reports are about. Without this there is no `report.json`.
+    #[must_use]
+    pub fn about(self, subject: Subject) -> Self {
+        Self { subject: Some(subject), ..self }
     }
 
     /// What is known so far.
@@ -56,7 +64,7 @@ impl Reporter {
 
     /// Counts and prints a verdict, unless its run has been reported already.
     pub fn verdict(&mut self, saved: Saved<'_>) -> io::Result<()> {
-        let groups = self.tally.groups.len();
+        let groups = self.tally.groups.count_new();
         if !self.tally.record(saved) {
             return Ok(());
         }
@@ -64,14 +72,15 @@ impl Reporter {
         self.plots.add(self.started.elapsed(), saved.verdict);
         let news = match saved.verdict.outcome {
             RunOutcome::Pass => false,
-            RunOutcome::Fail => self.tally.groups.len() > groups,
+            RunOutcome::Fail => self.tally.groups.count_new() > groups,
             RunOutcome::Diverged | RunOutcome::Inconclusive => true,
         };
         if news && self.announced < ANNOUNCED_MAX {
             self.announced += 1;
             let word = Status::from(saved.verdict.outcome).word();
-            let check = saved.verdict.failure().map(|failure| format!("{} in ", failure.check));
-            let title = Example::from(saved).title();
+            let example = Example::of_first_new(saved, &self.tally.known.list);
+            let check = example.failure.as_ref().map(|failure| format!("{} in ", failure.check));
+            let title = example.title();
             self.say(&printable(&format!("{word} {}{title}", check.unwrap_or_default())));
         }
         if self.output.json { json::print(&VerdictLine::from(saved)) } else { Ok(()) }
@@ -106,10 +115,12 @@ impl Reporter {
 
     /// Prints the closing report and the summary line, and writes the reports.
     pub fn finish(self) -> io::Result<Status> {
-        let Self { tally, output, progress, started, plots, .. } = self;
+        let Self { tally, output, subject, progress, started, plots, .. } = self;
         drop(progress);
         let (elapsed, smallest) = (started.elapsed(), OpenedArtifact::read(&tally));
-        for OpenedArtifact { trace, file, .. } in smallest.iter().take(STORIES_MAX) {
+        for OpenedArtifact { trace, file, .. } in
+            smallest.iter().filter(|one| !one.is_known).take(STORIES_MAX)
+        {
             say(&format!("\n{}", story(trace, Some(file))));
         }
         say(&format!("\n{tally}"));
@@ -119,6 +130,7 @@ impl Reporter {
             files::write_reports(
                 &files::SweepResults {
                     id: sweep,
+                    subject: subject.as_ref(),
                     tally: &tally,
                     elapsed,
                     plots: &plots,

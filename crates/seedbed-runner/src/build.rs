@@ -9,7 +9,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use seedbed_format::{Digest, Trace, write_whole};
+use seedbed_format::{Digest, Provenance, Trace, write_whole};
 
 use crate::Error;
 
@@ -24,6 +24,7 @@ pub struct Build {
     path: PathBuf,
     digest: Digest,
     modified: SystemTime,
+    pub(crate) provenance: Provenance,
 }
 
 impl Build {
@@ -36,19 +37,25 @@ impl Build {
                 return Err(io::Error::other("it is not a file"));
             }
             let digest = blake3::Hasher::new().update_reader(file)?.finalize().into();
-            Ok(Self { path: std::path::absolute(path)?, digest, modified: metadata.modified()? })
+            let (path, modified) = (std::path::absolute(path)?, metadata.modified()?);
+            Ok(Self { path, digest, modified, provenance: Provenance::default() })
         };
         open().map_err(|error| Error::Unusable(path.into(), error))
     }
 
     /// The build that was kept for the trace stored at `file`, if it is there.
     pub fn beside(file: &Path, trace: &Trace) -> Result<Option<Self>, Error> {
-        let path = Self::kept_path(file.parent().unwrap_or(Path::new("")), trace.build);
+        Self::kept_in(file.parent().unwrap_or(Path::new("")), trace.build)
+    }
+
+    /// The build with this digest that was kept for the files in `directory`, if it is there.
+    pub fn kept_in(directory: &Path, digest: Digest) -> Result<Option<Self>, Error> {
+        let path = Self::kept_path(directory, digest);
         if !path.exists() {
             return Ok(None);
         }
         let build = Self::open(&path)?;
-        if build.digest != trace.build {
+        if build.digest != digest {
             let damaged = io::Error::other("it is damaged, since its digest is not its name; delete it");
             return Err(Error::Unusable(path, damaged));
         }
@@ -68,6 +75,11 @@ impl Build {
     /// The BLAKE3 of the executable.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// What it was compiled from, which is known only if it was compiled by [`Target`](crate::Target).
+    pub fn provenance(&self) -> &Provenance {
+        &self.provenance
     }
 
     /// Keeps a copy for the files in `directory`, unless there is one.

@@ -5,40 +5,55 @@ use std::num::NonZeroUsize;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
-use seedbed_format::{Plan, RunOutcome};
+use seedbed_format::{KnownFailures, Plan};
 
 use crate::repeats::Repeats;
 use crate::{Build, Cancel, Error, JudgedRun, Options, Runner};
 
 /// How to work through a plan.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Jobs {
     /// How many runs execute at once.
     pub count: NonZeroUsize,
     /// Whether to stop at the first run that does not pass. Verdicts then come in the plan's order,
     /// so that the run found is the same on every machine.
     pub fail_fast: bool,
+    /// The failures at which `fail_fast` does not stop.
+    pub known: KnownFailures,
+    /// No run starts after this long, except the first. Those that have started are finished.
+    pub time_limit: Option<Duration>,
 }
 
 impl Jobs {
+    /// Executes every run, this many at once.
+    pub fn new(count: NonZeroUsize) -> Self {
+        Self { count, fail_fast: false, known: KnownFailures::default(), time_limit: None }
+    }
+
     /// Executes `plan`, and passes each run's index and verdict to `on_verdict`, on this thread.
     /// The first error, from either side, ends every run in progress. `options.cancel` is not used.
     pub fn execute<E: From<Error>>(
-        self,
+        &self,
         build: &Build,
         options: &Options,
         plan: &Plan,
         mut on_verdict: impl FnMut(u64, JudgedRun) -> Result<(), E>,
     ) -> Result<(), E> {
         let options = &Options { cancel: Cancel::default(), ..options.clone() };
-        let next = &AtomicU64::new(0);
+        let (started, next) = (Instant::now(), &AtomicU64::new(0));
         let repeats = &Repeats::new(plan.len() < self.count.get() as u64);
         let (sender, results) = mpsc::sync_channel(self.count.get());
 
         let job = |sender: &mpsc::SyncSender<_>| {
             let mut runner = Runner::start(build, options.clone())?;
             loop {
+                if self.time_limit.is_some_and(|limit| started.elapsed() >= limit)
+                    && next.load(Ordering::Relaxed) > 0
+                {
+                    return Ok(());
+                }
                 let index = next.fetch_add(1, Ordering::Relaxed);
                 let Some(run) = plan.run(index) else { return Ok(()) };
                 let judged = repeats.run(&mut runner, index, &run)?;
@@ -83,7 +98,7 @@ impl Jobs {
         })
     }
 
-    fn stops_at(self, judged: &JudgedRun) -> bool {
-        self.fail_fast && judged.verdict.outcome != RunOutcome::Pass
+    fn stops_at(&self, judged: &JudgedRun) -> bool {
+        self.fail_fast && !self.known.accepts(&judged.trace.run.scenario, &judged.verdict)
     }
 }

@@ -7,7 +7,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use seedbed_format::{Artifact, Evidence, Trace, Which};
+use seedbed_format::{Artifact, Evidence, KnownFailures, Trace, Which};
 
 use crate::Error;
 use crate::replay::only_failures;
@@ -50,6 +50,20 @@ impl Regressions {
             .into_iter()
             .map(|path| Ok((path.clone(), Trace::read(&path)?)))
             .collect()
+    }
+
+    /// Where the target's known failures are listed.
+    pub fn known_path(&self) -> PathBuf {
+        self.directory.join("known.toml")
+    }
+
+    /// The target's known failures. There are none if it has no such file.
+    pub fn known(&self) -> Result<KnownFailures, Error> {
+        let path = self.known_path();
+        if !path.exists() {
+            return Ok(KnownFailures::default());
+        }
+        KnownFailures::read(&path).map_err(|error| Error::Input(error.to_string()))
     }
 
     /// Every file that is kept in a package, with the target whose directory it is in, if any.

@@ -1,8 +1,9 @@
 //! Executing a stored trace again: to show it, to regenerate its log, or to try a fix.
 //!
-//! All but [`Runner::adapt`] refuse any build but the trace's own. A schedule that is stored as its
-//! digest is first regenerated from the run's strategy, and then replayed like any other.
+//! All but [`Runner::adapt`] and [`Runner::can_reproduce`] refuse any build but the trace's own. A schedule that is
+//! stored as its digest is first regenerated from the run's strategy, and then replayed like any other.
 
+mod nearby;
 mod printing;
 mod stale;
 
@@ -11,10 +12,11 @@ use std::collections::BTreeMap;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::protocol::Version;
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Failure, Horizon, LogSummary, Participant,
-    Reproduction, Schedule, StoredSchedule, Trace, VirtualTime, Which,
+    Artifact, Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Failure, Horizon, LogSummary,
+    Participant, Reproduction, Run, Schedule, StoredSchedule, Trace, VirtualTime, Which,
 };
 
+use self::nearby::Reach;
 pub use self::stale::Staleness;
 use crate::dispute::expect_log;
 use crate::divergence::Execution;
@@ -37,6 +39,8 @@ pub struct Replay {
 pub enum Adapted {
     /// A check fails, or the two executions differ, as the trace of the changed build shows.
     Fail(Ending, Box<Trace>),
+    /// The schedule no longer has its failure, but one near it does, as the trace shows.
+    FailNearby(Ending, Box<Trace>),
     /// Every decision took effect, and every check held, or would have with the nodes that were left out.
     Pass(Ending),
     /// Every check held, but the race may not have formed.
@@ -139,7 +143,8 @@ impl Runner {
         Ok(self.execute(On::First, &attempt, &mut drop)?.participants)
     }
 
-    /// Applies a failure's schedule to this build, whichever it is, with some parameters changed.
+    /// Applies a failure's schedule to this build, whichever it is, with some parameters changed. If the failure
+    /// does not happen, searches near the schedule for one of the same group.
     ///
     /// A digested schedule must first be [restored](Self::restore), unless this is the trace's own build.
     pub fn adapt(
@@ -152,10 +157,42 @@ impl Runner {
         let mut run = trace.run.clone();
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
+        let applied = self.apply(trace, artifact, which, &run)?;
+        let wanted = artifact.get(which).failure.signature();
+        let is_another = |other: &Artifact| !wanted.matches(&other.shrunk.failure.signature());
+        let reach = match &applied {
+            Adapted::Pass(_) => Reach::Schedule,
+            Adapted::Stale(..) => Reach::Seed,
+            Adapted::Fail(_, failing) if failing.artifact().is_some_and(is_another) => Reach::Seed,
+            Adapted::Fail(..) | Adapted::FailNearby(..) => return Ok(applied),
+        };
+        let Some(found) = self.search_near(&run, artifact, reach)? else { return Ok(applied) };
+        Ok(match self.execute_twice(&found, "the schedule near it")? {
+            (_, Evidence::Passed(_)) => applied,
+            (ending, evidence) => Adapted::FailNearby(ending, Box::new(self.trace(&run, evidence))),
+        })
+    }
+
+    /// Whether this build has the bug of a trace's failure, as far as its shrunk schedule and a search near that show.
+    /// Failures of other groups do not count.
+    pub fn can_reproduce(&mut self, trace: &Trace) -> Result<bool, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
+        self.check_names(&trace.run.scenario, trace.run.parameters.keys())?;
+        Ok(self.search_near(&trace.run, artifact, Reach::Seed)?.is_some())
+    }
+
+    /// Executes `run` under one of the schedules of `artifact`, which is the first of `trace`.
+    fn apply(
+        &mut self,
+        trace: &Trace,
+        artifact: &Artifact,
+        which: Which,
+        run: &Run,
+    ) -> Result<Adapted, Error> {
         let recorded = artifact.get(which);
         let choices = Choices::Recorded(self.schedule(trace, recorded)?);
         let horizon = recorded.horizon.filter(|_| self.version() != Version::First);
-        let attempt = Attempt { horizon, ..recorded.attempt(&run, choices) };
+        let attempt = Attempt { horizon, ..recorded.attempt(run, choices) };
         let (ending, evidence) = self.execute_twice(&attempt, "the adapted schedule")?;
         self.print_attempt(&attempt, Some(ending.log_hash))?;
         let passes = match &evidence {
@@ -166,7 +203,7 @@ impl Runner {
             _ => false,
         };
         if !passes {
-            return Ok(Adapted::Fail(ending, Box::new(self.trace(&run, evidence))));
+            return Ok(Adapted::Fail(ending, Box::new(self.trace(run, evidence))));
         }
         Ok(match self.staleness(artifact, which, &attempt, &ending)? {
             Some(why) => Adapted::Stale(ending, why),

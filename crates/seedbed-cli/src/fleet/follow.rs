@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use seedbed_fleet::client::{Client, Follower, ReadUntil, SweepUpdate};
-use seedbed_fleet::ledger::{AuditFinding, SavedVerdict, Sweep, SweepId, SweepState};
+use seedbed_fleet::ledger::{AuditFinding, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState};
 use seedbed_format::{Plan, RunOutcome, Trace};
 use seedbed_report::{Audits, Output, Reporter, Saved, Tally, say};
 use seedbed_runner::Build;
@@ -15,6 +15,7 @@ use seedbed_runner::Build;
 use super::fetch::{keep_build, save_traces};
 use super::process::stop_signal;
 use super::target::SweepArgs;
+use crate::compare::subject;
 use crate::out::OutFolder;
 
 /// How long a sweep may have no worker before the user is told. After a failover it has none for a moment.
@@ -87,10 +88,13 @@ impl<'a> Following<'a> {
     }
 
     /// Makes sure that there will be a report on `plan`, even if no verdict is ever read.
-    pub fn expect(&mut self, plan: &Plan) {
+    pub fn expect(&mut self, spec: &SweepSpec, plan: &Plan) {
         let folder = self.files.as_ref().and_then(|files| files.folder.for_reports());
         let output = Output { sweep: Some(self.id.to_string()), json: self.json, folder };
-        self.reporter.get_or_insert_with(|| Reporter::start(Tally::new(plan.len()), output));
+        self.reporter.get_or_insert_with(|| {
+            let subject = subject(spec.submission_time(), spec.build, &spec.provenance, plan);
+            Reporter::start(Tally::new(plan.len()).with_known(*spec.known.clone()), output).about(subject)
+        });
     }
 
     /// Reports each verdict of the sweep once. Dropping the future loses none that it has reported.
@@ -99,7 +103,7 @@ impl<'a> Following<'a> {
         if until == ReadUntil::Ended {
             client.never_give_up(|delay| say(&delay));
         }
-        self.expect(&plan);
+        self.expect(&sweep.spec, &plan);
         let reporter = self.reporter.as_mut().expect("it was just started");
         if let Some(files) = &self.files {
             files.folder.remove_other_builds(sweep.spec.build)?;
@@ -188,7 +192,8 @@ impl Files<'_> {
     ) -> anyhow::Result<HashMap<u64, PathBuf>> {
         let wanted: Vec<_> =
             update.verdicts.iter().filter(|saved| saved.verdict.outcome != RunOutcome::Pass).collect();
-        if !wanted.is_empty() {
+        // `seedbed compare` tries other sweeps' failures on the build, so reports need it even if every run passes.
+        if !wanted.is_empty() || self.folder.for_reports().is_some() {
             self.keep_build(client, &update.sweep).await?;
         }
         let name =

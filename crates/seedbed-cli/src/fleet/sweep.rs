@@ -41,7 +41,7 @@ pub struct Args {
     /// The cluster's client.toml [default: start a cluster on this machine, and stop it afterwards]
     #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
-    /// Print the sweep's id and return. `seedbed wait` follows it later
+    /// Wait for a leader if there is none, print the sweep's id and return. `seedbed wait` follows it later
     #[arg(long, requires = "cluster")]
     detach: bool,
     /// Make one sweep however often this is submitted, as when a CI job is retried. Any text that is
@@ -54,7 +54,7 @@ pub struct Args {
     /// The share of runs to repeat on another machine, comparing hashes
     #[arg(long, value_name = "PERCENT", default_value = "5", value_parser = per_thousand)]
     audit: u16,
-    /// End the sweep once this many runs have failed or diverged
+    /// End the sweep once this many runs have failed or diverged. Known failures count too
     #[arg(long, value_name = "N")]
     stop_after: Option<NonZeroU64>,
     #[command(flatten)]
@@ -92,8 +92,8 @@ impl Args {
         let stop = stop_signal()?;
         let sweep = async {
             match endpoint {
-                Some(endpoint) => self.sweep_on(&endpoint, id, plan, &build, &mut following).await,
-                None => self.sweep_locally(&folder, id, plan, &build, &mut following).await,
+                Some(endpoint) => self.sweep_on(&endpoint, id, &suite, &build, &mut following).await,
+                None => self.sweep_locally(&folder, id, &suite, &build, &mut following).await,
             }
         };
         let ended = tokio::select! {
@@ -105,9 +105,25 @@ impl Args {
             Some(Ok(())) if self.detach => Ok(ExitCode::SUCCESS),
             Some(ended) => following.report(ended),
             None => {
-                following.expect(plan);
+                following.expect(&self.spec(&suite, &build), plan);
                 following.report(Err(self.interruption(id)))
             }
+        }
+    }
+
+    fn spec(&self, suite: &Suite, build: &Build) -> SweepSpec {
+        let limits = self.limits.options().terms.limits;
+        SweepSpec {
+            name: self.suite.file_name().unwrap_or_default().to_string_lossy().into_owned(),
+            build: build.digest(),
+            audits_per_thousand: self.audit,
+            stop_after_failures: self.stop_after.map(NonZeroU64::get),
+            wall_limit: limits.cpu,
+            memory_limit: limits.memory,
+            submitted_at: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
+            known: suite.known.clone().into(),
+            provenance: build.provenance().clone().into(),
+            ..SweepSpec::default()
         }
     }
 
@@ -156,7 +172,7 @@ impl Args {
         &self,
         folder: &OutFolder,
         id: SweepId,
-        plan: &Plan,
+        suite: &Suite,
         build: &Build,
         following: &mut Following<'_>,
     ) -> anyhow::Result<()> {
@@ -165,7 +181,7 @@ impl Args {
             LocalCluster::start_temporary(&seedbed, folder.path(), &ClusterSize::default()).await?;
         let endpoint = cluster.endpoint().clone();
         tokio::select! {
-            ended = self.sweep_on(&endpoint, id, plan, build, following) => ended,
+            ended = self.sweep_on(&endpoint, id, suite, build, following) => ended,
             Err(error) = watch_over(&mut cluster) => Err(error),
         }
     }
@@ -174,25 +190,18 @@ impl Args {
         &self,
         endpoint: &Endpoint,
         id: SweepId,
-        plan: &Plan,
+        suite: &Suite,
         build: &Build,
         following: &mut Following<'_>,
     ) -> anyhow::Result<()> {
-        let mut client = Client::new(endpoint);
+        let (mut client, plan) = (Client::new(endpoint), suite.plan());
         let executable =
             fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
-        let limits = self.limits.options().terms.limits;
-        let spec = SweepSpec {
-            name: self.suite.file_name().unwrap_or_default().to_string_lossy().into_owned(),
-            audits_per_thousand: self.audit,
-            stop_after_failures: self.stop_after.map(NonZeroU64::get),
-            wall_limit: limits.cpu,
-            memory_limit: limits.memory,
-            submitted_at: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
-            ..SweepSpec::default()
-        };
+        if self.detach {
+            client.never_give_up(|delay| say(&delay));
+        }
         client
-            .submit(id, spec, plan.clone(), &executable)
+            .submit(id, self.spec(suite, build), plan.clone(), &executable)
             .await
             .with_context(|| format!("cannot submit sweep {id}"))?;
         drop(executable);

@@ -1,15 +1,11 @@
 //! `seedbed sweeps`, `seedbed cancel` and `seedbed delete`.
 
 use std::process::ExitCode;
-use std::time::{Duration, UNIX_EPOCH};
 
 use seedbed_fleet::ledger::{Sweep, SweepState};
 use seedbed_report::{json, say};
 
 use super::target::{ClusterArg, SweepArgs};
-
-/// The last second that RFC 3339 can name.
-const SECONDS_MAX: u64 = 253_402_300_799;
 
 /// List a cluster's sweeps, oldest first
 #[derive(clap::Args)]
@@ -31,7 +27,7 @@ impl ListArgs {
                 SweepState::Cancelled => "cancelled",
                 SweepState::Stopped => "stopped",
             };
-            let submitted = UNIX_EPOCH + Duration::from_secs(spec.submitted_at.min(SECONDS_MAX));
+            let submitted = spec.submission_time();
             let submitted = humantime::format_rfc3339_seconds(submitted).to_string();
             let saved = totals.saved();
             let planned = totals.planned;

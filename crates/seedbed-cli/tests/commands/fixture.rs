@@ -56,7 +56,12 @@ impl Project {
 
     /// One of the build's own tests, as `cargo test` would run it.
     pub fn test(&self, variables: &str, name: &str) -> Said {
-        self.sh(&format!("{variables} ./build --include-ignored --nocapture --exact planted::{name}"))
+        self.test_at(variables, &format!("planted::{name}"))
+    }
+
+    /// Like [`test`](Self::test), for a test in any module.
+    pub fn test_at(&self, variables: &str, path: &str) -> Said {
+        self.sh(&format!("{variables} ./build --include-ignored --nocapture --exact {path}"))
     }
 
     /// Catches the planted race, and returns the command's output and its artifact's path.

@@ -2,15 +2,19 @@
 //!
 //! This executable is also the build under test: `planted` registers its scenarios.
 
+mod compare;
 mod features;
 mod fixture;
 mod harness;
 mod init;
+mod known;
 mod log;
 mod long_failures;
 mod mistakes;
+mod nearby;
 mod out;
 mod planted;
+mod pollers;
 mod profile;
 mod repeats;
 mod replay;

@@ -9,6 +9,8 @@ use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 
 use crate::fixture::Project;
 
+/// What `--out` holds when no run has failed.
+const AFTER_PASSES: &str = ".seedbed-files\nbuilds\njunit.xml\nreport.html\nreport.json\nsummary.md\n";
 const REPORTS: [&str; 3] = ["out/report.html", "out/junit.xml", "out/summary.md"];
 const LONG_SWEEP: &str = "sweep long.toml";
 const LONG_RUN: &str = "run duplicate --seeds 1000000 --set fixed=true --jobs 2";
@@ -52,7 +54,7 @@ fn an_interrupted_command_reports_what_it_did_and_is_not_green() {
             html.contains("<title>INCONCLUSIVE 1,000,000 runs") && markdown.starts_with("## INCONCLUSIVE")
         );
         assert!(junit.contains("<error"), "{junit}");
-        assert_eq!(fs::read_dir(project.path("out")).unwrap().count(), REPORTS.len());
+        assert_eq!(project.sh("LC_ALL=C ls -A out").stdout, AFTER_PASSES);
     }
 }
 
@@ -66,7 +68,7 @@ fn a_killed_sweep_leaves_no_report_and_no_key_and_the_next_removes_its_data() {
     // The brackets keep the pattern from matching itself in this executable, which the workers have cached.
     assert_eq!(project.sh("grep -rl 'BEGIN[ ]PRIVATE KEY' out").stdout, "");
     project.run("duplicate --seeds 1 --set fixed=true --out out").exits(0);
-    assert_eq!(project.sh("ls -A out").stdout, "junit.xml\nreport.html\nsummary.md\n");
+    assert_eq!(project.sh("LC_ALL=C ls -A out").stdout, AFTER_PASSES);
 }
 
 #[test]
@@ -75,7 +77,7 @@ fn a_command_that_cannot_start_leaves_no_earlier_report() {
     for command in commands {
         let project = after_a_green_night();
         assert_ne!(project.sh(&format!("seedbed {command} --out out")).status, 0);
-        assert_eq!(project.sh("ls -A out").stdout, "", "{command}");
+        assert_eq!(project.sh("LC_ALL=C ls -A out").stdout, ".seedbed-files\nbuilds\n", "{command}");
     }
 }
 
@@ -90,7 +92,8 @@ fn earlier_artifacts_go_and_the_users_own_files_stay() {
 
     run_green();
 
-    let left = "builds\njunit.xml\nmine.seedbed\nnotes\nreport.html\nrun-99999.html\nsummary.md\n";
+    let left =
+        "builds\njunit.xml\nmine.seedbed\nnotes\nreport.html\nreport.json\nrun-99999.html\nsummary.md\n";
     assert_eq!(project.sh("LC_ALL=C ls out").stdout, left);
     project.sh("seedbed replay out/mine.seedbed").exits(100);
 
@@ -98,5 +101,5 @@ fn earlier_artifacts_go_and_the_users_own_files_stay() {
         .sh("rm out/mine.seedbed build && (cat out/builds/*; echo another) > build && chmod +x build")
         .exits(0);
     run_green();
-    assert_eq!(project.sh("ls -A out/builds").stdout, "");
+    assert_eq!(project.sh("ls -A out/builds | wc -l; cmp build out/builds/*").exits(0).stdout, "1\n");
 }

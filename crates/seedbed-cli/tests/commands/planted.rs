@@ -95,10 +95,11 @@ fn duplicate(sim: &mut Sim<Asker>) -> Outcome {
 }
 
 /// Greeting leaves the bug in place, but gives the id of each datagram to another one.
-#[seedbed::scenario(faults = [duplicate], params(greets = false))]
+#[seedbed::scenario(faults = [duplicate], params(greets = false, answers_max = 1))]
 fn greeting(sim: &mut Sim<Asker>) -> Outcome {
     let flaw = if sim.param("greets")? { Flaw::Greets } else { Flaw::CountsDuplicates };
-    ask(sim, flaw, true, 1)
+    let answers_max = sim.param("answers_max")?;
+    ask(sim, flaw, true, answers_max)
 }
 
 /// A failure that comes after many decisions, of which it needs this many.

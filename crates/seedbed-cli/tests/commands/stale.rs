@@ -13,13 +13,17 @@ const DUPLICATE: &[u8] = include_bytes!("../../../seedbed-format/tests/samples/f
 const LONG: &[u8] = include_bytes!("../../../seedbed-format/tests/samples/long.seedbed");
 
 #[test]
-fn a_decision_that_now_meets_another_datagram_is_stale() {
+fn a_decision_that_now_meets_another_datagram_is_stale_once_its_bug_is_gone() {
     let project = Project::new();
     let caught =
         project.run("greeting --strategy dense --seeds 0..300 --fail-fast").exits(100).last("verdict");
     let adapt =
         format!("seedbed replay {} --adapt --shrunk --build ./build --set greets=true", caught["artifact"]);
-    project.sh(&adapt).exits(106).says("now concerns another datagram, Greeting");
+    project.sh(&adapt).exits(100).says("this one near it does");
+    project
+        .sh(&format!("{adapt} --set answers_max=9"))
+        .exits(106)
+        .says("now concerns another datagram, Greeting");
 }
 
 #[test]

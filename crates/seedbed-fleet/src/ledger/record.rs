@@ -3,10 +3,10 @@
 use std::fmt;
 use std::num::ParseIntError;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use seedbed_format::{Digest, RunOutcome, Verdict};
+use seedbed_format::{Digest, KnownFailures, Provenance, RunOutcome, Verdict};
 use seedbed_runner::FailureAlarm;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,20 @@ pub struct SweepSpec {
     /// Runs that are audited besides that share, in order.
     #[serde(default)]
     pub always_audited: Vec<u64>,
+    /// The suite's known failures, for the reports of whoever follows the sweep.
+    #[serde(default)]
+    pub known: Box<KnownFailures>,
+    /// What the executable was compiled from, for those reports too.
+    #[serde(default)]
+    pub provenance: Box<Provenance>,
+}
+
+impl SweepSpec {
+    /// When it was submitted. A client may send any number, so this stops at the last second that a date can show.
+    pub fn submission_time(&self) -> SystemTime {
+        const END_OF_YEAR_9999: u64 = 253_402_300_799;
+        SystemTime::UNIX_EPOCH + Duration::from_secs(self.submitted_at.min(END_OF_YEAR_9999))
+    }
 }
 
 /// A sweep and how far it has come.

@@ -22,6 +22,8 @@ struct ReportPage<'a> {
 /// A group of failures, or one run that diverged or was inconclusive.
 struct Finding {
     status: Status,
+    /// The reason that was given, for a known group.
+    known: Option<String>,
     title: String,
     subtitle: String,
     message: String,
@@ -35,9 +37,10 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let totals = Totals { diverged: tally.diverged(), ..tally.totals };
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
     let finding = |example: &Example, title, subtitle| {
-        let smallest = sweep.smallest_of(example.number);
+        let smallest = sweep.smallest_of(example);
         Finding {
             status: example.outcome.into(),
+            known: None,
             title,
             subtitle,
             message: example.message().into(),
@@ -47,17 +50,24 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         }
     };
     let failures = tally.groups.sorted().into_iter().map(|group| {
-        let subtitle = format!("{}. The smallest is {}.", counted(group.runs, "run"), group.smallest.title());
-        finding(&group.smallest, group.title(), subtitle)
+        let subtitle = format!(
+            "Group {}, in {}. The smallest is {}.",
+            group.id,
+            counted(group.runs, "run"),
+            group.smallest.title()
+        );
+        Finding { known: group.known.clone(), ..finding(&group.smallest, group.title(), subtitle) }
     });
     let undecided =
         tally.undecided().into_iter().map(|example| finding(example, example.title(), String::new()));
+    let mut findings: Vec<_> = failures.chain(undecided).collect();
+    findings.sort_by_key(|finding| finding.known.is_some());
     let report = ReportPage {
         style: concat!(include_str!("../../web/page.css"), include_str!("../../web/report.css")),
         sweep,
         tally,
         totals: totals.into_iter().chain([("pending".into(), tally.pending())]).collect(),
-        findings: failures.chain(undecided).collect(),
+        findings,
         plots: sweep.plots.draw(tally.planned, sweep.elapsed),
     };
     report.render().expect("writing to memory does not fail")

@@ -2,10 +2,10 @@
 //! counts the passes.
 //!
 //! The file is green only when the exit status is 0. Whatever is inconclusive or pending is an
-//! `<error>`, because tools show `<skipped>` as green.
+//! `<error>`, because tools show `<skipped>` as green. Each known group is one skipped case, for that reason.
 
 use super::results::SweepResults;
-use crate::tally::{Example, ScenarioTally};
+use crate::tally::{Example, FailureGroup, ScenarioTally};
 use crate::text::{counted, printable};
 use crate::{Status, Tally, story};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
@@ -40,7 +40,8 @@ fn cases(sweep: &SweepResults<'_>, name: &str, scenario: &ScenarioTally) -> Vec<
         cases.push(passes);
     }
     cases.extend(scenario.listed.iter().map(|example| run_case(sweep, example)));
-    let unlisted = scenario.totals.done() - scenario.totals.pass - scenario.listed.len() as u64;
+    let unlisted =
+        scenario.totals.done() - scenario.totals.pass - scenario.known_runs - scenario.listed.len() as u64;
     if unlisted > 0 {
         let message = format!("{} more did not pass", counted(unlisted, "run"));
         cases.push(red("runs not listed", Status::Failed, &message, ""));
@@ -48,7 +49,16 @@ fn cases(sweep: &SweepResults<'_>, name: &str, scenario: &ScenarioTally) -> Vec<
     for (_, check) in sweep.tally.unmet().into_iter().filter(|&(scenario, _)| scenario == name) {
         cases.push(red(&format!("sometimes: {check}"), Status::Failed, "it held in no run", ""));
     }
+    cases.extend(sweep.tally.groups.sorted().into_iter().filter_map(|group| known_case(group, name)));
     cases
+}
+
+/// The case for a group, if it is known and `scenario` had it.
+fn known_case(group: &FailureGroup, scenario: &str) -> Option<TestCase> {
+    let (reason, runs) = (group.known.as_ref()?, *group.runs_by_scenario.get(scenario)?);
+    let mut status = TestCaseStatus::skipped();
+    status.set_message(printable(&format!("{} ({}): {reason}", group.title(), counted(runs, "run"))));
+    Some(TestCase::new(format!("known failure {}", group.id), status))
 }
 
 fn run_case(sweep: &SweepResults<'_>, example: &Example) -> TestCase {
@@ -56,7 +66,7 @@ fn run_case(sweep: &SweepResults<'_>, example: &Example) -> TestCase {
         Some(failure) => format!("{}: {}", failure.check, failure.message),
         None => example.outcome.to_string(),
     };
-    let description = match sweep.smallest_of(example.number) {
+    let description = match sweep.smallest_of(example) {
         Some(smallest) => story(&smallest.trace, Some(smallest.file)),
         None => format!("{}\n{}", example.title(), example.command()),
     };

@@ -12,15 +12,19 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let mut text = format!("## {} {}\n\n", tally.status().word(), tally.headline());
     let id = sweep.id.map(|id| format!("Sweep {}. ", code(id))).unwrap_or_default();
     text += &format!("{id}Wall time {}; {}.\n", rounded(sweep.elapsed), tally.effort());
+    if let Some(subject) = sweep.subject {
+        text += &format!("Started {}.\n", code(&subject.to_string()));
+    }
     if let Some(audits) = tally.audit_line() {
         text += &format!("Audits: {audits}.\n");
     }
 
-    let groups = tally.groups.sorted().into_iter().map(|group| {
-        let example = &group.smallest;
-        [grouped(group.runs), code(&group.title()), code(&example.title()), code(&example.command())]
+    let (new, known) = tally.new_and_known_groups();
+    let new = new.into_iter().map(|group| {
+        let (id, example) = (code(&group.id.to_string()), &group.smallest);
+        [grouped(group.runs), id, code(&group.title()), code(&example.title()), code(&example.command())]
     });
-    text += &table("Failures", ["Runs", "Cause", "OpenedArtifact example", "Command"], groups);
+    text += &table("Failures", ["Runs", "Group", "Cause", "Smallest example", "Command"], new);
     let pairs = |(scenario, name)| [code(scenario), code(name)];
     text += &table("Unmet `sometimes`", ["Scenario", "Name"], tally.unmet().into_iter().map(pairs));
     let undecided = tally
@@ -32,6 +36,19 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         [number.to_string(), code(&difference.split_whitespace().collect::<Vec<_>>().join(" "))]
     });
     text += &table("Audit mismatches", ["Run", "Difference"], mismatches);
+    let known = known.into_iter().map(|group| {
+        let (id, reason) = (code(&group.id.to_string()), code(group.known.as_deref().unwrap_or_default()));
+        [grouped(group.runs), id, code(&group.title()), reason, code(&group.smallest.command())]
+    });
+    text += &table("Known failures", ["Runs", "Group", "Cause", "Reason", "Command"], known);
+    let unmatched = tally
+        .unmatched_known()
+        .into_iter()
+        .map(|entry| [code(&entry.group.to_string()), code(&entry.reason)]);
+    text += &table("Known failures that no run had", ["Group", "Reason"], unmatched);
+    let unjudged = tally.unjudged().into_iter().map(pairs);
+    text +=
+        &table("`sometimes` not judged, since every run had a known failure", ["Scenario", "Name"], unjudged);
     let unfinished = tally.unfinished.iter().map(|(reason, of)| [grouped(of.attempts), code(reason)]);
     text += &table("Inconclusive attempts", ["Attempts", "Reason"], unfinished);
     text += &table("Never exercised", ["Scenario", "Check"], tally.unexercised().into_iter().map(pairs));

@@ -1,5 +1,5 @@
-//! The files that a finished sweep leaves: an HTML report, JUnit, a Markdown summary, and a page for
-//! each group's smallest example.
+//! The files that a finished sweep leaves: an HTML report, JUnit, a Markdown summary, a record for
+//! `seedbed compare`, and a page for each group's smallest example.
 
 mod html;
 mod junit;
@@ -10,11 +10,12 @@ mod results;
 pub(crate) use plots::Plots;
 pub(crate) use results::{OpenedArtifact, SweepResults};
 
-use crate::view;
+use crate::{SweepRecord, view};
 use std::path::Path;
 use std::{fs, io};
 
 pub(crate) const HTML: &str = "report.html";
+pub(crate) const RECORD: &str = "report.json";
 const JUNIT: &str = "junit.xml";
 const MARKDOWN: &str = "summary.md";
 
@@ -23,7 +24,7 @@ pub(crate) fn remove_reports(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        if path.is_file() && ([HTML, JUNIT, MARKDOWN].contains(&&*name) || is_page(&name, &path)) {
+        if path.is_file() && ([HTML, RECORD, JUNIT, MARKDOWN].contains(&&*name) || is_page(&name, &path)) {
             fs::remove_file(&path)?;
         }
     }
@@ -34,7 +35,7 @@ pub(crate) fn remove_reports(folder: &Path) -> io::Result<()> {
 fn is_page(name: &str, path: &Path) -> bool {
     const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'";
     let number = name.strip_prefix("run-").and_then(|rest| rest.strip_suffix(".html"));
-    number.is_some_and(|number| number.parse::<u64>().is_ok())
+    number.is_some_and(|number| number.split('.').all(|part| part.parse::<u64>().is_ok()))
         && fs::read_to_string(path).is_ok_and(|page| page.contains(POLICY))
 }
 
@@ -51,6 +52,9 @@ pub(crate) fn write_reports(sweep: &SweepResults<'_>, folder: &Path) -> io::Resu
             let timelines = view::Timeline::stored(&smallest.trace);
             write(&name, view::page(&smallest.trace, smallest.file, &timelines))?;
         }
+    }
+    if let Some(subject) = sweep.subject {
+        write(RECORD, serde_json::to_string_pretty(&SweepRecord::new(subject.clone(), sweep.tally))? + "\n")?;
     }
     write(JUNIT, junit::render(sweep))?;
     write(MARKDOWN, markdown::render(sweep))?;

@@ -2,8 +2,9 @@
 
 use super::plots::Plots;
 use crate::progress::say;
+use crate::tally::Example;
 use crate::text::printable;
-use crate::{Tally, view};
+use crate::{Subject, Tally, view};
 use seedbed_format::Trace;
 use std::path::Path;
 use std::time::Duration;
@@ -13,33 +14,38 @@ const OPENED_MAX: usize = 50;
 
 /// The artifact of a group's smallest example, or of a run that diverged.
 pub(crate) struct OpenedArtifact<'a> {
-    pub number: u64,
+    pub example: &'a Example,
     pub file: &'a Path,
     pub trace: Trace,
+    pub is_known: bool,
 }
 
 impl<'a> OpenedArtifact<'a> {
     /// Reads those that are on this machine. One that cannot be read gets a warning, and the report omits its story.
     pub fn read(tally: &'a Tally) -> Vec<Self> {
-        let examples =
-            tally.groups.sorted().into_iter().map(|group| &group.smallest).chain(tally.undecided());
-        let files = examples.filter_map(|example| Some((example.number, example.artifact.as_deref()?)));
-        let read = |(number, file)| {
+        let groups = tally.groups.sorted().into_iter().map(|group| (&group.smallest, group.known.is_some()));
+        let examples = groups.chain(tally.undecided().into_iter().map(|example| (example, false)));
+        let files =
+            examples.filter_map(|(example, known)| Some((example, example.artifact.as_deref()?, known)));
+        let read = |(example, file, is_known)| {
             let trace = Trace::read(file).inspect_err(|error| say(&printable(&format!("warning: {error}"))));
-            Some(Self { number, file, trace: trace.ok()? })
+            Some(Self { example, file, trace: trace.ok()?, is_known })
         };
         files.take(OPENED_MAX).filter_map(read).collect()
     }
 
     /// The name of its page, if it has events to show. It holds no text from the user, so it is a safe file name.
     pub fn page_name(&self) -> Option<String> {
-        (!view::Timeline::stored(&self.trace).is_empty()).then(|| format!("run-{}.html", self.number))
+        let Example { number, index, .. } = self.example;
+        let later = if *index == 0 { String::new() } else { format!(".{}", index + 1) };
+        (!view::Timeline::stored(&self.trace).is_empty()).then(|| format!("run-{number}{later}.html"))
     }
 }
 
 /// Everything that the report files show.
 pub(crate) struct SweepResults<'a> {
     pub id: Option<&'a str>,
+    pub subject: Option<&'a Subject>,
     pub tally: &'a Tally,
     /// Wall time, as this command saw it.
     pub elapsed: Duration,
@@ -48,7 +54,9 @@ pub(crate) struct SweepResults<'a> {
 }
 
 impl SweepResults<'_> {
-    pub fn smallest_of(&self, number: u64) -> Option<&OpenedArtifact<'_>> {
-        self.smallest.iter().find(|smallest| smallest.number == number)
+    pub fn smallest_of(&self, example: &Example) -> Option<&OpenedArtifact<'_>> {
+        self.smallest.iter().find(|smallest| {
+            (smallest.example.number, smallest.example.index) == (example.number, example.index)
+        })
     }
 }

@@ -4,7 +4,7 @@
 
 use super::saved::Saved;
 use crate::text::{clipped, command, counted, shell_word};
-use seedbed_format::{FailureSummary, GroupId, Run, RunOutcome, Signature};
+use seedbed_format::{FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -26,18 +26,21 @@ pub(crate) struct Example {
     pub cpu: Duration,
     /// The failure that it is an example of.
     pub failure: Option<FailureSummary>,
+    /// Which of the run's failures that is, from 0.
+    #[cfg_attr(not(feature = "cli"), expect(dead_code))]
+    pub index: usize,
     pub artifact: Option<PathBuf>,
 }
 
-impl From<Saved<'_>> for Example {
-    fn from(saved: Saved<'_>) -> Self {
-        Self::of(saved, saved.verdict.failure())
-    }
-}
-
 impl Example {
-    /// The run as an example of one of its failures.
-    fn of(saved: Saved<'_>, failure: Option<&FailureSummary>) -> Self {
+    /// The run as an example of its first failure that is not known, if it has one.
+    pub fn of_first_new(saved: Saved<'_>, known: &KnownFailures) -> Self {
+        let is_new = |failure: &FailureSummary| known.find(&saved.run.scenario, failure.group()).is_none();
+        Self::of(saved, saved.verdict.failures.iter().position(is_new).unwrap_or(0))
+    }
+
+    /// The run as an example of the failure at `index`, if it has one.
+    fn of(saved: Saved<'_>, index: usize) -> Self {
         let clip = |failure: &FailureSummary| FailureSummary {
             message: clipped(&failure.message, MESSAGE_MAX),
             ..failure.clone()
@@ -47,8 +50,9 @@ impl Example {
             run: saved.run.clone(),
             outcome: saved.verdict.outcome,
             cpu: saved.verdict.cpu,
-            failure: failure.map(clip),
-            artifact: saved.artifact.map(PathBuf::from),
+            failure: saved.verdict.failures.get(index).map(clip),
+            index,
+            artifact: saved.artifact.map(|path| Trace::failure_path(path, index)),
         }
     }
 
@@ -89,6 +93,9 @@ pub(crate) struct FailureGroup {
     pub id: GroupId,
     pub signature: Signature,
     pub runs: u64,
+    pub runs_by_scenario: BTreeMap<String, u64>,
+    /// The reason that was given, if the list of known failures covers every one of them.
+    pub known: Option<String>,
     pub smallest: Example,
 }
 
@@ -107,43 +114,52 @@ pub(crate) struct FailureGroups {
 
 impl FailureGroups {
     /// Counts the run once in the group of each of its failures.
-    pub fn add(&mut self, saved: Saved<'_>) {
+    pub fn add(&mut self, saved: Saved<'_>, known: &KnownFailures) {
         let mut counted = BTreeSet::new();
-        for failure in &saved.verdict.failures {
+        for (index, failure) in saved.verdict.failures.iter().enumerate() {
             let id = failure.group();
             if counted.insert(id) {
-                self.add_to(id, saved, failure);
+                let reason = known.find(&saved.run.scenario, id).map(|entry| entry.reason.as_str());
+                self.add_to(id, saved, index, reason);
             }
         }
     }
 
-    fn add_to(&mut self, id: GroupId, saved: Saved<'_>, failure: &FailureSummary) {
-        let full = self.by_id.len() == GROUPS_MAX;
-        match self.by_id.get_mut(&id) {
-            Some(group) => {
-                group.runs += 1;
-                let known = group.smallest.failure.as_ref().map(|failure| failure.shrunk);
-                if (Some(failure.shrunk), saved.number) < (known, group.smallest.number) {
-                    group.smallest = Example::of(saved, Some(failure));
-                }
-            }
-            None if full => self.ungrouped += 1,
-            None => {
-                let smallest = Example::of(saved, Some(failure));
-                self.by_id.insert(id, FailureGroup { id, signature: failure.signature(), runs: 1, smallest });
-            }
+    fn add_to(&mut self, id: GroupId, saved: Saved<'_>, index: usize, reason: Option<&str>) {
+        let failure = &saved.verdict.failures[index];
+        if self.by_id.len() >= GROUPS_MAX && !self.by_id.contains_key(&id) {
+            self.ungrouped += u64::from(reason.is_none());
+            return;
+        }
+        let group = self.by_id.entry(id).or_insert_with(|| FailureGroup {
+            id,
+            signature: failure.signature(),
+            runs: 0,
+            runs_by_scenario: BTreeMap::new(),
+            known: reason.map(String::from),
+            smallest: Example::of(saved, index),
+        });
+        group.runs += 1;
+        *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
+        if reason.is_none() {
+            group.known = None;
+        }
+        let smallest = group.smallest.failure.as_ref().map(|failure| failure.shrunk);
+        if (Some(failure.shrunk), saved.number) < (smallest, group.smallest.number) {
+            group.smallest = Example::of(saved, index);
         }
     }
 
+    /// How many groups are not known.
     #[cfg(feature = "cli")]
-    pub fn len(&self) -> usize {
-        self.by_id.len()
+    pub fn count_new(&self) -> usize {
+        self.by_id.values().filter(|group| group.known.is_none()).count()
     }
 
-    /// The groups, the commonest first.
+    /// The groups: those that are not known first, and then the commonest.
     pub fn sorted(&self) -> Vec<&FailureGroup> {
         let mut groups: Vec<_> = self.by_id.values().collect();
-        groups.sort_by_key(|group| Reverse(group.runs));
+        groups.sort_by_key(|group| (group.known.is_some(), Reverse(group.runs)));
         groups
     }
 }

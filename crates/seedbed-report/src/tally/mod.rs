@@ -6,6 +6,7 @@
 
 mod coverage;
 mod groups;
+mod known;
 mod saved;
 
 pub(crate) use coverage::Reached;
@@ -81,7 +82,9 @@ pub(crate) struct ScenarioTally {
     pub cpu: Duration,
     /// The share of `cpu` that went to passes.
     pub passing_cpu: Duration,
-    /// The first runs that did not pass.
+    /// The runs that had known failures only.
+    pub known_runs: u64,
+    /// The first runs that did not pass, apart from those.
     pub listed: Vec<Example>,
     pub coverage: coverage::Sum,
 }
@@ -100,6 +103,7 @@ pub struct Tally {
     pub(crate) totals: Totals,
     pub(crate) scenarios: BTreeMap<String, ScenarioTally>,
     pub(crate) groups: FailureGroups,
+    pub(crate) known: known::Known,
     pub(crate) unfinished: BTreeMap<String, UnfinishedAttempts>,
     pub(crate) audits: Audits,
     pub(crate) mismatch_count: u64,
@@ -111,12 +115,18 @@ pub struct Tally {
     /// Which runs have been counted, 64 to a word.
     counted: BTreeMap<u64, u64>,
     sometimes_excused: bool,
+    is_open_ended: bool,
 }
 
 impl Tally {
     /// A tally of `planned` runs, all pending.
     pub fn new(planned: u64) -> Self {
         Self { planned, ..Self::default() }
+    }
+
+    /// A tally of as many runs as it is given, for when time decides their number. None is ever pending.
+    pub fn open_ended() -> Self {
+        Self { is_open_ended: true, ..Self::default() }
     }
 
     /// Stops an unmet `sometimes` from counting, for when one seed of a larger sweep is run again.
@@ -131,7 +141,11 @@ impl Tally {
     /// If the run's number is not below the number planned.
     pub fn record(&mut self, saved: Saved<'_>) -> bool {
         let Saved { number, run, verdict, .. } = saved;
-        assert!(number < self.planned, "run {number} is not one of the {} planned", self.planned);
+        assert!(
+            self.is_open_ended || number < self.planned,
+            "run {number} is not one of the {} planned",
+            self.planned
+        );
         let (word, bit) = (self.counted.entry(number / 64).or_default(), 1 << (number % 64));
         if *word & bit != 0 {
             return false;
@@ -139,10 +153,12 @@ impl Tally {
         *word |= bit;
 
         self.totals.add(verdict.outcome);
+        self.planned += u64::from(self.is_open_ended);
         self.datagrams += verdict.datagrams;
         self.cpu += verdict.cpu;
         self.shrink_cpu += verdict.shrink_cpu;
-        self.groups.add(saved);
+        self.known.add(saved);
+        self.groups.add(saved, &self.known.list);
         let scenario = self.scenarios.entry(run.scenario.clone()).or_default();
         scenario.totals.add(verdict.outcome);
         scenario.cpu += verdict.cpu;
@@ -150,8 +166,10 @@ impl Tally {
             scenario.passing_cpu += verdict.cpu;
         }
         scenario.coverage.add(&verdict.coverage);
-        if verdict.outcome != RunOutcome::Pass && scenario.listed.len() < LISTED_MAX {
-            scenario.listed.push(saved.into());
+        if self.known.list.accepts(&run.scenario, verdict) {
+            scenario.known_runs += u64::from(verdict.outcome == RunOutcome::Fail);
+        } else if scenario.listed.len() < LISTED_MAX {
+            scenario.listed.push(Example::of_first_new(saved, &self.known.list));
         }
         true
     }
@@ -205,6 +223,24 @@ impl Tally {
     /// The scenario and name of each `sometimes` that held in none of that scenario's runs.
     /// It is empty while a run is pending, since that run may yet meet them.
     pub fn unmet(&self) -> Vec<(&str, &str)> {
+        self.never_held()
+            .into_iter()
+            .filter(|(scenario, _)| !self.has_only_known_failures(scenario))
+            .collect()
+    }
+
+    /// Like [`unmet`](Self::unmet), for scenarios in which every run had a known failure. That failure may be what
+    /// kept them from holding, so they do not count.
+    pub fn unjudged(&self) -> Vec<(&str, &str)> {
+        self.never_held().into_iter().filter(|(scenario, _)| self.has_only_known_failures(scenario)).collect()
+    }
+
+    fn has_only_known_failures(&self, scenario: &str) -> bool {
+        let ScenarioTally { totals, known_runs, .. } = &self.scenarios[scenario];
+        *known_runs == totals.done()
+    }
+
+    fn never_held(&self) -> Vec<(&str, &str)> {
         if self.sometimes_excused || self.pending() > 0 {
             return Vec::new();
         }
@@ -225,7 +261,7 @@ impl Tally {
     pub fn status(&self) -> Status {
         if self.diverged() > 0 {
             Status::Diverged
-        } else if self.totals.fail > 0 || !self.unmet().is_empty() {
+        } else if self.totals.fail > self.known_runs() || !self.unmet().is_empty() {
             Status::Failed
         } else if self.totals.inconclusive + self.pending() + self.audits.pending + self.audits.abandoned > 0
         {

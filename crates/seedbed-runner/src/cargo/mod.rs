@@ -8,7 +8,7 @@ use std::process::{Command, Output, Stdio};
 use std::{env, fs};
 
 use seedbed_format::protocol::{BuildOrigin, ProtocolError};
-use seedbed_format::suggest;
+use seedbed_format::{Provenance, suggest};
 use serde::Deserialize;
 
 use crate::{Build, Error, Options, Runner};
@@ -86,6 +86,7 @@ struct Metadata {
 struct Compiled {
     target: CargoTarget,
     profile: CargoProfile,
+    features: Vec<String>,
     executable: PathBuf,
 }
 
@@ -131,6 +132,16 @@ impl Package {
     /// Whether one of its targets is a crate of this name.
     pub fn has_crate(&self, name: &str) -> bool {
         self.targets.iter().any(|target| target.name.replace('-', "_") == name)
+    }
+
+    /// The git commit that is checked out around it, if there is one.
+    fn commit(&self) -> Option<String> {
+        let mut git = Command::new("git");
+        // Excluding every tag leaves the commit's hash.
+        git.args(["describe", "--always", "--dirty", "--abbrev=40", "--exclude=*"])
+            .current_dir(self.directory());
+        let output = git.output().ok().filter(|output| output.status.success())?;
+        Some(String::from_utf8_lossy(&output.stdout).trim().into())
     }
 
     /// The manifest of its workspace, which holds the profiles.
@@ -192,7 +203,8 @@ impl Target {
         let mut builds = Vec::new();
         let messages = output.stdout.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
         for compiled in messages.flatten().filter(|compiled| compiled.profile.test) {
-            let build = Build::open(&compiled.executable)?;
+            let mut build = Build::open(&compiled.executable)?;
+            build.provenance = Provenance { commit: package.commit(), features: Some(compiled.features) };
             if holds_scenarios(&build)? {
                 builds.push((compiled.target.name, build));
             }

@@ -1,10 +1,11 @@
-//! The package's kept regressions, sorted into those that this build tries and those that nothing would.
+//! The package's kept regressions, sorted into those that this build tries and those that nothing would, and its
+//! known failures.
 
 use std::collections::BTreeSet;
 use std::env;
 use std::path::{Path, PathBuf};
 
-use seedbed_format::Trace;
+use seedbed_format::{KnownFailures, Trace};
 use seedbed_runner::{Error, Package, Regressions, Runner};
 
 use super::warn;
@@ -15,6 +16,8 @@ pub(super) struct Kept {
     pub regressions: Vec<(PathBuf, Trace)>,
     /// A complaint about each file that no test tries.
     pub untried: Vec<String>,
+    /// Every entry names its scenario.
+    pub known: KnownFailures,
 }
 
 impl Kept {
@@ -23,9 +26,11 @@ impl Kept {
         let ours: BTreeSet<_> = runner.scenarios().iter().map(|scenario| &scenario.origin.target).collect();
         let (mut kept, mut foreign) = (Self::default(), Vec::new());
         for target in &ours {
-            for (file, trace) in Regressions::of(&directory, target).load()? {
+            let regressions = Regressions::of(&directory, target);
+            for (file, trace) in regressions.load()? {
                 kept.add_own(runner, file, trace);
             }
+            kept.add_known(runner, &regressions)?;
         }
         for (file, target) in Regressions::all(&directory)? {
             match target {
@@ -60,6 +65,24 @@ impl Kept {
             );
             self.complain(&file, &why);
         }
+    }
+
+    /// Tests may be separate processes, so only the test that an entry names can tell that it matched nothing.
+    fn add_known(&mut self, runner: &Runner, regressions: &Regressions) -> Result<(), Error> {
+        for entry in regressions.known()?.0 {
+            let place =
+                format!("the known failure {} in {}", entry.group, regressions.known_path().display());
+            let Some(scenario) = &entry.scenario else {
+                return Err(Error::Input(format!(
+                    "{place} names no test; add a line like `scenario = \"network\"`"
+                )));
+            };
+            match runner.scenario(scenario) {
+                Ok(_) => self.known.0.push(entry),
+                Err(error) => warn(&format!("warning: {place} matches nothing: {error}")),
+            }
+        }
+        Ok(())
     }
 
     fn check_foreign(&mut self, runner: &Runner, package: &Package, file: &Path, target: &str) {

@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Parameter, Plan, RunOutcome, Seeds, Series, Strategy, Trace, Which};
+use seedbed_format::{Artifact, KnownFailures, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
 use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
 use seedbed_runner::{Adapted, Error, Jobs, JudgedRun, Options, Runner};
 
@@ -70,9 +70,13 @@ impl Test {
             }
             match fails {
                 // The declared seeds are the claim being tested, so the environment cannot change them.
-                Some(check) => self.expect(check, self.explore(environment, declared, strategy)?.1),
+                Some(check) => self.expect(
+                    check,
+                    self.explore(environment, declared, strategy, KnownFailures::default())?.1,
+                ),
                 None => {
-                    let (tally, stopped_at) = self.explore(environment, seeds, strategy)?;
+                    let known = environment.kept.known.of_scenario(self.scenario);
+                    let (tally, stopped_at) = self.explore(environment, seeds, strategy, known)?;
                     self.judge(environment, path, &tally, stopped_at)
                 }
             }
@@ -86,7 +90,7 @@ impl Test {
 
     /// A regression may fail the check `fails`, as the test's seeds should.
     fn try_regressions(self, environment: &Environment, fails: Option<&str>) -> Result<(), Red> {
-        let Kept { regressions, untried } = &environment.kept;
+        let Kept { regressions, untried, .. } = &environment.kept;
         if !untried.is_empty() {
             return Err(Red(untried.join("\n")));
         }
@@ -99,13 +103,12 @@ impl Test {
                     "warning: the kept regression {name} is stale: {why}, so it may no longer force its race. Undo \
                      its fix for a moment and keep a fresh failure in its place, or delete it."
                 )),
-                Ok(Adapted::Fail(_, again))
-                    if again
-                        .artifact()
-                        .is_some_and(|artifact| fails == Some(&artifact.shrunk.failure.check)) => {}
                 Ok(Adapted::Fail(_, again)) => {
-                    let story = self.tell(environment, &again)?;
-                    return Err(Red(format!("The kept regression {name} is back.\n\n{story}")));
+                    self.judge_regression(environment, &again, fails, &format!("kept regression {name}"))?;
+                }
+                Ok(Adapted::FailNearby(_, again)) => {
+                    let name = format!("kept regression {name}, under a schedule near it,");
+                    self.judge_regression(environment, &again, fails, &name)?;
                 }
                 Err(Error::Input(why)) => {
                     return Err(Red(kept::untried(
@@ -119,19 +122,40 @@ impl Test {
         Ok(())
     }
 
-    /// Runs seeds in order, up to the first that does not pass.
+    /// Judges the trace of a kept regression that did not pass. It is red, unless its failure is expected or known.
+    fn judge_regression(
+        self,
+        environment: &Environment,
+        trace: &Trace,
+        fails: Option<&str>,
+        name: &str,
+    ) -> Result<(), Red> {
+        if let Some(artifact) = trace.artifact() {
+            if fails == Some(&artifact.shrunk.failure.check) {
+                return Ok(());
+            }
+            if let Some(entry) = environment.kept.known.find(self.scenario, artifact.group()) {
+                warn(&format!("KNOWN {} is in the {name} too: {}", entry.group, entry.reason));
+                return Ok(());
+            }
+        }
+        Err(Red(format!("The {name} is back.\n\n{}", self.tell(environment, trace)?)))
+    }
+
+    /// Runs seeds in order, up to the first that neither passes nor has known failures only.
     fn explore(
         self,
         environment: &Environment,
         seeds: Seeds,
         strategy: Strategy,
+        known: KnownFailures,
     ) -> Result<(Tally, Option<JudgedRun>), Red> {
         let plan = Plan::new(vec![Series { strategy, ..Series::new(self.scenario, seeds) }])?;
-        let (mut tally, mut stopped_at) = (Tally::new(plan.len()), None);
-        let jobs = Jobs { count: environment.jobs, fail_fast: true };
+        let (mut tally, mut stopped_at) = (Tally::new(plan.len()).with_known(known.clone()), None);
+        let jobs = Jobs { fail_fast: true, known, ..Jobs::new(environment.jobs) };
         jobs.execute(&environment.build, &Options::from_environment(), &plan, |number, judged| {
             tally.record(Saved { number, run: &judged.trace.run, verdict: &judged.verdict, artifact: None });
-            stopped_at = Some(judged).filter(|judged| judged.verdict.outcome != RunOutcome::Pass);
+            stopped_at = Some(judged).filter(|judged| !jobs.known.accepts(self.scenario, &judged.verdict));
             Ok::<_, Error>(())
         })?;
         Ok((tally, stopped_at))
@@ -144,7 +168,15 @@ impl Test {
         tally: &Tally,
         stopped_at: Option<JudgedRun>,
     ) -> Result<(), Red> {
+        // One chosen seed says nothing about the rest of the list.
+        let is_shown = environment.seed.is_none() || tally.known_runs() > 0;
+        tally.known_lines().iter().filter(|_| is_shown).for_each(|line| warn(line));
         if let Some(JudgedRun { trace, .. }) = stopped_at {
+            // A story tells a trace's first failure, which must not be a known one.
+            let is_new =
+                |artifact: &Artifact| environment.kept.known.find(self.scenario, artifact.group()).is_none();
+            let later = trace.artifacts().iter().position(is_new).filter(|&index| index > 0);
+            let trace = later.and_then(|index| trace.of_failure(index)).unwrap_or(trace);
             let (story, rerun) =
                 (self.tell(environment, &trace)?, self.rerun(environment, path, trace.run.seed));
             return Err(Red(format!(
@@ -165,7 +197,7 @@ impl Test {
 
     fn expect(self, check: &str, stopped_at: Option<JudgedRun>) -> Result<(), Red> {
         let instead = match stopped_at {
-            Some(judged) if judged.verdict.failure().is_some_and(|failure| failure.check == check) => {
+            Some(judged) if judged.verdict.failures.iter().any(|failure| failure.check == check) => {
                 return Ok(());
             }
             Some(judged) => format!("this happened:\n\n{}", story(&judged.trace, None)),

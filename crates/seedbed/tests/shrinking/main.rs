@@ -40,7 +40,7 @@ fn shrink_failures(seeds: impl Iterator<Item = u64>, wanted: usize) -> Tally {
         match runner.adapt(&trace, Which::Shrunk, &fix).unwrap() {
             Adapted::Pass(_) => {}
             Adapted::Stale(..) => tally.stale += 1,
-            Adapted::Fail(ending, _) => {
+            Adapted::Fail(ending, _) | Adapted::FailNearby(ending, _) => {
                 tally.wrong.push((seed, ending.conclusion.failure().unwrap().check.clone()));
             }
         }

@@ -56,7 +56,7 @@ frozen!(ledger::SweepSpec {
     wall_limit: Duration,
     memory_limit: u64,
     submitted_at: u64,
-} with always_audited);
+} with always_audited, known, provenance);
 frozen!(ledger::SweepTotals {
     planned: u64,
     pass: u64,

@@ -184,7 +184,7 @@ fn spec(build_file: Digest) -> SweepSpec {
         wall_limit: Duration::from_secs(90),
         memory_limit: 1 << 30,
         submitted_at: 1_700_000_000,
-        always_audited: Vec::new(),
+        ..SweepSpec::default()
     }
 }
 

@@ -16,6 +16,8 @@
 //! The document is walked rather than deserialised, so that every mistake, including a name that
 //! only the build can know to be wrong, is shown on its line.
 
+mod known;
+
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::Read;
@@ -26,8 +28,13 @@ use annotate_snippets::{AnnotationKind, Level, Renderer, Snippet};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
+pub use self::known::{KnownFailure, KnownFailures};
 use crate::protocol::ScenarioListing;
 use crate::{Plan, Seeds, Series, Setting, Strategy, suggest};
+
+/// The keys at the top of a suite.
+const KEYS: &[&str] =
+    &["package", "test", "features", "all-features", "no-default-features", "runs", "known"];
 
 /// A suite that cannot be used. Its text shows the line at fault.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -47,6 +54,8 @@ pub struct Suite {
     pub all_features: bool,
     /// Whether to leave its `default` feature out.
     pub no_default_features: bool,
+    /// The failures that do not turn its sweeps red.
+    pub known: KnownFailures,
     plan: Plan,
     source: Source,
     /// Where each table's names are written.
@@ -66,40 +75,17 @@ impl Suite {
 
     /// Reads a suite file.
     pub fn read(path: &Path) -> Result<Self, SuiteError> {
-        let name = path.display().to_string();
-        let mut bytes = Vec::new();
-        File::open(path)
-            .and_then(|file| file.take(Self::BYTES_MAX as u64 + 1).read_to_end(&mut bytes))
-            .map_err(|error| SuiteError(format!("cannot read the suite {name}: {error}")))?;
-        if bytes.len() > Self::BYTES_MAX {
-            let advice = "one [[runs]] table can list any number of seeds, as in `seeds = \"0..40000\"`";
-            return Err(SuiteError(format!("the suite {name} is larger than 1 MiB; {advice}")));
-        }
-        let text = String::from_utf8(bytes).map_err(|_| {
-            SuiteError(format!("the suite {name} is not UTF-8, as TOML must be; save it as UTF-8"))
-        })?;
-        Self::parse(&name, &text)
+        Self::from_source(Source::read("the suite", path)?)
     }
 
     /// Parses a suite's text. Errors call it `name`.
     pub fn parse(name: &str, text: &str) -> Result<Self, SuiteError> {
-        let source = Source { name: name.into(), text: text.trim_start_matches('\u{feff}').into() };
-        let root = DeTable::parse(&source.text).map_err(|error| {
-            let span = error.span().unwrap_or_default();
-            // Text pasted from a web page looks right, so the parser's own complaint would baffle.
-            let pasted = source.text.get(span.start..).is_some_and(|rest| {
-                let line_start = source.text[..span.start].rsplit('\n').take(1);
-                line_start.chain(rest.lines().take(1)).any(|part| part.contains('\u{a0}'))
-            });
-            let label =
-                if pasted { "this line has a no-break space; retype its spaces" } else { error.message() };
-            source.error(span, "the suite is not valid TOML", label)
-        })?;
-        let root = root.get_ref();
-        source.only_keys(
-            root,
-            &["package", "test", "features", "all-features", "no-default-features", "runs"],
-        )?;
+        Self::from_source(Source::new("the suite", name, text))
+    }
+
+    fn from_source(source: Source) -> Result<Self, SuiteError> {
+        let (name, root) = (&source.name, source.root()?);
+        source.only_keys(&root, KEYS)?;
         let name_at = |key| root.get(key).map(|value| source.name_of(value)).transpose();
         let (package, test) = (name_at("package")?, name_at("test")?);
         let features = root.get("features").map(|value| source.text_or_list(value)).transpose()?;
@@ -119,7 +105,8 @@ impl Suite {
             names.push(names_in_table);
         }
         let plan = Plan::new(series).map_err(|error| SuiteError(format!("{name}: {error}")))?;
-        Ok(Self { package, test, features, all_features, no_default_features, plan, names, source })
+        let known = source.known_failures(&root)?;
+        Ok(Self { package, test, features, all_features, no_default_features, known, plan, names, source })
     }
 
     /// The runs that it lists.
@@ -157,6 +144,8 @@ impl Suite {
 /// A suite's text, for reading values and for pointing at them.
 #[derive(Clone, Debug)]
 struct Source {
+    /// What errors call this kind of file.
+    kind: &'static str,
     name: String,
     text: String,
 }
@@ -164,6 +153,51 @@ struct Source {
 type Value<'a> = Spanned<DeValue<'a>>;
 
 impl Source {
+    fn new(kind: &'static str, name: &str, text: &str) -> Self {
+        Self { kind, name: name.into(), text: text.trim_start_matches('\u{feff}').into() }
+    }
+
+    fn read(kind: &'static str, path: &Path) -> Result<Self, SuiteError> {
+        let name = path.display().to_string();
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(Suite::BYTES_MAX as u64 + 1).read_to_end(&mut bytes))
+            .map_err(|error| SuiteError(format!("cannot read {kind} {name}: {error}")))?;
+        if bytes.len() > Suite::BYTES_MAX {
+            let advice = "one [[runs]] table can list any number of seeds, as in `seeds = \"0..40000\"`";
+            return Err(SuiteError(format!("{kind} {name} is larger than 1 MiB; {advice}")));
+        }
+        let text = String::from_utf8(bytes).map_err(|_| {
+            SuiteError(format!("{kind} {name} is not UTF-8, as TOML must be; save it as UTF-8"))
+        })?;
+        Ok(Self::new(kind, &name, &text))
+    }
+
+    fn root(&self) -> Result<DeTable<'_>, SuiteError> {
+        DeTable::parse(&self.text).map(Spanned::into_inner).map_err(|error| {
+            let span = error.span().unwrap_or_default();
+            // Text pasted from a web page looks right, so the parser's own complaint would baffle.
+            let pasted = self.text.get(span.start..).is_some_and(|rest| {
+                let line_start = self.text[..span.start].rsplit('\n').take(1);
+                line_start.chain(rest.lines().take(1)).any(|part| part.contains('\u{a0}'))
+            });
+            let label =
+                if pasted { "this line has a no-break space; retype its spaces" } else { error.message() };
+            self.error(span, &format!("{} is not valid TOML", self.kind), label)
+        })
+    }
+
+    /// The value of a key that the table `of` must have.
+    fn required<'v, 'a>(
+        &self,
+        of: &'v Value<'a>,
+        key: &str,
+        example: &str,
+    ) -> Result<&'v Value<'a>, SuiteError> {
+        let hint = format!("add a line like `{key} = \"{example}\"`");
+        of.get_ref().get(key).ok_or_else(|| self.error(of.span(), &format!("`{key}` is missing"), &hint))
+    }
+
     fn error(&self, span: Range<usize>, title: &str, label: &str) -> SuiteError {
         let annotation = AnnotationKind::Primary.span(span).label(label);
         let snippet = Snippet::source(&self.text).path(&self.name).annotation(annotation);
@@ -254,11 +288,8 @@ impl Source {
     fn series(&self, value: &Value<'_>) -> Result<(Vec<Series>, Names), SuiteError> {
         let table = self.table(value, "[[runs]]")?;
         self.only_keys(table, &["scenario", "seeds", "strategy", "set"])?;
-        let required = |key: &str, example: &str| {
-            let hint = format!("add a line like `{key} = \"{example}\"`");
-            table.get(key).ok_or_else(|| self.error(value.span(), &format!("`{key}` is missing"), &hint))
-        };
-        let (scenario, seeds) = (required("scenario", "network")?, required("seeds", "0..2000")?);
+        let scenario = self.required(value, "scenario", "network")?;
+        let seeds = self.required(value, "seeds", "0..2000")?;
         let scenario = Spanned::new(scenario.span(), self.name_of(scenario)?);
         let seeds = self.seeds(seeds)?;
         let mut series = Series::new(scenario.get_ref(), seeds[0]);

@@ -1,0 +1,84 @@
+//! `seedbed compare`.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::SystemTime;
+
+use anyhow::Context;
+use seedbed_format::{Digest, Plan, Provenance, Run, Trace};
+use seedbed_report::{Comparison, Subject, SweepFolder, SweepRecord, Trial, json, say};
+use seedbed_runner::{Build, Runner};
+
+use crate::args::LimitArgs;
+use crate::exit::BadInput;
+
+const EXAMPLE: &str = "\
+Example:
+  seedbed sweep suites/nightly.toml --out tuesday
+  seedbed compare monday tuesday";
+
+/// Tell which groups of failures are new, gone and still there between two sweeps
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    /// The earlier sweep's --out folder
+    old: PathBuf,
+    /// The later sweep's
+    new: PathBuf,
+    #[command(flatten)]
+    limits: LimitArgs,
+}
+
+impl Args {
+    pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
+        let (old, new) = (open(&self.old)?, open(&self.new)?);
+        let comparison = Comparison::new(&old, &new, |file, other| match self.fails_on(&file, other) {
+            Ok(true) => Trial::Fails,
+            Ok(false) => Trial::Passes,
+            Err(error) => Trial::Untried(format!("{error:#}")),
+        });
+        say(&comparison.to_string());
+        if json {
+            comparison.groups.iter().try_for_each(json::print)?;
+        }
+        Ok(comparison.status().into())
+    }
+
+    /// Whether the failure in `file` also happens with the build and the parameters of another sweep.
+    fn fails_on(&self, file: &Path, sweep: &SweepFolder) -> anyhow::Result<bool> {
+        let mut trace = Trace::read(file)?;
+        let subject = &sweep.record.subject;
+        let build = Build::kept_in(&sweep.path, subject.build.parse()?)?;
+        let build = build.with_context(|| format!("it is not in {}", sweep.path.join("builds").display()))?;
+        if let Some(parameters) = nearest_parameters(&subject.plan, &trace.run) {
+            trace.run.parameters = parameters;
+        }
+        Ok(Runner::start(&build, self.limits.options())?.can_reproduce(&trace)?)
+    }
+}
+
+/// What the reports of a sweep that began at `date` say about it, for people and for a later comparison.
+pub fn subject(date: SystemTime, build: Digest, provenance: &Provenance, plan: &Plan) -> Subject {
+    let date = humantime::format_rfc3339_seconds(date).to_string();
+    Subject { date, build: build.to_string(), provenance: provenance.clone(), plan: plan.clone() }
+}
+
+fn open(folder: &Path) -> Result<SweepFolder, BadInput> {
+    match SweepRecord::read(folder) {
+        Ok(record) => Ok(SweepFolder { path: folder.into(), record }),
+        Err(error) => {
+            Err(BadInput(format!("{error}; give a folder that `run`, `sweep` or `wait` wrote with --out")))
+        }
+    }
+}
+
+/// The parameters that `plan` would give to the scenario and seed of `run`. If several of its series have that
+/// scenario, the one that agrees with `run` most is taken.
+fn nearest_parameters(plan: &Plan, run: &Run) -> Option<BTreeMap<String, String>> {
+    let series = plan.series().filter(|(_, series)| series.scenario == run.scenario);
+    series.map(|(_, series)| series.run(run.seed).parameters).min_by_key(|parameters| {
+        let names = parameters.keys().chain(run.parameters.keys());
+        names.filter(|&name| parameters.get(name) != run.parameters.get(name)).count()
+    })
+}

@@ -1,0 +1,79 @@
+//! `seedbed compare`, and `seedbed run --for`.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::fixture::{Project, Said};
+
+fn night(project: &Project, name: &str, arguments: &str) -> Said {
+    project.run(&format!("polls --strategy dense --out {name} {arguments}"))
+}
+
+/// The status of each group, after its check's name.
+fn statuses(said: &Said) -> Vec<String> {
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    let mut all =
+        Vec::from_iter(said.all("group").iter().map(|one| text(&one["check"]) + " " + &text(&one["status"])));
+    all.dedup();
+    all
+}
+
+#[test]
+fn a_bug_that_comes_is_new_and_one_that_goes_is_gone() {
+    let project = Project::new();
+    night(&project, "monday", "--seeds 0..30").exits(100);
+    night(&project, "tuesday", "--seeds 0..30 --set takes_twice=true").exits(100);
+    // The folders are read elsewhere than they were written, as after a download.
+    project.sh("mkdir moved && mv monday tuesday moved").exits(0);
+    let said = project.sh("seedbed compare moved/monday moved/tuesday --json").exits(100).says("NEW");
+    assert_eq!(statuses(&said), ["taken-once new", "taken-in-time still"]);
+    project.sh(&format!("seedbed replay {} --shrunk", said.all("group")[0]["artifact"])).exits(100);
+    let said = project.sh("seedbed compare moved/tuesday moved/monday --json").exits(0);
+    assert_eq!(statuses(&said), ["taken-once gone", "taken-in-time still"]);
+}
+
+#[test]
+fn a_group_that_one_night_missed_by_luck_is_still_there() {
+    let project = Project::new();
+    // The lucky night has one seed, which passes. Its wait at boot is a harmless difference.
+    project.run("polls --strategy dense --seeds 0..40 --out busy").exits(100);
+    let passes =
+        |seed: &u64| night(&project, "lucky", &format!("--seed {seed} --set boot_wait=3")).status == 0;
+    (0..100).find(passes).unwrap();
+    for nights in ["lucky busy", "busy lucky"] {
+        let said = project.sh(&format!("seedbed compare {nights} --json")).exits(0).says("build too");
+        assert_eq!(statuses(&said), ["taken-in-time still"]);
+    }
+    fs::remove_dir_all(project.path("lucky/builds")).unwrap();
+    project.sh("seedbed compare lucky busy").exits(100).says("was not tried on the old build");
+}
+
+#[test]
+fn a_known_group_whose_size_changes_is_shown() {
+    let project = Project::new();
+    let groups = night(&project, "monday", "--seeds 0..40").all("group");
+    let table = |group: &Value| format!("[[known]]\ngroup = {}\nreason = 'later'\n", group["id"]);
+    fs::write(project.path("known.toml"), String::from_iter(groups.iter().map(table))).unwrap();
+    // The node spends all but the end of the run waiting, so its bug becomes rare.
+    night(&project, "tuesday", "--seeds 0..40 --set boot_wait=1850 --known known.toml").exits(0);
+    let said = project.sh("seedbed compare monday tuesday --json").exits(0).says("FEWER");
+    assert_eq!(said.all("group")[0]["size_changed"], true);
+    assert_eq!(project.sh("seedbed compare monday monday --json").last("group")["size_changed"], false);
+}
+
+#[test]
+fn a_folder_without_a_report_is_bad_input() {
+    Project::new().sh("seedbed compare . .").exits(2).says("report.json").says("--out");
+}
+
+#[test]
+fn a_timed_run_counts_the_seeds_that_it_started() {
+    let project = Project::new();
+    let said = night(&project, "out", "--for 1ms --set takes_late=false").exits(0);
+    let (summary, verdicts) = (said.last("summary"), said.all("verdict"));
+    assert!(!verdicts.is_empty());
+    assert_eq!((&summary["planned"], &summary["pending"]), (&verdicts.len().into(), &0.into()));
+    let said = night(&project, "out", "--for 1h --seeds 0..3 --set takes_late=false").exits(0);
+    assert_eq!(said.last("summary")["pass"], 3);
+}

@@ -1,0 +1,94 @@
+//! Lists of known failures: the `[[known]]` tables of a suite, or of a file that has only those.
+//!
+//! A list decides how failures are shown and whether they turn a result red. No run ever sees it, so it cannot change a
+//! verdict or a file.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use toml::de::DeTable;
+
+use super::{KEYS, Source, SuiteError, Value};
+use crate::{FailureSummary, GroupId, RunOutcome, Verdict};
+
+/// A group of failures that a team has seen, and has not fixed yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownFailure {
+    /// The group.
+    pub group: GroupId,
+    /// Why it is tolerated.
+    pub reason: String,
+    /// The only scenario in which it is tolerated, if there is one.
+    pub scenario: Option<String>,
+}
+
+impl KnownFailure {
+    /// Whether the entry is for this scenario.
+    pub fn applies_to(&self, scenario: &str) -> bool {
+        self.scenario.as_deref().is_none_or(|only| only == scenario)
+    }
+
+    /// Whether the entry is for the failures of `group` in `scenario`.
+    pub fn covers(&self, scenario: &str, group: GroupId) -> bool {
+        self.group == group && self.applies_to(scenario)
+    }
+}
+
+/// A list of known failures, in the order in which they were written.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownFailures(pub Vec<KnownFailure>);
+
+impl KnownFailures {
+    /// Reads the `[[known]]` tables of a file, which may be a suite.
+    pub fn read(path: &Path) -> Result<Self, SuiteError> {
+        let source = Source::read("the list of known failures", path)?;
+        let root = source.root()?;
+        source.only_keys(&root, KEYS)?;
+        source.known_failures(&root)
+    }
+
+    /// The entries that apply to one scenario.
+    #[must_use]
+    pub fn of_scenario(&self, scenario: &str) -> Self {
+        Self(self.0.iter().filter(|entry| entry.applies_to(scenario)).cloned().collect())
+    }
+
+    /// The entry for the failures of `group` in `scenario`.
+    pub fn find(&self, scenario: &str, group: GroupId) -> Option<&KnownFailure> {
+        self.0.iter().find(|entry| entry.covers(scenario, group))
+    }
+
+    /// Whether a run of `scenario` passed, or had known failures only.
+    pub fn accepts(&self, scenario: &str, verdict: &Verdict) -> bool {
+        let is_known = |failure: &FailureSummary| self.find(scenario, failure.group()).is_some();
+        match &verdict.failures[..] {
+            [] => verdict.outcome == RunOutcome::Pass,
+            failures => failures.iter().all(is_known),
+        }
+    }
+}
+
+impl Source {
+    pub(super) fn known_failures(&self, root: &DeTable<'_>) -> Result<KnownFailures, SuiteError> {
+        let Some(known) = root.get("known") else { return Ok(KnownFailures::default()) };
+        let tables = known.get_ref().as_array().ok_or_else(|| {
+            self.error(known.span(), "`known` must be a list of tables", "write [[known]], with two brackets")
+        })?;
+        tables.iter().map(|table| self.known_failure(table)).collect::<Result<_, _>>().map(KnownFailures)
+    }
+
+    fn known_failure(&self, value: &Value<'_>) -> Result<KnownFailure, SuiteError> {
+        let table = self.table(value, "[[known]]")?;
+        self.only_keys(table, &["group", "reason", "scenario"])?;
+        let id = self.required(value, "group", "3fa9c1d07e")?;
+        let group = self.name_of(id)?.parse::<GroupId>();
+        let group = group.map_err(|error| self.error(id.span(), "bad group", &error.to_string()))?;
+        let written = self.required(value, "reason", "waiting for the upstream fix")?;
+        let reason = self.text_of(written)?.trim().to_owned();
+        if reason.is_empty() {
+            return Err(self.error(written.span(), "the reason is empty", "say why it is not fixed yet"));
+        }
+        let scenario = table.get("scenario").map(|name| self.name_of(name)).transpose()?;
+        Ok(KnownFailure { group, reason, scenario })
+    }
+}

@@ -1,0 +1,49 @@
+//! What a list of known failures changes in a tally.
+
+use super::{FailureGroup, Saved, Tally};
+use seedbed_format::{KnownFailure, KnownFailures};
+use std::collections::BTreeSet;
+
+/// A list of known failures, and which of its entries the runs have matched.
+#[derive(Debug, Default)]
+pub(crate) struct Known {
+    pub list: KnownFailures,
+    /// Positions in the list.
+    matched: BTreeSet<usize>,
+}
+
+impl Known {
+    pub fn add(&mut self, Saved { run, verdict, .. }: Saved<'_>) {
+        for group in verdict.failures.iter().map(|failure| failure.group()) {
+            let entries = self.list.0.iter().enumerate();
+            self.matched
+                .extend(entries.filter(|(_, entry)| entry.covers(&run.scenario, group)).map(|(at, _)| at));
+        }
+    }
+}
+
+impl Tally {
+    /// Keeps the failures that `list` names from making the status red. They are still counted and shown.
+    #[must_use]
+    pub fn with_known(self, list: KnownFailures) -> Self {
+        Self { known: Known { list, matched: BTreeSet::new() }, ..self }
+    }
+
+    /// The entries of the list that no run has matched. It is empty while a run is pending, since that run may match.
+    pub fn unmatched_known(&self) -> Vec<&KnownFailure> {
+        let Known { list, matched } = &self.known;
+        let unmatched =
+            list.0.iter().enumerate().filter(|(at, _)| self.pending() == 0 && !matched.contains(at));
+        unmatched.map(|(_, entry)| entry).collect()
+    }
+
+    /// How many runs had known failures only.
+    pub fn known_runs(&self) -> u64 {
+        self.scenarios.values().map(|scenario| scenario.known_runs).sum()
+    }
+
+    /// The groups that are not known, and those that are.
+    pub(crate) fn new_and_known_groups(&self) -> (Vec<&FailureGroup>, Vec<&FailureGroup>) {
+        self.groups.sorted().into_iter().partition(|group| group.known.is_none())
+    }
+}

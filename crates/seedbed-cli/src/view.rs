@@ -42,7 +42,7 @@ impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let trace = Trace::read(&self.file)?;
         let start = || anyhow::Ok(self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?);
-        let mut timelines = match &trace.evidence {
+        let timelines = match &trace.evidence {
             Evidence::Passed(_) => vec![self.timeline(&mut start()?, &trace, Which::Original)?],
             Evidence::Failed(_) => {
                 let mut runner = start()?;
@@ -51,8 +51,7 @@ impl Args {
             }
             Evidence::Diverged(_) | Evidence::Inconclusive(_) => Timeline::stored(&trace),
         };
-        timelines.retain(|timeline| !timeline.is_empty());
-        if timelines.is_empty() {
+        if timelines.iter().all(Timeline::is_empty) {
             let why = if self.selection.is_given() { "none was selected" } else { "the file holds none" };
             return Err(BadInput(format!("there are no events to show: {why}")).into());
         }
@@ -78,12 +77,12 @@ impl Args {
         }
         // An excerpt looks through the whole log for a failed check's window. A pass has none to find.
         let filter = Filter { last: failed.is_none().then_some(EVENTS_MAX as u32), ..filter };
-        let mut excerpt = Excerpt::new(failed.map(|of| of.failure.check.as_str()));
+        let mut excerpt = Excerpt::new(failed.map(|of| of.failure.check.as_str()), &filter.nodes);
         let ending = runner.log(trace, which, filter, |entry| excerpt.push(entry))?;
         Ok(match (failed, which) {
             (Some(of), Which::Shrunk) => Timeline::of_failure("shrunk", of, excerpt),
             (Some(of), Which::Original) => Timeline::of_failure("original", of, excerpt),
-            (None, _) => Timeline::new("run", &(&ending).into(), &ending.participants, &[], excerpt),
+            (None, _) => Timeline::of_pass(&(&ending).into(), &ending.participants, excerpt),
         })
     }
 }

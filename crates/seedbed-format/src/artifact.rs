@@ -53,11 +53,12 @@ impl Reproduction {
     /// What to store about `schedule`, whose attempt had this ending and this failure.
     pub fn new(schedule: StoredSchedule, ending: &Ending, failure: &Failure) -> Self {
         let until = Until::reaching(failure, !ending.conclusion.earlier_failures().is_empty());
-        let Failure { check, cause, circumstances, message, nodes, location } = failure;
+        let Failure { check, cause, circumstances, subject, message, nodes, location } = failure;
         let failure = Failure {
             check: clipped(check),
             cause: clipped(cause),
             circumstances: circumstances.iter().map(|phrase| clipped(phrase)).collect(),
+            subject: *subject,
             message: clipped(message),
             nodes: nodes.clone(),
             location: location.clone(),

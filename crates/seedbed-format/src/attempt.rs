@@ -246,6 +246,9 @@ pub struct Failure {
     /// What led to the failure, in phrases that are equally free of them. They tell apart bugs that have one cause.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub circumstances: Vec<String>,
+    /// The earlier event that it is about, such as the request whose deadline passed, as its position in the event log.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub subject: Option<u64>,
     /// What was expected and what was seen.
     pub message: String,
     /// The nodes concerned.

@@ -4,6 +4,8 @@
 #[path = "../tests/report/fixture.rs"]
 mod fixture;
 
+use fixture::{ADA, BOB, Log};
+use seedbed_format::{NodeId, Reproduction};
 use seedbed_report::view::{Excerpt, Timeline, page};
 use seedbed_report::{Capture, Names};
 use std::fs::{self, File};
@@ -15,12 +17,8 @@ fn main() -> std::io::Result<()> {
         let folder = root.join(name);
         fixture::report_eventful_sweep(&folder, word);
 
-        let timelines = [("shrunk", 0), ("original", 498)].map(|(name, bystanders)| {
-            let (reproduction, log) = fixture::race(bystanders, word);
-            let mut excerpt = Excerpt::new(Some(word));
-            log.entries.into_iter().for_each(|entry| excerpt.push(entry));
-            Timeline::of_failure(name, &reproduction, excerpt)
-        });
+        let timelines = [("shrunk", 0), ("original", 498)]
+            .map(|(name, bystanders)| timeline(name, fixture::race(bystanders, word), &[], 0));
         let trace = fixture::trace(word, 137, fixture::failed(word, 0));
         fs::write(folder.join("failure.html"), page(&trace, Path::new(word), &timelines))?;
 
@@ -30,5 +28,30 @@ fn main() -> std::io::Result<()> {
         log.entries.iter().try_for_each(|entry| capture.push(entry))?;
         capture.finish()?;
     }
+    // These are as `seedbed view` writes them for a long log, and with `--from`.
+    let trace = fixture::trace("deadline", 1, fixture::failed("deadline", 0));
+    for (name, nodes, from) in
+        [("deadline", &[ADA, BOB][..], 0), ("from-45ms", &[], 45), ("from-1500ms", &[], 1500)]
+    {
+        let shrunk = timeline("shrunk", fixture::missed_deadline(0), &[], from);
+        let timelines = [shrunk, timeline("original", fixture::missed_deadline(498), nodes, from)];
+        fs::write(
+            root.join(format!("plain/{name}.html")),
+            page(&trace, Path::new("a b.seedbed"), &timelines),
+        )?;
+    }
     Ok(())
+}
+
+/// The timeline of the entries that involve `nodes`, or any node if that is empty, from a time in milliseconds.
+fn timeline(name: &'static str, (of, log): (Reproduction, Log), nodes: &[NodeId], from: u64) -> Timeline {
+    let mut excerpt = Excerpt::new(Some(&of.failure.check), nodes);
+    for entry in log.entries.into_iter().filter(|entry| entry.time.0 >= from * 1_000_000) {
+        let ends =
+            entry.what.datagram().map_or([entry.node; 2], |datagram| [Some(datagram.from), datagram.to]);
+        if nodes.is_empty() || ends.iter().any(|end| end.is_none_or(|node| nodes.contains(&node))) {
+            excerpt.push(entry);
+        }
+    }
+    Timeline::of_failure(name, &of, excerpt)
 }

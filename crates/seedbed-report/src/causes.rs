@@ -1,20 +1,99 @@
-//! Turns the ids in a stretch of the event log into links between its entries.
+//! Works out what led to each entry in a stretch of the event log, and to the failure at its end.
 
-use seedbed_format::log::{Entry, What};
-use std::collections::HashMap;
+use crate::wording::{is_among, separates};
+use seedbed_format::Reproduction;
+use seedbed_format::log::{Entry, Loss, What};
+use std::collections::{BTreeSet, HashMap};
 
-/// For each entry, the position in `entries` of the one that led to it, if that is among them.
-///
-/// What becomes of a datagram links to its send, and a copy to its original's. Anything else links
-/// to the entry that activated its node. A link always points backwards, so chains end.
-pub(crate) fn link(entries: &[Entry]) -> Vec<Option<usize>> {
-    let (mut begun, mut handled) = (HashMap::new(), HashMap::new());
+/// A schedule with at most this many decisions has been shrunk well, so the failure needs each of them.
+const FEW_DECISIONS: u64 = 18;
+
+/// The causes of some entries, as positions among them. Every cause comes before its effect, so chains end.
+pub(crate) struct Causes {
+    /// For each entry, the one that led directly to it.
+    ///
+    /// What becomes of a datagram links to its send, and a copy to its original's. The end of an outage links to its
+    /// start. Anything else links to the entry that activated its node.
+    pub links: Vec<Option<usize>>,
+    /// For each entry, its other causes, such as the partition at which a datagram was lost.
+    pub factors: Vec<Vec<usize>>,
+    /// The entry that records the failure.
+    pub failure: Option<usize>,
+    /// The earlier entry that the failure is about.
+    pub subject: Option<usize>,
+}
+
+impl Causes {
+    /// The causes of `entries`, which come from the log of `failed` if that is given.
+    pub fn new(entries: &[Entry], failed: Option<&Reproduction>) -> Self {
+        let mut causes =
+            Self { links: links(entries), factors: factors(entries), failure: None, subject: None };
+        if let Some(failed) = failed {
+            causes.explain(entries, failed);
+        }
+        causes
+    }
+
+    /// An entry, with its causes, their causes, and so on.
+    pub fn behind(&self, entry: usize) -> BTreeSet<usize> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), vec![entry]);
+        while let Some(at) = unvisited.pop() {
+            if found.insert(at) {
+                unvisited.extend(self.links[at].iter().chain(&self.factors[at]));
+            }
+        }
+        found
+    }
+
+    /// Gives the failure its subject, and the faults that mattered. A fault often matters by what it prevents, so no
+    /// chain of links leads to it. It counts if shrinking kept it, or if it struck the failure's nodes after the
+    /// subject. Without a subject, the start of the failure's chain stands in.
+    fn explain(&mut self, entries: &[Entry], failed: &Reproduction) {
+        let Reproduction { failure, log, .. } = failed;
+        self.subject = entries.iter().position(|entry| Some(entry.index) == failure.subject);
+        self.failure = entries.iter().rposition(|entry| {
+            entry.time == log.time
+                && matches!(&entry.what, What::CheckFailed(check) if *check == failure.check)
+        });
+        let Some(end) = self.failure else { return };
+        self.links[end] = self.links[end].or(self.subject);
+        let chain = std::iter::successors(self.links[end], |&at| self.links[at]);
+        let start = self.subject.or(chain.last()).unwrap_or(0);
+        let mattered = |&at: &usize| {
+            let entry = &entries[at];
+            entry.decided && has_few_decisions(failed)
+                || at > start && is_fault(entry) && is_among(entry, &failure.nodes)
+        };
+        self.factors[end] = (0..end).filter(mattered).chain(self.subject).collect();
+    }
+}
+
+/// Whether shrinking left few decisions. Where it left many, most have nothing to do with the failure.
+pub(crate) fn has_few_decisions(failed: &Reproduction) -> bool {
+    failed.schedule.decisions() <= FEW_DECISIONS
+}
+
+/// Whether an entry is a fault, or a node's return from one.
+fn is_fault(entry: &Entry) -> bool {
+    match entry.what {
+        What::Drop(_, loss) => loss != Loss::Unreachable,
+        What::Boot(_) => entry.boot > 1,
+        What::Duplicate(_) | What::Delay(..) | What::Hold(_) | What::Order(_) => true,
+        What::Crash | What::Kept { .. } | What::Wipe | What::Pause | What::Resume => true,
+        What::Partition { .. } => true,
+        _ => false,
+    }
+}
+
+fn links(entries: &[Entry]) -> Vec<Option<usize>> {
+    let (mut begun, mut handled, mut stopped) = (HashMap::new(), HashMap::new(), HashMap::new());
     let link_one = |(position, entry): (usize, &Entry)| {
         let link = match entry.what {
             What::Deliver(_) | What::Drop(..) | What::Delay(..) | What::Hold(_) | What::Heal => {
                 begun.get(&entry.id)
             }
             What::Duplicate(_) => entry.cause.and_then(|cause| begun.get(&cause)),
+            What::Boot(_) | What::Kept { .. } | What::Resume => stopped.get(&entry.node),
             // The log gives a missed deadline the previous event as its cause, but that event did not cause it.
             What::CheckFailed(_) => entry
                 .cause
@@ -28,9 +107,37 @@ pub(crate) fn link(entries: &[Entry]) -> Vec<Option<usize>> {
             What::Deliver(_) | What::Timer(..) | What::Synced | What::Command(_) | What::Boot(_) => {
                 handled.insert(entry.id, position)
             }
+            What::Crash | What::Pause => stopped.insert(entry.node, position),
             _ => None,
         };
         link
     };
     entries.iter().enumerate().map(link_one).collect()
+}
+
+/// For each entry that ends a datagram's flight, the faults that slowed or stopped it.
+fn factors(entries: &[Entry]) -> Vec<Vec<usize>> {
+    let (mut slowed, mut crashed, mut partitions) = (HashMap::new(), HashMap::new(), Vec::<usize>::new());
+    let factors_of = |(position, entry): (usize, &Entry)| {
+        let mut factors = Vec::new();
+        match &entry.what {
+            What::Delay(..) | What::Hold(_) => _ = slowed.insert(entry.id, position),
+            What::Crash => _ = crashed.insert(entry.node, position),
+            What::Partition { .. } => partitions.push(position),
+            What::Heal => partitions.retain(|&at| entries[at].id != entry.id),
+            What::Deliver(_) => factors.extend(slowed.remove(&entry.id)),
+            What::Drop(datagram, loss) => {
+                factors.extend(slowed.remove(&entry.id));
+                let ends: Vec<_> = datagram.to.into_iter().chain([datagram.from]).collect();
+                factors.extend(match loss {
+                    Loss::Down => crashed.get(&entry.node),
+                    Loss::Partitioned => partitions.iter().rfind(|&&at| separates(&entries[at], &ends)),
+                    Loss::Dropped | Loss::Unreachable => None,
+                });
+            }
+            _ => {}
+        }
+        factors
+    };
+    entries.iter().enumerate().map(factors_of).collect()
 }

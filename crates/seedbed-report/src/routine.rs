@@ -2,8 +2,9 @@
 //!
 //! A node that feeds the stock checks emits several events for each datagram, and they would bury the
 //! exchange. An event's kind is taken to be its first word, and rare kinds are assumed to matter most.
-//! Among many partitions, those that leave the failure's nodes alone are routine too.
+//! Among many partitions, those that do not separate the failure's nodes are routine too.
 
+use crate::wording::separates;
 use seedbed_format::NodeId;
 use seedbed_format::log::{Entry, What};
 use std::collections::HashMap;
@@ -15,7 +16,7 @@ const KEPT_AT_FAILURE: usize = 3;
 /// If there are at least this many kinds of event, a kind that makes up more than one in this many is routine.
 const KINDS: usize = 4;
 
-/// For each entry, whether it is routine. `links` are those of [`causes::link`](crate::causes::link), and
+/// For each entry, whether it is routine. `links` are those of [`Causes`](crate::causes::Causes), and
 /// `concerned` the nodes that the failure names.
 pub(crate) fn mark(entries: &[Entry], links: &[Option<usize>], concerned: &[NodeId]) -> Vec<bool> {
     let partitions = entries.iter().filter(|entry| matches!(entry.what, What::Partition { .. } | What::Heal));
@@ -24,9 +25,7 @@ pub(crate) fn mark(entries: &[Entry], links: &[Option<usize>], concerned: &[Node
     for (entry, link) in entries.iter().zip(links) {
         routine.push(match &entry.what {
             What::Publish(..) => true,
-            What::Partition { from, to, .. } => {
-                crowded && !from.iter().chain(to).any(|node| concerned.contains(node))
-            }
+            What::Partition { .. } => crowded && !separates(entry, concerned),
             What::Event(_) => entry.routine,
             What::Heal => link.map_or(crowded, |partition| routine[partition]),
             _ => false,

@@ -13,12 +13,22 @@ const WHO_COLUMN: &str = "                       ";
 
 /// The scenario's names for a run's nodes.
 #[derive(Clone, Debug)]
-pub struct Names(BTreeMap<NodeId, String>);
+pub struct Names {
+    names: BTreeMap<NodeId, String>,
+    /// The nodes that come first in a list.
+    first: Vec<NodeId>,
+}
 
 impl Names {
     /// The names of these nodes. Any other node is called by its number.
     pub fn new(participants: &[Participant]) -> Self {
-        Self(participants.iter().map(|node| (node.id, printable(&node.name))).collect())
+        let names = participants.iter().map(|node| (node.id, printable(&node.name))).collect();
+        Self { names, first: Vec::new() }
+    }
+
+    /// The same names, but a list puts these nodes first, so that cutting it short does not lose them.
+    pub(crate) fn listing_first(self, nodes: &[NodeId]) -> Self {
+        Self { first: nodes.into(), ..self }
     }
 
     pub(crate) fn of(&self, node: NodeId) -> String {
@@ -27,7 +37,7 @@ impl Names {
 
     /// Whether it has a name for every node that `entry` mentions.
     pub fn knows_those_in(&self, entry: &Entry) -> bool {
-        let knows = |node: &NodeId| self.0.contains_key(node);
+        let knows = |node: &NodeId| self.names.contains_key(node);
         match &entry.what {
             What::Partition { from, to, .. } => from.iter().chain(to).all(knows),
             _ => entry.node.iter().chain(&peer(entry)).all(knows),
@@ -35,15 +45,14 @@ impl Names {
     }
 
     /// Whether the schedule leaves this node out. Others may still write to it.
-    #[cfg(feature = "cli")]
     pub(crate) fn is_absent(&self, node: NodeId) -> bool {
-        !self.0.contains_key(&node)
+        !self.names.contains_key(&node)
     }
 
     /// A node's name, with the boot once it has restarted: `bob#2`.
     fn at_boot(&self, node: NodeId, boot: u32) -> impl Display {
         fmt::from_fn(move |f| {
-            match self.0.get(&node) {
+            match self.names.get(&node) {
                 Some(name) => f.write_str(name)?,
                 None => write!(f, "node {}", node.0)?,
             }
@@ -51,9 +60,13 @@ impl Names {
         })
     }
 
+    /// The first few of these nodes. Those that the schedule leaves out do not count.
     pub(crate) fn list(&self, nodes: &[NodeId]) -> String {
+        let mut nodes: Vec<_> = nodes.iter().copied().filter(|&node| !self.is_absent(node)).collect();
+        nodes.sort_by_key(|node| !self.first.contains(node));
         let named: Vec<_> = nodes.iter().take(LISTED_MAX).map(|&node| self.of(node)).collect();
         match nodes.len() - named.len() {
+            0 if named.is_empty() => "absent nodes".into(),
             0 => named.join(", "),
             more => format!("{} and {more} more", named.join(", ")),
         }
@@ -193,6 +206,24 @@ pub(crate) fn peer(entry: &Entry) -> Option<NodeId> {
     }
     let datagram = entry.what.datagram()?;
     if is_arrival(entry) { Some(datagram.from) } else { datagram.to }
+}
+
+/// Whether an entry is a partition with some of `nodes` on each side. For a single node, either side will do.
+pub(crate) fn separates(entry: &Entry, nodes: &[NodeId]) -> bool {
+    let What::Partition { from, to, .. } = &entry.what else { return false };
+    let [on_one_side, on_the_other] = [from, to].map(|side| nodes.iter().any(|node| side.contains(node)));
+    if nodes.len() == 1 { on_one_side || on_the_other } else { on_one_side && on_the_other }
+}
+
+/// Whether an entry involves only `nodes`. A single node may have any peer, and no nodes stands for all of them.
+pub(crate) fn is_among(entry: &Entry, nodes: &[NodeId]) -> bool {
+    let named = |node| nodes.contains(&node);
+    match entry.what {
+        _ if nodes.is_empty() => true,
+        What::Partition { .. } => separates(entry, nodes),
+        _ if nodes.len() == 1 => entry.node.is_none_or(named) || peer(entry).is_some_and(named),
+        _ => entry.node.is_none_or(named) && peer(entry).is_none_or(named),
+    }
 }
 
 /// One word for the kind of an entry.

@@ -1,15 +1,19 @@
 // Draws a timeline as lanes and arrows, with time running down and a row per event.
 // Only the rows in sight are drawn, so a long log costs no more than a short one.
 // Users' text reaches the document through `textContent` alone.
-/* global firstAtLeast, formatTime, outages */
+/* global MARKS, firstAtLeast, formatTime, outages, partitions, textWidth, wrap */
 /* exported Diagram, ROW */
 
+/** The height of a row with one line of text, and what each further line adds. */
 const ROW = 24;
-const TIME_WIDTH = 104;
-const MARKS = new Map([
-  ["boot", "▲"], ["crash", "■"], ["pause", "‖"], ["resume", "▶"], ["timer", "◷"], ["command", "◇"],
-  ["event", "◆"], ["drop", "✕"], ["duplicate", "◎"], ["hold", "◫"], ["kept", "◩"], ["fail", "✖"],
-]);
+const LINE = 16;
+const TIME_WIDTH = 100;
+const GAP = 14;
+/** The lanes take at most this share of the width, unless they would be too narrow for a short name. */
+const LANES_SHARE = 0.3;
+const LANE_WIDTH = { least: 36, most: 120 };
+/** If the column of nodes' names would leave less than this for the text, each row has its names on a line of their own. */
+const TEXT_WIDTH_MIN = 280;
 
 /**
  * @param {Element} parent
@@ -39,23 +43,62 @@ class Diagram {
    * @param {Timeline} timeline
    * @param {number[]} rows
    * @param {{own: number[], others: number}} lanes
+   * @param {number} width In pixels.
    */
-  constructor(timeline, rows, lanes) {
+  constructor(timeline, rows, lanes, width) {
+    const { events } = timeline;
     this.timeline = timeline;
     this.rows = rows;
     this.lanes = lanes;
     this.rowOf = new Map(rows.map((index, row) => [index, row]));
-    this.outages = outages(timeline).filter(({ node }) => lanes.own.includes(node));
     this.laneCount = lanes.own.length + (lanes.others > 0 ? 1 : 0);
-    this.laneWidth = Math.min(120, Math.floor(380 / Math.max(this.laneCount, 1)));
-    this.textLeft = TIME_WIDTH + this.laneCount * this.laneWidth + 16;
-    this.whoWidth = Math.min(24, rows.reduce((most, row) => Math.max(most, timeline.events[row].who.length), 0));
-    this.height = rows.length * ROW;
+    const share = Math.floor((width * LANES_SHARE) / Math.max(this.laneCount, 1));
+    this.laneWidth = Math.min(Math.max(share, LANE_WIDTH.least), LANE_WIDTH.most);
+    this.whoLeft = TIME_WIDTH + this.laneCount * this.laneWidth + GAP;
+    const whoWidth = Math.max(0, ...[...new Set(rows.map((index) => events[index].who))].map(textWidth)) + GAP;
+    this.isStacked = width - this.whoLeft - whoWidth < TEXT_WIDTH_MIN;
+    this.textLeft = this.whoLeft + (this.isStacked ? 0 : whoWidth);
+    this.textWidth = Math.max(width - this.textLeft - GAP, TEXT_WIDTH_MIN / 2);
+    /** The top of each row, and then the bottom of the last. */
+    this.tops = [0];
+    for (const [row, index] of rows.entries()) {
+      const { above, what, note } = this.lines(index);
+      this.tops.push(this.tops[row] + ROW + (above.length + what.length + note.length - 1) * LINE);
+    }
+    this.height = this.tops[rows.length];
+    this.outages = outages(timeline).filter(({ node }) => lanes.own.includes(node));
+    this.partitions = partitions(timeline).map((partition) => ({ ...partition, walls: this.walls(partition.sides) }));
     /** Rows that end a datagram's flight, and the sends that have such an end anywhere in the timeline. */
-    this.flights = rows.filter((index) => ["deliver", "drop"].includes(timeline.events[index].kind));
-    this.landed = new Set(
-      timeline.events.filter(({ kind }) => kind === "deliver" || kind === "drop").map(({ cause }) => cause),
-    );
+    this.flights = rows.filter((index) => ["deliver", "drop"].includes(events[index].kind));
+    this.landed = new Set(events.filter(({ kind }) => kind === "deliver" || kind === "drop").map(({ cause }) => cause));
+  }
+
+  /**
+   * The lines of a row: its nodes' names if they go above, what happened, and any note.
+   * @param {number} index
+   */
+  lines(index) {
+    const { who, text, note } = this.timeline.events[index];
+    return {
+      above: this.isStacked && who ? wrap(who, this.textWidth) : [],
+      what: wrap(text, this.textWidth),
+      note: note?.split("\n").flatMap((line) => wrap(line, this.textWidth)) ?? [],
+    };
+  }
+
+  /**
+   * Where to draw a partition: between each two lanes that are on opposite sides, with no other lane of it between them.
+   * @param {[number[], number[]]} sides
+   */
+  walls(sides) {
+    const { own, others } = this.lanes;
+    const sideOfLane = own.map((node) => sides.findIndex((side) => side.includes(node)));
+    // The shared lane has a side only if the other side is wholly on lanes of its own.
+    const reachesOthers = sides.map((side) => side.some((node) => !own.includes(node)));
+    if (others > 0 && reachesOthers[0] !== reachesOthers[1]) sideOfLane.push(reachesOthers.indexOf(true));
+    const involved = sideOfLane.flatMap((side, lane) => (side < 0 ? [] : [{ side, lane }]));
+    const borders = involved.filter(({ side }, at) => at > 0 && side !== involved[at - 1].side);
+    return borders.map(({ lane }) => TIME_WIDTH + lane * this.laneWidth);
   }
 
   /** @param {number | null} node */
@@ -65,12 +108,20 @@ class Diagram {
   }
 
   /**
-   * The middle of an event's row, or the edge between rows where it would be.
+   * The top and bottom of an event's row. If it has none, both are the edge between rows where it would be.
+   * @param {number} index
+   */
+  edges(index) {
+    const row = firstAtLeast(this.rows.length, (at) => this.rows[at], index);
+    return [this.tops[row], this.tops[this.rowOf.has(index) ? row + 1 : row]];
+  }
+
+  /**
+   * The middle of the first line of an event's row, or the edge between rows where it would be.
    * @param {number} index
    */
   y(index) {
-    const row = firstAtLeast(this.rows.length, (at) => this.rows[at], index);
-    return (row + (this.rowOf.has(index) ? 0.5 : 0)) * ROW;
+    return this.edges(index)[0] + (this.rowOf.has(index) ? ROW / 2 : 0);
   }
 
   /** @param {Element} svg */
@@ -88,20 +139,21 @@ class Diagram {
   /**
    * @param {Element} svg
    * @param {{top: number, bottom: number}} sight In pixels from the first row.
-   * @param {number[]} chain The selected event, then its causes.
+   * @param {number} selected
+   * @param {Set<number>} causes
    */
-  draw(svg, { top, bottom }, chain) {
+  draw(svg, { top, bottom }, selected, causes) {
     svg.replaceChildren();
     const canvas = shape(svg, "g", { transform: `translate(0 ${-top})` });
-    const inSight = this.rows.slice(Math.max(0, Math.floor(top / ROW)), Math.ceil(bottom / ROW));
-    const causes = new Set(chain);
+    const firstBelow = (/** @type {number} */ y) => firstAtLeast(this.rows.length, (row) => this.tops[row], y);
+    const inSight = this.rows.slice(Math.max(0, firstBelow(top) - 1), firstBelow(bottom));
     this.drawBackdrop(canvas, top, Math.min(bottom, this.height));
     for (const index of this.flights) {
       const send = this.timeline.events[index].cause ?? index;
       if (this.y(index) >= top && this.y(send) <= bottom) this.drawFlight(canvas, index, causes.has(index));
     }
     for (const index of inSight) {
-      this.drawRow(canvas, index, index === chain[0] ? "selected" : causes.has(index) ? "cause" : "");
+      this.drawRow(canvas, index, index === selected ? "selected" : causes.has(index) ? "cause" : "");
     }
   }
 
@@ -113,7 +165,7 @@ class Diagram {
   drawBackdrop(canvas, top, bottom) {
     const { events, windows } = this.timeline;
     const edge = (/** @type {number} */ micros) =>
-      firstAtLeast(this.rows.length, (row) => events[this.rows[row]].micros, micros) * ROW;
+      this.tops[firstAtLeast(this.rows.length, (row) => events[this.rows[row]].micros, micros)];
     for (const { start, end } of windows) {
       const [y, width] = [edge(start), this.laneCount * this.laneWidth];
       shape(canvas, "rect", { class: "window", x: TIME_WIDTH, y, width, height: edge(end) - y });
@@ -125,6 +177,9 @@ class Diagram {
     for (const { node, kind, from, to } of this.outages) {
       const y = this.y(from);
       shape(canvas, "rect", { class: `outage ${kind}`, x: this.x(node) - 5, y, width: 10, height: this.y(to) - y });
+    }
+    for (const { walls, from, to } of this.partitions) {
+      for (const x of walls) shape(canvas, "path", { class: "wall", d: `M${x} ${this.y(from)}V${this.y(to)}` });
     }
   }
 
@@ -158,23 +213,36 @@ class Diagram {
    */
   drawRow(canvas, index, emphasis) {
     const event = this.timeline.events[index];
-    const [x, y] = [this.markX(event), this.y(index)];
+    const [x, y, [top, bottom]] = [this.markX(event), this.y(index), this.edges(index)];
     const row = shape(canvas, "g", {
-      class: `row ${event.kind} ${emphasis} ${event.decision ? "decision" : ""}`,
+      class: `row ${event.kind} ${emphasis} ${event.decision ? "decision" : ""} ${event.note ? "noted" : ""}`,
       "data-index": index,
     });
-    shape(row, "rect", { class: "band", y: y - ROW / 2, width: "100%", height: ROW });
+    shape(row, "rect", { class: "band", y: top, width: "100%", height: bottom - top });
     shape(row, "text", { class: "time", x: TIME_WIDTH - 12, y }, formatTime(event.micros));
-    if (event.node !== null) {
-      const mark = MARKS.get(event.kind);
-      if (mark) shape(row, "text", { class: "mark", x, y }, mark);
-      else shape(row, "circle", { cx: x, cy: y, r: 3 });
-    }
+    for (const markX of this.markPlaces(index)) shape(row, "text", { class: "mark", x: markX, y }, MARKS.get(event.kind)?.glyph);
     if (event.kind === "send" && !this.landed.has(index)) {
       shape(row, "path", { class: "flight unfinished", d: `M${x} ${y}l${Math.sign(this.x(event.peer) - x) * 28} 8` });
     }
-    if (event.decision) shape(row, "text", { class: "star", x: this.textLeft - 12, y }, "*");
-    shape(row, "text", { class: "who", x: this.textLeft, y }, clip(event.who, 24));
-    shape(row, "text", { class: "what", x: this.textLeft + this.whoWidth * 7.5 + 14, y }, clip(event.text, 200));
+    if (event.decision) shape(row, "text", { class: "star", x: this.whoLeft - 12, y }, "*");
+    if (!this.isStacked) shape(row, "text", { class: "who", x: this.whoLeft, y }, event.who);
+    const { above, what, note } = this.lines(index);
+    let line = 0;
+    for (const [kind, lines] of Object.entries({ who: above, what, note })) {
+      if (lines.length === 0) continue;
+      const text = shape(row, "text", { class: kind });
+      for (const each of lines) shape(text, "tspan", { x: this.textLeft, y: y + line++ * LINE }, each);
+    }
+  }
+
+  /**
+   * Where a row's marks go. A partition's are on its walls, and those of other events at no node are amid the lanes.
+   * @param {number} index
+   */
+  markPlaces(index) {
+    const event = this.timeline.events[index];
+    if (event.node !== null) return [this.markX(event)];
+    const partition = this.partitions.find(({ from, to }) => index === from || index === to);
+    return partition?.walls ?? [TIME_WIDTH + (this.laneCount * this.laneWidth) / 2];
   }
 }

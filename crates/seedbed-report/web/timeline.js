@@ -1,6 +1,6 @@
 // The page's data, and the choice of which events and lanes to show. Nothing here touches the document.
 // The shapes are those that `src/view/timeline.rs` writes. The scripts of this folder share one scope.
-/* exported ancestry, firstAtLeast, formatTime, outages, pickLanes, pickRows */
+/* exported causesOf, effectsOf, firstAtLeast, formatTime, lastOfInterest, matches, outages, partitions, pickLanes, pickRows */
 
 /**
  * @typedef {object} LogEvent
@@ -8,10 +8,14 @@
  * @property {number} micros Virtual time.
  * @property {string} kind
  * @property {number | null} node Index of the node that it happens on.
+ * @property {number} boot Which boot of that node, from 1.
  * @property {number | null} peer Index of the node at a datagram's other end, or that a timer waited for.
+ * @property {[number[], number[]] | null} sides The indexes of the nodes on each side of a partition.
  * @property {string} who
  * @property {string} text
+ * @property {string | null} note Why the reader should look at it, on one line or several.
  * @property {number | null} cause Index of the event that caused it; for an arrival or a drop, the send.
+ * @property {number[]} factors Indexes of its other causes: the faults that mattered, and what a failure is about.
  * @property {boolean} decision Whether the schedule chose it.
  * @property {boolean} routine Whether it is a node's routine output, or traffic for a node that was left out.
  * @property {[string, string][]} details
@@ -21,16 +25,21 @@
  * @typedef {object} Timeline
  * @property {string} name
  * @property {string} summary
- * @property {string} message
+ * @property {string} message The failure's message, which differs from one schedule to the other.
+ * @property {string[]} leftOut Sentences that say what the page lacks of the log. There are none if it holds it all.
  * @property {string[]} nodes
+ * @property {string[]} nodeOptions For each node, the option of `seedbed view` that selects it, quoted for a shell.
  * @property {number[]} concerned Indexes of the nodes that the failure names.
+ * @property {number[]} selectedNodes Indexes of the nodes whose events the page holds. Empty means all.
  * @property {LogEvent[]} events
+ * @property {number | null} focus Index of the failure, or of a divergence's first difference, if the page holds it.
  * @property {{start: number, end: number}[]} windows The failed check's windows, in virtual microseconds.
  */
 
 /**
  * @typedef {{show: "all" | "concerned"} | {show: "causes", of: number} | {show: "pair", pair: number[]}} Scope
  * @typedef {{node: number, kind: string, from: number, to: number}} Outage
+ * @typedef {{sides: [number[], number[]], from: number, to: number}} Partition
  */
 
 /** More lanes than this cannot be told apart, so the quieter nodes share one. */
@@ -58,51 +67,89 @@ function firstAtLeast(length, key, wanted) {
 }
 
 /**
- * An event, its cause, that one's cause, and so on.
+ * The index of the event that a timeline opens on, or -1 if it has none.
+ * @param {Timeline} timeline
+ */
+function lastOfInterest({ focus, events }) {
+  return focus ?? events.length - 1;
+}
+
+/**
+ * An event, its causes, their causes, and so on.
  * @param {Timeline} timeline
  * @param {number} index
  */
-function ancestry(timeline, index) {
-  const chain = [];
-  for (let at = /** @type {number | null} */ (index); at !== null; at = timeline.events[at].cause) {
-    chain.push(at);
+function causesOf({ events }, index) {
+  const found = new Set(index < 0 ? [] : [index]);
+  // The loop also visits what is added to the set on the way.
+  for (const at of found) {
+    const { cause, factors } = events[at];
+    if (cause !== null) found.add(cause);
+    for (const factor of factors) found.add(factor);
   }
-  return chain;
+  return found;
+}
+
+/**
+ * The indexes of the events that an event led to directly.
+ * @param {Timeline} timeline
+ * @param {number} index
+ */
+function effectsOf({ events }, index) {
+  return events.flatMap(({ cause, factors }, at) => (cause === index || factors.includes(index) ? [at] : []));
+}
+
+/**
+ * The indexes of the events whose rows hold every word of `query`, in any case.
+ * @param {Timeline} timeline
+ * @param {string} query
+ */
+function matches({ events }, query) {
+  const words = query.toLowerCase().match(/\S+/g) ?? [];
+  return events.flatMap(({ micros, who, text }, index) => {
+    const row = `${formatTime(micros)} ${who} ${text}`.toLowerCase();
+    return words.length > 0 && words.every((word) => row.includes(word)) ? [index] : [];
+  });
 }
 
 /**
  * Whether an event involves only `nodes`. One node alone has no conversation, so it keeps all of its traffic.
- * What a node emits while it deals with an outsider is left out too.
+ * What a node emits while it deals with an outsider is left out too, and so is a partition that does not separate them.
  * @param {Timeline} timeline
  * @param {number} index
  * @param {number[]} nodes
  * @returns {boolean}
  */
 function isAmong(timeline, index, nodes) {
-  const { kind, node, peer, cause } = timeline.events[index];
+  const { kind, node, peer, cause, sides } = timeline.events[index];
+  if ((kind === "event" || kind === "heal") && cause !== null) return isAmong(timeline, cause, nodes);
+  if (sides) return sides.filter((side) => nodes.some((each) => side.includes(each))).length >= Math.min(nodes.length, 2);
   if (node === null) return true;
-  if (kind === "event" && cause !== null) return isAmong(timeline, cause, nodes);
-  return nodes.includes(node) && (peer === null || nodes.length === 1 || nodes.includes(peer));
+  const areNamed = [node, peer ?? node].map((end) => nodes.includes(end));
+  return nodes.length === 1 ? areNamed.includes(true) : !areNamed.includes(false);
 }
 
 /**
- * The indexes of the events that a scope shows, in order.
+ * The indexes of the events that a scope shows. A cause of what the scope is about is shown even if it is routine.
  * @param {Timeline} timeline
  * @param {Scope} scope
+ * @param {boolean} withRoutine
  */
-function pickRows(timeline, scope) {
-  const all = timeline.events.map((_, index) => index);
+function pickRows(timeline, scope, withRoutine) {
+  // A partition is routine if it spares the failure's nodes, but it may still matter to another pair.
+  const isWanted = (/** @type {LogEvent} */ { kind, routine }) =>
+    withRoutine || !routine || (scope.show === "pair" && (kind === "partition" || kind === "heal"));
+  const wanted = timeline.events.flatMap((event, index) => (isWanted(event) ? [index] : []));
+  const among = (/** @type {number[]} */ nodes) => wanted.filter((index) => isAmong(timeline, index, nodes));
   switch (scope.show) {
     case "all":
-      return all;
+      return wanted;
     case "causes":
-      return ancestry(timeline, scope.of).reverse();
+      return [...causesOf(timeline, scope.of)];
     case "pair":
-      return all.filter((index) => isAmong(timeline, index, [...new Set(scope.pair)]));
-    case "concerned": {
-      const causes = new Set(ancestry(timeline, all.length - 1));
-      return all.filter((index) => causes.has(index) || isAmong(timeline, index, timeline.concerned));
-    }
+      return among([...new Set(scope.pair)]);
+    case "concerned":
+      return [...causesOf(timeline, timeline.focus ?? -1), ...among(timeline.concerned)];
   }
 }
 
@@ -127,7 +174,7 @@ function pickLanes(timeline, rows, favoured) {
 }
 
 /**
- * The stretches of event indexes over which a node is down or paused.
+ * The stretches of event indexes over which a node is down or paused. One may have begun before the first event.
  * @param {Timeline} timeline
  * @returns {Outage[]}
  */
@@ -136,10 +183,12 @@ function outages({ events }) {
   const open = new Map();
   /** @type {Outage[]} */
   const all = [];
-  events.forEach(({ kind, node }, index) => {
+  events.forEach(({ kind, node, boot }, index) => {
     if (node === null || !["crash", "pause", "boot", "resume"].includes(kind)) return;
     const ended = open.get(node);
     if (ended) ended.to = index;
+    else if (kind === "resume") all.push({ node, kind: "pause", from: -1, to: index });
+    else if (kind === "boot" && boot > 1) all.push({ node, kind: "crash", from: -1, to: index });
     open.delete(node);
     if (kind === "crash" || kind === "pause") {
       const outage = { node, kind, from: index, to: events.length };
@@ -148,4 +197,14 @@ function outages({ events }) {
     }
   });
   return all;
+}
+
+/**
+ * The stretches of event indexes over which partitions last.
+ * @param {Timeline} timeline
+ * @returns {Partition[]}
+ */
+function partitions({ events }) {
+  const healed = new Map(events.flatMap(({ kind, cause }, index) => (kind === "heal" ? [[cause, index]] : [])));
+  return events.flatMap(({ sides }, from) => (sides ? [{ sides, from, to: healed.get(from) ?? events.length }] : []));
 }

@@ -1,86 +1,43 @@
-// The failure page's state and controls. The state lives in the address's fragment, so every view is a link.
-/* global Diagram, ROW, ancestry, formatTime, pickLanes, pickRows */
-
-/** @typedef {{timeline: Timeline, scope: Scope, routine: boolean, selected: number}} State */
-
-/** Up to this many nodes, the page opens on every event. */
-const FEW_NODES = 5;
-/** How many of an event's causes, or effects, the side panel lists. */
-const LISTED_MAX = 40;
-
-/** @param {string} id */
-function byId(id) {
-  return /** @type {HTMLElement} */ (document.getElementById(id));
-}
-
-/**
- * @param {string} tag
- * @param {string} text
- */
-function withText(tag, text) {
-  return Object.assign(document.createElement(tag), { textContent: text });
-}
+// The failure page's state and controls.
+/* global Diagram, ROW, byId, causesOf, describeEvent, describeGaps, effectsOf, fillLegend, fragmentOf, matches */
+/* global parsePlace, pickLanes, pickRows, withText */
 
 /** @type {Timeline[]} */
 const timelines = JSON.parse(byId("timelines").textContent ?? "");
 const scroller = byId("scroller");
 const pairSelects = [byId("pair-0"), byId("pair-1")].map((select) => /** @type {HTMLSelectElement} */ (select));
+const searchBox = /** @type {HTMLInputElement} */ (byId("search"));
 
-/** @type {State} */
-let state;
+/** @type {Place} */
+let place;
 /** @type {Diagram} */
 let diagram;
-
 /**
- * The state that a fragment names. Whatever it leaves out or gets wrong takes its default.
- * @param {string} fragment
- * @returns {State}
+ * Where the reader last was in each timeline.
+ * @type {Map<Timeline, Place>}
  */
-function parseState(fragment) {
-  const query = new URLSearchParams(fragment.replace(/^#/, ""));
-  const timeline = timelines.find(({ name }) => name === query.get("schedule")) ?? timelines[0];
-  const eventNamed = (/** @type {string} */ key) => {
-    const index = timeline.events.findIndex(({ position }) => String(position) === query.get(key));
-    return index < 0 ? timeline.events.length - 1 : index;
-  };
-  const show = query.get("show");
-  const pair = query.getAll("node").map((name) => timeline.nodes.indexOf(name));
-  const active = new Set(timeline.events.flatMap(({ node, routine }) => (routine || node === null ? [] : [node])));
-  const narrow = active.size > FEW_NODES && timeline.concerned.length > 0;
-  /** @type {Scope} */
-  let scope = { show: narrow ? "concerned" : "all" };
-  if (show === "all" || show === "concerned") scope = { show };
-  if (show === "causes") scope = { show, of: eventNamed("of") };
-  if (show === "pair" && pair.length === 2 && !pair.includes(-1)) scope = { show, pair };
-  return { timeline, scope, routine: query.has("routine"), selected: eventNamed("event") };
-}
-
-/** @param {State} state */
-function fragmentOf({ timeline, scope, routine, selected }) {
-  const query = new URLSearchParams({ schedule: timeline.name, show: scope.show });
-  if (scope.show === "causes") query.set("of", String(timeline.events[scope.of].position));
-  if (scope.show === "pair") for (const node of scope.pair) query.append("node", timeline.nodes[node]);
-  if (routine) query.set("routine", "on");
-  query.set("event", String(timeline.events[selected].position));
-  return `#${query}`;
-}
+const lastPlaces = new Map();
+/**
+ * The events from which the reader has gone to a cause, the latest last, so that those steps can be retraced.
+ * @type {number[]}
+ */
+let trail = [];
 
 /**
- * Lays the diagram out for a state. The selected event always gets a row, even outside the scope.
- * @param {State} next
+ * Lays the diagram out for a place. The selected event always gets a row, even outside the scope.
+ * @param {Place} next
  */
 function layOut(next) {
   const { timeline, scope, routine, selected } = next;
-  if (timeline !== state?.timeline) {
+  if (timeline !== place?.timeline) {
     for (const select of pairSelects) select.replaceChildren(...timeline.nodes.map((name) => withText("option", name)));
+    trail = [];
   }
-  state = next;
-  const wanted = pickRows(timeline, scope).filter((index) => routine || !timeline.events[index].routine);
-  const rows = [...new Set([...wanted, selected])].sort((a, b) => a - b);
+  place = next;
+  const rows = [...new Set([...pickRows(timeline, scope, routine), selected])].filter((index) => index >= 0);
+  rows.sort((a, b) => a - b);
   const favoured = scope.show === "pair" ? scope.pair : timeline.concerned;
-  diagram = new Diagram(timeline, rows, pickLanes(timeline, rows, favoured));
-  diagram.drawHeads(byId("heads"));
-  byId("extent").style.height = `${diagram.height}px`;
+  describeGaps(place);
   byId("message").textContent = timeline.message;
   byId("summary").textContent = `${timeline.summary}; ${rows.length.toLocaleString("en")} shown`;
   pairSelects.forEach((select, end) => (select.selectedIndex = favoured[end] ?? favoured[0] ?? 0));
@@ -89,85 +46,117 @@ function layOut(next) {
     if (schedule || show) button.setAttribute("aria-pressed", String(schedule === timeline.name || show === scope.show));
   }
   byId("routine").setAttribute("aria-pressed", String(routine));
+  diagram = new Diagram(timeline, rows, pickLanes(timeline, rows, favoured), scroller.clientWidth);
+  diagram.drawHeads(byId("heads"));
+  byId("extent").style.height = `${diagram.height}px`;
   scroller.scrollTop = diagram.y(selected) - scroller.clientHeight / 2;
-  select(selected);
+  showSelection();
 }
 
-/**
- * Selects an event and brings it into sight.
- * @param {number} index
- */
-function select(index) {
-  if (!diagram.rowOf.has(index)) return layOut({ ...state, selected: index });
-  state.selected = index;
-  const y = diagram.y(index);
-  scroller.scrollTop = Math.min(Math.max(scroller.scrollTop, y + 2 * ROW - scroller.clientHeight), y - 2 * ROW);
-  history.replaceState(null, "", fragmentOf(state));
-  describe();
+/** Brings the selected event into sight, describes it, and records the place. */
+function showSelection() {
+  const [top, bottom] = diagram.edges(place.selected);
+  scroller.scrollTop = Math.min(Math.max(scroller.scrollTop, bottom + ROW - scroller.clientHeight), top - ROW);
+  lastPlaces.set(place.timeline, place);
+  history.replaceState(null, "", fragmentOf(place));
+  describeEvent(place);
   redraw();
 }
 
 function redraw() {
   const sight = { top: scroller.scrollTop, bottom: scroller.scrollTop + scroller.clientHeight };
   byId("diagram").style.height = `${Math.min(scroller.clientHeight, diagram.height)}px`;
-  diagram.draw(byId("diagram"), sight, ancestry(state.timeline, state.selected));
-}
-
-/** Fills the side panel with the selected event's labels, causes and effects. */
-function describe() {
-  const { timeline, selected } = state;
-  const event = timeline.events[selected];
-  byId("event-text").textContent = event.text;
-  const facts = [["where", event.who], ["time", formatTime(event.micros)], ...event.details].filter(([, value]) => value);
-  byId("facts").replaceChildren(...facts.flatMap(([name, value]) => [withText("dt", name), withText("dd", value)]));
-  byId("link").setAttribute("href", fragmentOf(state));
-  list("causes", ancestry(timeline, selected).slice(1));
-  list("effects", timeline.events.flatMap(({ cause }, index) => (cause === selected ? [index] : [])));
+  diagram.draw(byId("diagram"), sight, place.selected, causesOf(place.timeline, place.selected));
 }
 
 /**
- * Fills one of the side panel's lists with buttons that select these events.
- * @param {string} id
- * @param {number[]} indexes
+ * Moves to another place, from which the browser's Back returns to this one.
+ * @param {Partial<Place>} change
  */
-function list(id, indexes) {
-  const buttons = indexes.slice(0, LISTED_MAX).map((index) => {
-    const { micros, who, text } = state.timeline.events[index];
-    const button = document.createElement("button");
-    button.append(withText("small", `${formatTime(micros)}  ${who}`), withText("span", text));
-    button.addEventListener("click", () => select(index));
-    return button;
-  });
-  byId(id).replaceChildren(...buttons);
+function go(change) {
+  const next = { ...place, ...change };
+  if (fragmentOf(next) !== fragmentOf(place)) history.pushState(null, "", fragmentOf(next));
+  layOut(next);
+}
+
+/**
+ * Selects an event, if there is one. Like scrolling, this adds nothing to the browser's history.
+ * @param {number | undefined} index
+ * @param {number[]} [trailToIt]
+ */
+function select(index, trailToIt = []) {
+  if (index === undefined) return;
+  [place, trail] = [{ ...place, selected: index }, trailToIt];
+  if (diagram.rowOf.has(index)) showSelection();
+  else layOut(place);
 }
 
 /** @param {number} rows */
 function step(rows) {
-  const row = (diagram.rowOf.get(state.selected) ?? 0) + rows;
+  const row = (diagram.rowOf.get(place.selected) ?? 0) + rows;
   select(diagram.rows[Math.min(Math.max(row, 0), diagram.rows.length - 1)]);
+}
+
+function selectCause() {
+  const event = place.timeline.events[place.selected];
+  select(event?.cause ?? event?.factors.at(-1), [...trail, place.selected]);
+}
+
+/** Retraces the latest step to a cause, or else goes to the first effect. */
+function selectEffect() {
+  select(trail.at(-1) ?? effectsOf(place.timeline, place.selected)[0], trail.slice(0, -1));
+}
+
+function selectPreviousDecision() {
+  select(diagram.rows.findLast((index) => index < place.selected && place.timeline.events[index].decision));
+}
+
+/**
+ * Selects the next event that holds the search box's words, hidden or not. It goes round at either end.
+ * @param {boolean} upwards
+ */
+function search(upwards) {
+  const found = matches(place.timeline, searchBox.value);
+  const next = upwards
+    ? (found.findLast((index) => index < place.selected) ?? found.at(-1))
+    : (found.find((index) => index > place.selected) ?? found[0]);
+  byId("found").textContent = next === undefined ? "No match" : `${found.indexOf(next) + 1} of ${found.length}`;
+  select(next);
 }
 
 /** @param {number[]} pair */
 function follow(pair) {
-  layOut({ ...state, scope: { show: "pair", pair } });
+  go({ scope: { show: "pair", pair } });
 }
 
-/** @param {string} schedule */
-function switchTo(schedule) {
-  layOut(parseState(`schedule=${schedule}`));
+function followSelectedPair() {
+  const event = place.timeline.events[place.selected];
+  if (event && event.node !== null) follow([event.node, event.peer ?? event.node]);
+}
+
+/** @param {Timeline} timeline */
+function switchTo(timeline) {
+  go(lastPlaces.get(timeline) ?? parsePlace(timelines, `schedule=${timeline.name}`));
 }
 
 function toggleRoutine() {
-  layOut({ ...state, routine: !state.routine });
+  go({ routine: !place.routine });
 }
 
-/** @param {number | null} index */
-function selectIfAny(index) {
-  if (index !== null && index >= 0) select(index);
+/** @param {Event} click */
+async function copyLink(click) {
+  click.preventDefault();
+  try {
+    await navigator.clipboard.writeText(location.href);
+    byId("link-status").textContent = "Copied";
+  } catch {
+    // Browsers give no clipboard to a page that is served over plain HTTP.
+    byId("link-status").textContent = "Copy the address bar";
+  }
 }
 
-/** @type {[string, (selected: LogEvent) => unknown][]} */
-const keys = [
+/** @type {Map<string, () => unknown>} */
+const keys = new Map([
   ["ArrowDown", () => step(1)],
   ["ArrowUp", () => step(-1)],
   ["j", () => step(1)],
@@ -176,34 +165,60 @@ const keys = [
   ["PageUp", () => step(-20)],
   ["Home", () => step(-Infinity)],
   ["End", () => step(Infinity)],
-  ["ArrowLeft", ({ cause }) => selectIfAny(cause)],
-  ["ArrowRight", () => selectIfAny(state.timeline.events.findIndex(({ cause }) => cause === state.selected))],
-  ["d", () => selectIfAny(diagram.rows.findLast((at) => at < state.selected && state.timeline.events[at].decision) ?? null)],
+  ["ArrowLeft", selectCause],
+  ["ArrowRight", selectEffect],
+  ["d", selectPreviousDecision],
   ["c", toggleRoutine],
-  ["p", ({ node, peer }) => node !== null && follow([node, peer ?? node])],
-  ["s", () => switchTo(timelines[(timelines.indexOf(state.timeline) + 1) % timelines.length].name)],
-];
+  ["p", followSelectedPair],
+  ["s", () => switchTo(timelines[(timelines.indexOf(place.timeline) + 1) % timelines.length])],
+  ["/", () => searchBox.select()],
+  ["?", () => void byId("legend").togglePopover()],
+]);
+
+/**
+ * The index of the event whose row or button was clicked, if any.
+ * @param {Event} click
+ */
+function clickedEvent({ target }) {
+  const element = /** @type {Element} */ (target).closest("[data-index]");
+  return element ? Number(element.getAttribute("data-index")) : undefined;
+}
 
 document.addEventListener("keydown", (press) => {
-  const action = keys.find(([key]) => key === press.key)?.[1];
-  if (!action || press.ctrlKey || press.metaKey || press.altKey || press.target instanceof HTMLSelectElement) return;
+  const action = keys.get(press.key);
+  const isTyping = press.target === searchBox || press.target instanceof HTMLSelectElement;
+  if (!action || isTyping || press.ctrlKey || press.metaKey || press.altKey) return;
   press.preventDefault();
-  action(state.timeline.events[state.selected]);
+  action();
 });
+searchBox.addEventListener("keydown", ({ key, shiftKey }) => {
+  if (key === "Enter") search(!shiftKey);
+  if (key === "Escape") searchBox.blur();
+});
+searchBox.addEventListener("input", () => (byId("found").textContent = ""));
 byId("controls").addEventListener("click", ({ target }) => {
   const { schedule, show } = /** @type {HTMLElement} */ (target).dataset;
-  if (schedule) switchTo(schedule);
-  if (show === "all" || show === "concerned") layOut({ ...state, scope: { show } });
-  if (show === "causes") layOut({ ...state, scope: { show, of: state.selected } });
+  const timeline = timelines.find(({ name }) => name === schedule);
+  if (timeline) switchTo(timeline);
+  if (show === "all" || show === "concerned") go({ scope: { show } });
+  if (show === "causes") go({ scope: { show, of: place.selected } });
   if (show === "pair") follow(pairSelects.map((end) => end.selectedIndex));
 });
-byId("controls").addEventListener("change", () => follow(pairSelects.map((end) => end.selectedIndex)));
+for (const end of pairSelects) end.addEventListener("change", () => follow(pairSelects.map((each) => each.selectedIndex)));
 byId("routine").addEventListener("click", toggleRoutine);
-byId("diagram").addEventListener("click", ({ target }) => {
-  const row = /** @type {Element} */ (target).closest("[data-index]");
-  if (row) select(Number(row.getAttribute("data-index")));
+byId("link").addEventListener("click", copyLink);
+byId("diagram").addEventListener("click", (click) => select(clickedEvent(click)));
+byId("event").addEventListener("click", (click) => {
+  const selected = clickedEvent(click);
+  if (selected === undefined) return;
+  trail = selected < place.selected ? [...trail, place.selected] : [];
+  go({ selected });
 });
 scroller.addEventListener("scroll", redraw);
-window.addEventListener("resize", redraw);
-window.addEventListener("hashchange", () => layOut(parseState(location.hash)));
-layOut(parseState(location.hash));
+window.addEventListener("resize", () => layOut(place));
+window.addEventListener("popstate", () => {
+  trail = [];
+  layOut(parsePlace(timelines, location.hash));
+});
+fillLegend();
+layOut(parsePlace(timelines, location.hash));

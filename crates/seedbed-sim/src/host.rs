@@ -101,6 +101,7 @@ impl HostedBoot for UnsealedBoot {
                 check: Failure::NO_PANIC.into(),
                 cause: "node code panicked".into(),
                 circumstances: Vec::new(),
+                subject: None,
                 message: panic_message(&*panic),
                 nodes: vec![activation.node],
                 location: None,

@@ -249,6 +249,7 @@ impl Review<'_> {
             check: check.into(),
             cause: cause.into(),
             circumstances: Vec::new(),
+            subject: None,
             message: message.into(),
             nodes: nodes.into(),
             location: Some(std::panic::Location::caller().into()),

@@ -58,6 +58,7 @@ impl Stage<'_> {
                 check: "scenario-completes".into(),
                 cause: "the scenario's code panicked".into(),
                 circumstances: Vec::new(),
+                subject: None,
                 message: panic_message(&*panic),
                 nodes: Vec::new(),
                 location: sim.world.host.panic_location(),

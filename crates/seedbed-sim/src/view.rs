@@ -85,6 +85,12 @@ impl<'a> View<'a> {
         self.0.network.cuts().block(from, to)
     }
 
+    /// The position in the event log of the event that is being shown. A failure that comes later can give it as its
+    /// [`subject`](seedbed_format::Failure::subject).
+    pub fn event_position(self) -> u64 {
+        self.position().saturating_sub(1) as u64
+    }
+
     /// How many entries of the log come up to and including the one that is being shown.
     pub(crate) fn position(self) -> usize {
         self.0.log().shown.get()

@@ -127,6 +127,7 @@ impl Fault {
             check: check.into(),
             cause,
             circumstances: Vec::new(),
+            subject: None,
             message,
             nodes: Vec::new(),
             location,

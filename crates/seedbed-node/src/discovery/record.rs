@@ -103,7 +103,7 @@ impl Record {
 
 impl fmt::Debug for Record {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}#{} at {}", self.id, self.seq, self.addr)
+        write!(f, "{:?} seq {} at {}", self.id, self.seq, self.addr)
     }
 }
 
@@ -135,7 +135,7 @@ impl RecordTag {
 
 impl fmt::Debug for RecordTag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:?}#{}", self.peer(), self.seq())
+        write!(f, "{:?} seq {}", self.peer(), self.seq())
     }
 }
 
@@ -228,7 +228,7 @@ mod tests {
         let bytes = postcard::to_stdvec(&tags).unwrap();
         assert_eq!(bytes.len(), 2 + 16 * 10);
         assert_eq!(postcard::from_bytes::<RecordTags>(&bytes).unwrap(), tags);
-        assert_eq!(format!("{:?}", tags.iter().last().unwrap()), "0f0f0f#65543");
+        assert_eq!(format!("{:?}", tags.iter().last().unwrap()), "0f0f0f seq 65543");
         assert!(postcard::from_bytes::<RecordTags>(&[3, 1, 2, 3]).is_err());
     }
 }

@@ -15,24 +15,18 @@ const HINT: &str = "  help: something outside the run reached a node. The usual 
 
 /// Where the two attempts of a divergence first differ, and what each did there.
 pub fn difference(divergence: &Divergence) -> String {
-    let Divergence { first, second, window, at, participants } = divergence;
+    let Divergence { first, second, at, participants, .. } = divergence;
     let names = Names::new(participants);
     let mut text = String::from("error[diverged]: two attempts of one run had different event logs\n");
     for Side { description, log, .. } in [first, second] {
         text +=
             &format!("  {}: log {:.8}, {}\n", printable(description), log.hash, counted(log.events, "event"));
     }
-    let Some(at) = *at else {
-        let (start, end) =
-            (grouped(window.start), grouped(window.end.min(first.log.events.max(second.log.events))));
-        text += &format!("\nThey first differ between events {start} and {end}. ");
-        return text + "It did not recur while both logs were kept.\n\n" + HINT;
-    };
+    text += &format!("\n{}", where_they_differ(divergence));
+    let Some(at) = *at else { return text + "\n\n" + HINT };
 
+    text += " Times are virtual.\n\n";
     let differing = [first, second].map(|side| side.entries.iter().find(|entry| entry.index == at));
-    let node = differing.iter().flatten().find_map(|entry| entry.node);
-    let place = node.map(|node| format!(", on {}", names.of(node))).unwrap_or_default();
-    text += &format!("\nThey first differ at event {}{place}. Times are virtual.\n\n", grouped(at));
     let common: Vec<_> = first.entries.iter().filter(|entry| entry.index < at).collect();
     for entry in &common[common.len().saturating_sub(CONTEXT)..] {
         text += &format!("  {}\n", names.line(entry));
@@ -40,24 +34,41 @@ pub fn difference(divergence: &Divergence) -> String {
     for (side, (entry, other)) in [first, second].iter().zip(differing.iter().zip(differing.iter().rev())) {
         text += &format!("\n  {}:\n", printable(&side.description));
         match entry {
-            Some(entry) => text += &format!("  {}\n{}", names.line(entry), unseen_difference(entry, *other)),
+            Some(entry) => {
+                text += &format!("  {}\n", names.line(entry));
+                text.extend(unseen_difference(entry, *other).map(|detail| format!("{:26}{detail}\n", "")));
+            }
             None => text += "           its log had ended\n",
         }
     }
     text + "\n" + HINT
 }
 
-/// A line for a difference that the entry's own line does not show: in its bytes, or below a microsecond.
-fn unseen_difference(entry: &Entry, other: Option<&Entry>) -> String {
-    let Some(other) = other else { return String::new() };
-    let detail = match (payload(entry), payload(other)) {
+/// A sentence that says where the two logs first differ, as closely as that is known.
+pub(crate) fn where_they_differ(divergence: &Divergence) -> String {
+    let Divergence { first, second, window, at, participants } = divergence;
+    let Some(at) = *at else {
+        let (start, end) =
+            (grouped(window.start), grouped(window.end.min(first.log.events.max(second.log.events))));
+        return format!(
+            "They first differ between events {start} and {end}. It did not recur while both logs were kept."
+        );
+    };
+    let differing = first.entries.iter().chain(&second.entries).filter(|entry| entry.index == at);
+    let node = differing.filter_map(|entry| entry.node).next();
+    let place = node.map(|node| format!(", on {}", Names::new(participants).of(node))).unwrap_or_default();
+    format!("They first differ at event {}{place}.", grouped(at))
+}
+
+/// A difference that the entry's own line does not show: in its bytes, or below a microsecond.
+pub(crate) fn unseen_difference(entry: &Entry, other: Option<&Entry>) -> Option<String> {
+    let other = other?;
+    match (payload(entry), payload(other)) {
         (Some(own), Some(others)) if own != others => {
             let same = own.bytes().zip(others.bytes()).take_while(|(a, b)| a == b).count() / 2;
             let rest = &own[same * 2..];
-            format!("{} bytes; from byte {same}: {}", own.len() / 2, &rest[..rest.len().min(DIGITS)])
+            Some(format!("{} bytes; from byte {same}: {}", own.len() / 2, &rest[..rest.len().min(DIGITS)]))
         }
-        _ if entry.time != other.time => format!("at {} ns", grouped(entry.time.0)),
-        _ => return String::new(),
-    };
-    format!("{:26}{detail}\n", "")
+        _ => (entry.time != other.time).then(|| format!("at {} ns", grouped(entry.time.0))),
+    }
 }

@@ -6,6 +6,8 @@ mod divergence;
 mod events;
 
 pub use divergence::difference;
+#[cfg(feature = "cli")]
+pub(crate) use divergence::{unseen_difference, where_they_differ};
 
 use crate::Status;
 use crate::text::{command, counted, printable, run_title};

@@ -2,13 +2,15 @@
 //!
 //! Events reach the page as JSON, and its scripts (in `web/`) put them on screen as text.
 
+mod excerpt;
 mod timeline;
 
-pub use timeline::{EVENTS_MAX, Excerpt, Timeline};
+pub use excerpt::{EVENTS_MAX, Excerpt};
+pub use timeline::Timeline;
 
-use crate::Status;
 use crate::story::commands;
-use crate::text::run_title;
+use crate::text::{command, printable, run_title};
+use crate::{Status, files};
 use askama::Template;
 use seedbed_format::{Failure, Trace};
 use std::path::Path;
@@ -16,7 +18,11 @@ use std::path::Path;
 const STYLE: &str = concat!(include_str!("../../web/page.css"), include_str!("../../web/viewer.css"));
 const SCRIPT: &str = concat!(
     include_str!("../../web/timeline.js"),
+    include_str!("../../web/place.js"),
+    include_str!("../../web/marks.js"),
+    include_str!("../../web/wrap.js"),
     include_str!("../../web/diagram.js"),
+    include_str!("../../web/panels.js"),
     include_str!("../../web/viewer.js"),
 );
 
@@ -27,22 +33,43 @@ struct Page<'a> {
     run: String,
     failure: Option<&'a Failure>,
     commands: Vec<(&'static str, String)>,
+    /// The start of a command that makes a page of other events.
+    view_command: String,
+    report: Option<&'a str>,
     timelines: &'a [Timeline],
     json: String,
 }
 
-/// The page for the trace in `file`. It opens on the last event of the first timeline.
+/// The page for the trace in `file`. It opens on the first timeline that has events.
 ///
 /// # Panics
-/// If there is no timeline, or one has no events.
+/// If there is no timeline.
 pub fn page(trace: &Trace, file: &Path, timelines: &[Timeline]) -> String {
-    assert!(!timelines.is_empty() && !timelines.iter().any(Timeline::is_empty), "a page needs events");
+    render(trace, file, timelines, None)
+}
+
+/// The page of the events that a trace stores, for a sweep's folder. It links to the report there.
+///
+/// # Panics
+/// If the trace stores no events.
+pub fn page_of_report(trace: &Trace, file: &Path) -> String {
+    render(trace, file, &Timeline::stored(trace), Some(files::HTML))
+}
+
+fn render(trace: &Trace, file: &Path, timelines: &[Timeline], report: Option<&str>) -> String {
+    assert!(!timelines.is_empty(), "a page needs a timeline");
     let json = serde_json::to_string(timelines).expect("a timeline holds only strings and numbers");
     let page = Page {
         status: trace.outcome().into(),
         run: run_title(&trace.run),
         failure: trace.artifact().map(|artifact| &artifact.shrunk.failure),
-        commands: commands(trace, file).into_iter().filter(|&(name, _)| name != "view").collect(),
+        // A report's page holds only the stored events, so `view` would show more.
+        commands: commands(trace, file)
+            .into_iter()
+            .filter(|&(name, _)| name != "view" || report.is_some())
+            .collect(),
+        view_command: printable(&command("view", file)),
+        report,
         timelines,
         // Inside a script element only `<` can start markup, and in JSON it occurs only within strings.
         json: json.replace('<', "\\u003c"),

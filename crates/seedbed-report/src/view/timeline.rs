@@ -1,77 +1,36 @@
 //! A stretch of one event log, in the shape that `web/timeline.js` reads.
 
-use crate::text::{clipped, counted, grouped, to_the_microsecond};
+use super::Excerpt;
+use crate::causes::Causes;
+use crate::routine;
+use crate::story::{unseen_difference, where_they_differ};
+use crate::text::{clipped, counted, printable, shell_word, to_the_microsecond};
 use crate::wording::{Names, is_arrival, kind, payload, peer};
-use crate::{causes, routine};
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{
     Divergence, Evidence, LogSummary, NodeId, Participant, Reproduction, Side, Trace, VirtualTime,
 };
 use serde::Serialize;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-/// The most events that a page holds of one log: a few megabytes, which open at once.
-pub const EVENTS_MAX: usize = 10_000;
 const TEXT_LENGTH_MAX: usize = 2000;
 
-/// Collects the end of a log of any length, and the windows of one check from all of it.
-#[derive(Debug, Default)]
-pub struct Excerpt {
-    check: Option<String>,
-    entries: VecDeque<Entry>,
-    windows: Vec<ShadedWindow>,
-}
-
+/// The events that one of the page's tabs shows. Its fields are described in `web/timeline.js`.
 #[derive(Debug, Serialize)]
-struct ShadedWindow {
-    start: u64,
-    end: u64,
-}
-
-impl Excerpt {
-    /// An empty excerpt that will shade the windows of `check`.
-    pub fn new(check: Option<&str>) -> Self {
-        Self { check: check.map(String::from), ..Self::default() }
-    }
-
-    /// Takes the log's next entry.
-    pub fn push(&mut self, entry: Entry) {
-        let never = micros(VirtualTime::NEVER);
-        match &entry.what {
-            What::WindowOpen(check) if self.check.as_ref() == Some(check) => {
-                self.windows.push(ShadedWindow { start: micros(entry.time), end: never });
-            }
-            What::CheckHeld(check) if self.check.as_ref() == Some(check) => {
-                if let Some(open) = self.windows.iter_mut().rfind(|window| window.end == never) {
-                    open.end = micros(entry.time);
-                }
-            }
-            _ => {}
-        }
-        if self.entries.len() == EVENTS_MAX {
-            self.entries.pop_front();
-        }
-        self.entries.push_back(entry);
-    }
-
-    fn of(check: Option<&str>, entries: &[Entry]) -> Self {
-        let mut excerpt = Self::new(check);
-        entries.iter().cloned().for_each(|entry| excerpt.push(entry));
-        excerpt
-    }
-}
-
-/// The events that one of the page's tabs shows.
-#[derive(Debug, Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Timeline {
     pub(super) name: &'static str,
     summary: String,
-    /// The failure's message, which differs from one schedule to the other.
     message: String,
+    left_out: Vec<String>,
     nodes: Vec<String>,
+    node_options: Vec<String>,
     concerned: Vec<usize>,
+    selected_nodes: Vec<usize>,
     events: Vec<Event>,
-    windows: Vec<ShadedWindow>,
+    focus: Option<usize>,
+    windows: Vec<Range<u64>>,
 }
 
 #[derive(Debug, Serialize)]
@@ -80,102 +39,157 @@ struct Event {
     micros: u64,
     kind: &'static str,
     node: Option<usize>,
+    boot: u32,
     peer: Option<usize>,
+    sides: Option<[Vec<usize>; 2]>,
     who: String,
     text: String,
+    note: Option<String>,
     cause: Option<usize>,
+    factors: Vec<usize>,
     decision: bool,
     routine: bool,
     details: Vec<(&'static str, String)>,
 }
 
 impl Timeline {
-    /// The timeline of a log. `concerned` are the nodes to open on, if there are many.
-    pub fn new(
+    /// The timeline of a run that passed.
+    pub fn of_pass(log: &LogSummary, participants: &[Participant], excerpt: Excerpt) -> Self {
+        Self::new("run", log, participants, None, excerpt)
+    }
+
+    /// The timeline of one of an artifact's schedules.
+    pub fn of_failure(name: &'static str, of: &Reproduction, excerpt: Excerpt) -> Self {
+        let mut timeline = Self::new(name, &of.log, &of.participants, Some(of), excerpt);
+        timeline.summary = format!("{}, {}", counted(of.schedule.decisions(), "decision"), timeline.summary);
+        timeline.message.clone_from(&of.failure.message);
+        if timeline.focus.is_none() {
+            timeline.left_out.push(format!("It leaves out the failure, at {}.", of.log.time));
+        }
+        if let Some(subject) = of.failure.subject {
+            match timeline.events.iter_mut().find(|event| event.position == subject) {
+                Some(event) => event.note = Some("The failure is about this event.".into()),
+                None => timeline
+                    .left_out
+                    .push(format!("It leaves out event {subject}, which the failure is about.")),
+            }
+        }
+        timeline
+    }
+
+    /// The timelines that need no build: a failure's last events, or both sides of a divergence. There are none
+    /// if the file holds no events.
+    pub fn stored(trace: &Trace) -> Vec<Self> {
+        let timelines = match &trace.evidence {
+            Evidence::Failed(artifacts) => {
+                let artifact = artifacts.first();
+                vec![Self::of_failure("shrunk", &artifact.shrunk, Excerpt::stored_in(artifact))]
+            }
+            Evidence::Diverged(divergence) => vec![
+                Self::of_side("first", divergence, &divergence.first, &divergence.second),
+                Self::of_side("second", divergence, &divergence.second, &divergence.first),
+            ],
+            Evidence::Passed(_) | Evidence::Inconclusive(_) => Vec::new(),
+        };
+        if timelines.iter().all(Self::is_empty) { Vec::new() } else { timelines }
+    }
+
+    /// One side of a divergence. It opens on the first difference, where a note tells what the other side did.
+    fn of_side(name: &'static str, divergence: &Divergence, side: &Side, other: &Side) -> Self {
+        let excerpt = Excerpt::default().with(&side.entries);
+        let mut timeline = Self::new(name, &side.log, &divergence.participants, None, excerpt);
+        timeline.summary = format!("{}: {}", printable(&side.description), timeline.summary);
+        timeline.message =
+            format!("Two attempts had different event logs. {}", where_they_differ(divergence));
+        if let Some(at) = divergence.at {
+            timeline.focus = timeline.events.iter().rposition(|event| event.position <= at);
+            if let Some(focus) = timeline.focus {
+                let names = Names::new(&divergence.participants);
+                timeline.events[focus].note = Some(difference_note(at, side, other, &names));
+            }
+        }
+        timeline
+    }
+
+    fn new(
         name: &'static str,
         log: &LogSummary,
         participants: &[Participant],
-        concerned: &[NodeId],
+        failed: Option<&Reproduction>,
         excerpt: Excerpt,
     ) -> Self {
-        let (entries, names) = (Vec::from(excerpt.entries), Names::new(participants));
-        let present = entries.iter().flat_map(|entry| [entry.node, peer(entry)]).flatten();
-        let nodes: BTreeSet<_> = present.chain(concerned.iter().copied()).collect();
+        let concerned = failed.map_or(&[][..], |failed| &failed.failure.nodes);
+        let names = Names::new(participants).listing_first(concerned);
+        let left_out = excerpt.extent(log, &names).into_iter().collect();
+        let entries = Vec::from(excerpt.entries);
+        let mentioned = entries.iter().flat_map(|entry| [entry.node, peer(entry)]).flatten();
+        let nodes: BTreeSet<_> = mentioned.chain(participants.iter().map(|node| node.id)).collect();
         let lanes: BTreeMap<_, _> = nodes.iter().copied().zip(0..).collect();
-        let links = causes::link(&entries);
-        let routine = routine::mark(&entries, &links, concerned);
+        let lanes_of = |nodes: &[NodeId]| nodes.iter().filter_map(|node| lanes.get(node).copied()).collect();
+        let causes = Causes::new(&entries, failed);
+        let routine = routine::mark(&entries, &causes.links, concerned);
         let event = |at: usize| {
-            let (entry, cause) = (&entries[at], links[at]);
+            let (entry, cause) = (&entries[at], causes.links[at]);
             let earlier = cause.map(|cause| &entries[cause]);
+            let involves_absent_node =
+                entry.node.into_iter().chain(peer(entry)).any(|node| names.is_absent(node));
             Event {
                 position: entry.index,
                 micros: micros(entry.time),
                 kind: kind(entry),
                 node: entry.node.map(|node| lanes[&node]),
+                boot: entry.boot,
                 peer: peer(entry).map(|node| lanes[&node]),
+                sides: match &entry.what {
+                    What::Partition { from, to, .. } => Some([lanes_of(from), lanes_of(to)]),
+                    _ => None,
+                },
                 who: names.who(entry, earlier),
                 text: clipped(&names.what_after(entry, earlier), TEXT_LENGTH_MAX),
+                note: None,
                 cause,
+                factors: causes.factors[at].clone(),
                 decision: entry.decided,
-                routine: routine[at]
-                    || [entry.node, peer(entry)].into_iter().flatten().any(|node| names.is_absent(node)),
+                routine: (routine[at] || involves_absent_node) && Some(at) != causes.subject,
                 details: details(entry, earlier),
             }
         };
-        let mut summary = format!("{}, {}", counted(log.nodes, "node"), counted(log.events, "event"));
-        if (entries.len() as u64) < log.events {
-            summary += &format!(" ({} on this page)", grouped(entries.len() as u64));
-        }
         Self {
             name,
-            summary,
+            summary: format!("{}, {}", counted(log.nodes, "node"), counted(log.events, "event")),
             message: String::new(),
+            left_out,
             nodes: nodes.iter().map(|&node| names.of(node)).collect(),
-            concerned: concerned.iter().map(|node| lanes[node]).collect(),
+            node_options: nodes
+                .iter()
+                .map(|&node| shell_word(&format!("--node={}", names.of(node))))
+                .collect(),
+            concerned: lanes_of(concerned),
+            selected_nodes: lanes_of(&excerpt.nodes),
             events: (0..entries.len()).map(event).collect(),
-            windows: excerpt.windows,
+            focus: causes.failure,
+            windows: excerpt.windows.iter().map(|window| micros(window.start)..micros(window.end)).collect(),
         }
-    }
-
-    /// The timeline of one of an artifact's schedules.
-    pub fn of_failure(name: &'static str, of: &Reproduction, excerpt: Excerpt) -> Self {
-        let timeline = Self::new(name, &of.log, &of.participants, &of.failure.nodes, excerpt);
-        let decisions = counted(of.schedule.decisions(), "decision");
-        Self {
-            summary: format!("{decisions}, {}", timeline.summary),
-            message: of.failure.message.clone(),
-            ..timeline
-        }
-    }
-
-    /// The timelines that need no build: a failure's last events, or both sides of a divergence.
-    pub fn stored(trace: &Trace) -> Vec<Self> {
-        let mut timelines = match &trace.evidence {
-            Evidence::Failed(artifacts) => {
-                let artifact = artifacts.first();
-                let excerpt = Excerpt::of(Some(&artifact.shrunk.failure.check), &artifact.last_events);
-                vec![Self::of_failure("shrunk", &artifact.shrunk, excerpt)]
-            }
-            Evidence::Diverged(divergence) => vec![
-                Self::of_side("first", divergence, &divergence.first),
-                Self::of_side("second", divergence, &divergence.second),
-            ],
-            Evidence::Passed(_) | Evidence::Inconclusive(_) => Vec::new(),
-        };
-        timelines.retain(|timeline| !timeline.is_empty());
-        timelines
-    }
-
-    /// One side, up to the first entry that differs, so that the page opens there.
-    fn of_side(name: &'static str, divergence: &Divergence, side: &Side) -> Self {
-        let end = side.entries.partition_point(|entry| divergence.at.is_none_or(|at| entry.index <= at));
-        Self::new(name, &side.log, &divergence.participants, &[], Excerpt::of(None, &side.entries[..end]))
     }
 
     /// Whether it has no events.
     pub fn is_empty(&self) -> bool {
         self.events.is_empty()
     }
+}
+
+/// What each side of a divergence did at position `at`, where they first differ.
+fn difference_note(at: u64, side: &Side, other: &Side, names: &Names) -> String {
+    let [own, others] = [side, other].map(|side| side.entries.iter().find(|entry| entry.index == at));
+    let line = |side: &Side, entry: Option<&Entry>, other: Option<&Entry>| {
+        let what = entry.map_or("its log had ended".into(), |entry| {
+            let unseen =
+                unseen_difference(entry, other).map(|detail| format!(" ({detail})")).unwrap_or_default();
+            format!("{} {} {}{unseen}", entry.time, names.who(entry, None), names.what(entry))
+        });
+        format!("In {}: {}", printable(&side.description), clipped(&what, TEXT_LENGTH_MAX))
+    };
+    format!("The first difference.\n{}\n{}", line(side, own, others), line(other, others, own))
 }
 
 /// Microseconds, since JavaScript cannot count a long run's nanoseconds exactly.

@@ -38,5 +38,5 @@ fn a_capture_has_each_send_once_with_its_fate_in_comments() {
             "0.032000s Nodes req=7 part 1/3 delivered",
         ]
     );
-    assert_eq!(packets[4].1, ["ada -> bob: Ping sent", "0.025000s Ping dropped"]);
+    assert_eq!(packets[4].1, ["ada -> bob#2: Ping sent", "0.025000s Ping dropped"]);
 }

@@ -22,6 +22,11 @@ fn address(node: NodeId) -> SocketAddr {
     ([127, 1, (node.0 / 200) as u8, (node.0 % 200 + 1) as u8], 9000).into()
 }
 
+/// The id of the event that begins at this position.
+fn log_id(position: usize) -> EventId {
+    EventId(position as u64)
+}
+
 /// Writes an event log as the simulator would. Each entry is caused by what its node last handled.
 #[derive(Default)]
 pub struct Log {
@@ -39,7 +44,7 @@ impl Log {
     }
 
     pub fn add(&mut self, node: impl Into<Option<NodeId>>, what: What) -> usize {
-        self.add_as(EventId(self.entries.len() as u64), node.into(), what)
+        self.add_as(log_id(self.entries.len()), node.into(), what)
     }
 
     fn add_as(&mut self, id: EventId, node: Option<NodeId>, what: What) -> usize {
@@ -52,8 +57,10 @@ impl Log {
         if matches!(what, What::Deliver(_) | What::Timer(..) | What::Command(_) | What::Boot(_)) {
             self.handling = Some(id);
         }
+        let ends = what.datagram().into_iter().flat_map(|datagram| [Some(datagram.from), datagram.to]);
+        let peer = ends.filter(|&end| end != node).flatten().next();
         self.entries.push(Entry {
-            peer_boot: 0,
+            peer_boot: peer.and_then(|peer| self.boots.get(&peer).copied()).unwrap_or(0),
             routine: false,
             index: index as u64,
             time: self.now,
@@ -156,12 +163,50 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
             check: word.into(),
             cause: "a part is missing".into(),
             circumstances: Vec::new(),
+            subject: None,
             message: format!("{word} expected 16 records, got 12"),
             nodes: vec![ADA, BOB],
             location: Some(Location { file: "tests/replies.rs".into(), line: 31, column: 13 }),
         },
         participants: participants(bystanders, word),
     };
+    (reproduction, log)
+}
+
+/// Ada's request to Bob misses its deadline among 500 nodes, of which only `bystanders` others take part. A partition
+/// takes one part of the reply, Bob restarts, and Ada chatters with a bystander, if there is one, until the deadline.
+pub fn missed_deadline(bystanders: u32) -> (Reproduction, Log) {
+    let (mut reproduction, mut log) = (race(bystanders, "deadline").0, Log::default());
+    (0..2 + bystanders).for_each(|node| log.at(0).boot(NodeId(node)));
+    log.at(10).add(ADA, What::Command("FindNodes".into()));
+    log.add(ADA, What::Event("LookupStarted".into()));
+    let request = log.add(ADA, What::Event("RequestStarted req=7".into()));
+    let query = log.send(ADA, BOB, label("FindNodes").request(7));
+    log.at(20).then(query, What::Deliver);
+    let records: Vec<_> = (10..26).map(|node| format!("n{node} seq 1")).collect();
+    log.add(BOB, What::Event(format!("Answered ada with 16 records: {}", records.join(", "))));
+    let [first, second] = [1, 2].map(|part| log.send(BOB, ADA, label("Nodes").request(7).part(part, 2)));
+    log.at(30).then(first, What::Deliver);
+    let others = (2..500).chain([0]).map(NodeId).collect();
+    let partition = log.at(31).add(None, What::Partition { from: vec![BOB], to: others, one_way: true });
+    log.decided();
+    log.at(32).then(second, |datagram| What::Drop(datagram, Loss::Partitioned));
+    log.at(33).add_as(log_id(partition), None, What::Heal);
+    log.at(40).add(BOB, What::Crash);
+    log.decided();
+    log.at(50).boot(BOB);
+    for round in 0..bystanders.min(1) * 700 {
+        log.at(60 + u64::from(round)).add(ADA, What::Timer(1, None));
+        log.add(ADA, What::Event(format!("RequestStarted req={}", 100 + round)));
+        let ping = log.send(ADA, NodeId(2), label("Ping"));
+        log.then(ping, What::Deliver);
+    }
+    let ping = log.at(800).send(BOB, ADA, label("Ping"));
+    log.at(810).then(ping, What::Deliver);
+    log.at(if bystanders == 0 { 1010 } else { 2010 }).add(None, What::CheckFailed("deadline".into()));
+
+    reproduction.log = log.summary(2 + bystanders);
+    reproduction.failure.subject = Some(request as u64);
     (reproduction, log)
 }
 

@@ -63,6 +63,7 @@ fn a_shell_reads_a_quoted_word_back_unchanged() {
 fn story_of(log: Log) -> String {
     let mut trace = trace("replies", 0, failed("whole", 0));
     let artifact = trace.artifact_mut().unwrap();
+    artifact.shrunk.log.time = log.entries.last().unwrap().time;
     (artifact.last_events, artifact.shrunk.failure.nodes) = (log.entries, vec![ADA]);
     story(&trace, None)
 }
@@ -87,4 +88,46 @@ fn both_commands_of_a_race_are_told_though_only_one_caused_the_failure() {
     log.add(None, What::CheckFailed("whole".into()));
     let text = story_of(log);
     assert!(text.contains("asked: Set(1)") && text.contains("asked: Set(2)"), "{text}");
+}
+
+/// The story of a missed deadline that was shrunk to these many bystanders.
+fn story_of_missed_deadline(bystanders: u32) -> String {
+    let mut trace = trace("replies", 0, failed("deadline", 0));
+    let (artifact, (shrunk, log)) = (trace.artifact_mut().unwrap(), missed_deadline(bystanders));
+    (artifact.shrunk, artifact.last_events) = (shrunk, log.entries);
+    story(&trace, None)
+}
+
+#[test]
+fn a_missed_deadline_is_told_with_its_request_and_the_faults_since() {
+    let told = story_of_missed_deadline(498);
+    for line in ["RequestStarted req=7   <- the failure is about this", "lost at a partition", "crashed"] {
+        assert!(told.contains(line), "{line}: {told}");
+    }
+}
+
+#[test]
+fn a_partition_names_only_nodes_that_take_part_and_the_failures_first() {
+    let [pair, crowd] = [0, 498].map(story_of_missed_deadline);
+    assert!(pair.contains("one-way partition from bob to ada\n"), "{pair}");
+    assert!(crowd.contains("one-way partition from bob to ada, n2, n3, n4 and 495 more\n"), "{crowd}");
+}
+
+#[test]
+fn a_datagram_that_is_held_or_meets_a_pause_is_not_called_in_flight() {
+    let mut log = Log::default();
+    let held = log.send(ADA, BOB, label("Held"));
+    log.then(held, What::Hold);
+    log.send(ADA, BOB, label("Waiting"));
+    log.send(BOB, ADA, label("Flying"));
+    log.add(BOB, What::Pause);
+    log.at(1).add(None, What::CheckFailed("whole".into()));
+    let told = story_of(log);
+    for note in [
+        "held, and not yet delivered: ada -> bob Held",
+        "not yet delivered to a paused node: ada -> bob Waiting",
+        "still in flight: bob -> ada Flying",
+    ] {
+        assert!(told.contains(note), "{note}: {told}");
+    }
 }

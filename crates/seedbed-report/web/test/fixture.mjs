@@ -16,9 +16,11 @@ after(() => browser.close());
  * @param {import("node:test").TestContext} test
  * @param {string} name
  * @param {string} [fragment]
+ * @param {number} [width] The window's width.
  */
-export async function open(test, name, fragment = "") {
-  const page = await browser.newPage({ offline: true, viewport: { width: 1280, height: 800 } });
+export async function open(test, name, fragment = "", width = 1280) {
+  const permissions = ["clipboard-read", "clipboard-write"];
+  const page = await browser.newPage({ offline: true, viewport: { width, height: 800 }, permissions });
   /** @type {string[]} */
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));
@@ -32,9 +34,24 @@ export async function open(test, name, fragment = "") {
   return page;
 }
 
+/** @typedef {import("playwright-core").Page} Page */
+
+export const selected = (/** @type {Page} */ page) => page.locator(".row.selected .what").textContent();
+export const rows = (/** @type {Page} */ page) => page.locator(".row .what").allTextContents();
+export const lanes = (/** @type {Page} */ page) =>
+  page.locator(".head").evaluateAll((heads) => heads.map((head) => head.firstChild?.textContent));
+
+/**
+ * @param {Page} page
+ * @param {string} name
+ */
+export function button(page, name) {
+  return page.getByRole("button", { name, exact: true });
+}
+
 /**
  * Asserts that the fixture's hostile text is shown as text in each of `places`, and did nothing.
- * @param {import("playwright-core").Page} page
+ * @param {Page} page
  * @param {string[]} places
  */
 export async function assertHostileTextIsInert(page, places) {

@@ -35,5 +35,5 @@ test("tshark reads a capture", () => {
   const options = ["-n", "-o", "udp.check_checksum:TRUE", "-T", "fields", ...fields.flatMap((field) => ["-e", field])];
   const lines = execFileSync("tshark", ["-r", `${samples}/plain/failure.pcapng`, ...options], { encoding: "utf8" });
   assert.equal(lines.trim().split("\n").length, 5);
-  assert.equal(lines.trim().split("\n")[4], "0.022000000\t127.1.0.1\t010203\t1\tada -> bob: Ping sent,0.025000s Ping dropped");
+  assert.equal(lines.trim().split("\n")[4], "0.022000000\t127.1.0.1\t010203\t1\tada -> bob#2: Ping sent,0.025000s Ping dropped");
 });

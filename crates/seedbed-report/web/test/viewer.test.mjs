@@ -1,13 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { assertHostileTextIsInert, open } from "./fixture.mjs";
-
-/** @typedef {import("playwright-core").Page} Page */
-
-const selected = (/** @type {Page} */ page) => page.locator(".row.selected .what").textContent();
-const rows = (/** @type {Page} */ page) => page.locator(".row .what").allTextContents();
-const lanes = (/** @type {Page} */ page) =>
-  page.locator(".head").evaluateAll((heads) => heads.map((head) => head.firstChild?.textContent));
+import { assertHostileTextIsInert, lanes, open, rows, selected } from "./fixture.mjs";
 
 test("it opens on the shrunk schedule, at the failing event", async (t) => {
   const page = await open(t, "plain/failure.html");
@@ -22,8 +15,8 @@ test("arrows, faults and the check's window are drawn", async (t) => {
     ".flight.deliver": 4, ".flight.drop": 1, ".flight.unfinished": 1, ".row.duplicate": 1,
     ".outage.crash": 1, ".outage.pause": 1, ".star": 2, ".window": 1,
   };
-  for (const [drawn, count] of Object.entries(expected)) assert.equal(await page.locator(drawn).count(), count, drawn);
-  const [window, opening] = [await page.locator(".window").boundingBox(), await page.locator(".row.open .band").boundingBox()];
+  for (const [drawn, count] of Object.entries(expected)) assert.equal(await page.locator(`#diagram ${drawn}`).count(), count, drawn);
+  const [window, opening] = [await page.locator("#diagram .window").boundingBox(), await page.locator(".row.open .band").boundingBox()];
   assert.equal(window?.y, opening?.y);
 });
 

@@ -38,6 +38,7 @@ impl<L: Launch> Sim<L> {
                 check: "checks-complete".into(),
                 cause: "the run checked nothing".into(),
                 circumstances: Vec::new(),
+                subject: None,
                 message: "no node booted, and the scenario reached no `check` or `sometimes`".into(),
                 nodes: Vec::new(),
                 location: None,

@@ -13,8 +13,8 @@ use seedbed_node::Message;
 pub(super) struct MissedEvents {
     /// The position of the log at which the present wait began, until the events before it have been copied.
     unsaved: Option<usize>,
-    /// Each record with its datagram and payload, or else with the encoded event that a node emitted.
-    events: Vec<(LogRecord, Option<Datagram>, Span)>,
+    /// Each record with its position, and its datagram and payload or else the encoded event that a node emitted.
+    events: Vec<(usize, LogRecord, Option<Datagram>, Span)>,
     bytes: Bytes,
 }
 
@@ -43,13 +43,16 @@ impl MissedEvents {
                 }
                 _ => continue,
             };
-            self.events.push((record, datagram, self.bytes.store(bytes)));
+            self.events.push((position, record, datagram, self.bytes.store(bytes)));
         }
     }
 
-    /// The time of the latest saved event that `meets` accepts. It is shown them from the latest back.
-    pub fn find<E: Message>(&self, mut meets: impl FnMut(&Seen<'_, E>) -> bool) -> Option<VirtualTime> {
-        let found = self.events.iter().rfind(|(record, datagram, span)| {
+    /// The position and time of the latest saved event that `meets` accepts. It is shown them from the latest back.
+    pub fn find<E: Message>(
+        &self,
+        mut meets: impl FnMut(&Seen<'_, E>) -> bool,
+    ) -> Option<(usize, VirtualTime)> {
+        let found = self.events.iter().rfind(|(_, record, datagram, span)| {
             let bytes = self.bytes.get(*span);
             match (record.kind, datagram) {
                 (RecordKind::Send(_), Some(datagram)) => {
@@ -59,6 +62,6 @@ impl MissedEvents {
                 (_, None) => meets(&Seen::new(record, Happening::Event(&decode(bytes)))),
             }
         });
-        found.map(|(record, ..)| record.time)
+        found.map(|(position, record, ..)| (*position, record.time))
     }
 }

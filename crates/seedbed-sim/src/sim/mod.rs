@@ -55,6 +55,8 @@ pub struct Sim<L: Launch> {
     monitors: monitors::Monitors<L::Event>,
     /// The position of the log at which the previous wait ended. A new monitor is first shown the entries after it.
     used_up: usize,
+    /// The position in the log of the scenario's latest command.
+    latest_command: Option<usize>,
     missed: missed_events::MissedEvents,
     prompting: Prompting<L>,
     wording: Box<dyn Wording<L>>,
@@ -87,6 +89,7 @@ impl<L: Launch> Sim<L> {
             give_up_at: attempt.give_up_at,
             monitors: monitors::Monitors::default(),
             used_up: 0,
+            latest_command: None,
             missed: missed_events::MissedEvents::default(),
             prompting: Prompting { prompter: None, stand_ins: None, unprompted: None },
             wording: Box::new(DebugWording),
@@ -220,11 +223,24 @@ impl<L: Launch> Sim<L> {
     }
 
     fn fail(&mut self, check: &str, cause: &str, message: String, location: Location) -> Stopped {
+        self.fail_about(None, check, cause, message, location)
+    }
+
+    /// Fails the run, and names the position in the log of the earlier event that the failure is about.
+    fn fail_about(
+        &mut self,
+        subject: Option<usize>,
+        check: &str,
+        cause: &str,
+        message: String,
+        location: Location,
+    ) -> Stopped {
         let (check, cause) = (check.into(), cause.into());
         self.world.fail(Failure {
             check,
             cause,
             circumstances: Vec::new(),
+            subject: subject.map(|position| position as u64),
             message,
             nodes: Vec::new(),
             location: Some(location),

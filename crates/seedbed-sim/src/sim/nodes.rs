@@ -79,7 +79,13 @@ impl<L: Launch> Sim<L> {
     pub fn command(&mut self, node: NodeId, command: L::Command) {
         self.boot_if_due(node);
         let id = self.action_id();
-        self.act_between_turns(|world| world.command(node, id, &encode(&command)));
+        let mut logged_at = None;
+        self.act_between_turns(|world| {
+            let position = world.log().end();
+            world.command(node, id, &encode(&command));
+            logged_at = (world.log().end() > position).then_some(position);
+        });
+        self.latest_command = logged_at;
     }
 
     /// Takes a node's memory and timers, and the rest of its turn if a wait has stopped in one. The schedule decides

@@ -24,16 +24,25 @@ impl<L: Launch> Sim<L> {
         Wait { sim: self, condition, location }
     }
 
-    /// Says why a wait's condition was not met: its event came too early, or else what came nearest.
-    fn explain_miss<T: 'static>(&mut self, condition: &mut dyn Condition<L::Event, Output = T>) -> String {
+    /// Says why a wait's condition was not met: its event came too early, or else what came nearest. It also gives the
+    /// position of the event that the miss is about: the early one, or else the latest command since the previous wait.
+    fn explain_miss<T: 'static>(
+        &mut self,
+        condition: &mut dyn Condition<L::Event, Output = T>,
+        command: Option<usize>,
+    ) -> (String, Option<usize>) {
         let nearest = condition.nearest_miss(self.view());
         self.missed.save(&self.world);
-        self.missed.find(|seen| condition.check(Some(seen), self.view()).is_some()).map_or(nearest, |time| {
-            format!(
-                "a matching event came at {time}, before the wait began; to count it, call `sim.watch(…)` \
-                 before it happens, and wait for the watch"
-            )
-        })
+        let Some((position, time)) =
+            self.missed.find(|seen| condition.check(Some(seen), self.view()).is_some())
+        else {
+            return (nearest, command);
+        };
+        let advice = format!(
+            "a matching event came at {time}, before the wait began; to count it, call `sim.watch(…)` \
+             before it happens, and wait for the watch"
+        );
+        (advice, Some(position))
     }
 
     /// Notes where a wait or window begins. Giving it a deadline or a length removes the note, and one that is left
@@ -56,14 +65,15 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         sim.incomplete.pop();
         let name = format!("wait for {}", condition.describe());
         sim.refuse_if_empty(&name, &condition, &location);
+        let command = sim.latest_command.filter(|&position| position >= sim.used_up);
         let Watch(watched) = sim.add_watch(condition, true);
         sim.missed.begin_wait(sim.used_up);
         sim.advance(Until::Deadline(sim.now() + limit), || watched.borrow().result.is_some())?;
         let watched = &mut *watched.borrow_mut();
         let Some((output, position)) = watched.result.take() else {
-            let message =
-                format!("not within {limit:?}; {}", sim.explain_miss(&mut *watched.condition.inner));
-            return Err(sim.fail(&name, "the deadline passed", message, location));
+            let (reason, subject) = sim.explain_miss(&mut *watched.condition.inner, command);
+            let message = format!("not within {limit:?}; {reason}");
+            return Err(sim.fail_about(subject, &name, "the deadline passed", message, location));
         };
         sim.missed.end_wait();
         sim.use_up(position);

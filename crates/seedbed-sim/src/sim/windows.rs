@@ -239,6 +239,7 @@ impl<E: Message> Guard<E> {
             check,
             cause: cause.into(),
             circumstances: Vec::new(),
+            subject: None,
             message,
             nodes,
             location,

@@ -2,8 +2,8 @@
 
 use crate::fixture::*;
 use crate::story::*;
-use seedbed_format::Strategy;
 use seedbed_format::log::What;
+use seedbed_format::{Choices, Strategy};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Action, Condition, Faults, NodeId, Outcome, Sim, delivered, event, packet, sent};
 use std::collections::BTreeSet;
@@ -152,6 +152,24 @@ fn a_wait_accepts_its_deadline_and_nothing_later() {
     passes(|sim| raised_for_a_second_within(sim, secs(1)));
     let failure = fails(|sim| raised_for_a_second_within(sim, secs(1) - Duration::from_nanos(1)));
     assert_eq!(failure.cause, "the deadline passed");
+}
+
+#[test]
+fn a_missed_deadline_names_the_command_before_it_or_the_event_that_came_too_early() {
+    fn subject(script: Script) -> Option<What> {
+        let (ending, log) = play_attempt(&attempt(1, Strategy::Guided, Choices::Strategy), script);
+        let position = ending.conclusion.failure().unwrap().subject?;
+        Some(log[position as usize].what.clone())
+    }
+    fn wait_in_vain(sim: &mut Sim<Puppet>, pause: Option<Duration>, wanted: u8) -> Outcome {
+        let (ada, bob) = steady_pair(sim);
+        ask(sim, ada, bob);
+        pause.map_or(Ok(()), |pause| sim.run_for(pause))?;
+        sim.wait(event!(Event::Got(byte) if *byte == wanted)).within(secs(1)).map(drop)
+    }
+    assert!(matches!(subject(|sim| wait_in_vain(sim, None, 4)), Some(What::Command(_))));
+    assert_eq!(subject(|sim| wait_in_vain(sim, Some(secs(1)), 2)), Some(What::Event("Got(2)".into())));
+    assert_eq!(subject(|sim| wait_in_vain(sim, Some(secs(1)), 4)), None);
 }
 
 #[test]

@@ -13,6 +13,8 @@ pub(super) struct Violation {
     pub cause: &'static str,
     /// What led to it, which tells apart bugs that have one cause. Shrinking preserves this too.
     pub circumstance: Option<&'static str>,
+    /// The position in the event log of the earlier event that it is about.
+    pub subject: Option<u64>,
     pub message: String,
     pub nodes: Vec<NodeId>,
 }
@@ -46,6 +48,8 @@ pub(super) struct CheckAlarm {
 #[derive(Default)]
 pub(super) struct Findings {
     pub violation: Option<Violation>,
+    /// The position in the event log of the start of what the present check is judging: a request, a lookup or a duty.
+    pub subject: Option<u64>,
     /// The alarms that have been set, and those that have been cancelled, since the simulator was last told.
     pub alarms_set: Vec<CheckAlarm>,
     pub alarms_cancelled: Vec<CheckAlarm>,
@@ -82,6 +86,13 @@ impl Findings {
         message: String,
     ) {
         let (Cause(cause, circumstance), nodes) = (cause.into(), nodes.into_iter().collect());
-        self.violation.get_or_insert(Violation { check, cause, circumstance, message, nodes });
+        self.violation.get_or_insert(Violation {
+            check,
+            cause,
+            circumstance,
+            subject: self.subject,
+            message,
+            nodes,
+        });
     }
 }

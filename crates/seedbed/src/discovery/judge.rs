@@ -61,13 +61,13 @@ impl Judge {
 
     /// Infers the starts and ends of the requests that a node makes by itself.
     fn see_wire(&mut self, node: NodeId, event: &WireEvent) {
-        let (now, member) = (self.history.now, &mut self.history[node]);
+        let (now, position, member) = (self.history.now, self.history.position, &mut self.history[node]);
         match *event {
             WireEvent::OpenerSent { peer } => member.opener_sent(peer, now),
             WireEvent::ChallengeSent { peer } => member.challenge_sent(peer, now),
             WireEvent::RequestSent { peer, to, ref query, wire_id } => {
                 let deadline = member.profile.request_deadline;
-                if member.request_sent(peer, to, query, wire_id, now) {
+                if member.request_sent(peer, to, query, wire_id, now, position) {
                     self.unanswered_on_wire.open(
                         node,
                         (peer, wire_id),

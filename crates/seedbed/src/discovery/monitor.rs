@@ -44,6 +44,7 @@ impl Monitor<Event> for KitMonitor {
         let (node, now) = (seen.node, seen.time);
         let is_slow = |latency| latency > review.view.links().latency.end + QUEUEING;
         judge.history.now = now;
+        judge.history.position = review.view.event_position();
         match seen.what {
             Happening::Lost(datagram, loss) => {
                 land(judge, datagram, self.marks.remove(&seen.id));
@@ -162,12 +163,15 @@ fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
     for alarm in judge.findings.alarms_cancelled.drain(..) {
         review.cancel_alarm(alarm.at, token(alarm));
     }
-    if let Some(Violation { check, cause, circumstance, message, nodes }) = judge.findings.violation.take() {
+    if let Some(Violation { check, cause, circumstance, subject, message, nodes }) =
+        judge.findings.violation.take()
+    {
         // No line of the user's is at fault, and one of the kit's would only distract.
         review.fail_with(Failure {
             check: check.name().into(),
             cause: cause.into(),
             circumstances: circumstance.into_iter().map(String::from).collect(),
+            subject,
             message,
             nodes,
             location: None,

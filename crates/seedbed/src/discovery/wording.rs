@@ -18,10 +18,10 @@ impl History {
         }
     }
 
-    /// Records as `ada#1, bob#4`, with each one's sequence number.
+    /// Records as `ada seq 1, bob seq 4`. A `#` after a name is kept for the number of a boot.
     pub fn list(&self, records: &RecordTags) -> String {
         let names: Vec<_> =
-            records.iter().map(|tag| format!("{}#{}", self.name_of(tag.peer()), tag.seq())).collect();
+            records.iter().map(|tag| format!("{} seq {}", self.name_of(tag.peer()), tag.seq())).collect();
         names.join(", ")
     }
 
@@ -45,7 +45,7 @@ impl History {
     pub fn event_text(&self, event: &Event) -> String {
         let name = |peer: &PeerTag| self.name_of(*peer);
         match event {
-            Event::Published(record) => format!("Published record #{} at {}", record.seq, record.addr),
+            Event::Published(record) => format!("Published record seq {} at {}", record.seq, record.addr),
             Event::Bootstrapped => "Bootstrapped".into(),
             Event::RequestStarted { request, origin, peer, query, .. } => {
                 let reason = match origin {
@@ -66,7 +66,7 @@ impl History {
             Event::Encrypted { key, nonce, .. } => {
                 format!("Encrypted with key {key:?}, nonce {}", hex(nonce))
             }
-            Event::Stored { peer, seq, .. } => format!("Stored {}#{seq}", name(peer)),
+            Event::Stored { peer, seq, .. } => format!("Stored {} seq {seq}", name(peer)),
             Event::Evicted { peer } => format!("Evicted {}", name(peer)),
             Event::LookupStarted { lookup, target, .. } => {
                 format!("LookupStarted {} for {}", lookup.0, name(target))
@@ -159,6 +159,6 @@ mod tests {
             wire_id: Digest([0; 8]),
             records: records_of(&[BOB, NodeId(0xab)]),
         };
-        assert_eq!(Fixture::counting().text(&event), "Answered ada with 2 records: bob#1, ababab#1");
+        assert_eq!(Fixture::counting().text(&event), "Answered ada with 2 records: bob seq 1, ababab seq 1");
     }
 }

@@ -18,6 +18,8 @@ struct Duty<T> {
     /// The deadline, on the node's unpaused clock.
     due: VirtualTime,
     alarm: CheckAlarm,
+    /// The position in the event log of the event that opened it.
+    position: u64,
 }
 
 /// One check's open duties. `T` says what must be done.
@@ -45,7 +47,7 @@ impl<T> Duties<T> {
     ) {
         let due = history[node].unpaused(history.now) + within;
         let alarm = findings.set_alarm(self.check, node, history.now + within + JUST_AFTER);
-        self.open.get_mut(node).push(Duty { what, due, alarm });
+        self.open.get_mut(node).push(Duty { what, due, alarm, position: history.position });
     }
 
     /// Closes the node's oldest duty that is done, and says whether there was one.
@@ -62,6 +64,8 @@ impl<T> Duties<T> {
     }
 
     /// Follows crashes, pauses and alarms, and gives a duty that has just become overdue. It must see every observation.
+    ///
+    /// The event that opened that duty becomes the subject of any violation that the check then reports.
     pub fn overdue(
         &mut self,
         seen: Observation<'_>,
@@ -81,7 +85,9 @@ impl<T> Duties<T> {
             Observation::AlarmRang { node } => {
                 let (open, now) = (self.open.get_mut(node), history[node].unpaused(history.now));
                 let place = open.iter().position(|duty| duty.due < now)?;
-                return Some((node, open.remove(place).what));
+                let Duty { what, position, .. } = open.remove(place);
+                findings.subject = Some(position);
+                return Some((node, what));
             }
             _ => {}
         }

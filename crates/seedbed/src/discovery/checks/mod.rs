@@ -58,6 +58,7 @@ macro_rules! checks {
         impl Checks {
             pub fn see(&mut self, enabled: CheckSet, seen: Observation<'_>, history: &History, findings: &mut Findings) {
                 $(if enabled.contains(Check::$check) {
+                    findings.subject = start_of(seen);
                     self.$module.see(seen, history, findings);
                 })*
             }
@@ -96,6 +97,15 @@ impl Checks {
     /// Whether any command has yet to take effect.
     pub fn awaits_command(&self) -> bool {
         self.command_takes_effect.is_waiting()
+    }
+}
+
+/// The position in the event log at which a request or lookup began, if `seen` is its end.
+fn start_of(seen: Observation<'_>) -> Option<u64> {
+    match seen {
+        Observation::RequestOver(ended) => Some(ended.request.position),
+        Observation::LookupOver { lookup, .. } => Some(lookup.position),
+        _ => None,
     }
 }
 

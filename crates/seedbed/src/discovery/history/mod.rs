@@ -44,6 +44,8 @@ struct Handshake {
 /// The discovery nodes of a run and what has passed between them.
 pub(super) struct History {
     pub now: VirtualTime,
+    /// The position in the event log of the latest event.
+    pub position: u64,
     /// When the last fault is over. The calm tail begins once nodes have settled after it.
     pub faults_end: VirtualTime,
     /// The longest settling time of any member.
@@ -65,6 +67,7 @@ impl History {
     pub fn new() -> History {
         History {
             now: VirtualTime::ZERO,
+            position: 0,
             faults_end: VirtualTime::NEVER,
             settling: Duration::ZERO,
             handling: None,
@@ -264,7 +267,7 @@ impl History {
                 self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, wire_id, .. } => {
-                let requests = &mut self[node].requests;
+                let (position, requests) = (self.position, &mut self[node].requests);
                 let mut shares_wire_id = false;
                 for other in
                     requests.iter_mut().filter(|other| (other.peer, other.wire_id) == (peer, wire_id))
@@ -278,6 +281,7 @@ impl History {
                     to,
                     wire_id,
                     started: now,
+                    position,
                     over_parts_limit: false,
                     shares_wire_id,
                     progress: Progress::default(),
@@ -285,7 +289,7 @@ impl History {
                 });
             }
             Event::LookupStarted { lookup: id, target, ticket } => {
-                let member = &mut self[node];
+                let (position, member) = (self.position, &mut self[node]);
                 let due = member.unpaused(now) + member.profile.lookup_deadline;
                 let own_size = member.profile.own_lookup_size.filter(|_| ticket.is_none());
                 member.lookups.push(Lookup {
@@ -293,6 +297,7 @@ impl History {
                     target,
                     size: own_size.unwrap_or(member.profile.lookup_size),
                     started: now,
+                    position,
                     due,
                     calm: now >= calm,
                     named: Vec::new(),

@@ -14,6 +14,8 @@ pub(crate) struct Request {
     pub to: SocketAddr,
     pub wire_id: Option<Digest>,
     pub started: VirtualTime,
+    /// The position in the event log at which it started.
+    pub position: u64,
     /// Whether the peer has since sent a reply of more parts than the asker reads.
     pub over_parts_limit: bool,
     /// Whether another open request to the same peer has had its id on the wire.
@@ -39,6 +41,8 @@ pub(crate) struct Lookup {
     /// How many nodes it returns, given enough of them.
     pub size: usize,
     pub started: VirtualTime,
+    /// The position in the event log at which it started.
+    pub position: u64,
     /// Its deadline, on its node's unpaused clock.
     pub due: VirtualTime,
     /// Whether it began in the calm tail.

@@ -68,6 +68,7 @@ impl Member {
         query: &Query,
         wire_id: Digest,
         now: VirtualTime,
+        position: u64,
     ) -> bool {
         self.forget_old(now);
         if let Some(index) = self.wire.position(peer, wire_id) {
@@ -89,6 +90,7 @@ impl Member {
             to,
             wire_id: Some(wire_id),
             started: now,
+            position,
             over_parts_limit: false,
             shares_wire_id: false,
             progress: Progress::default(),

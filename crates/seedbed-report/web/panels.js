@@ -1,0 +1,82 @@
+// The text around the diagram: the selected event's panel, the statement of what the page leaves out, and the legend.
+/* global MARKS, causesOf, effectsOf, formatTime, fragmentOf */
+/* exported byId, describeEvent, describeGaps, fillLegend, withText */
+
+/** How many of an event's causes, or effects, the panel lists. */
+const LISTED_MAX = 40;
+
+/** @param {string} id */
+function byId(id) {
+  return /** @type {HTMLElement} */ (document.getElementById(id));
+}
+
+/**
+ * @param {string} tag
+ * @param {string} text
+ * @param {string} [className]
+ */
+function withText(tag, text, className = "") {
+  return Object.assign(document.createElement(tag), { textContent: text, className });
+}
+
+/**
+ * Fills the panel with the selected event's labels, causes and effects.
+ * @param {Place} place
+ */
+function describeEvent(place) {
+  const { timeline, selected } = place;
+  byId("event").hidden = selected < 0;
+  if (selected < 0) return;
+  const { text, who, micros, position, details, factors } = timeline.events[selected];
+  byId("event-text").textContent = text;
+  const facts = [["where", who], ["time", formatTime(micros)], ["event", String(position)], ...details].filter(([, value]) => value);
+  byId("facts").replaceChildren(...facts.flatMap(([name, value]) => [withText("dt", name), withText("dd", value)]));
+  byId("link").setAttribute("href", fragmentOf(place));
+  byId("link-status").textContent = "";
+  const chain = [...causesOf(timeline, selected)].filter((index) => index !== selected && !factors.includes(index));
+  listEvents("factors", timeline, factors.toSorted((a, b) => b - a));
+  listEvents("causes", timeline, chain.sort((a, b) => b - a));
+  listEvents("effects", timeline, effectsOf(timeline, selected));
+}
+
+/**
+ * Fills one of the panel's lists with a button for each of these events.
+ * @param {string} id
+ * @param {Timeline} timeline
+ * @param {number[]} indexes
+ */
+function listEvents(id, timeline, indexes) {
+  const buttons = [...new Set(indexes)].slice(0, LISTED_MAX).map((index) => {
+    const { micros, who, text } = timeline.events[index];
+    const button = document.createElement("button");
+    button.dataset.index = String(index);
+    button.append(withText("small", `${formatTime(micros)}  ${who}`), withText("span", text));
+    return button;
+  });
+  const more = indexes.length > LISTED_MAX ? [withText("small", `and ${indexes.length - LISTED_MAX} more`)] : [];
+  byId(id).replaceChildren(...buttons, ...more);
+}
+
+/**
+ * Says what the page leaves out, so that a node never looks silent when it was not.
+ * @param {Place} place
+ */
+function describeGaps({ timeline, scope }) {
+  const { leftOut, selectedNodes, nodes, nodeOptions } = timeline;
+  const gaps = byId("gaps");
+  gaps.replaceChildren(leftOut.join(" "));
+  const pair = scope.show === "pair" ? [...new Set(scope.pair)] : [];
+  const missing = selectedNodes.length > 0 ? pair.filter((node) => !selectedNodes.includes(node)) : [];
+  if (missing.length > 0) {
+    const names = missing.map((node) => nodes[node]).join(" and ");
+    const what = missing.length === 2 ? `the traffic between ${names}` : `the timers, events and faults of ${names}`;
+    const command = [gaps.dataset.view, ...pair.map((node) => nodeOptions[node])].join(" ");
+    gaps.append(" ", withText("b", `It leaves out ${what}.`), " To see them, run ", withText("code", command, "command"));
+  }
+  gaps.hidden = leftOut.length === 0;
+}
+
+function fillLegend() {
+  const entries = [...MARKS].flatMap(([kind, { glyph, meaning }]) => [withText("dt", glyph, kind), withText("dd", meaning)]);
+  byId("marks").replaceChildren(...entries);
+}

@@ -4,6 +4,7 @@ mod choices;
 mod confinement;
 mod fixture;
 mod gates;
+mod going_on;
 mod lives;
 mod monitors;
 mod network;

@@ -208,7 +208,7 @@ impl Model<'_> {
         answers.position = end;
         if alarm && !answers.questions.remove(0).answered {
             let check = Some(check_name(answers.rule.name));
-            return self.fail(Failure { line: answers.line, check, cause: Some("unanswered") });
+            self.fail_and_go_on(Failure { line: answers.line, check, cause: Some("unanswered") })?;
         }
         Ok(answers)
     }

@@ -107,9 +107,25 @@ impl<'a> Model<'a> {
 
     /// Logs that a check failed, which ends the run.
     pub(super) fn fail<T>(&mut self, failure: Failure) -> Outcome<T> {
-        let name = failure.check.clone().unwrap_or_else(|| self.real_check_name());
-        self.log(Predicted::nowhere(What::CheckFailed(name)))?;
-        Err(Stop::Failed(failure))
+        self.log_failure(failure)?;
+        Err(Stop::Failed)
+    }
+
+    /// Logs that a window or a monitor failed, which ends the run unless it is to go on.
+    pub(super) fn fail_and_go_on(&mut self, failure: Failure) -> Outcome {
+        if self.record.goes_on { self.log_failure(failure) } else { self.fail(failure) }
+    }
+
+    /// A check that fails again is logged again only if its signature is new. The model cannot compute signatures, so
+    /// it leaves that to the real log.
+    fn log_failure(&mut self, failure: Failure) -> Outcome {
+        let what = What::CheckFailed(failure.check.clone().unwrap_or_else(|| self.real_check_name()));
+        let is_repeat = failure.check.is_some() && self.failures.iter().any(|one| one.check == failure.check);
+        if !is_repeat || self.peek().is_some_and(|real| real.what == what && clock(real.time) == self.now) {
+            self.log(Predicted::nowhere(what))?;
+            self.failures.push(failure);
+        }
+        Ok(())
     }
 
     fn real_check_name(&self) -> String {

@@ -44,12 +44,14 @@ pub struct Record {
     pub conclusion: Conclusion,
     /// Whether the decisions came from a shrunk schedule, which may leave out what the script declares.
     pub shrunk: bool,
+    /// Whether the attempt was to go on past the failures of windows and monitors.
+    pub goes_on: bool,
 }
 
 /// The model and the simulator agree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Agreement {
-    /// The index of the line whose check failed, if the run failed because of one.
+    /// The index of the line whose check failed first, if the run failed because of one.
     pub failed_line: Option<usize>,
 }
 
@@ -65,18 +67,16 @@ pub struct Disagreement {
 /// Checks that `record` is what the rules make of `script`.
 pub fn compare(script: &Script, record: &Record) -> Result<Agreement, Disagreement> {
     let mut model = Model::new(record);
-    let failure = match model.play(script) {
-        Ok(()) => None,
-        Err(Stop::Failed(failure)) => Some(failure),
-        Err(Stop::Disagreed(disagreement)) => return Err(disagreement),
-    };
-    model.compare_ending(failure.as_ref())?;
-    Ok(Agreement { failed_line: failure.map(|failure| failure.line) })
+    if let Err(Stop::Disagreed(disagreement)) = model.play(script) {
+        return Err(disagreement);
+    }
+    model.compare_ending()?;
+    Ok(Agreement { failed_line: model.failures.first().map(|failure| failure.line) })
 }
 
 /// Why the model stops before the end of the script.
 enum Stop {
-    Failed(Failure),
+    Failed,
     Disagreed(Disagreement),
 }
 
@@ -110,6 +110,8 @@ struct Model<'a> {
     gates: BTreeMap<Name, gates::Gate>,
     faults: faults::Faults,
     checks: checks::Checks,
+    /// The failures that have been logged.
+    failures: Vec<Failure>,
 }
 
 impl<'a> Model<'a> {
@@ -127,24 +129,27 @@ impl<'a> Model<'a> {
             gates: BTreeMap::new(),
             faults: faults::Faults::default(),
             checks: checks::Checks::default(),
+            failures: Vec::new(),
         }
     }
 
     /// Checks that the real log ends here, with the same verdict, and that its schedule has nothing left over.
-    fn compare_ending(&self, expected: Option<&Failure>) -> Result<(), Disagreement> {
-        let agrees = match (expected, self.record.conclusion.failure()) {
-            (None, None) => self.record.conclusion == Conclusion::Passed,
-            (Some(expected), Some(real)) => {
-                expected.check.as_ref().is_none_or(|check| *check == real.check)
-                    && expected.cause.is_none_or(|cause| cause == real.cause)
+    fn compare_ending(&self) -> Result<(), Disagreement> {
+        let agrees = match &self.record.conclusion {
+            Conclusion::Failed(reals) => {
+                reals.len() == self.failures.len()
+                    && self.failures.iter().zip(reals).all(|(expected, real)| {
+                        expected.check.as_ref().is_none_or(|check| *check == real.check)
+                            && expected.cause.is_none_or(|cause| cause == real.cause)
+                    })
             }
-            _ => false,
+            other => *other == Conclusion::Passed && self.failures.is_empty(),
         };
         let reason = if self.peek().is_some() {
             "the log should end here".into()
         } else if !agrees {
-            let verdict = expected.map(|failure| (&failure.check, failure.cause));
-            format!("the failure should be {verdict:?}, but the conclusion is {:?}", self.record.conclusion)
+            let verdict = Vec::from_iter(self.failures.iter().map(|failure| (&failure.check, failure.cause)));
+            format!("the failures should be {verdict:?}, but the conclusion is {:?}", self.record.conclusion)
         } else if let Some(decision) = self.unused_decision() {
             format!("the schedule has a decision that never took effect: {decision:?}")
         } else {

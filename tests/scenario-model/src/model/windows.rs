@@ -29,6 +29,8 @@ enum Phase {
         violation: Tracker,
         witness: Option<Tracker>,
     },
+    /// It has failed and checks nothing more, but the run still lasts until this time.
+    Failed(Nanos),
 }
 
 impl Guard {
@@ -37,13 +39,14 @@ impl Guard {
         match self.phase {
             Phase::OpensAt(start) => Some(start + self.length?),
             Phase::OpensAfter(_) => None,
+            Phase::Failed(end) => Some(end),
             Phase::Open { since, .. } => Some(since + self.length?),
         }
     }
 
     pub fn alarm(&self) -> Option<Nanos> {
         match &self.phase {
-            Phase::OpensAt(start) => Some(*start),
+            Phase::OpensAt(time) | Phase::Failed(time) => Some(*time),
             Phase::OpensAfter(opener) => opener.alarm(),
             Phase::Open { violation, witness, .. } => {
                 [self.end(), violation.alarm(), witness.as_ref().and_then(Tracker::alarm)]
@@ -123,6 +126,7 @@ impl Model<'_> {
             return if alarm { self.close(&guard).map(|()| None) } else { Ok(Some(guard)) };
         }
         let opens_at = match &mut guard.phase {
+            Phase::Failed(_) => return Ok((!alarm).then_some(guard)),
             Phase::OpensAt(_) => alarm.then_some(end),
             Phase::OpensAfter(opener) => {
                 if alarm {
@@ -143,7 +147,9 @@ impl Model<'_> {
         if let Phase::Open { violation, witness, .. } = &mut guard.phase {
             witness.take_if(|witness| witness.follow(self, end).is_some());
             if violation.follow(self, end).is_some() {
-                return self.fail(guard.failure(None));
+                self.fail_and_go_on(guard.failure(None))?;
+                let Some(end) = guard.end() else { return Ok(None) };
+                guard.phase = Phase::Failed(end);
             }
         }
         Ok(Some(guard))
@@ -163,7 +169,7 @@ impl Model<'_> {
 
     fn close(&mut self, guard: &Guard) -> Outcome {
         let Phase::Open { since, violation, witness } = &guard.phase else {
-            return self.fail(guard.failure(None));
+            return self.fail_and_go_on(guard.failure(None));
         };
         let forbidden = guard.violation();
         let each_lacks_value = violation
@@ -184,7 +190,7 @@ impl Model<'_> {
         } else {
             return self.log_held(held);
         };
-        self.fail(guard.failure(Some(cause)))
+        self.fail_and_go_on(guard.failure(Some(cause)))
     }
 
     /// Whether a condition that has been followed from `since` has a `lasting` rule that cannot have fired yet.

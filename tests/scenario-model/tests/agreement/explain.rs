@@ -34,8 +34,9 @@ pub fn explain(simulator: &mut Simulator, mut case: Case) -> String {
             }
         }
     }
-    let Case { script, strategy, seed, shrunk } = case;
-    format!("Seed {seed} under `{strategy}`{}:\n{script}\n{text}", if shrunk { ", shrunk" } else { "" })
+    let Case { script, strategy, seed, shrunk, goes_on } = case;
+    let (shrunk, goes_on) = (if shrunk { ", shrunk" } else { "" }, if goes_on { ", going on" } else { "" });
+    format!("Seed {seed} under `{strategy}`{shrunk}{goes_on}:\n{script}\n{text}")
 }
 
 /// The script without this line, or without one of the acts in it.

@@ -69,15 +69,17 @@ struct Agreed {
     decisions: usize,
 }
 
-/// Compares the seed's script, its retries, and the shrunk schedule of the last failure that had decisions.
+/// Compares the seed's script, its retries, and the shrunk schedule of the last failure that had decisions. Each that
+/// fails is also played on past its failures.
 fn compare_seed(simulator: &mut Simulator, seed: u64) -> Result<Vec<Agreed>, Case> {
     let strategy = Strategy::ALL[seed as usize % Strategy::ALL.len()];
-    let mut case = Case { script: generate(seed), strategy, seed, shrunk: false };
+    let mut case = Case { script: generate(seed), strategy, seed, shrunk: false, goes_on: false };
     let (mut runs, mut to_shrink) = (Vec::new(), None);
     for _ in 0..=RETRIES {
         let run = compare_case(simulator, &case)?;
         runs.push(run);
         let Some(line) = run.failed_line else { break };
+        runs.push(compare_case(simulator, &Case { goes_on: true, ..case.clone() })?);
         if run.decisions > 0 {
             to_shrink = Some(Case { shrunk: true, ..case.clone() });
         }

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use scenario_model::Record;
 use scenario_model::script::Script;
 use seedbed_format::log::Filter;
-use seedbed_format::{Attempt, Choices, Run, Strategy, Which};
+use seedbed_format::{Attempt, Choices, Run, Strategy, Until, Which};
 use seedbed_runner::{Build, Options, Runner};
 
 /// Events that shrinking may spend on one failure, which is enough for about 100 attempts.
@@ -23,6 +23,8 @@ pub struct Case {
     pub seed: u64,
     /// Whether to play the shrunk schedule of the script's failure.
     pub shrunk: bool,
+    /// Whether to go on past the failures of windows and monitors.
+    pub goes_on: bool,
 }
 
 pub struct Simulator(Runner);
@@ -53,11 +55,12 @@ impl Simulator {
             }
             self.0.log(&judged.trace, Which::Shrunk, filter, |entry| log.push(entry))
         } else {
-            let attempt = Attempt { log: Some(filter), ..Attempt::new(run, Choices::Strategy) };
+            let until = if case.goes_on { Until::End } else { Until::FirstFailure };
+            let attempt = Attempt { log: Some(filter), until, ..Attempt::new(run, Choices::Strategy) };
             self.0.attempt(&attempt, |entry| log.push(entry))
         };
         let ending = ending.map_err(|error| error.to_string())?;
         let schedule = ending.schedule.expect("an attempt that returns its log returns its schedule");
-        Ok(Some(Record { log, schedule, conclusion: ending.conclusion, shrunk: case.shrunk }))
+        Ok(Some(Record { log, schedule, conclusion: ending.conclusion, shrunk: case.shrunk, goes_on: case.goes_on }))
     }
 }

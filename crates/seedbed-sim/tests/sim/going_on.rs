@@ -1,0 +1,107 @@
+//! Attempts that go on past their failures.
+
+use crate::fixture::*;
+use seedbed_format::log::{Entry, What};
+use seedbed_format::{Attempt, Choices, Conclusion, Ending, Strategy, Until};
+use seedbed_node::{millis, secs};
+use seedbed_sim::{Happening, Monitor, Outcome, Review, Seen, Sim};
+
+fn play_until(until: Until, script: Script) -> (Ending, Vec<Entry>) {
+    play_attempt(&Attempt { until, ..attempt(1, Strategy::Guided, Choices::Strategy) }, script)
+}
+
+fn failed_checks(ending: &Ending) -> Vec<&str> {
+    let Conclusion::Failed(failures) = &ending.conclusion else { panic!("{:?}", ending.conclusion) };
+    failures.iter().map(|failure| failure.check.as_str()).collect()
+}
+
+/// Fails at every event of a node, with the cause that the function makes of the time in nanoseconds.
+struct Complains(fn(u64) -> String);
+
+impl Monitor<Event> for Complains {
+    fn observe(&mut self, seen: &Seen<'_, Event>, review: &mut Review<'_>) {
+        if let Happening::Event(_) = seen.what {
+            review.fail("silent", &self.0(seen.time.0), "it spoke", &[seen.node]);
+        }
+    }
+}
+
+fn three_failures(sim: &mut Sim<Puppet>) -> Outcome {
+    let (ada, bob) = pair(sim);
+    sim.never("ada is calm", raised().on(ada)).over(..secs(5));
+    sim.never("bob is calm", raised().on(bob)).over(..secs(5));
+    sim.command(ada, Command::Set(secs(1), vec![true, false, true]));
+    sim.command(bob, Command::Set(secs(2), vec![true]));
+    sim.run_for(secs(10))?;
+    sim.check("it adds up", false)?;
+    sim.check("never reached", false)
+}
+
+#[test]
+fn windows_fail_once_each_and_a_failed_check_ends_the_run() {
+    let (ending, log) = play_until(Until::End, three_failures);
+    assert_eq!(failed_checks(&ending), ["ada is calm", "bob is calm", "it adds up"]);
+    assert_eq!((ending.instances, ending.could_go_on), (vec![1, 1, 1], false));
+    assert!(!log.iter().any(|entry| matches!(entry.what, What::CheckHeld(_))), "a failed window never holds");
+}
+
+#[test]
+fn an_attempt_that_stops_earlier_has_the_start_of_the_same_log() {
+    let (whole, whole_log) = play_until(Until::End, three_failures);
+    let second = whole.conclusion.earlier_failures()[1].signature();
+    for (until, failures) in [(Until::FirstFailure, 1), (Until::Failure(second), 2)] {
+        let (ending, log) = play_until(until, three_failures);
+        assert_eq!(failed_checks(&ending), failed_checks(&whole)[..failures]);
+        assert!(ending.could_go_on && whole_log.starts_with(&log));
+        assert!(matches!(log.last().unwrap().what, What::CheckFailed(_)));
+    }
+}
+
+#[test]
+fn a_panic_is_a_crash_and_the_node_comes_back_with_its_disk() {
+    let (ending, log) = play_until(Until::End, |sim| {
+        let ada = sim.start("ada", ());
+        sim.command(ada, Command::Store(7, true));
+        sim.run_for(secs(1))?;
+        sim.command(ada, Command::Panic);
+        sim.check("it is down", !sim.view().is_up(ada))?;
+        let is_restored = |event: &Event| matches!(event, Event::Booted { stored: Some(7), .. });
+        sim.wait(seedbed_sim::Events::matching("restored", is_restored)).within(secs(2)).map(drop)
+    });
+    assert_eq!((failed_checks(&ending), ending.time.elapsed()), (vec!["no-panic"], secs(2)));
+    assert_eq!(log.iter().filter(|entry| entry.what == What::Crash).count(), 1);
+}
+
+#[test]
+fn a_run_that_has_failed_stays_failed_when_it_is_cut_off() {
+    let attempt = Attempt {
+        until: Until::End,
+        give_up_at: seedbed_node::VirtualTime::ZERO + millis(1500),
+        ..attempt(1, Strategy::Guided, Choices::Strategy)
+    };
+    assert_eq!(failed_checks(&play_attempt(&attempt, three_failures).0), ["ada is calm"]);
+}
+
+fn chatters_for_ever(sim: &mut Sim<Puppet>, cause: fn(u64) -> String) -> Outcome {
+    sim.monitor(Complains(cause));
+    let (ada, bob) = pair(sim);
+    loop {
+        ask(sim, ada, bob);
+        sim.run_for(secs(1))?;
+    }
+}
+
+#[test]
+fn a_run_goes_on_for_a_bounded_number_of_events_and_counts_repeats_as_one_failure() {
+    let attempt = Attempt { until: Until::End, log: None, ..attempt(1, Strategy::Guided, Choices::Strategy) };
+    let (ending, _) = play_attempt(&attempt, |sim| chatters_for_ever(sim, |_| "it spoke".into()));
+    assert_eq!(failed_checks(&ending), ["silent"]);
+    assert!(ending.instances[0] > 1000);
+    assert!((Until::EVENTS_MAX..Until::EVENTS_MAX + 10).contains(&ending.events), "{}", ending.events);
+}
+
+#[test]
+fn causes_that_quote_the_time_end_the_run_at_the_limit_of_distinct_failures() {
+    let (ending, _) = play_until(Until::End, |sim| chatters_for_ever(sim, |time| format!("it spoke at {time}")));
+    assert_eq!(failed_checks(&ending).len(), Until::FAILURES_MAX);
+}

@@ -9,6 +9,7 @@ use seedbed_format::{
 };
 
 use crate::divergence::Execution;
+use crate::known_endings::KnownEndings;
 use crate::runner::On;
 use crate::shrink::{first_survey, shrink};
 use crate::{Error, Runner};
@@ -62,10 +63,11 @@ impl Runner {
         }
 
         let budget = self.options.shrink_budget;
-        let mut replayed = Some(replayed);
+        let (mut replayed, mut known) = (Some(replayed), KnownEndings::default());
         let mut try_candidate = |candidate: &Attempt| {
-            let known = replayed.take().filter(|_| *candidate == replay);
-            match known.map_or_else(|| self.execute(On::First, candidate, &mut drop), Ok) {
+            let replayed = replayed.take().filter(|_| *candidate == replay);
+            let execute = || replayed.map_or_else(|| self.execute(On::First, candidate, &mut drop), Ok);
+            match known.get_or_execute(candidate, execute) {
                 Err(Error::Unfinished(_)) => Ok(None),
                 other => other.map(Some),
             }

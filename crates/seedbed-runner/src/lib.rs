@@ -25,6 +25,7 @@ mod divergence;
 mod error;
 mod jobs;
 mod judge;
+mod known_endings;
 mod later_failures;
 mod regressions;
 mod repeats;

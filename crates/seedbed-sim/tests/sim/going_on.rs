@@ -102,6 +102,7 @@ fn a_run_goes_on_for_a_bounded_number_of_events_and_counts_repeats_as_one_failur
 
 #[test]
 fn causes_that_quote_the_time_end_the_run_at_the_limit_of_distinct_failures() {
-    let (ending, _) = play_until(Until::End, |sim| chatters_for_ever(sim, |time| format!("it spoke at {time}")));
+    let (ending, _) =
+        play_until(Until::End, |sim| chatters_for_ever(sim, |time| format!("it spoke at {time}")));
     assert_eq!(failed_checks(&ending).len(), Until::FAILURES_MAX);
 }

@@ -41,7 +41,8 @@ fn restart_between_parts() -> Script {
 
 /// The simulator's record of a script, which the model accepts as it is.
 fn true_record(script: &Script) -> Record {
-    let case = Case { script: script.clone(), strategy: Strategy::Dense, seed: 0, shrunk: false, goes_on: false };
+    let case =
+        Case { script: script.clone(), strategy: Strategy::Dense, seed: 0, shrunk: false, goes_on: false };
     let record = Simulator::start().play(&case).unwrap().unwrap();
     compare(script, &record).unwrap();
     record

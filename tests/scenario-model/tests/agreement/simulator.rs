@@ -61,6 +61,12 @@ impl Simulator {
         };
         let ending = ending.map_err(|error| error.to_string())?;
         let schedule = ending.schedule.expect("an attempt that returns its log returns its schedule");
-        Ok(Some(Record { log, schedule, conclusion: ending.conclusion, shrunk: case.shrunk, goes_on: case.goes_on }))
+        Ok(Some(Record {
+            log,
+            schedule,
+            conclusion: ending.conclusion,
+            shrunk: case.shrunk,
+            goes_on: case.goes_on,
+        }))
     }
 }

@@ -2,7 +2,13 @@
 #
 # A pull request sweeps suites/smoke.toml on the job's own machine, and gets no secret.
 # Each night sweeps suites/nightly.toml: on your cluster if the secret SEEDBED_CLUSTER holds the text of
-# its client.toml, and otherwise on the job's own machine.
+# its client.toml, and otherwise on the job's own machine. It is then compared with the night before.
+#
+# A failure turns the job red unless its suite lists it:
+#
+#   [[known]]
+#   group = "0f377adb98"
+#   reason = "waiting for the upstream fix"
 name: seedbed
 
 on:
@@ -13,6 +19,7 @@ on:
 
 permissions:
   contents: read
+  actions: read # To download the last night's report.
 
 concurrency:
   group: seedbed-${{ github.event_name }}-${{ github.ref }}
@@ -25,9 +32,9 @@ defaults:
 jobs:
   sweep:
     runs-on: ubuntu-latest
-    timeout-minutes: ${{ github.event_name == 'pull_request' && 30 || 360 }}
+    timeout-minutes: ${{ github.event_name == 'pull_request' && 40 || 360 }}
     steps:
-      - uses: actions/checkout@v4
+      - uses: actions/checkout@v7
         with:
           persist-credentials: false
 
@@ -39,8 +46,10 @@ jobs:
           manifest=$(cargo metadata --format-version 1 | jq -r '.packages[] | select(.name == "seedbed") | .manifest_path')
           cargo install --locked --target-dir target --path "$(dirname "$manifest")/../seedbed-cli"
 
+      # The job's own time limit would skip the later steps. On this earlier one, the sweep writes its reports and fails.
       - name: Sweep
         env:
+          TIME_LIMIT: ${{ github.event_name == 'pull_request' && '25m' || '320m' }}
           SUITE: suites/${{ github.event_name == 'pull_request' && 'smoke' || 'nightly' }}.toml
           CLUSTER: ${{ github.event_name != 'pull_request' && secrets.SEEDBED_CLUSTER || '' }}
         run: |
@@ -51,16 +60,21 @@ jobs:
           fi
           unset CLUSTER
           mkdir -p out
-          seedbed sweep "$SUITE" "${cluster[@]}" --out out --json >out/verdicts.jsonl
+          status=0
+          timeout --foreground --kill-after=2m "$TIME_LIMIT" \
+            seedbed sweep "$SUITE" "${cluster[@]}" --out out --json >out/verdicts.jsonl || status=$?
+          if [ "$status" = 124 ] && [ "${#cluster[@]}" != 0 ]; then
+            seedbed cancel "$(jq -r 'select(.type == "summary") | .sweep' out/verdicts.jsonl)" "${cluster[@]}"
+          fi
+          exit "$status"
 
-      # GitHub shows ten annotations a step, so each group of failures gets one.
+      # GitHub shows ten annotations a step, so each group of failures that is not known gets one.
       - name: Summarise
         if: ${{ !cancelled() && hashFiles('out/summary.md') != '' }}
         run: |
           cat out/summary.md >>"$GITHUB_STEP_SUMMARY"
-          jq -rn '[inputs | select(.outcome == "fail")] | group_by(.check, .cause) | sort_by(-length) | .[:10][]
-            | length as $runs | min_by(.shrunk.nodes, .shrunk.decisions, .run)
-            | "\(.check): \(.cause) (runs: \($runs))\n\(.message)\nSmallest: \(.artifact)"
+          jq -rn '[inputs | select(.type == "group" and (.known | not))] | .[:10][]
+            | "\(.check): \(.cause) (runs: \(.runs))\nGroup: \(.id)\nSmallest: \(.artifact)"
             | "::error title=seedbed::" + (gsub("%"; "%25") | gsub("\r"; "%0D") | gsub("\n"; "%0A"))' out/verdicts.jsonl
 
       # An upload loses permissions, and replaying needs the build in out/builds to stay executable.
@@ -68,9 +82,29 @@ jobs:
         if: ${{ !cancelled() && hashFiles('out/verdicts.jsonl') != '' }}
         run: tar -czf seedbed-out.tar.gz out
 
-      - uses: actions/upload-artifact@v4
+      - uses: actions/upload-artifact@v7
         if: ${{ !cancelled() }}
         with:
           name: seedbed-out
           path: seedbed-out.tar.gz
           if-no-files-found: ignore
+
+      # `compare` executes the other night's build, so it takes that only from a scheduled run, never from a pull request.
+      - name: Compare with the last night
+        if: ${{ !cancelled() && github.event_name != 'pull_request' && hashFiles('out/report.json') != '' }}
+        env:
+          GH_TOKEN: ${{ github.token }}
+        run: |
+          last=$(gh run list --workflow seedbed.yml --event schedule --status completed --limit 1 \
+            --json databaseId --jq '.[].databaseId')
+          if [ -z "$last" ] || ! gh run download "$last" --name seedbed-out --dir last; then
+            echo "There is no earlier night to compare with."
+            exit 0
+          fi
+          unset GH_TOKEN
+          tar -xzf last/seedbed-out.tar.gz -C last
+          status=0
+          seedbed compare last/out out 2>comparison.txt || status=$?
+          cat comparison.txt
+          { printf '\n### Since the last night\n\n'; sed 's/^/    /' comparison.txt; } >>"$GITHUB_STEP_SUMMARY"
+          exit "$status"

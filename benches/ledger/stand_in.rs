@@ -74,7 +74,7 @@ pub async fn work(
                 LeaderEvent::Connected(_) => {
                     let held = unconfirmed.keys().copied().chain(leases.iter().map(|lease| lease.job)).collect();
                     let machine = format!("stand-in-{number}");
-                    link.send(FromWorker::Join(Join { machine, process: number, port: 0, slots: SLOTS, memory: 1 << 40, held }));
+                    link.send(FromWorker::Join(Join { machine, process: number, port: 0, slots: SLOTS, memory: 1 << 40, glibc: None, held }));
                     let again: Vec<_> = unconfirmed.keys().map(|&job| report(job, &corpus)).collect();
                     again.chunks(BATCH).for_each(|batch| link.send(FromWorker::Reports(batch.to_vec())));
                 }

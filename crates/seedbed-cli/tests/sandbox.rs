@@ -136,3 +136,22 @@ fn a_key_that_the_sandbox_cannot_hide_stops_the_build_from_starting() {
         assert!(output.stdout.is_empty());
     }
 }
+
+#[test]
+fn root_that_cannot_switch_users_is_confined_as_an_ordinary_user_is() {
+    for worker in workers().iter().filter(|worker| worker.user == 0) {
+        let confined = |script| {
+            let without_switching =
+                ["setpriv", "--bounding-set=-setuid,-setgid", env!("CARGO_BIN_EXE_seedbed")];
+            let sandbox = ["sandbox", "--hide", "key", "--", "/bin/bash", "-c", script];
+            worker.run(&[&without_switching[..], &sandbox].concat())
+        };
+        let status = confined("echo $EUID $(< /proc/self/status)");
+        let printed = String::from_utf8_lossy(&status.stdout);
+        assert!(printed.starts_with("0 ") && printed.contains("CapPrm: 0000000000000000"), "{status:?}");
+        let environment = format!("read -r -n 1 < /proc/{}/environ", worker.process.id());
+        for forbidden in ["read -r < key", "echo > key", &environment] {
+            assert!(!confined(forbidden).status.success(), "root can run `{forbidden}` in the sandbox");
+        }
+    }
+}

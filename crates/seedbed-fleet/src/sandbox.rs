@@ -3,12 +3,12 @@
 //! A worker starts each build through the hidden `seedbed sandbox` command, which calls [`enter`] and then
 //! becomes the build. From then on the process and its children:
 //!
-//! - run as `nobody` if the worker is root, and can never gain privileges;
+//! - run as `nobody` if the worker is root and may switch users, hold no capability, and can never gain one;
 //! - read only the build, system libraries and `/proc`, and write nowhere (Landlock);
 //! - make only the system calls in `ALLOWED`, none of which opens a socket or changes a file (seccomp);
 //! - see none of the worker's environment.
 //!
-//! Known gap: before Linux 6.12, a run on a worker that is not root can signal that user's processes.
+//! Known gap: before Linux 6.12, a run on a worker that cannot switch users can signal that user's processes.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -25,6 +25,7 @@ use landlock::{
     path_beneath_rules,
 };
 use rustix::process::{Gid, Uid};
+use rustix::thread::{CapabilitySet, CapabilitySets};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
 };
@@ -133,16 +134,20 @@ fn confine(build: Option<&File>, secret: &Path) -> Result<()> {
     rustix::process::nice(NICENESS)?;
     // When the machine runs out of memory, the kernel should take a run and spare the worker.
     std::fs::write("/proc/self/oom_score_adj", "1000").context("cannot write /proc/self/oom_score_adj")?;
-    let is_root = rustix::process::geteuid().is_root();
-    if is_root {
-        become_nobody().context("cannot switch to the user `nobody`")?;
-    }
+    // In a container, root may lack the capabilities to switch. It is then confined as an ordinary user is.
+    let is_nobody = rustix::process::geteuid().is_root() && become_nobody().is_ok();
     rustix::thread::set_no_new_privs(true)?;
-    rustix::thread::clear_ambient_capability_set()?;
+    let none = CapabilitySet::empty();
+    rustix::thread::set_capabilities(
+        None,
+        CapabilitySets { effective: none, permitted: none, inheritable: none },
+    )
+    .context("cannot drop capabilities")?;
     let files = restrict_files(build).context("cannot apply Landlock")?;
     ensure!(
-        is_root || files != RulesetStatus::NotEnforced,
-        "the kernel lacks Landlock; use Linux 5.13 or later with Landlock enabled, or start the worker as root"
+        is_nobody || files != RulesetStatus::NotEnforced,
+        "the kernel lacks Landlock; use Linux 5.13 or later with Landlock enabled, or start the worker as \
+         root with CAP_SETUID and CAP_SETGID"
     );
     seccompiler::apply_filter(&system_call_filter()?).context("cannot apply seccomp")?;
     ensure!(File::open(secret).is_err(), "runs could read {}; move it or make it private", secret.display());

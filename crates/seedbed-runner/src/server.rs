@@ -1,7 +1,8 @@
 //! One running copy of a build, which forks a process for each attempt.
 
 use std::ffi::OsString;
-use std::io::BufReader;
+use std::fs;
+use std::io::{self, BufReader};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
@@ -83,9 +84,17 @@ impl Server {
                 server.version = version;
                 Ok((server, hello))
             }
-            Err(ProtocolError::Closed) => Err(Error::Protocol(build.path().into(), ProtocolError::NotABuild)),
+            Err(ProtocolError::Closed) => Err(match address_space_advice().filter(|_| server.has_failed()) {
+                Some(advice) => Error::Unusable(build.path().into(), io::Error::other(advice)),
+                None => Error::Protocol(build.path().into(), ProtocolError::NotABuild),
+            }),
             Err(error) => Err(Error::Protocol(build.path().into(), error)),
         }
+    }
+
+    /// Waits for a process that has closed its output to end.
+    fn has_failed(&self) -> bool {
+        lock(&self.process).wait().is_ok_and(|status| !status.success())
     }
 
     pub(crate) fn version(&self) -> Version {
@@ -110,6 +119,29 @@ impl Drop for Server {
         // Waiting leaves no zombie, and lets tools such as `time` count the attempts' processor time.
         let _ = lock(&self.process).wait();
     }
+}
+
+/// What to change, if this machine does not let a build reserve its heaps.
+fn address_space_advice() -> Option<String> {
+    let limits = fs::read_to_string("/proc/self/limits").ok()?;
+    let is_limited = |name| {
+        limits
+            .lines()
+            .any(|line| line.strip_prefix(name).is_some_and(|rest| !rest.trim().starts_with("unlimited")))
+    };
+    let remedy = if is_limited("Max address space") {
+        "lift the limit on address space with `ulimit -v unlimited`, or LimitAS=infinity under systemd"
+    } else if is_limited("Max data size") {
+        "lift the limit on data size with `ulimit -d unlimited`, or LimitDATA=infinity under systemd"
+    } else if fs::read_to_string("/proc/sys/vm/overcommit_memory").ok()?.trim() == "2" {
+        "allow that with `sysctl vm.overcommit_memory=0`"
+    } else {
+        return None;
+    };
+    Some(format!(
+        "it ended at its start. A build reserves hundreds of GiB of address space, which takes no memory; {remedy}. \
+         To bound the memory that a run uses, give --memory-limit"
+    ))
 }
 
 fn end(process: &Mutex<Child>) {

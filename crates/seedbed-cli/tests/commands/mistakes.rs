@@ -53,3 +53,11 @@ fn init_overwrites_nothing() {
     assert_eq!(fs::read_to_string(project.path("suites/smoke.toml")).unwrap(), "mine\n");
     assert_eq!(fs::read(project.path("Cargo.toml")).unwrap(), manifest);
 }
+
+#[test]
+fn a_limit_on_address_space_is_named_with_its_remedy() {
+    for limit in ["-v", "-d"] {
+        let line = format!("ulimit {limit} 32000000; seedbed run duplicate --build ./build");
+        Project::new().sh(&line).exits(2).says(&format!("`ulimit {limit} unlimited`"));
+    }
+}

@@ -1,6 +1,6 @@
 //! A worker's end of build distribution: it fetches builds into the cache, and serves them on the way.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -21,6 +21,9 @@ const SILENCE_MAX: Duration = Duration::from_secs(10);
 const RETRY_STEP_MS: u64 = 20;
 const RETRY_MS_MAX: u64 = 2000;
 
+/// How many bytes of downloaded packs stay in memory, for workers that ask late. The newest stays whatever its size.
+const KEPT_BYTES_MAX: usize = 64 << 20;
+
 /// Fetches and serves builds. Clones share the transfers in progress.
 #[derive(Clone)]
 pub struct Distributor {
@@ -28,12 +31,19 @@ pub struct Distributor {
     cache: Cache,
     /// The transfers in progress, by the digest of the pack's file in the ledger.
     relays: Arc<Mutex<HashMap<Digest, std::sync::Weak<Relay>>>>,
+    /// The finished transfers that are still offered, oldest first.
+    kept: Arc<Mutex<VecDeque<Finished>>>,
+}
+
+struct Finished {
+    relay: Arc<Relay>,
+    bytes: usize,
 }
 
 impl Distributor {
     /// A distributor that downloads into `cache`.
     pub fn new(endpoint: Endpoint, cache: Cache) -> Self {
-        Self { endpoint, cache, relays: Arc::default() }
+        Self { endpoint, cache, relays: Arc::default(), kept: Arc::default() }
     }
 
     /// Serves other workers, for ever.
@@ -100,10 +110,7 @@ impl Distributor {
             };
             match receive.await {
                 Ok(pack) => {
-                    tokio::spawn(async move {
-                        let _offered = relay;
-                        sleep(TREE_LIFETIME).await;
-                    });
+                    self.keep_offering(relay, pack.chunks.iter().map(|chunk| chunk.len()).sum());
                     return pack;
                 }
                 Err(error) => tracing::info!("cannot get build {:.8} yet: {error:#}", manifest.digest),
@@ -112,6 +119,21 @@ impl Distributor {
             sleep(Duration::from_millis(fastrand::u64(retry_ms / 2..=retry_ms))).await;
             failures += 1;
         }
+    }
+
+    /// Offers a finished transfer until its tree ends, or newer ones need the memory.
+    pub(super) fn keep_offering(&self, relay: Arc<Relay>, bytes: usize) {
+        let offered = Arc::downgrade(&relay);
+        let mut kept = self.kept.lock().unwrap();
+        kept.push_back(Finished { relay, bytes });
+        while kept.len() > 1 && kept.iter().map(|finished| finished.bytes).sum::<usize>() > KEPT_BYTES_MAX {
+            kept.pop_front();
+        }
+        let kept = self.kept.clone();
+        tokio::spawn(async move {
+            sleep(TREE_LIFETIME).await;
+            kept.lock().unwrap().retain(|finished| Arc::as_ptr(&finished.relay) != offered.as_ptr());
+        });
     }
 
     /// Serves `file` to other workers while the returned relay lives.

@@ -7,6 +7,7 @@
 
 mod cache;
 mod distributor;
+mod glibc;
 mod pack;
 mod sources;
 #[cfg(test)]
@@ -15,6 +16,7 @@ mod transfer;
 
 pub use cache::{Cache, CachedBuild};
 pub use distributor::Distributor;
+pub use glibc::{Glibc, GlibcTooOld};
 pub use pack::{BUILD_SIZE_MAX, Manifest, Pack, PackError};
 pub use sources::{BuildSource, Sources, TREE_LIFETIME};
 pub use transfer::serve_pack;

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::CoordinatorId;
 
-/// How long a tree takes new workers. A worker keeps a pack in memory for this long after it arrives.
+/// How long a tree takes new workers. A worker keeps a pack in memory for at most this long after it arrives.
 pub const TREE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// A source's link is shared by those it serves, while each further level costs only one chunk's delay.

@@ -188,3 +188,19 @@ async fn a_pack_of_another_build_is_refused() {
     let error = distributor.obtain(Digest::of(b"what the sweep names"), FILE, ask).await.unwrap_err();
     assert_eq!(error.to_string(), "the packed build is damaged: it holds another build");
 }
+
+#[tokio::test]
+async fn only_the_newest_downloads_stay_in_memory() {
+    let fleet = Fleet::new();
+    let distributor = Distributor::new(fleet.worker.clone(), Cache::new(fleet.directory.path().into(), 0));
+    let keep = |mib: usize| {
+        let relay = Arc::default();
+        let offered = Arc::downgrade(&relay);
+        distributor.keep_offering(relay, mib << 20);
+        offered
+    };
+    let offers = [30, 30, 30].map(keep);
+    assert_eq!(offers.each_ref().map(|offer| offer.strong_count()), [0, 1, 1]);
+    assert_eq!(keep(500).strong_count(), 1);
+    assert_eq!(offers.map(|offer| offer.strong_count()), [0, 0, 0]);
+}

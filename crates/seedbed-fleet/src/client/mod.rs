@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 pub use follow::{Follower, ReadUntil, SweepUpdate};
 
-use crate::builds::{Pack, PackError};
+use crate::builds::{Glibc, Pack, PackError};
 use crate::ledger::{CHUNK_BYTES, Position, Refusal, Sweep, SweepId, SweepSpec};
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, CoordinatorStatus, Rejection, RequestEnvelope, Response,
@@ -92,7 +92,9 @@ impl Client {
         let file = Digest::of(&packed);
         let always_audited = if spec.audits_per_thousand > 0 { first_runs(&plan) } else { Vec::new() };
         let spec = SweepSpec { build: pack.manifest().digest, build_file: file, always_audited, ..spec };
-        let submit = ClientRequest::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, plan };
+        let glibc = Glibc::needed_by(executable);
+        let submit =
+            ClientRequest::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, glibc, plan };
         // Asking first finds out whether the build is needed, and costs nothing if it is not.
         match self.call(submit.clone()).await {
             Err(ClientError::Rejected(Rejection::Refused(

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 
 use super::leader::LeaderEvent;
 use super::term::Term;
+use crate::builds::GlibcTooOld;
 use crate::ledger::{
     CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, SweepId, SweepSpec,
 };
@@ -90,7 +91,8 @@ impl Session<'_> {
             ClientRequest::GetChunks { file, first } => {
                 self.read(move |view| chunks(view, file, first)).await
             }
-            ClientRequest::Submit { sweep, spec, build_file_bytes, plan } => {
+            ClientRequest::Submit { sweep, spec, build_file_bytes, glibc, plan } => {
+                GlibcTooOld::check(glibc, self.term.newest_glibc()).map_err(Rejection::from)?;
                 self.submit(sweep, spec, build_file_bytes, plan).await
             }
             ClientRequest::Open(id) => {

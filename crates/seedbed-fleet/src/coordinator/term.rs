@@ -14,7 +14,7 @@ use super::leader::{
     Context, Leader, LeaderEffect, LeaderEvent, Reservation, SessionId, Ticket, sample_costs,
 };
 use super::packs::Packs;
-use crate::builds::Sources;
+use crate::builds::{Glibc, Sources};
 use crate::dispatch::{FleetLoad, TICK};
 use crate::ledger::{Command, Ledger, LedgerError, Position};
 use crate::protocol::work::ToWorker;
@@ -34,6 +34,8 @@ pub(super) struct Term {
     unsaved_bytes: Arc<Semaphore>,
     outboxes: Mutex<Outboxes>,
     sources: Mutex<Sources>,
+    /// The C library of each connected worker, if it knows.
+    glibcs: Mutex<HashMap<SessionId, Option<Glibc>>>,
     /// As of the latest tick.
     load: Mutex<FleetLoad>,
     ended: CancellationToken,
@@ -74,6 +76,7 @@ impl Term {
             unsaved_bytes: Arc::new(Semaphore::new(UNSAVED_BYTES_MAX)),
             outboxes: Mutex::default(),
             sources: Mutex::new(Sources::new(coordinators)),
+            glibcs: Mutex::default(),
             load: Mutex::new(leader.load(Instant::now())),
             ended: CancellationToken::new(),
         });
@@ -94,6 +97,10 @@ impl Term {
     /// Runs `work`, unless the term ends first.
     pub(super) async fn during<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         self.ended.run_until_cancelled(work).await
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.ended.is_cancelled()
     }
 
     /// Runs `work` in the background, until the term ends.
@@ -126,6 +133,15 @@ impl Term {
     pub(super) async fn reserve(&self, bytes: usize) -> Reservation {
         let permits = self.unsaved_bytes.clone().acquire_many_owned(bytes.min(UNSAVED_BYTES_MAX) as u32);
         Arc::new(permits.await.expect("it is never closed"))
+    }
+
+    pub(super) fn glibcs(&self) -> MutexGuard<'_, HashMap<SessionId, Option<Glibc>>> {
+        lock(&self.glibcs)
+    }
+
+    /// The newest C library among the workers, unless there are none or one does not know its own.
+    pub(super) fn newest_glibc(&self) -> Option<Glibc> {
+        self.glibcs().values().copied().collect::<Option<Vec<_>>>()?.into_iter().max()
     }
 
     /// The workers from which others fetch builds.

@@ -27,16 +27,34 @@ pub(super) async fn serve(term: &Arc<Term>, connection: Connection, ip: IpAddr) 
     check(&join)?;
     let serves_at = SocketAddr::new(ip, join.port);
     let (session, mut messages) = term.open_session();
+    let mut presence = Presence { term, session, serves_at, why_lost: Some("its key was revoked".into()) };
+    term.glibcs().insert(session, join.glibc);
     term.tell(LeaderEvent::Joined(session, join));
     let ended = tokio::select! {
         ended = receive_messages(term, receiver, session, serves_at) => ended,
         ended = sender.forward(&mut messages) => ended,
     };
-    if let Err(error) = ended {
-        term.sources().remove(serves_at);
-        term.tell(LeaderEvent::Lost(session, error.to_string()));
-    }
+    presence.why_lost = ended.err().map(|error| error.to_string());
     Ok(())
+}
+
+/// Tells the term that a worker has gone, also when its session is dropped because its key has been revoked.
+struct Presence<'a> {
+    term: &'a Term,
+    session: SessionId,
+    serves_at: SocketAddr,
+    /// It is `None` if the leader ended the session itself.
+    why_lost: Option<String>,
+}
+
+impl Drop for Presence<'_> {
+    fn drop(&mut self) {
+        self.term.glibcs().remove(&self.session);
+        if let Some(why) = self.why_lost.take().filter(|_| !self.term.has_ended()) {
+            self.term.sources().remove(self.serves_at);
+            self.term.tell(LeaderEvent::Lost(self.session, why));
+        }
+    }
 }
 
 fn check(join: &Join) -> anyhow::Result<()> {

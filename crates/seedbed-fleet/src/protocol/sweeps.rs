@@ -3,15 +3,16 @@
 //! Each [`RequestEnvelope`] gets one [`Response`], in order, but asks that are sent together may take effect in any
 //! order. Every request is idempotent, so a client that loses its session asks the next leader again.
 
-use crate::wire::KeyId;
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
+use crate::builds::{Glibc, GlibcTooOld};
 use crate::dispatch::FleetLoad;
 use crate::ledger::{
     self, Audit, Position, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec, UnfinishedAttempt,
 };
+use crate::wire::KeyId;
 
 /// The most verdicts, unfinished attempts or audit mismatches in one reply.
 pub const PAGE_LENGTH: usize = 4096;
@@ -55,6 +56,8 @@ pub enum ClientRequest {
         spec: SweepSpec,
         /// The length of the packed build.
         build_file_bytes: u64,
+        /// The C library that the build needs.
+        glibc: Option<Glibc>,
         /// Its runs.
         plan: Plan,
     },
@@ -105,6 +108,9 @@ pub enum Rejection {
     /// The submitted build is not what its sweep says.
     #[error("the uploaded build is unusable: {0}")]
     BadBuild(String),
+    /// The submitted build would start on none of the connected workers.
+    #[error(transparent)]
+    Glibc(#[from] GlibcTooOld),
     /// The cluster needs its operator.
     #[error("{0}")]
     Failed(String),

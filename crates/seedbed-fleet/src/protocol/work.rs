@@ -13,7 +13,7 @@ use seedbed_format::{Digest, Run, RunOutcome, Verdict};
 use seedbed_runner::{Dispute, FailureAlarm};
 use serde::{Deserialize, Serialize};
 
-use crate::builds::{BuildSource, Manifest};
+use crate::builds::{BuildSource, Glibc, Manifest};
 use crate::ledger::{AuditFinding, SweepId};
 use crate::wire::encoded_size;
 
@@ -133,6 +133,8 @@ pub struct Join {
     pub slots: u32,
     /// How many bytes they may use together.
     pub memory: u64,
+    /// Its C library, if it knows.
+    pub glibc: Option<Glibc>,
     /// Jobs from earlier sessions: those awaiting confirmation, then those running, then those queued.
     pub held: Vec<Job>,
 }

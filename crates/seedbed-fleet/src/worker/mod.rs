@@ -31,7 +31,7 @@ use local_builds::{BuildEvent, LocalBuilds};
 use machine::{Worker, WorkerEffect};
 use slot::Slot;
 
-use crate::builds::{Cache, Distributor, PackError};
+use crate::builds::{Cache, Distributor, Glibc, PackError};
 use crate::config::WorkerConfig;
 use crate::protocol::work::{FromWorker, Join, ToWorker};
 use crate::sandbox::Sandbox;
@@ -72,6 +72,7 @@ pub async fn run(
         port: listener.address().port(),
         slots: capacity.slots,
         memory: capacity.memory,
+        glibc: Glibc::of_this_machine(),
         held: Vec::new(),
     };
     tracing::info!("{} has {} slots and {} MiB", identity.name(), capacity.slots, capacity.memory >> 20);

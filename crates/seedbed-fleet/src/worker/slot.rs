@@ -5,14 +5,16 @@
 
 use std::ffi::OsString;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use seedbed_format::Trace;
-use seedbed_format::protocol::{Limits, Terms};
+use seedbed_format::protocol::{Limits, ProtocolError, Terms};
 use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
 
 use super::local_builds::ReadyBuild;
+use crate::builds::{Glibc, GlibcTooOld};
 use crate::ledger::AuditFinding;
 use crate::protocol::work::{AuditStage, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
 
@@ -135,12 +137,21 @@ fn execute(
         Ok(Err(error @ (Error::NoScenario(_) | Error::Input(_)))) => JobResult::unfinished(error, true),
         // A build that does not start is most likely at fault itself. That uses a try, so the run is not retried
         // for ever.
-        Ok(Err(Error::Protocol(_, error))) => JobResult::unfinished(
-            format!("the build did not start, and the worker's log may say why: {error}"),
-            true,
-        ),
+        Ok(Err(Error::Protocol(path, error))) => JobResult::unfinished(why_not_started(&path, error), true),
         Ok(Err(error)) => JobResult::unfinished(error, false),
         Err(_) => JobResult::unfinished("the runner panicked; the worker's log has the message", true),
+    }
+}
+
+fn why_not_started(build: &Path, error: ProtocolError) -> String {
+    let needed = std::fs::read(build).ok().and_then(|executable| Glibc::needed_by(&executable));
+    match (GlibcTooOld::check(needed, Glibc::of_this_machine()), error) {
+        (Err(too_old), _) => too_old.to_string(),
+        // The submitter has started this build, so it is one.
+        (Ok(()), ProtocolError::NotABuild) => {
+            "the build did not start; the worker's log may say why, such as a missing shared library".into()
+        }
+        (Ok(()), error) => format!("the build did not start: {error}"),
     }
 }
 

@@ -51,7 +51,8 @@ impl Fixture {
     /// A connected worker with 100 bytes of memory, which has been given these leases.
     fn new(slots: u32, leases: impl IntoIterator<Item = Lease>) -> Fixture {
         let now = Instant::now();
-        let identity = Join { machine: "a".into(), process: 1, port: 0, slots, memory: 100, held: vec![] };
+        let identity =
+            Join { machine: "a".into(), process: 1, port: 0, slots, memory: 100, glibc: None, held: vec![] };
         let mut worker = Worker::new(identity, now);
         worker.handle_connected();
         leases.into_iter().for_each(|lease| worker.handle_lease(lease));

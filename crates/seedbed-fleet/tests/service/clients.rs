@@ -1,4 +1,6 @@
+use seedbed_fleet::builds::Glibc;
 use seedbed_fleet::client::{ClientError, Follower, ReadUntil};
+use seedbed_fleet::config;
 use seedbed_fleet::ledger::{Refusal, SweepId, SweepSpec, SweepState};
 use seedbed_fleet::protocol::sweeps::Rejection;
 
@@ -128,5 +130,45 @@ fn a_coordinator_says_that_it_leads_only_once_it_serves() {
                 return assert!(leader.load.is_some());
             }
         }
+    });
+}
+
+#[test]
+fn a_build_that_needs_a_newer_glibc_than_any_workers_is_refused_with_the_remedy() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let build = std::fs::read("/bin/sh").unwrap();
+        let submit =
+            async || cluster.client().submit(SweepId(1), SweepSpec::default(), plan(1), &build).await;
+        // A worker that has been given a run has joined.
+        cluster.submit(2).await;
+        let mut old = cluster.worker_with("old", Some(Glibc { major: 2, minor: 1 })).await;
+        old.lease().await;
+
+        let refusal = submit().await.unwrap_err().to_string();
+        assert!(refusal.contains("which have glibc 2.1; compile it on"), "{refusal}");
+
+        let mut new = cluster.worker_with("new", Some(Glibc::of_this_machine().unwrap())).await;
+        new.lease().await;
+        submit().await.unwrap();
+    });
+}
+
+#[test]
+fn a_worker_whose_key_is_revoked_loses_its_leases() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        let mut worker = cluster.worker("leaked").await;
+        worker.lease().await;
+
+        config::revoke(&cluster.files, cluster.files.worker().to_str().unwrap()).unwrap();
+
+        let lost = loop {
+            if let Some(attempt) = cluster.read(sweep, ReadUntil::CaughtUp).await.unfinished.pop() {
+                break attempt;
+            }
+        };
+        assert!(lost.reason.contains("revoked") && !lost.uses_try, "{lost:?}");
     });
 }

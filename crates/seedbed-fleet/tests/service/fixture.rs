@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use seedbed_fleet::builds::Glibc;
 use seedbed_fleet::client::{self, Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout, WorkerConfig};
 use seedbed_fleet::coordinator;
@@ -115,12 +116,17 @@ impl Cluster {
 
     /// A worker with one slot, which has joined the leader.
     pub async fn worker(&self, machine: &str) -> Worker {
+        self.worker_with(machine, None).await
+    }
+
+    pub async fn worker_with(&self, machine: &str, glibc: Option<Glibc>) -> Worker {
         let join = Join {
             machine: machine.into(),
             process: fastrand::u32(..),
             port: 0,
             slots: 1,
             memory: 1 << 40,
+            glibc,
             held: vec![],
         };
         let link = LeaderLink::new(&self.worker_endpoint(), Service::Work);

@@ -165,7 +165,8 @@ impl Model {
     pub fn add(&mut self, machine: &str, kind: Kind) -> WorkerKey {
         self.events_made += 1;
         let (process, Kind { slots, memory, .. }) = (self.events_made as u32, kind);
-        let join = Join { machine: machine.into(), process, port: 0, slots, memory, held: Vec::new() };
+        let join =
+            Join { machine: machine.into(), process, port: 0, slots, memory, glibc: None, held: Vec::new() };
         self.dispatcher.join(&join, self.now());
         let key = WorkerLocation::named(&join.name()).worker;
         let (running, queued, builds) = Default::default();

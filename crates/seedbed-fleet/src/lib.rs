@@ -16,6 +16,8 @@ pub mod config;
 pub mod coordinator;
 pub mod dispatch;
 mod durable;
+#[cfg(test)]
+mod histories;
 pub mod ledger;
 pub mod local;
 pub mod protocol;

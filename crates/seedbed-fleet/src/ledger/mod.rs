@@ -39,6 +39,8 @@ mod replica;
 mod retirement;
 mod roster;
 mod serve;
+#[cfg(test)]
+pub(crate) mod simulated;
 mod snapshot;
 mod stalls;
 mod status;

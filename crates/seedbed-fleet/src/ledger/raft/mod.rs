@@ -3,7 +3,7 @@
 mod network;
 mod reachability;
 mod storage;
-mod timing;
+pub(super) mod timing;
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Catching up before voting or answering: the [`RejoinGate`]'s steps, carried out on a real disk and network.
 
-mod gate;
+pub(super) mod gate;
 
 #[cfg(test)]
 mod model;

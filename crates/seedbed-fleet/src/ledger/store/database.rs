@@ -59,6 +59,29 @@ pub enum Durability {
     Later,
 }
 
+/// What the log needs of a database. The seeded histories provide it in memory.
+pub trait Storage {
+    type View: Rows;
+
+    /// The rows after the latest batch.
+    fn view(&self) -> Self::View;
+
+    /// Stores all of `writes` or none.
+    fn write(&self, writes: Writes, durability: Durability) -> Result<(), StoreError>;
+}
+
+impl Storage for Database {
+    type View = DatabaseView;
+
+    fn view(&self) -> DatabaseView {
+        Database::view(self)
+    }
+
+    fn write(&self, writes: Writes, durability: Durability) -> Result<(), StoreError> {
+        Database::write(self, writes, durability)
+    }
+}
+
 /// An open database.
 pub struct Database {
     /// fjall can show part of a batch that is being written, so readers only get views taken between batches.
@@ -217,11 +240,6 @@ impl DatabaseView {
     /// Every row, in key order.
     pub fn all(&self) -> impl Iterator<Item = Result<(Bytes, Bytes), StoreError>> {
         self.shared.trees.iter().flat_map(|(_, tree)| self.snapshot.iter(tree)).map(checked_row)
-    }
-
-    /// This view, for reading typed rows.
-    pub fn rows(&self) -> &dyn Rows {
-        self
     }
 }
 

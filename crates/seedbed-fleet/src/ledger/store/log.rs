@@ -10,7 +10,7 @@ use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
-use super::database::{Database, DatabaseView, Durability, Tree, Values};
+use super::database::{Database, DatabaseView, Durability, Storage, Tree, Values};
 use crate::ledger::StoreError;
 use crate::ledger::machine::rows::Rows;
 use crate::ledger::machine::rows::{Changes, Key};
@@ -69,12 +69,12 @@ fn rosters_key() -> Key<Vec<Roster>> {
 }
 
 /// The open log. Only one task at a time may change its entries or its vote.
-pub struct LogStore(Database);
+pub struct LogStore<S = Database>(pub S);
 
 /// The log at one instant.
-pub struct LogView {
+pub struct LogView<V = DatabaseView> {
     pub head: LogHead,
-    view: DatabaseView,
+    view: V,
 }
 
 impl LogStore {
@@ -99,10 +99,12 @@ impl LogStore {
         log.0.sync()?;
         Ok((log, bytes))
     }
+}
 
-    pub fn view(&self) -> Result<LogView, StoreError> {
+impl<S: Storage> LogStore<S> {
+    pub fn view(&self) -> Result<LogView<S::View>, StoreError> {
         let view = self.0.view();
-        Ok(LogView { head: view.rows().row(&head_key())?.unwrap_or_default(), view })
+        Ok(LogView { head: (&view as &dyn Rows).row(&head_key())?.unwrap_or_default(), view })
     }
 
     pub fn save_vote(&self, vote: Vote) -> Result<(), StoreError> {
@@ -197,26 +199,30 @@ fn remove(changes: &mut Changes, indexes: Range<u64>) {
     indexes.for_each(|index| changes.remove(&entry_key(index).bytes));
 }
 
-impl LogView {
+impl<V: Rows> LogView<V> {
+    fn rows(&self) -> &dyn Rows {
+        &self.view
+    }
+
     pub fn identity(&self) -> Result<Option<DiskIdentity>, StoreError> {
-        self.view.rows().row(&identity_key())
+        self.rows().row(&identity_key())
     }
 
     pub fn copying_from(&self) -> Result<Option<String>, StoreError> {
-        self.view.rows().row(&copying_key())
+        self.rows().row(&copying_key())
     }
 
     pub fn generation(&self) -> Result<Option<u64>, StoreError> {
-        self.view.rows().row(&generation_key())
+        self.rows().row(&generation_key())
     }
 
     pub fn rosters(&self) -> Result<Vec<Roster>, StoreError> {
-        Ok(self.view.rows().row(&rosters_key())?.unwrap_or_default())
+        Ok(self.rows().row(&rosters_key())?.unwrap_or_default())
     }
 
     /// Whether the log can be read from just after `id`: it has that entry, or was purged exactly that far.
     pub fn holds(&self, id: Option<LogId>) -> Result<bool, StoreError> {
-        let stored = id.map(|id| self.view.rows().row(&entry_key(id.index))).transpose()?.flatten();
+        let stored = id.map(|id| self.rows().row(&entry_key(id.index))).transpose()?.flatten();
         Ok(id == self.head.purged || stored.is_some_and(|entry| Some(entry.log_id) == id))
     }
 

@@ -11,11 +11,11 @@
 //! is acknowledged from it.
 
 mod blob_sync;
-mod database;
+pub(super) mod database;
 mod founder;
 mod inspect;
 mod journal;
-mod log;
+pub(super) mod log;
 mod state;
 
 use std::fs;

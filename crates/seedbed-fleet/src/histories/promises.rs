@@ -1,0 +1,196 @@
+//! The fleet's promises, as checks on a history. A broken one panics.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seedbed_format::RunOutcome;
+
+use super::workload::{Nature, PlannedSweep};
+use super::world::World;
+use crate::dispatch::WorkerLocation;
+use crate::ledger::simulated::{Entry, State};
+use crate::ledger::{
+    AuditFinding, CommandEffect, LedgerView, QueryError, Refusal, SavedVerdict, SweepId, SweepState,
+    is_repeatable,
+};
+use crate::protocol::work::{Job, JobReport, JobResult};
+
+/// Once the faults have ended, the ledger must change at least this often until nothing is left to do. A worker may
+/// be benched for 64 s.
+const STALL_MAX: Duration = Duration::from_secs(100);
+/// By then the sweeps must have ended, however busy the fleet is.
+const HISTORY_MAX: Duration = Duration::from_secs(1800);
+
+/// What a report says.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim {
+    has_verdict: bool,
+    /// Whether its attempt saw the run fail, even if it then died.
+    saw_failure: bool,
+}
+
+impl Claim {
+    pub fn of(report: &JobReport, saw_failure: bool) -> Claim {
+        Claim { has_verdict: matches!(report.result, JobResult::Verdict { .. }), saw_failure }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Promises {
+    /// Set when the history has ended well.
+    pub are_fulfilled: bool,
+    /// Every entry that any coordinator has taken for committed, and their effects.
+    committed: Vec<Entry>,
+    state: State,
+    /// The verdicts of each sweep, as a client has read them.
+    seen: BTreeMap<SweepId, Vec<SavedVerdict>>,
+    /// The jobs of confirmed reports whose attempts saw their runs fail.
+    failures: BTreeSet<Job>,
+    changed_at: Duration,
+}
+
+impl Promises {
+    /// The true ledger, which no single coordinator need know.
+    pub fn ledger(&self) -> LedgerView<'_> {
+        self.state.view()
+    }
+}
+
+impl World {
+    /// Nothing that was saved is lost, doubled or changed.
+    pub fn check_commit(&mut self, coordinator: usize, entry: Entry) {
+        let Promises { committed, state, seen, changed_at, .. } = &mut self.promises;
+        if let Some(earlier) = committed.get(entry.index()) {
+            return assert!(
+                *earlier == entry,
+                "coordinator {coordinator} replaced saved entry {}",
+                entry.index()
+            );
+        }
+        if state
+            .apply(&entry)
+            .iter()
+            .any(|answer| matches!(answer, Ok(CommandEffect::New | CommandEffect::Listed { .. })))
+        {
+            *changed_at = self.time;
+        }
+        committed.push(entry);
+        for PlannedSweep { id, .. } in &self.workload.sweeps {
+            let Ok(verdicts) = state.view().verdicts(*id, 0, usize::MAX) else { continue };
+            let runs = BTreeSet::from_iter(verdicts.iter().map(|saved| saved.run));
+            assert_eq!(runs.len(), verdicts.len(), "a run of sweep {id} has two verdicts");
+            let seen = seen.entry(*id).or_default();
+            assert!(verdicts.starts_with(seen), "a verdict of sweep {id} has changed");
+            *seen = verdicts;
+        }
+    }
+
+    /// A worker is told to forget a verdict only once the run has one, or needs none.
+    pub fn check_confirmation(&mut self, job: Job, claim: Claim) {
+        if claim.saw_failure {
+            self.promises.failures.insert(job);
+        }
+        let ledger = self.promises.ledger();
+        // An erratic run's pass may be discarded, because another attempt has seen it fail.
+        if claim.has_verdict
+            && self.workload.nature_of(job) != Nature::Erratic
+            && ledger.sweep(job.sweep).is_ok_and(|sweep| sweep.state == SweepState::Open)
+        {
+            assert!(ledger.verdict(job.sweep, job.run).unwrap().is_some(), "{job:?} was confirmed unsaved");
+        }
+    }
+
+    /// Once the faults have ended, every sweep ends, every worker lets go of every job, and a draining one exits.
+    pub fn check_progress(&mut self) {
+        if self.has_faults() {
+            return;
+        }
+        // The promise holds while a sound worker remains.
+        if self.hosts.iter().all(|host| host.process.as_ref().is_none_or(|process| process.is_draining)) {
+            self.hosts
+                .iter()
+                .position(|host| host.process.is_none())
+                .into_iter()
+                .for_each(|it| self.start_worker(it));
+        }
+        let ledger = self.promises.ledger();
+        let open =
+            Vec::from_iter(self.workload.sweeps.iter().map(|it| it.id).filter(
+                |&id| match ledger.sweep(id) {
+                    Ok(sweep) => sweep.state == SweepState::Open,
+                    Err(error) => !matches!(error, QueryError::Refused(Refusal::Deleted(_))),
+                },
+            ));
+        let held = Vec::from_iter(self.hosts.iter().map(|host| host.held()));
+        let is_draining = self.hosts.iter().flat_map(|host| &host.process).any(|process| process.is_draining);
+        let has_bad_disk = self.coordinators.iter().any(|coordinator| coordinator.bad_disk.is_some());
+        if open.is_empty() && held.iter().all(Vec::is_empty) && !is_draining && !has_bad_disk {
+            let situations =
+                Vec::from_iter(self.workload.sweeps.iter().flat_map(|sweep| self.check_answers(sweep)));
+            situations.into_iter().for_each(|situation| self.reach(situation));
+            self.promises.are_fulfilled = true;
+            return;
+        }
+        let stall = self.time - self.promises.changed_at.max(self.faults.end);
+        assert!(
+            stall < STALL_MAX && self.time < HISTORY_MAX,
+            "stuck: sweeps {open:?} are open, and workers hold {held:?}"
+        );
+    }
+
+    /// Every run has the right verdict and its trace, and every audit the right finding. Returns the situations that
+    /// the sweep has reached.
+    fn check_answers(&self, planned: &PlannedSweep) -> Vec<&'static str> {
+        let (id, ledger, mut situations) = (planned.id, self.promises.ledger(), Vec::new());
+        let sweep = ledger.sweep(id).ok();
+        let is_finished = sweep.as_ref().is_some_and(|sweep| sweep.state == SweepState::Finished);
+        assert!(is_finished || !planned.must_finish(), "sweep {id} was cut short");
+        let Some(sweep) = sweep else { return situations };
+        for (run, &nature) in (0..).zip(&planned.runs) {
+            let name = format!("run {run} of sweep {id}, which {nature:?},");
+            let Some(saved) = ledger.verdict(id, run).unwrap() else {
+                assert!(!is_finished, "{name} has no verdict");
+                continue;
+            };
+            ledger.trace(id, run).unwrap();
+            let outcome = saved.verdict.outcome;
+            let expected = match nature {
+                Nature::Passes | Nature::PassesAtLength | Nature::Leaks => RunOutcome::Pass,
+                Nature::Fails => RunOutcome::Fail,
+                Nature::Dies => RunOutcome::Inconclusive,
+                Nature::Erratic => outcome,
+            };
+            assert_eq!(outcome, expected, "{name} has the wrong verdict");
+
+            let audit = ledger.audit(id, run).unwrap();
+            let is_due = is_finished && sweep.audits(run) && is_repeatable(outcome);
+            assert!(audit.is_some() || !is_due, "{name} was not audited");
+            let has_mismatch = audit.as_ref().is_some_and(|audit| audit.is_mismatch());
+            let was_seen_to_fail = [Job::run(id, run), Job::audit(id, run)]
+                .iter()
+                .any(|job| self.promises.failures.contains(job));
+            assert!(
+                !was_seen_to_fail || outcome != RunOutcome::Pass || has_mismatch,
+                "{name} failed and is green"
+            );
+            situations.extend((outcome == RunOutcome::Inconclusive).then_some("a run was inconclusive"));
+            let Some(audit) = audit else { continue };
+            let is_elsewhere = !WorkerLocation::named(&audit.worker)
+                .shares_machine_with(WorkerLocation::named(&saved.worker));
+            match audit.finding {
+                AuditFinding::Match => {
+                    assert!(nature != Nature::Leaks || !is_elsewhere, "{name} passed its audit")
+                }
+                AuditFinding::Mismatch { .. } => {
+                    assert!(matches!(nature, Nature::Leaks | Nature::Erratic), "{name} has a mismatch");
+                    situations.push("an audit found a mismatch");
+                }
+                AuditFinding::Abandoned { .. } => {
+                    assert_eq!(nature, Nature::Erratic, "{name} lost its audit");
+                    situations.push("an audit was abandoned");
+                }
+            }
+        }
+        situations
+    }
+}

@@ -31,6 +31,7 @@ defaults:
 
 jobs:
   sweep:
+    # A cluster refuses a build that needs a newer glibc than its workers have. If it does, add a `container` of their distribution.
     runs-on: ubuntu-latest
     timeout-minutes: ${{ github.event_name == 'pull_request' && 40 || 360 }}
     steps:

@@ -127,17 +127,15 @@ impl Reporter {
         let sweep = output.sweep.as_deref();
         // The reports come first, so that a script that has read the summary line finds them.
         let written = output.folder.as_ref().map_or(Ok(()), |folder| {
-            files::write_reports(
-                &files::SweepResults {
-                    id: sweep,
-                    subject: subject.as_ref(),
-                    tally: &tally,
-                    elapsed,
-                    plots: &plots,
-                    smallest: &smallest,
-                },
+            files::write_reports(&files::SweepResults {
+                id: sweep,
+                subject: subject.as_ref(),
+                tally: &tally,
                 folder,
-            )?;
+                elapsed,
+                plots: &plots,
+                smallest: &smallest,
+            })?;
             say(&printable(&format!("Report: {}", folder.join(files::HTML).display())));
             Ok(())
         });

@@ -41,6 +41,11 @@ pub(crate) fn command(verb: &str, artifact: &Path) -> String {
     format!("seedbed {verb} {}", shell_word(&format!("{guard}{path}")))
 }
 
+/// `file` as it is named from `folder`, if it is inside. A command that names it so works in any copy of the folder.
+pub(crate) fn within<'a>(folder: &Path, file: &'a Path) -> &'a Path {
+    file.strip_prefix(folder).unwrap_or(file)
+}
+
 /// A number with its thousands marked.
 pub(crate) fn grouped(number: u64) -> String {
     match number {

@@ -103,3 +103,17 @@ fn earlier_artifacts_go_and_the_users_own_files_stay() {
     run_green();
     assert_eq!(project.sh("ls -A out/builds | wc -l; cmp build out/builds/*").exits(0).stdout, "1\n");
 }
+
+#[test]
+fn the_reports_replay_command_works_in_a_copy_of_its_folder() {
+    let project = Project::new();
+    project.catch("--out nights/out");
+    project.sh("cp -R nights/out download && rm -r nights build").exits(0);
+
+    for name in ["report.html", "summary.md", "junit.xml"] {
+        let report = fs::read_to_string(project.path("download").join(name)).unwrap();
+        let command = &report[report.find("seedbed replay").unwrap()..];
+        let command = command.split_inclusive("--shrunk").next().unwrap();
+        project.sh(&format!("cd download && {command}")).exits(100).says("fails here");
+    }
+}

@@ -4,7 +4,7 @@ use super::plots::Plot;
 use super::results::SweepResults;
 use crate::tally::Example;
 use crate::text::{counted, grouped, rounded};
-use crate::{Status, Tally, Totals, story};
+use crate::{Status, Tally, Totals};
 use askama::Template;
 
 #[derive(Template)]
@@ -30,24 +30,26 @@ struct Finding {
     command: String,
     story: Option<String>,
     page: Option<String>,
+    /// The title and the command of each of a group's other runs, and how many more are not listed.
+    other_runs: Vec<(String, String)>,
+    unlisted: u64,
 }
 
 pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let tally = sweep.tally;
     let totals = Totals { diverged: tally.diverged(), ..tally.totals };
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
-    let finding = |example: &Example, title, subtitle| {
-        let smallest = sweep.smallest_of(example);
-        Finding {
-            status: example.outcome.into(),
-            known: None,
-            title,
-            subtitle,
-            message: example.message().into(),
-            command: example.command(),
-            story: smallest.map(|smallest| story(&smallest.trace, Some(smallest.file))),
-            page: smallest.and_then(|smallest| smallest.page_name()),
-        }
+    let finding = |example: &Example, title, subtitle| Finding {
+        status: example.outcome.into(),
+        known: None,
+        title,
+        subtitle,
+        message: example.message().into(),
+        command: example.command_in(sweep.folder),
+        story: sweep.story_of(example),
+        page: sweep.smallest_of(example).and_then(|smallest| smallest.page_name()),
+        other_runs: Vec::new(),
+        unlisted: 0,
     };
     let failures = tally.groups.sorted().into_iter().map(|group| {
         let subtitle = format!(
@@ -56,7 +58,15 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
             counted(group.runs, "run"),
             group.smallest.title()
         );
-        Finding { known: group.known.clone(), ..finding(&group.smallest, group.title(), subtitle) }
+        let others = group.first_runs.values().filter(|run| run.number != group.smallest.number);
+        let other_runs: Vec<_> = others.map(|run| (run.title(), run.command_in(sweep.folder))).collect();
+        let unlisted = group.runs - 1 - other_runs.len() as u64;
+        Finding {
+            known: group.known.clone(),
+            other_runs,
+            unlisted,
+            ..finding(&group.smallest, group.title(), subtitle)
+        }
     });
     let undecided =
         tally.undecided().into_iter().map(|example| finding(example, example.title(), String::new()));

@@ -7,7 +7,7 @@
 use super::results::SweepResults;
 use crate::tally::{Example, FailureGroup, ScenarioTally};
 use crate::text::{counted, printable};
-use crate::{Status, Tally, story};
+use crate::{Status, Tally};
 use quick_junit::{NonSuccessKind, Report, TestCase, TestCaseStatus, TestSuite};
 
 pub(super) fn render(sweep: &SweepResults<'_>) -> String {
@@ -66,10 +66,9 @@ fn run_case(sweep: &SweepResults<'_>, example: &Example) -> TestCase {
         Some(failure) => format!("{}: {}", failure.check, failure.message),
         None => example.outcome.to_string(),
     };
-    let description = match sweep.smallest_of(example) {
-        Some(smallest) => story(&smallest.trace, Some(smallest.file)),
-        None => format!("{}\n{}", example.title(), example.command()),
-    };
+    let description = sweep
+        .story_of(example)
+        .unwrap_or_else(|| format!("{}\n{}", example.title(), example.command_in(sweep.folder)));
     let name = format!("seed {} (run {})", example.run.seed, example.number);
     let mut case = red(&name, example.outcome.into(), &message, &description);
     case.set_time(example.cpu);

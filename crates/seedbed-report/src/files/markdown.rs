@@ -19,18 +19,27 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         text += &format!("Audits: {audits}.\n");
     }
 
+    if !(tally.groups.sorted().is_empty() && tally.undecided().is_empty()) {
+        text += "Run the commands below in the folder that holds this file and the artifacts.\n";
+    }
+
     let (new, known) = tally.new_and_known_groups();
     let new = new.into_iter().map(|group| {
         let (id, example) = (code(&group.id.to_string()), &group.smallest);
-        [grouped(group.runs), id, code(&group.title()), code(&example.title()), code(&example.command())]
+        [
+            grouped(group.runs),
+            id,
+            code(&group.title()),
+            code(&example.title()),
+            code(&example.command_in(sweep.folder)),
+        ]
     });
     text += &table("Failures", ["Runs", "Group", "Cause", "Smallest example", "Command"], new);
     let pairs = |(scenario, name)| [code(scenario), code(name)];
     text += &table("Unmet `sometimes`", ["Scenario", "Name"], tally.unmet().into_iter().map(pairs));
-    let undecided = tally
-        .undecided()
-        .into_iter()
-        .map(|run| [Status::from(run.outcome).word().into(), code(&run.title()), code(&run.command())]);
+    let undecided = tally.undecided().into_iter().map(|run| {
+        [Status::from(run.outcome).word().into(), code(&run.title()), code(&run.command_in(sweep.folder))]
+    });
     text += &table("Diverged and inconclusive runs", ["Verdict", "Run", "Command"], undecided);
     let mismatches = tally.mismatches.iter().map(|(number, difference)| {
         [number.to_string(), code(&difference.split_whitespace().collect::<Vec<_>>().join(" "))]
@@ -38,7 +47,13 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     text += &table("Audit mismatches", ["Run", "Difference"], mismatches);
     let known = known.into_iter().map(|group| {
         let (id, reason) = (code(&group.id.to_string()), code(group.known.as_deref().unwrap_or_default()));
-        [grouped(group.runs), id, code(&group.title()), reason, code(&group.smallest.command())]
+        [
+            grouped(group.runs),
+            id,
+            code(&group.title()),
+            reason,
+            code(&group.smallest.command_in(sweep.folder)),
+        ]
     });
     text += &table("Known failures", ["Runs", "Group", "Cause", "Reason", "Command"], known);
     let unmatched = tally

@@ -10,6 +10,7 @@ mod results;
 pub(crate) use plots::Plots;
 pub(crate) use results::{OpenedArtifact, SweepResults};
 
+use crate::text::within;
 use crate::{SweepRecord, view};
 use std::path::Path;
 use std::{fs, io};
@@ -39,8 +40,9 @@ fn is_page(name: &str, path: &Path) -> bool {
         && fs::read_to_string(path).is_ok_and(|page| page.contains(POLICY))
 }
 
-/// Writes every file into `folder`, which is made if need be.
-pub(crate) fn write_reports(sweep: &SweepResults<'_>, folder: &Path) -> io::Result<()> {
+/// Writes every file into the sweep's folder, which is made if need be.
+pub(crate) fn write_reports(sweep: &SweepResults<'_>) -> io::Result<()> {
+    let folder = sweep.folder;
     let write = |name: &str, text: String| {
         let path = folder.join(name);
         fs::create_dir_all(folder).and_then(|()| fs::write(&path, text)).map_err(|error| {
@@ -49,8 +51,7 @@ pub(crate) fn write_reports(sweep: &SweepResults<'_>, folder: &Path) -> io::Resu
     };
     for smallest in sweep.smallest {
         if let Some(name) = smallest.page_name() {
-            let timelines = view::Timeline::stored(&smallest.trace);
-            write(&name, view::page(&smallest.trace, smallest.file, &timelines))?;
+            write(&name, view::page_of_report(&smallest.trace, within(folder, smallest.file)))?;
         }
     }
     if let Some(subject) = sweep.subject {

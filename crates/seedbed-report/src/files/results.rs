@@ -3,8 +3,8 @@
 use super::plots::Plots;
 use crate::progress::say;
 use crate::tally::Example;
-use crate::text::printable;
-use crate::{Subject, Tally, view};
+use crate::text::{printable, within};
+use crate::{Subject, Tally, story, view};
 use seedbed_format::Trace;
 use std::path::Path;
 use std::time::Duration;
@@ -47,6 +47,8 @@ pub(crate) struct SweepResults<'a> {
     pub id: Option<&'a str>,
     pub subject: Option<&'a Subject>,
     pub tally: &'a Tally,
+    /// Where the files go. The commands in them are to be typed there.
+    pub folder: &'a Path,
     /// Wall time, as this command saw it.
     pub elapsed: Duration,
     pub plots: &'a Plots,
@@ -54,6 +56,12 @@ pub(crate) struct SweepResults<'a> {
 }
 
 impl SweepResults<'_> {
+    /// The story of an example, if its artifact was opened.
+    pub fn story_of(&self, example: &Example) -> Option<String> {
+        let smallest = self.smallest_of(example)?;
+        Some(story(&smallest.trace, Some(within(self.folder, smallest.file))))
+    }
+
     pub fn smallest_of(&self, example: &Example) -> Option<&OpenedArtifact<'_>> {
         self.smallest.iter().find(|smallest| {
             (smallest.example.number, smallest.example.index) == (example.number, example.index)

@@ -3,17 +3,19 @@
 //! The example does not depend on the order in which verdicts arrive.
 
 use super::saved::Saved;
-use crate::text::{clipped, command, counted, shell_word};
+use crate::text::{clipped, command, counted, shell_word, within};
 use seedbed_format::{FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 /// The most characters kept of one message.
 pub(super) const MESSAGE_MAX: usize = 2000;
 /// The most groups that are kept. Without a limit, a cause that includes a name or a time would make one for each run.
 const GROUPS_MAX: usize = 1000;
+/// How many of a group's runs are kept for its list.
+const LISTED_MAX: usize = 20;
 
 /// A run that did not pass.
 #[derive(Clone, Debug)]
@@ -74,7 +76,12 @@ impl Example {
 
     /// The command that shows it again: a replay if the artifact is here, otherwise the run itself.
     pub fn command(&self) -> String {
-        match &self.artifact {
+        self.command_in(Path::new(""))
+    }
+
+    /// The same command, to be typed in `folder`.
+    pub fn command_in(&self, folder: &Path) -> String {
+        match self.artifact.as_deref().map(|path| within(folder, path)) {
             Some(path) if self.outcome == RunOutcome::Fail => format!("{} --shrunk", command("replay", path)),
             Some(path) => command("replay", path),
             None => {
@@ -97,6 +104,8 @@ pub(crate) struct FailureGroup {
     /// The reason that was given, if the list of known failures covers every one of them.
     pub known: Option<String>,
     pub smallest: Example,
+    /// Its runs with the lowest numbers, by number.
+    pub first_runs: BTreeMap<u64, Example>,
 }
 
 impl FailureGroup {
@@ -138,11 +147,18 @@ impl FailureGroups {
             runs_by_scenario: BTreeMap::new(),
             known: reason.map(String::from),
             smallest: Example::of(saved, index),
+            first_runs: BTreeMap::new(),
         });
         group.runs += 1;
         *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
         if reason.is_none() {
             group.known = None;
+        }
+        if group.first_runs.keys().nth(LISTED_MAX - 1).is_none_or(|&last| saved.number < last) {
+            group.first_runs.insert(saved.number, Example::of(saved, index));
+        }
+        if group.first_runs.len() > LISTED_MAX {
+            group.first_runs.pop_last();
         }
         let smallest = group.smallest.failure.as_ref().map(|failure| failure.shrunk);
         if (Some(failure.shrunk), saved.number) < (smallest, group.smallest.number) {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { readdirSync } from "node:fs";
 import { test } from "node:test";
 import { assertHostileTextIsInert, open, samples } from "./fixture.mjs";
 
@@ -14,7 +15,7 @@ test("the totals count audit mismatches as diverged, and both plots are drawn", 
   }
 });
 
-test("a group leads to its smallest example", async (t) => {
+test("a group leads to its smallest example, and that leads back", async (t) => {
   const page = await open(t, "plain/report.html");
   const group = page.locator("article", { hasText: "reply-whole: a part is missing" });
   assert.match(await group.innerText(), /2 runs\. The smallest is run 1:[^]*seedbed replay \S+\.seedbed --shrunk/);
@@ -23,11 +24,28 @@ test("a group leads to its smallest example", async (t) => {
   assert.match(await group.locator("pre").innerText(), /<- fails here/);
   await group.getByRole("link").click();
   assert.equal(await page.locator(".row.selected .what").textContent(), "check failed: reply-whole");
+  await page.getByRole("link", { name: "Back to the report" }).click();
+  assert.match(await page.locator("h1").innerText(), /100 runs/);
+});
+
+test("a group lists its other runs", async (t) => {
+  const page = await open(t, "plain/report.html");
+  await page.getByText("Other runs in this group").click();
+  assert.match(await page.locator(".runs ul").innerText(), /^run 0: reply-whole, seed 0, shrunk to 5 nodes.*\nseedbed replay \S+ --shrunk$/);
+});
+
+test("commands name their files from the report's folder, so that they work in a copy of it", async (t) => {
+  for (const name of ["report.html", "run-1.html"]) {
+    const page = await open(t, `plain/${name}`);
+    const text = (await page.locator(".command, pre").allTextContents()).join(" ");
+    const files = text.match(/\S+\.seedbed/g) ?? assert.fail(`${name} has no command`);
+    for (const file of files) assert.ok(readdirSync(`${samples}/plain`).includes(file), file);
+  }
 });
 
 test("hostile names and reasons stay text", async (t) => {
   const page = await open(t, "hostile/report.html");
-  await assertHostileTextIsInert(page, ["h1", "h3", "pre", "#scenarios", "#reached", "#unexercised", "#unfinished"]);
+  await assertHostileTextIsInert(page, ["h1", "h3", "pre", ".runs", "#scenarios", "#reached", "#unexercised", "#unfinished"]);
 });
 
 test("tshark reads a capture", () => {

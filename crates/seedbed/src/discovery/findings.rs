@@ -96,3 +96,37 @@ impl Findings {
         });
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::discovery::checks::Check;
+    use crate::discovery::fixture::*;
+
+    #[test]
+    fn a_missed_deadline_is_about_its_own_request_even_after_a_pause() {
+        let mut fixture = Fixture::of(Check::RequestEndsOnce);
+        let answered = fixture.ask(ADA, BOB);
+        fixture.ask(ADA, BOB);
+        let stranded = fixture.position();
+        fixture.end(answered, Reply::Missing).pause(ADA, secs(1)).wait(REQUEST_DEADLINE + micros(1));
+        assert_eq!(fixture.subject(), Some(stranded));
+    }
+
+    #[test]
+    fn a_wrong_reply_is_about_its_request() {
+        let mut fixture = Fixture::of(Check::ReplyWhole);
+        let request = fixture.ask(ADA, BOB);
+        let start = fixture.position();
+        fixture.ask(ADA, BOB);
+        fixture.answer(request, [1, 2]).end(request, complete([1]));
+        assert_eq!(fixture.subject(), Some(start));
+    }
+
+    #[test]
+    fn a_violation_does_not_inherit_the_subject_of_an_earlier_judgement() {
+        let mut fixture = Fixture::of(Check::RequestEndsOnce);
+        let request = fixture.ask(ADA, BOB);
+        fixture.end(request, Reply::Missing).end(request, Reply::Missing);
+        assert_eq!(fixture.subject(), None);
+    }
+}

@@ -149,6 +149,7 @@ impl Fixture {
     }
 
     pub fn emit(&mut self, node: NodeId, event: Event) -> &mut Fixture {
+        self.judge.history.position += 1;
         self.judge.see_event(node, &event);
         self
     }
@@ -358,6 +359,16 @@ impl Fixture {
     fn expect(&self, cause: Option<&str>) {
         let violation = &self.judge.findings.violation;
         assert_eq!(violation.as_ref().map(|violation| violation.cause), cause, "{violation:?}");
+    }
+
+    /// The position of the latest event.
+    pub fn position(&self) -> u64 {
+        self.judge.history.position
+    }
+
+    /// The position of the event that the violation is about.
+    pub fn subject(&self) -> Option<u64> {
+        self.judge.findings.violation.as_ref().expect("a check has failed").subject
     }
 
     fn exercised(&self) -> u64 {

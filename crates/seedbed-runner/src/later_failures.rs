@@ -25,14 +25,19 @@ pub(crate) struct Continuation {
 }
 
 impl Continuation {
-    /// The later failures that are to be shrunk, in order. One that happened seldom is likelier to be chosen, since a
-    /// failure that fills this run will be in many others too.
+    /// The later failures that are to be shrunk, in order.
+    ///
+    /// A failure that fills this run will be in many others too, so one that happened seldom is likelier to be chosen.
+    /// And since one bug often has several signatures, the failures of one check share that check's chance.
     fn chosen(&self) -> Vec<&Failure> {
         let instances = self.ending.as_ref().map_or(&[][..], |ending| &ending.instances);
         let mut rng = Rng::with_seed(self.attempt.run.seed);
         let mut positions: Vec<_> = (1..self.failures.len()).collect();
         positions.sort_by_cached_key(|&position| {
-            u64::from(rng.u32(..)) * instances.get(position).map_or(1, |count| count.isqrt())
+            let repeats = instances.get(position).map_or(1, |count| count.isqrt());
+            let alike =
+                self.failures.iter().filter(|other| other.check == self.failures[position].check).count();
+            u64::from(rng.u32(..)) * repeats * alike as u64
         });
         positions.truncate(CHOSEN_MAX);
         positions.sort_unstable();

@@ -6,6 +6,14 @@ use seedbed_format::{Ending, Failure, Horizon, NodeId, Schedule, Signature, Unti
 /// A run with more events than this is long.
 const LONG_EVENTS: u64 = 100_000;
 
+/// Light nodes allocate less often than this for each event. Heavier ones are charged for their allocations instead.
+const ALLOCATIONS_PER_EVENT: u64 = 3;
+
+/// What an attempt's work is worth, in the events of a light node. An event of a real stack takes ten times as long.
+pub(super) fn cost(ending: &Ending) -> u64 {
+    ending.events.max(ending.allocations / ALLOCATIONS_PER_EVENT)
+}
+
 /// A schedule that is known to fail.
 #[derive(Clone)]
 pub(super) struct Case {
@@ -15,6 +23,8 @@ pub(super) struct Case {
     pub earlier: Vec<Signature>,
     pub time: VirtualTime,
     pub events: u64,
+    /// What replaying it takes from the budget.
+    pub cost: u64,
     /// How many nodes booted.
     pub nodes: u32,
     /// The background nodes that are still present.
@@ -33,6 +43,7 @@ impl Case {
         };
         Some(Self {
             earlier: ending.conclusion.earlier_failures().iter().map(Failure::signature).collect(),
+            cost: cost(&ending),
             horizon: ending.horizon(),
             removable: ids(true).collect(),
             fixed: ids(false).collect(),

@@ -20,6 +20,7 @@ mod repeats;
 mod replay;
 mod run;
 mod samples;
+mod several_failures;
 mod shrink;
 mod size;
 mod stale;

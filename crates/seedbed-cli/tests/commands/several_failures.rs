@@ -1,0 +1,160 @@
+//! Runs in which more than one check fails.
+
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+use seedbed::{Happening, Monitor, Review, Seen};
+use seedbed_format::log::Filter;
+use seedbed_format::{Attempt, Choices, Seeds, Series, Strategy, Until};
+use seedbed_runner::{Build, Options, Runner};
+use serde_json::Value;
+
+use crate::fixture::{Project, Said};
+use crate::planted::{Answer, Question};
+
+/// Asks the address that it is given, and reports how many answers have come since. It counts duplicates too.
+struct Counter {
+    answers: u32,
+    on_duplicate: String,
+}
+
+impl Node for Counter {
+    type Config = String;
+    type Command = SocketAddr;
+    type Event = u32;
+
+    fn boot(on_duplicate: &String, _: &mut Context<u32>) -> Self {
+        Self { answers: 0, on_duplicate: on_duplicate.clone() }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<u32>, peer: SocketAddr) {
+        if self.on_duplicate == "hoard" && self.answers > 1 {
+            drop(std::hint::black_box(vec![1u8; 1 << 40]));
+        }
+        self.answers = 0;
+        cx.send(peer, b"?", Question);
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<u32>, from: SocketAddr, payload: &[u8]) {
+        if payload == b"?" {
+            return cx.send(from, b"!", Answer);
+        }
+        self.answers += 1;
+        cx.emit(&self.answers);
+        assert!(self.on_duplicate != "panic" || self.answers < 2, "answered twice");
+    }
+}
+
+/// Fails `check` whenever a node reports this many answers.
+struct Forbids {
+    check: &'static str,
+    answers: u32,
+}
+
+impl Monitor<u32> for Forbids {
+    fn observe(&mut self, seen: &Seen<'_, u32>, review: &mut Review<'_>) {
+        if matches!(seen.what, Happening::Event(&answers) if answers == self.answers) {
+            review.fail(self.check, "it counted them", format!("{} answers", self.answers), &[seen.node]);
+        }
+    }
+}
+
+/// The check `common` fails in every schedule, before a duplicate can fail `rare`. With `damage`, `common` needs a
+/// duplicate, and `rare` needs one more.
+#[seedbed::scenario(faults = [duplicate], params(damage = false, on_duplicate = "count"))]
+fn two_checks(sim: &mut Sim<Counter>) -> Outcome {
+    let answers = 1 + u32::from(sim.param::<bool>("damage")?);
+    let on_duplicate: String = sim.param("on_duplicate")?;
+    sim.monitor(Forbids { check: "common", answers });
+    sim.monitor(Forbids { check: "rare", answers: answers + 1 });
+    let (ada, bob) = (sim.start("ada", on_duplicate.clone()), sim.start("bob", on_duplicate));
+    for _ in 0..200 {
+        sim.command(ada, sim.view().address(bob));
+        sim.run_for(secs(5))?;
+    }
+    Ok(())
+}
+
+fn run(project: &Project, arguments: &str) -> Said {
+    project.run(&format!("two_checks --strategy dense --seed 1 {arguments}")).exits(100)
+}
+
+fn failures(said: &Said) -> Vec<Value> {
+    said.last("verdict")["failures"].as_array().unwrap().clone()
+}
+
+fn checks(said: &Said) -> Vec<Value> {
+    failures(said).iter().map(|failure| failure["check"].clone()).collect()
+}
+
+#[test]
+fn a_failure_that_every_run_has_does_not_hide_a_later_one() {
+    let project = Project::new();
+    let said = run(&project, "--out out").says("Later, the run also failed rare");
+    assert_eq!(checks(&said), ["common", "rare"]);
+    assert_eq!(said.all("group").len(), 2);
+
+    for (failure, decisions) in failures(&said).iter().zip([0, 1]) {
+        assert_eq!(failure["shrunk"]["decisions"], decisions);
+        let file = failure["artifact"].as_str().unwrap();
+        for schedule in ["", "--shrunk"] {
+            let replay =
+                project.sh(&format!("seedbed replay {file} {schedule} --json")).exits(100).last("replay");
+            assert_eq!((&replay["check"], &replay["reproduced"]), (&failure["check"], &Value::Bool(true)));
+            let log = project.sh(&format!("seedbed log {file} {schedule} --json")).exits(0).last("event");
+            assert!(log["text"].as_str().unwrap().contains(failure["check"].as_str().unwrap()), "{log}");
+        }
+        project.sh(&format!("seedbed view {file} --out page.html && seedbed keep {file}")).exits(0);
+    }
+}
+
+#[test]
+fn a_failure_that_never_comes_without_an_earlier_one_is_filed_under_it() {
+    let said = run(&Project::new(), "--set damage=true").says("Later, and never without this failure: rare");
+    assert_eq!(checks(&said), ["common"]);
+}
+
+#[test]
+fn a_panic_behind_another_failure_is_found() {
+    let said = run(&Project::new(), "--set on_duplicate=panic");
+    assert_eq!(checks(&said), ["common", "no-panic"]);
+}
+
+#[test]
+fn the_failures_of_a_run_that_later_dies_are_still_reported() {
+    let said = run(&Project::new(), "--set on_duplicate=hoard");
+    assert_eq!(
+        (checks(&said), &said.last("verdict")["attempts"]),
+        (vec!["common".into(), "rare".into()], &1.into())
+    );
+}
+
+#[test]
+fn the_allocations_that_shrinking_is_charged_include_crashed_boots_and_nothing_of_the_log() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = Runner::start(&build, Options::default()).unwrap();
+    let mut run = Series { strategy: Strategy::Dense, ..Series::new("two_checks", Seeds::only(1)) }.run(1);
+    let mut allocations = |run, log| {
+        let attempt = Attempt { log, until: Until::End, ..Attempt::new(run, Choices::Strategy) };
+        runner.attempt(&attempt, drop).unwrap().allocations
+    };
+    let without_crashes = allocations(run.clone(), None);
+    assert_eq!(allocations(run.clone(), Some(Filter::default())), without_crashes);
+    run.parameters.insert("on_duplicate".into(), "panic".into());
+    assert!(allocations(run, None) > without_crashes);
+}
+
+#[test]
+fn a_sweep_stores_the_same_file_and_saves_one_for_each_failure() {
+    let project = Project::new();
+    let suite = "[[runs]]\nscenario = \"two_checks\"\nseeds = \"1..2\"\nstrategy = \"dense\"\n";
+    std::fs::write(project.path("suite.toml"), suite).unwrap();
+    let swept = project.sh("seedbed sweep suite.toml --build ./build --json --out out").exits(100);
+    assert_eq!(swept.last("verdict")["checksum"], run(&project, "").last("verdict")["checksum"]);
+    assert_eq!(swept.last("summary")["audit_mismatches"], 0);
+    let later = failures(&swept)[1]["artifact"].as_str().unwrap().to_owned();
+    assert_eq!(
+        project.sh(&format!("seedbed replay {later} --json")).exits(100).last("replay")["check"],
+        "rare"
+    );
+}

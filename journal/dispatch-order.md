@@ -51,7 +51,7 @@ its share, and only once. On a large fleet a slot usually comes free sooner, and
 behind 20 s storms on eight slots takes 9.6 s, where it could not have started before the first storm ended.
 
 We did not build the two alternatives. Keeping a quarter of the slots for short runs would give the newcomer only that quarter, and
-running it on top of the others would break the memory budget.
+running it on top of the others would break the memory budget. Runs of minutes later [showed that choice to be wrong](sharing-cores.md).
 
 **A long run is audited as it goes.** A night of 64 s spent 4.2 s after its last verdict. Audits were already first in the queue,
 so the order was not at fault: a 36 s storm and then its audit simply take longer than the night. No order can shorten a chain, so

@@ -24,6 +24,7 @@ lets it save and answer nothing meanwhile.
 
 At first a link also refused any term below the highest that it had ever seen. A cluster restored from backups would then
 have been ignored by its own workers for ever. It now compares terms only while it has a session.
+Heartbeats have since become more frequent, so that a link can [go round a cut](forwarding.md).
 
 ## Leases are pushed, and are not replicated
 

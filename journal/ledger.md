@@ -99,7 +99,7 @@ Fewer elections did not raise the rate, which the link still bounds. The last ro
 neither version got anywhere. Probably each election makes every worker send its unconfirmed results at
 once, which fills the next leader's link. That needs the workers to be paced. Messages and batches of 256 KiB, rather than
 2 MiB and 1 MiB, cut the longest wait from 921 to 332 ms in the third row, but gave 3 elections in the second and 8 in the last,
-so we left them.
+so we left them. [Pacing every socket](full-links.md) came later.
 
 **Checking that a hung disk still deposes its leader showed that it did not always.** With the leader's file system frozen under load, it
 still led 3.5 s later in 1 of 8 tries before this change, and 3 of 8 after. Only a stuck append stops heartbeats, and if every write in

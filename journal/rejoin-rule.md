@@ -19,7 +19,7 @@ second verdicts. That still happened when B refused to vote until its log had ca
 Every start, with any disk: ask **every** peer, twice, for its vote and last entry; store the highest vote; copy up to the highest
 last entry; only then start Raft. Leaders sync an entry before they send it. `ledger/rejoin/gate.rs` is that rule, without I/O.
 
-The price is that a restart tolerates no dead peer. We looked hard for something cheaper, in an exhaustive model of three
+The price is that a restart tolerates no dead peer, until that peer has been [retired](retirement.md). We looked hard for something cheaper, in an exhaustive model of three
 voters (up to 330 million states; two-entry logs, no snapshots), and every cheaper rule failed:
 
 | Shortcut | Result |

@@ -4,14 +4,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use seedbed_fleet::config::{self, ClientConfig, Layout};
+use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, Layout};
 use seedbed_fleet::protocol::sweeps::CoordinatorStatus;
 use seedbed_report::{json, say, shell_word};
 
 use super::target::ClusterArg;
-
-/// In log entries. Under load a follower is always a little behind, and the answers are not of one instant.
-const USUAL_LAG: u64 = 100;
 
 const INIT_EXAMPLES: &str = "\
 Examples:
@@ -22,21 +19,33 @@ Examples:
 pub enum Command {
     /// Write the certificates and configuration of a new cluster
     #[command(after_help = INIT_EXAMPLES)]
-    Init {
-        /// Where to write them
-        #[arg(value_name = "DIR")]
-        directory: PathBuf,
-        /// The address of each coordinator: one, three or five. Naming another machine makes the
-        /// processes listen on all interfaces
-        #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
-        #[arg(default_value = "127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413")]
-        coordinators: Vec<String>,
-    },
+    Init(LayoutArgs),
     Up(super::up::Args),
     /// Show each coordinator, and the leader's workers. Fails if none leads
     Status(StatusArgs),
+    Backup(super::backup::BackupArgs),
+    Restore(super::backup::RestoreArgs),
     Issue(super::keys::IssueArgs),
     Revoke(super::keys::RevokeArgs),
+}
+
+/// `DIR --coordinators HOST:PORT,…`, which describes a new cluster.
+#[derive(clap::Args)]
+pub struct LayoutArgs {
+    /// Where to write the new cluster's files
+    #[arg(value_name = "DIR")]
+    pub(super) directory: PathBuf,
+    /// The address of each coordinator: one, three or five. Naming another machine makes the
+    /// processes listen on all interfaces
+    #[arg(long, value_name = "HOST:PORT,…", value_delimiter = ',')]
+    #[arg(default_value = "127.0.0.1:7411,127.0.0.1:7412,127.0.0.1:7413")]
+    coordinators: Vec<String>,
+}
+
+impl LayoutArgs {
+    pub(super) fn layout(&self) -> Layout {
+        Layout { coordinators: self.coordinators.iter().map(|address| address.trim().to_owned()).collect() }
+    }
 }
 
 #[derive(clap::Args)]
@@ -48,7 +57,9 @@ pub struct StatusArgs {
 impl Command {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         match self {
-            Self::Init { directory, coordinators } => init(directory, &coordinators),
+            Self::Init(args) => init(&args),
+            Self::Backup(args) => args.execute().await,
+            Self::Restore(args) => args.execute(),
             Self::Up(args) => args.execute(json).await,
             Self::Status(args) => args.execute(json).await,
             Self::Issue(args) => args.execute(json),
@@ -57,10 +68,13 @@ impl Command {
     }
 }
 
-fn init(directory: PathBuf, coordinators: &[String]) -> anyhow::Result<ExitCode> {
-    let layout =
-        Layout { coordinators: coordinators.iter().map(|address| address.trim().to_owned()).collect() };
-    let files = config::init(&directory, &layout)?;
+fn init(args: &LayoutArgs) -> anyhow::Result<ExitCode> {
+    let layout = args.layout();
+    say_how_to_start(&config::init(&args.directory, &layout)?, &layout);
+    Ok(ExitCode::SUCCESS)
+}
+
+pub(super) fn say_how_to_start(files: &ClusterFiles, layout: &Layout) {
     let word = |path: PathBuf| shell_word(&path.to_string_lossy()).to_string();
     say("Each file holds a private key. Copy it only to where it is used.\n");
     for (id, address) in (1..).zip(&layout.coordinators) {
@@ -75,7 +89,6 @@ fn init(directory: PathBuf, coordinators: &[String]) -> anyhow::Result<ExitCode>
     say(&format!("On each worker:\n  seedbed worker {}", word(files.worker())));
     say(&format!("To submit:\n  seedbed sweep SUITE --cluster {}", word(files.client())));
     say(&format!("Keep {} to yourself. It issues further keys.", word(files.authority())));
-    Ok(ExitCode::SUCCESS)
 }
 
 impl StatusArgs {
@@ -83,14 +96,18 @@ impl StatusArgs {
         let endpoint = ClientConfig::load(&self.cluster.cluster)?;
         let statuses = seedbed_fleet::client::status(&endpoint).await;
         let answers = statuses.iter().filter_map(|(_, status)| status.as_ref().ok());
-        let saved = answers.filter(|status| status.load.is_some()).map(|status| status.ledger.applied).max();
+        let leader = answers.filter(|status| status.load.is_some()).map(|status| status.ledger.clone());
+        let leader = leader.max_by_key(|ledger| ledger.term);
+        let retired = leader.as_ref().and_then(|leader| leader.retired);
         for (id, status) in statuses {
             let address = endpoint.address_of(id).unwrap_or_default();
             let leading = status.as_ref().is_ok_and(|status| status.load.is_some());
             let mut line = serde_json::json!({ "type": "coordinator", "id": id, "address": address, "leading": leading });
+            line["retired"] = (retired == Some(id)).into();
             match status {
-                Ok(status) => {
-                    say(&format!("{address}: {}", describe(&status, saved)));
+                Ok(mut status) => {
+                    status.ledger.compare_with(leader.as_ref());
+                    say(&format!("{address}: {}", describe(&status)));
                     if !status.revoked.is_empty() {
                         let keys: Vec<_> = status.revoked.iter().map(ToString::to_string).collect();
                         say(&format!("  revoked keys: {}", keys.join(", ")));
@@ -109,36 +126,20 @@ impl StatusArgs {
                 json::print(&line)?;
             }
         }
-        ensure!(saved.is_some(), "no coordinator leads, so nothing can be saved or read");
+        if let Some(id) = retired {
+            say(&format!(
+                "Coordinator {id} is retired. Until it is back, restart the others only one at a time."
+            ));
+        }
+        ensure!(leader.is_some(), "no coordinator leads, so nothing can be saved or read");
         Ok(ExitCode::SUCCESS)
     }
 }
 
-/// `saved` is how many entries the leader has applied, if there is one.
-fn describe(CoordinatorStatus { ledger, load, .. }: &CoordinatorStatus, saved: Option<u64>) -> String {
-    let behind = saved.unwrap_or_default().saturating_sub(ledger.applied);
-    if ledger.phase.has_rejoined() && behind > USUAL_LAG {
-        return format!("coordinator {}: catching up, {behind} log entries behind the leader", ledger.id);
-    }
+fn describe(CoordinatorStatus { ledger, load, .. }: &CoordinatorStatus) -> String {
     let Some(load) = load else { return ledger.to_string() };
     format!(
         "{ledger}\n  {} workers ({} benched), {} of {} slots busy, {} sweeps open with {} runs and audits to go",
         load.workers, load.workers_benched, load.slots_busy, load.slots, load.sweeps, load.jobs
     )
-}
-
-#[test]
-fn a_follower_that_lags_is_shown_as_catching_up() {
-    use seedbed_fleet::ledger::{LedgerPhase, LedgerStatus};
-
-    let phase = LedgerPhase::Following { leader: 3 };
-    let ledger = LedgerStatus { id: 2, phase, term: 1, applied: 1000, purged: 0, disk_bytes: 0 };
-    let follower = CoordinatorStatus { ledger, load: None, revoked: Vec::new() };
-    for saved in [None, Some(990), Some(1000 + USUAL_LAG)] {
-        assert_eq!(describe(&follower, saved), "coordinator 2: following coordinator 3");
-    }
-    assert_eq!(
-        describe(&follower, Some(8000)),
-        "coordinator 2: catching up, 7000 log entries behind the leader"
-    );
 }

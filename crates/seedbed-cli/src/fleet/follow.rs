@@ -179,6 +179,9 @@ fn remark_on_end(reporter: &mut Reporter, SweepUpdate { sweep, mismatches, .. }:
     match sweep.state {
         SweepState::Cancelled => reporter.say("The sweep was cancelled."),
         SweepState::Stopped => reporter.say("The sweep stopped at its limit on failures."),
+        SweepState::Paused => {
+            reporter.say("The sweep has been paused since it was restored. `seedbed resume` goes on with it.")
+        }
         SweepState::Open | SweepState::Finished => {}
     }
 }

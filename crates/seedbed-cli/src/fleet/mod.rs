@@ -1,5 +1,6 @@
 //! The commands that run a cluster or talk to one.
 
+mod backup;
 mod cluster;
 mod coordinator;
 mod fetch;
@@ -24,6 +25,7 @@ pub enum Command {
     Fetch(fetch::Args),
     Sweeps(sweeps::ListArgs),
     Cancel(sweeps::CancelArgs),
+    Resume(backup::ResumeArgs),
     Delete(sweeps::DeleteArgs),
     /// Set up, start or inspect a cluster
     #[command(subcommand)]
@@ -47,6 +49,7 @@ impl Command {
                 Self::Fetch(args) => args.execute().await,
                 Self::Sweeps(args) => args.execute(json).await,
                 Self::Cancel(args) => args.execute().await,
+                Self::Resume(args) => args.execute().await,
                 Self::Delete(args) => args.execute().await,
                 Self::Cluster(command) => command.execute(json).await,
                 Self::Coordinator(args) => args.execute().await,

@@ -26,6 +26,7 @@ impl ListArgs {
                 SweepState::Finished => "finished",
                 SweepState::Cancelled => "cancelled",
                 SweepState::Stopped => "stopped",
+                SweepState::Paused => "paused",
             };
             let submitted = spec.submission_time();
             let submitted = humantime::format_rfc3339_seconds(submitted).to_string();

@@ -162,6 +162,11 @@ impl Client {
         self.call(ClientRequest::Cancel(id)).await.map(drop)
     }
 
+    /// Goes on with a sweep that a restored cluster has paused.
+    pub async fn resume(&mut self, id: SweepId) -> Result<(), ClientError> {
+        self.call(ClientRequest::Resume(id)).await.map(drop)
+    }
+
     /// Removes a sweep with its verdicts and traces.
     pub async fn delete(&mut self, id: SweepId) -> Result<(), ClientError> {
         self.call(ClientRequest::Delete(id)).await.map(drop)

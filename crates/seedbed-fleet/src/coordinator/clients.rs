@@ -128,6 +128,7 @@ impl Session<'_> {
                 self.read(move |view| view.mismatches(sweep, PAGE_LENGTH).map(ClientReply::Mismatches)).await
             }
             ClientRequest::List => self.read(|view| view.sweeps().map(ClientReply::Sweeps)).await,
+            ClientRequest::Resume(sweep) => self.change_sweeps(Command::Resume(sweep)).await,
             ClientRequest::Cancel(sweep) => self.change_sweeps(Command::Cancel(sweep)).await,
             ClientRequest::Delete(sweep) => self.change_sweeps(Command::Delete(sweep)).await,
         }

@@ -151,6 +151,7 @@ impl Coordinator {
                 self.replication.spawn(async move { ledger.serve_peer(peer, connection).await }).await?;
             }
             Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
+            Service::Backup => self.ledger.serve_backup(connection).await?,
             Service::Status => connection.send(&self.status()).await?,
             Service::Work | Service::Sweeps => self.serve_as_leader(caller, connection).await?,
             Service::Forward => forwarding::forward(&self.ledger, &self.endpoint, caller, connection).await?,

@@ -76,8 +76,12 @@ pub enum Command {
     },
     /// Ends a sweep, keeping its verdicts.
     Cancel(SweepId),
-    /// Removes a sweep. Its id is never accepted again.
+    /// Removes a sweep, and its build unless another sweep has that too. Its id is never accepted again.
+    #[serde(rename = "Remove")]
     Delete(SweepId),
+    /// Removes a sweep, but keeps its build for another hour. That is what `Delete` meant in data format 1.
+    #[serde(rename = "Delete")]
+    DeleteKeepingBuild(SweepId),
     /// Advances the ledger's clock, expires what is old and frees some space. The leader sends this itself,
     /// and again while the answer is [`CommandEffect::New`].
     #[serde(rename = "Tidy")]
@@ -100,6 +104,10 @@ pub enum Command {
     },
     /// Carries out a command only if a sweep is open. That is what `Save` and `Audit` meant in data format 1.
     WhileOpen(SweepId, Box<Command>),
+    /// Sets an open sweep aside until it is resumed or cancelled.
+    Pause(SweepId),
+    /// Opens a paused sweep again.
+    Resume(SweepId),
 }
 
 impl Command {

@@ -9,11 +9,13 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use tokio::sync::watch;
 
+use super::backup::BackupOffer;
 use super::incarnation::Incarnation;
 use super::raft::Raft;
 use super::replica::{LedgerError, Replica, propose, while_leading};
 use super::roster::Roster;
-use super::store::{self, Store};
+use super::snapshot::{self, Snapshot};
+use super::store::{self, DiskSpace, Store};
 use super::{
     Command, CommandResult, Leadership, LedgerConfig, LedgerPhase, LedgerStatus, LedgerView, Position,
     QueryError, StopReason, serve,
@@ -49,6 +51,18 @@ impl Ledger {
         if let Some(Err(error)) = served {
             tracing::debug!("a connection from coordinator {from} ended: {error}");
         }
+    }
+
+    /// Sends the whole state to a caller of [`back_up`](super::back_up), if this coordinator leads.
+    pub async fn serve_backup(&self, mut connection: Connection) -> anyhow::Result<()> {
+        let Ok(incarnation) = self.confirm_leadership().await else {
+            let phase = self.0.phase.borrow().to_string();
+            return Ok(connection.send(&BackupOffer::Err(phase)).await?);
+        };
+        let snapshot = Snapshot::of(incarnation.store.state());
+        connection.send(&BackupOffer::Ok(())).await?;
+        let send = snapshot::send(&mut connection, &incarnation.store, snapshot);
+        Ok(incarnation.ended.run_until_cancelled(send).await.ok_or(LedgerError::NotLeader)??)
     }
 
     /// Waits until the ledger has stopped for good and closed its files.
@@ -93,11 +107,7 @@ impl Ledger {
         seen: Position,
         question: impl FnOnce(&LedgerView) -> Result<T, QueryError> + Send + 'static,
     ) -> Result<(T, Position), LedgerError> {
-        let incarnation = self.incarnation()?;
-        while_leading(&self.0, &incarnation, async |raft| {
-            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()
-        })
-        .await?;
+        let incarnation = self.confirm_leadership().await?;
         let answer = ask(&incarnation.store, move |view| {
             if view.includes(seen)? { Ok(Some((question(view)?, view.position()?))) } else { Ok(None) }
         });
@@ -132,22 +142,34 @@ impl Ledger {
     pub fn status(&self) -> LedgerStatus {
         let phase = self.0.phase.borrow().clone();
         let disk_bytes = space_taken_by(&self.0.config.data);
-        let mut status =
-            LedgerStatus { id: self.0.config.id, phase, term: 0, applied: 0, purged: 0, disk_bytes };
+        let mut status = LedgerStatus {
+            id: self.0.config.id,
+            phase,
+            term: 0,
+            applied: 0,
+            purged: 0,
+            disk_bytes,
+            retired: None,
+        };
         let Some(incarnation) = self.0.incarnation() else { return status };
         if let Some(metrics) = incarnation.raft.get().map(Raft::metrics) {
             let metrics = metrics.borrow_watched();
             status.term = metrics.current_term;
             status.applied = metrics.last_applied.next_index();
             status.purged = metrics.purged.next_index();
+            status.retired = Roster::of_stored(&metrics.membership_config).voters.absentee();
         }
         status
     }
 
-    /// The coordinator that does not vote, according to this one's log.
-    pub fn retired(&self) -> Option<CoordinatorId> {
-        let metrics = self.0.incarnation()?.raft.get()?.metrics();
-        Roster::of_stored(&metrics.borrow_watched().membership_config).voters.absentee()
+    /// Returns once this coordinator's state has every write that any leader had confirmed before the call.
+    async fn confirm_leadership(&self) -> Result<Arc<Incarnation>, LedgerError> {
+        let incarnation = self.incarnation()?;
+        while_leading(&self.0, &incarnation, async |raft| {
+            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()
+        })
+        .await?;
+        Ok(incarnation)
     }
 
     fn incarnation(&self) -> Result<Arc<Incarnation>, LedgerError> {
@@ -170,10 +192,7 @@ async fn ask<T: Send + 'static>(
 
 /// Fails unless the reserve, divided by `divisor`, is free.
 fn require_room(data: &Path, divisor: u64) -> Result<(), LedgerError> {
-    // If the disk cannot even be asked, the write will find out why.
-    let Ok(disk) = rustix::fs::statvfs(data) else { return Ok(()) };
-    let free_bytes = disk.f_bavail * disk.f_frsize;
-    let total_bytes = disk.f_blocks * disk.f_frsize;
+    let Some(DiskSpace { total_bytes, free_bytes }) = DiskSpace::at(data) else { return Ok(()) };
     if free_bytes < RESERVE_BYTES.min(total_bytes / 20) / divisor {
         return Err(LedgerError::DiskFull { free_bytes });
     }

@@ -21,8 +21,10 @@
 //! | `retirement` | Leaving a dead coordinator out, so that the others can restart without it |
 //! | `serve` | Answers to other coordinators |
 //! | `upkeep`, `lifecycle` | Periodic maintenance, starting, and recovering from disk failures |
+//! | `backup` | Saving the state in a file, and founding a new cluster on it |
 //! | `handle` | [`Ledger`], through which all of it is used |
 
+mod backup;
 mod command;
 mod config;
 mod handle;
@@ -52,6 +54,7 @@ mod survey;
 mod tests;
 mod upkeep;
 
+pub use backup::{back_up, restore};
 pub use command::{
     CHUNK_BYTES, Command, CommandEffect, CommandResult, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal,
     WRITE_BYTES_MAX,

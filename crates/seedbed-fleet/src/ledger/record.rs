@@ -106,6 +106,8 @@ pub enum SweepState {
     Cancelled,
     /// Cut short by its own limit on failures.
     Stopped,
+    /// It was open when its cluster was backed up, and waits in the restored one until an operator resumes it.
+    Paused,
 }
 
 /// A sweep's running counts.

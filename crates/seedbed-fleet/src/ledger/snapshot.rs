@@ -73,6 +73,14 @@ pub async fn send(
     read.map_err(PeerError::from).and(write)
 }
 
+/// Receives the next page's rows, or `None` after the last.
+pub async fn receive_rows(connection: &mut Connection) -> Result<Option<Vec<(Bytes, Bytes)>>, PeerError> {
+    Ok(match within(PAGE_LIMIT, connection.recv()).await? {
+        SnapshotPage::Rows(rows) => Some(rows),
+        SnapshotPage::End => None,
+    })
+}
+
 /// Receives a whole state into a new generation of `store`, synced but not installed.
 pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<Arc<StateStore>, PeerError> {
     let (pages, mut queue) = mpsc::channel(PAGES_QUEUED);
@@ -83,7 +91,7 @@ pub async fn receive(connection: &mut Connection, store: &Arc<Store>) -> Result<
         filled.map_err(|error| StoreError::Failed(format!("cannot store a snapshot: {error}")))
     });
     let read = async move {
-        while let SnapshotPage::Rows(rows) = within(PAGE_LIMIT, connection.recv()).await? {
+        while let Some(rows) = receive_rows(connection).await? {
             pages.send(rows).await.map_err(|_| PeerError::Unexpected)?;
         }
         Ok::<_, PeerError>(())

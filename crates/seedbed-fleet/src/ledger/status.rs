@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::wire::{CoordinatorId, Disagreement};
 
+/// In log entries. Under load a follower is always a little behind, and two statuses are not of one instant.
+const USUAL_LAG: u64 = 100;
+
 /// Whether this coordinator may answer clients.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Leadership {
@@ -82,12 +85,23 @@ pub enum LedgerPhase {
     },
     /// It was retired while it was silent, and cannot catch up until the leader has taken it back.
     Retired,
+    /// It has rejoined and votes, but is far behind the leader. Only [`LedgerStatus::compare_with`] can tell.
+    Lagging {
+        /// How many log entries it has yet to apply.
+        behind: u64,
+    },
 }
 
 impl LedgerPhase {
     /// Whether the coordinator has rejoined, and so votes.
     pub fn has_rejoined(&self) -> bool {
-        matches!(self, LedgerPhase::Electing | LedgerPhase::Following { .. } | LedgerPhase::Leading { .. })
+        matches!(
+            self,
+            LedgerPhase::Electing
+                | LedgerPhase::Lagging { .. }
+                | LedgerPhase::Following { .. }
+                | LedgerPhase::Leading { .. }
+        )
     }
 
     pub(super) fn leadership(&self) -> Leadership {
@@ -140,6 +154,9 @@ impl fmt::Display for LedgerPhase {
                     "retired; a leader takes it back once every coordinator answers, so start any that is down"
                 )
             }
+            LedgerPhase::Lagging { behind } => {
+                write!(f, "catching up, {behind} log entries behind the leader")
+            }
             LedgerPhase::DiskFailed { reason } => {
                 write!(f, "its disk failed ({reason}); free some space or replace it; retrying")
             }
@@ -187,10 +204,41 @@ pub struct LedgerStatus {
     pub purged: u64,
     /// The space that its data directory takes.
     pub disk_bytes: u64,
+    /// The coordinator that does not vote, according to this one's log.
+    pub retired: Option<CoordinatorId>,
+}
+
+impl LedgerStatus {
+    /// Corrects the phase with what only the leader knows: that this coordinator is retired, or far behind.
+    pub fn compare_with(&mut self, leader: Option<&LedgerStatus>) {
+        let Some(leader) = leader.filter(|_| self.phase.has_rejoined()) else { return };
+        let behind = leader.applied.saturating_sub(self.applied);
+        if leader.retired == Some(self.id) {
+            self.phase = LedgerPhase::Retired;
+        } else if behind > USUAL_LAG {
+            self.phase = LedgerPhase::Lagging { behind };
+        }
+    }
 }
 
 impl fmt::Display for LedgerStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "coordinator {}: {}", self.id, self.phase)
     }
+}
+
+#[test]
+fn a_follower_that_lags_or_is_retired_is_not_called_following() {
+    let phase = LedgerPhase::Following { leader: 3 };
+    let follower =
+        LedgerStatus { id: 2, phase, term: 1, applied: 1000, purged: 0, disk_bytes: 0, retired: None };
+    let compared = |applied, retired| {
+        let mut status = follower.clone();
+        status.compare_with(Some(&LedgerStatus { id: 3, applied, retired, ..follower.clone() }));
+        status.phase
+    };
+    assert_eq!(compared(990, None), follower.phase);
+    assert_eq!(compared(1000 + USUAL_LAG, Some(1)), follower.phase);
+    assert_eq!(compared(8000, None), LedgerPhase::Lagging { behind: 7000 });
+    assert_eq!(compared(1000, Some(2)), LedgerPhase::Retired);
 }

@@ -22,7 +22,6 @@ const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// snapshot would be gone by the time that it arrived, and the peer would need another.
 const COPY_GRACE: Duration = Duration::from_secs(3);
 const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
-const COMPACT_BYTES_MIN: u64 = 1 << 20;
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -45,17 +44,18 @@ pub async fn purge_log(store: &Store, raft: &Raft, log_bytes: u64) -> Infallible
     }
 }
 
-/// Compacts the state when removals have paused and come to a quarter of its size. The work is thereby at most
-/// four times what was removed.
+/// Compacts the state whenever removals have paused.
 pub async fn compact_state(store: &Arc<Store>) -> StoreError {
+    // An earlier incarnation may have removed files, and then stopped or run out of room.
+    if let Err(error) = store.run(|store| store.state().compact_files()).await {
+        return error;
+    }
     let mut removed_before = 0;
     loop {
         sleep(COMPACT_INTERVAL).await;
-        let state = store.state();
-        let removed = state.removed_bytes();
+        let removed = store.state().removed_bytes();
         if std::mem::replace(&mut removed_before, removed) == removed
-            && removed > COMPACT_BYTES_MIN.max(state.disk_bytes() / 4)
-            && let Err(error) = store.run(move |_| state.compact()).await
+            && let Err(error) = store.run(Store::compact).await
         {
             return error;
         }

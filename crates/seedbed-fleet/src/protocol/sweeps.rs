@@ -84,6 +84,8 @@ pub enum ClientRequest {
     Cancel(SweepId),
     /// Removes a sweep: [`ClientReply::Done`].
     Delete(SweepId),
+    /// Opens a paused sweep again: [`ClientReply::Done`].
+    Resume(SweepId),
 }
 
 /// The answer to a [`ClientRequest`].

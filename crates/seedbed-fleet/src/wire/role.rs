@@ -39,7 +39,7 @@ impl Role {
             (self, service),
             (Role::Coordinator(_), Service::Peer | Service::Forwarded)
                 | (Role::Worker, Service::Work | Service::Builds | Service::Forward)
-                | (Role::Submitter, Service::Sweeps | Service::Status | Service::Forward)
+                | (Role::Submitter, Service::Sweeps | Service::Status | Service::Backup | Service::Forward)
         )
     }
 }
@@ -71,11 +71,13 @@ pub enum Service {
     Forward,
     /// A follower carrying such a session. Its first message is the [`Caller`](super::Caller).
     Forwarded,
+    /// Copying the whole ledger, from the leader.
+    Backup,
 }
 
 impl Service {
     /// Every service.
-    pub const ALL: [Service; 7] = [
+    pub const ALL: [Service; 8] = [
         Service::Peer,
         Service::Work,
         Service::Builds,
@@ -83,6 +85,7 @@ impl Service {
         Service::Status,
         Service::Forward,
         Service::Forwarded,
+        Service::Backup,
     ];
 
     /// The application protocol's name. Its number changes when an older process could not follow the messages.
@@ -92,6 +95,7 @@ impl Service {
             Service::Work => b"seedbed-work/3",
             Service::Builds => b"seedbed-builds/2",
             Service::Sweeps => b"seedbed-sweeps/3",
+            Service::Backup => b"seedbed-backup/1",
             Service::Status => b"seedbed-status/2",
             // These carry `Work` and `Sweeps`, so their numbers change with either.
             Service::Forward => b"seedbed-forward/3",

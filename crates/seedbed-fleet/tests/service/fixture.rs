@@ -1,13 +1,14 @@
 //! A cluster inside the test's process, and scripted workers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::path::Path;
 use std::time::Duration;
 
 use seedbed_fleet::builds::Glibc;
 use seedbed_fleet::client::{self, Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout, WorkerConfig};
 use seedbed_fleet::coordinator;
-use seedbed_fleet::ledger::{SweepId, SweepSpec};
+use seedbed_fleet::ledger::{self, SweepId, SweepSpec};
 use seedbed_fleet::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
 use seedbed_format::{Digest, Divergence, Evidence, LogSummary, Plan, Series, Side, Trace, VirtualTime};
@@ -33,30 +34,33 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Writes a cluster's files. Each cluster has a loopback address to itself, so ports never clash.
+    /// Writes a cluster's files.
     pub fn configure(coordinators: u64) -> Cluster {
         let directory = tempfile::tempdir().unwrap();
-        let host = format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
-        let layout = Layout {
-            coordinators: (0..coordinators).map(|index| format!("{host}:{}", 17411 + index)).collect(),
-        };
-        Cluster {
-            running: BTreeMap::new(),
-            files: config::init(directory.path(), &layout).unwrap(),
-            _directory: directory,
-        }
+        let files = config::init(directory.path(), &layout(coordinators)).unwrap();
+        Cluster { running: BTreeMap::new(), files, _directory: directory }
     }
 
     pub fn start(coordinators: u64) -> Cluster {
-        let mut cluster = Cluster::configure(coordinators);
+        Cluster::configure(coordinators).run(coordinators)
+    }
+
+    /// Starts a new cluster on a backup.
+    pub fn restore(backup: &Path, coordinators: u64) -> Cluster {
+        let directory = tempfile::tempdir().unwrap();
+        let (files, _) = ledger::restore(backup, directory.path(), &layout(coordinators)).unwrap();
+        Cluster { running: BTreeMap::new(), files, _directory: directory }.run(coordinators)
+    }
+
+    fn run(mut self, coordinators: u64) -> Cluster {
         for id in 1..=coordinators {
-            let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
+            let (config, endpoint) = CoordinatorConfig::load(&self.files.coordinator(id)).unwrap();
             let (stop, stopped) = oneshot::channel();
             let task =
                 tokio::spawn(coordinator::run(config, endpoint, async { stopped.await.unwrap_or(()) }));
-            cluster.running.insert(id, (stop, task));
+            self.running.insert(id, (stop, task));
         }
-        cluster
+        self
     }
 
     pub async fn leader(&self) -> CoordinatorId {
@@ -137,6 +141,12 @@ impl Cluster {
         }
         worker
     }
+}
+
+/// Each cluster has a loopback address to itself, so ports never clash.
+pub fn layout(coordinators: u64) -> Layout {
+    let host = format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+    Layout { coordinators: (0..coordinators).map(|index| format!("{host}:{}", 17411 + index)).collect() }
 }
 
 pub fn plan(runs: u64) -> Plan {

@@ -22,13 +22,13 @@ const ROW_COST: usize = 512;
 const FILE_COST: usize = 64 << 10;
 
 impl StateMachine<'_> {
-    pub(super) fn delete(&mut self, id: SweepId) -> Result<CommandEffect, QueryError> {
+    /// A build that no other sweep has expires after `grace`. A client that finds its build gone uploads it again.
+    pub(super) fn delete(&mut self, id: SweepId, grace: Duration) -> Result<CommandEffect, QueryError> {
         let sweep = match self.view().sweep(id) {
             Err(QueryError::Refused(Refusal::Deleted(_))) => return Ok(CommandEffect::Repeat),
             sweep => sweep?,
         };
-        // A client may just have seen this build, and so be submitting without uploading it.
-        self.release_file(sweep.spec.build_file, GRACE)?;
+        self.release_file(sweep.spec.build_file, grace)?;
         self.changes.remove(&schema::sweeps().at(id.0).bytes);
         self.changes.put(schema::tombstone(id), &());
         self.changes.put(schema::garbage().at(id.0), &Vec::new());
@@ -48,7 +48,7 @@ impl StateMachine<'_> {
         ended.sort_unstable();
         for (newer, (ended_at, _, id)) in ended.into_iter().rev().enumerate() {
             if newer >= keep_sweeps || self.globals.clock - ended_at > keep_for {
-                self.delete(id)?;
+                self.delete(id, GRACE)?;
             }
         }
         let mut budget = SLICE_BYTES;

@@ -14,6 +14,8 @@ mod sweeps;
 mod tests;
 mod view;
 
+use std::time::Duration;
+
 pub use view::{LedgerView, QueryError};
 
 use self::rows::{Changes, Rows, Writes};
@@ -72,8 +74,11 @@ impl<'a> StateMachine<'a> {
                 require_open(&self.view().sweep(sweep)?)?;
                 self.execute(*command)
             }
+            Command::Pause(sweep) => self.pause(sweep),
+            Command::Resume(sweep) => self.resume(sweep),
             Command::Cancel(sweep) => self.cancel(sweep),
-            Command::Delete(sweep) => self.delete(sweep),
+            Command::Delete(sweep) => self.delete(sweep, Duration::ZERO),
+            Command::DeleteKeepingBuild(sweep) => self.delete(sweep, files::GRACE),
             Command::CollectGarbage { elapsed, keep_for, keep_sweeps } => {
                 self.collect_garbage(elapsed, keep_for, keep_sweeps)
             }

@@ -116,10 +116,30 @@ impl StateMachine<'_> {
 
     pub(super) fn cancel(&mut self, id: SweepId) -> Result<CommandEffect, QueryError> {
         let sweep = self.view().sweep(id)?;
-        if sweep.state != SweepState::Open {
+        if !matches!(sweep.state, SweepState::Open | SweepState::Paused) {
             return Ok(CommandEffect::Repeat);
         }
         self.update(Sweep { state: SweepState::Cancelled, ..sweep });
+        Ok(CommandEffect::New)
+    }
+
+    pub(super) fn pause(&mut self, id: SweepId) -> Result<CommandEffect, QueryError> {
+        let sweep = self.view().sweep(id)?;
+        if sweep.state != SweepState::Open {
+            return Ok(CommandEffect::Repeat);
+        }
+        self.changes.put(schema::sweeps().at(id.0), &Sweep { state: SweepState::Paused, ..sweep });
+        Ok(CommandEffect::New)
+    }
+
+    /// A finished sweep counts as resumed, since it may have finished before this command was sent again.
+    pub(super) fn resume(&mut self, id: SweepId) -> Result<CommandEffect, QueryError> {
+        let sweep = self.view().sweep(id)?;
+        match sweep.state {
+            SweepState::Paused => self.update(Sweep { state: SweepState::Open, ..sweep }),
+            SweepState::Open | SweepState::Finished => return Ok(CommandEffect::Repeat),
+            SweepState::Cancelled | SweepState::Stopped => return Err(Refusal::Ended(id).into()),
+        }
         Ok(CommandEffect::New)
     }
 

@@ -305,6 +305,31 @@ fn retention_spares_open_sweeps_and_the_builds_that_they_hold() {
     assert_eq!(ledger.view().file(Digest::of(BUILD)).unwrap(), BUILD);
 }
 
+#[test]
+fn a_build_goes_with_the_last_sweep_that_has_it() {
+    let mut ledger = Memory::with_sweep(spec(), 1);
+    ledger.apply(submit(SweepId(8), spec(), 1)).unwrap();
+    for (id, length) in [(SWEEP, Some(BUILD.len() as u64)), (SweepId(8), None)] {
+        ledger.apply(Command::Delete(id)).unwrap();
+        ledger.collect_garbage(Duration::ZERO);
+        assert_eq!(ledger.view().file_len(Digest::of(BUILD)).unwrap(), length);
+    }
+}
+
+#[test]
+fn a_paused_sweep_takes_no_verdict_and_never_expires_until_it_is_resumed_or_cancelled() {
+    let mut ledger = Memory::with_sweep(spec(), 10);
+    ledger.apply(Command::Pause(SWEEP)).unwrap();
+    ledger.collect_garbage(1000 * HOUR);
+    assert_eq!(ledger.apply(pass(0)), Err(Refusal::Ended(SWEEP)));
+
+    let resume = || Command::Resume(SWEEP);
+    assert_eq!(ledger.apply_all([resume(), resume(), pass(0)]), [Ok(New), Ok(Repeat), Ok(New)]);
+
+    let answers = ledger.apply_all([Command::Pause(SWEEP), Command::Cancel(SWEEP), resume()]);
+    assert_eq!(answers, [Ok(New), Ok(New), Err(Refusal::Ended(SWEEP))]);
+}
+
 fn random_command(random: &mut fastrand::Rng) -> Command {
     let (run, variant) = (random.u64(0..21), random.u64(0..3));
     let outcome = random

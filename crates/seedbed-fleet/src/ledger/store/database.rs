@@ -195,21 +195,28 @@ impl Database {
         Ok(self.shared.database.persist(PersistMode::SyncData)?)
     }
 
-    /// Rewrites every tree without its removed rows. Left alone, fjall frees their space only as new rows push
-    /// the removals down its levels, which is no help on a disk too full to take any.
-    pub fn compact(&self) -> Result<(), StoreError> {
+    /// Rewrites one tree without its removed rows. Left alone, fjall frees their space only as new rows push the
+    /// removals down its levels, which is no help on a disk too full to take any.
+    pub fn compact(&self, tree: usize) -> Result<(), StoreError> {
+        let (_, tree) = &self.shared.trees[tree];
         self.forget_old_versions()?;
-        for (_, tree) in &self.shared.trees {
-            tree.rotate_memtable()?;
-            while tree.sealed_memtable_count() > 0 {
-                // This fails if the flush has, which would otherwise be awaited for ever.
-                self.sync()?;
-                std::thread::sleep(Duration::from_millis(10));
-            }
+        tree.rotate_memtable()?;
+        while tree.sealed_memtable_count() > 0 {
+            // This fails if the flush has, which would otherwise be awaited for ever.
+            self.sync()?;
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        // One compaction only finds out which large values are dead. The next deletes the files that hold nothing
+        // else, and each rewrites a few of the files that are partly dead.
+        let mut dead_bytes = u64::MAX;
+        loop {
             tree.major_compact()?;
             self.forget_old_versions()?;
+            let before = std::mem::replace(&mut dead_bytes, tree.fragmented_blob_bytes());
+            if dead_bytes == 0 || dead_bytes >= before {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// fjall lets go of what no view needs only when it seals a memtable, and seals only one that was written.
@@ -219,9 +226,9 @@ impl Database {
         Ok(self.shared.tree(&UNUSED_KEY).rotate_memtable().map(drop)?)
     }
 
-    /// The size of its trees, without its journal.
-    pub fn disk_bytes(&self) -> u64 {
-        self.shared.trees.iter().map(|(_, tree)| tree.disk_space()).sum()
+    /// The size of one tree's files.
+    pub fn disk_bytes(&self, tree: usize) -> u64 {
+        self.shared.trees[tree].1.disk_space()
     }
 
     fn publish(&self) {

@@ -99,6 +99,11 @@ impl LogStore {
         log.0.sync()?;
         Ok((log, bytes))
     }
+
+    /// Gives the space of purged entries back to the file system.
+    pub fn compact(&self) -> Result<(), StoreError> {
+        self.0.compact(0)
+    }
 }
 
 impl<S: Storage> LogStore<S> {

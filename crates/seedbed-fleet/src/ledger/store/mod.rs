@@ -68,6 +68,23 @@ pub fn set_aside(data: &Path) -> io::Result<()> {
     sync_directory(data)
 }
 
+/// The size of a file system, and how much of it is free.
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl DiskSpace {
+    /// `None` if the disk cannot even be asked. The next write will then find out why.
+    pub fn at(path: &Path) -> Option<DiskSpace> {
+        let disk = rustix::fs::statvfs(path).ok()?;
+        Some(DiskSpace {
+            total_bytes: disk.f_blocks * disk.f_frsize,
+            free_bytes: disk.f_bavail * disk.f_frsize,
+        })
+    }
+}
+
 /// The open log and state.
 pub struct Store {
     pub log: LogStore,
@@ -237,6 +254,12 @@ impl Store {
         let replaced = std::mem::replace(&mut *self.state.lock().unwrap(), state);
         replaced.keep(false);
         self.announce()
+    }
+
+    /// Gives back the space of what was removed from the state, and if there was any, of the purged log too.
+    pub fn compact(&self) -> Result<(), StoreError> {
+        let room = || DiskSpace::at(&self.data).map_or(u64::MAX, |space| space.free_bytes);
+        if self.state().compact(room)? { self.log.compact() } else { Ok(()) }
     }
 
     /// Tells the watchers of changes where the state now is.

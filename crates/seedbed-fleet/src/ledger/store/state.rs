@@ -34,6 +34,9 @@ const TREES: [Tree; 4] = [
     Tree { first_tag: tag::CHUNK, values: Values::Large },
 ];
 
+/// Less than this is never worth a compaction.
+const COMPACT_BYTES_MIN: u64 = 1 << 20;
+
 /// Written with every batch.
 #[derive(Default, Serialize, Deserialize)]
 struct StateHead {
@@ -48,12 +51,17 @@ fn head_key() -> Key<StateHead> {
     Key::new(0)
 }
 
+/// The place in [`TREES`] of the tree that holds the keys that start with `tag`.
+fn tree_of(tag: u8) -> usize {
+    TREES.partition_point(|tree| tree.first_tag <= tag) - 1
+}
+
 /// One generation of the state. Installing a snapshot starts another.
 pub struct StateStore {
     database: Database,
     pub generation: u64,
-    /// The size of the rows removed since it was opened or compacted.
-    removed_bytes: AtomicU64,
+    /// For each tree, the size of the rows removed since it was opened or compacted.
+    removed_bytes: [AtomicU64; TREES.len()],
     directory: Directory,
 }
 
@@ -80,7 +88,7 @@ impl StateStore {
         let path = StateStore::directory(root, generation);
         let database = Database::open(&path, &TREES, open.clone())?;
         let directory = Directory { path, keep: AtomicBool::new(true), _open: open };
-        Ok(StateStore { database, generation, removed_bytes: AtomicU64::new(0), directory })
+        Ok(StateStore { database, generation, removed_bytes: Default::default(), directory })
     }
 
     pub fn directory(root: &Path, generation: u64) -> PathBuf {
@@ -101,18 +109,37 @@ impl StateStore {
         self.database.sync()
     }
 
-    pub fn disk_bytes(&self) -> u64 {
-        self.database.disk_bytes()
-    }
-
     pub fn removed_bytes(&self) -> u64 {
-        self.removed_bytes.load(Ordering::Relaxed)
+        self.removed_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum()
     }
 
-    /// Gives the space of removed rows back to the file system. Reads and writes go on meanwhile.
-    pub fn compact(&self) -> Result<(), StoreError> {
-        self.removed_bytes.store(0, Ordering::Relaxed);
-        self.database.compact()
+    /// Gives the space of removed files back to the file system. This is cheap and needs almost no room, since
+    /// chunks are kept outside their tree.
+    pub fn compact_files(&self) -> Result<(), StoreError> {
+        self.database.compact(tree_of(tag::CHUNK))
+    }
+
+    /// Gives the space of removed rows back, where that is worth the work and `room` allows it. Reads and writes go
+    /// on meanwhile. Returns whether it compacted anything.
+    pub fn compact(&self, room: impl Fn() -> u64) -> Result<bool, StoreError> {
+        let mut has_compacted = false;
+        // Files go first, which may make room for the rest.
+        for (tree, removed_bytes) in self.removed_bytes.iter().enumerate().rev() {
+            let (removed, size) = (removed_bytes.load(Ordering::Relaxed), self.database.disk_bytes(tree));
+            // Any other tree is rewritten whole, so it waits until the work is at most four times what was removed.
+            let is_worthwhile = || removed > size / 4 && size.saturating_sub(removed) < room();
+            if removed > COMPACT_BYTES_MIN && (tree == tree_of(tag::CHUNK) || is_worthwhile()) {
+                removed_bytes.fetch_sub(removed, Ordering::Relaxed);
+                self.database.compact(tree)?;
+                has_compacted = true;
+            }
+        }
+        Ok(has_compacted)
+    }
+
+    #[cfg(test)]
+    pub fn compact_all(&self) -> Result<(), StoreError> {
+        (0..TREES.len()).try_for_each(|tree| self.database.compact(tree))
     }
 
     /// Applies committed entries in one batch, and answers each.
@@ -141,7 +168,7 @@ impl StateStore {
             let old = rows.summary_of(key)?;
             head.sum = head.sum.wrapping_sub(old.checksum).wrapping_add(RowSummary::of(key, new).checksum);
             if new.is_none() {
-                self.removed_bytes.fetch_add(old.bytes, Ordering::Relaxed);
+                self.removed_bytes[tree_of(key[0])].fetch_add(old.bytes, Ordering::Relaxed);
             }
         }
         writes.insert(head_key().bytes, Some(head.encode()));

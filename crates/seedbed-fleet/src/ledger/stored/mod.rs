@@ -71,15 +71,15 @@ fn a_record_gains_fields_and_variants_and_a_bad_one_is_an_error() {
 
     #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
     enum Later {
-        Pause,
+        Postpone,
         Cancel(SweepId),
     }
     let later = |command| [TAGGED, &tagged::encode(&[command])].concat();
 
     let known = Vec::<Command>::decode(&later(Later::Cancel(SweepId(7)))).unwrap();
     assert!(matches!(known[..], [Command::Cancel(SweepId(7))]));
-    let unknown = Vec::<Command>::decode(&later(Later::Pause)).unwrap_err();
-    assert!(unknown.to_string().contains("Pause"), "{unknown}");
+    let unknown = Vec::<Command>::decode(&later(Later::Postpone)).unwrap_err();
+    assert!(unknown.to_string().contains("Postpone"), "{unknown}");
 
     let fields = std::collections::BTreeMap::from([("added_later", 1), ("holders", 2), ("bytes", 3)]);
     let file = super::machine::schema::FileRow::decode(&[TAGGED, &tagged::encode(&fields)].concat()).unwrap();

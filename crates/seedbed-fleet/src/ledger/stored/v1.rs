@@ -112,7 +112,7 @@ impl From<Command> for ledger::Command {
                 Self::WhileOpen(sweep, Self::Audit { sweep, audit: audit.into() }.into())
             }
             Command::Cancel(sweep) => Self::Cancel(sweep),
-            Command::Delete(sweep) => Self::Delete(sweep),
+            Command::Delete(sweep) => Self::DeleteKeepingBuild(sweep),
             Command::Tidy { elapsed, keep_for, keep_sweeps } => {
                 Self::CollectGarbage { elapsed, keep_for, keep_sweeps }
             }

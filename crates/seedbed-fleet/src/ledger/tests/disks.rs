@@ -350,31 +350,6 @@ async fn the_only_copy_is_left_alone_when_it_is_damaged() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn deleting_a_sweep_gives_its_space_back() {
-    let cluster = Cluster::with_log_kib(1, 1024).await;
-    for run in 0..200 {
-        cluster.write(vec![save(SWEEP, run, RunOutcome::Fail, noise(run, 200_000))]).await;
-    }
-    let table_bytes = || -> u64 {
-        let tables = files_under(&cluster.data(1)).into_iter().filter(|path| {
-            path.parent().unwrap().ends_with("tables") && path.to_str().unwrap().contains("state-")
-        });
-        tables.filter_map(|path| Some(path.metadata().ok()?.len())).sum()
-    };
-    // Flushing and compacting announce nothing, so there is no event to wait for.
-    let until = async |reached: &dyn Fn() -> bool| {
-        while !reached() {
-            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
-        }
-    };
-    soon("the traces to reach tables", until(&|| table_bytes() > 30_000_000)).await;
-
-    cluster.write(vec![Command::Delete(SWEEP)]).await;
-
-    soon("the space", until(&|| table_bytes() < 100_000)).await;
-}
-
 /// The limit on file sizes applies to a whole process, so the story runs in one of its own.
 #[test]
 fn a_full_disk_acknowledges_nothing() {

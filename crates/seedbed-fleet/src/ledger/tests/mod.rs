@@ -7,6 +7,7 @@ mod files;
 mod races;
 mod retirement;
 mod samples;
+mod space;
 
 use bytes::Bytes;
 use seedbed_format::{Coverage, Digest, Plan, RunOutcome, Seeds, Series, Verdict};

@@ -26,7 +26,7 @@ async fn impatient_cluster(coordinators: u64) -> Cluster {
 async fn until_retired(cluster: &Cluster, retired: Option<CoordinatorId>, ids: &[CoordinatorId]) {
     // A change of voters announces nothing, so there is no event to wait for.
     let changed = async {
-        while cluster.leader().await.retired() != retired {
+        while cluster.leader().await.status().retired != retired {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     };

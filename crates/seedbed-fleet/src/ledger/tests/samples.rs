@@ -89,7 +89,7 @@ fn write_sample() {
     let answers = store.state().apply(&[founding_entry(1), entries[0].clone()]).unwrap();
     assert!(answers.iter().flatten().all(Result::is_ok), "{answers:?}");
     // The state is then in tables and the log in a journal, so the sample has both kinds of file.
-    store.state().compact().unwrap();
+    store.state().compact_all().unwrap();
     store.log.purge(entries[0].log_id).unwrap();
     drop(store);
 

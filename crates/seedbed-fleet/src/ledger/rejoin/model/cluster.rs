@@ -198,7 +198,12 @@ impl ClusterModel {
             }
             ModelAction::Propose => self.propose(slot, None),
             ModelAction::Apply { length } if running => {
-                let known = own.disk.log.iter().zip(&self.committed).take_while(|(a, b)| a == b).count();
+                // It can have heard of a commit only from a leader whose ballot it has accepted.
+                let is_heard =
+                    |&&point: &&usize| point == 1 || Some(self.committed[point - 1].ballot) <= own.disk.vote;
+                let heard =
+                    &self.committed[..self.commit_points.iter().rfind(is_heard).copied().unwrap_or(0)];
+                let known = own.disk.log.iter().zip(heard).take_while(|(a, b)| a == b).count();
                 own.disk.applied = own.disk.applied.max(known.min(length));
             }
             ModelAction::Purge if running => own.disk.purged = own.disk.applied,

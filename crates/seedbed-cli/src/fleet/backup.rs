@@ -1,0 +1,72 @@
+//! `seedbed cluster backup`, `seedbed cluster restore` and `seedbed resume`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use seedbed_fleet::config::ClientConfig;
+use seedbed_fleet::ledger::{self, SweepState};
+use seedbed_report::{say, shell_word};
+
+use super::cluster::{LayoutArgs, say_how_to_start};
+use super::target::{ClusterArg, SweepArgs};
+
+/// Save every sweep, verdict, trace and build of a running cluster in one file
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// Where to write the backup. It must not exist
+    #[arg(value_name = "BACKUP")]
+    backup: PathBuf,
+    #[command(flatten)]
+    cluster: ClusterArg,
+}
+
+impl BackupArgs {
+    pub async fn execute(self) -> anyhow::Result<ExitCode> {
+        let bytes = ledger::back_up(&ClientConfig::load(&self.cluster.cluster)?, &self.backup).await?;
+        say(&format!("Wrote {} ({:.1} MiB).", self.backup.display(), bytes as f64 / f64::from(1 << 20)));
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Write the files of a new cluster, of any size, that starts with a backup's sweeps
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A file from `seedbed cluster backup`
+    #[arg(value_name = "BACKUP")]
+    backup: PathBuf,
+    #[command(flatten)]
+    new: LayoutArgs,
+}
+
+impl RestoreArgs {
+    pub fn execute(self) -> anyhow::Result<ExitCode> {
+        let layout = self.new.layout();
+        let (files, sweeps) = ledger::restore(&self.backup, &self.new.directory, &layout)?;
+        let verdicts: u64 = sweeps.iter().map(|sweep| sweep.totals.saved()).sum();
+        say(&format!("Restored {} sweeps with {verdicts} verdicts into a new cluster.", sweeps.len()));
+        say_how_to_start(&files, &layout);
+        let client = files.client().to_string_lossy().into_owned();
+        for sweep in sweeps.iter().filter(|sweep| sweep.state == SweepState::Paused) {
+            let (id, pending, client) = (sweep.id, sweep.totals.pending(), shell_word(&client));
+            say(&format!(
+                "To go on with a paused sweep's {pending} runs:\n  seedbed resume {id} --cluster {client}"
+            ));
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Go on with a sweep that was open when its cluster was backed up
+#[derive(clap::Args)]
+pub struct ResumeArgs {
+    #[command(flatten)]
+    target: SweepArgs,
+}
+
+impl ResumeArgs {
+    pub async fn execute(self) -> anyhow::Result<ExitCode> {
+        self.target.cluster.connect()?.resume(self.target.sweep).await?;
+        say(&format!("sweep {} is no longer paused", self.target.sweep));
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -64,7 +64,7 @@ impl Causes {
             entry.decided && has_few_decisions(failed)
                 || at > start && is_fault(entry) && is_among(entry, &failure.nodes)
         };
-        self.factors[end] = (0..end).filter(mattered).chain(self.subject).collect();
+        self.factors[end] = (0..end).filter(|at| Some(*at) == self.subject || mattered(at)).collect();
     }
 }
 

@@ -14,6 +14,8 @@ const LANES_SHARE = 0.3;
 const LANE_WIDTH = { least: 36, most: 120 };
 /** If the column of nodes' names would leave less than this for the text, each row has its names on a line of their own. */
 const TEXT_WIDTH_MIN = 280;
+/** The most arrows that are drawn with neither end in sight. */
+const PASSING_MAX = 6;
 
 /**
  * @param {Element} parent
@@ -148,13 +150,22 @@ class Diagram {
     const firstBelow = (/** @type {number} */ y) => firstAtLeast(this.rows.length, (row) => this.tops[row], y);
     const inSight = this.rows.slice(Math.max(0, firstBelow(top) - 1), firstBelow(bottom));
     this.drawBackdrop(canvas, top, Math.min(bottom, this.height));
-    for (const index of this.flights) {
-      const send = this.timeline.events[index].cause ?? index;
-      if (this.y(index) >= top && this.y(send) <= bottom) this.drawFlight(canvas, index, causes.has(index));
-    }
+    for (const index of this.flightsIn(top, bottom)) this.drawFlight(canvas, index, causes.has(index));
     for (const index of inSight) {
       this.drawRow(canvas, index, index === selected ? "selected" : causes.has(index) ? "cause" : "");
     }
+  }
+
+  /**
+   * The flights to draw between two heights. Those that only pass through are left out if they would hide the others.
+   * @param {number} top
+   * @param {number} bottom
+   */
+  flightsIn(top, bottom) {
+    const start = (/** @type {number} */ index) => this.y(this.timeline.events[index].cause ?? index);
+    const crossing = this.flights.filter((index) => this.y(index) >= top && start(index) <= bottom);
+    const withAnEndInSight = crossing.filter((index) => start(index) >= top || this.y(index) <= bottom);
+    return crossing.length - withAnEndInSight.length > PASSING_MAX ? withAnEndInSight : crossing;
   }
 
   /**

@@ -4,6 +4,8 @@
 
 /** How many of an event's causes, or effects, the panel lists. */
 const LISTED_MAX = 40;
+/** A run that has not been shrunk has hundreds of these, so they are listed after its other faults. */
+const MILD_FAULTS = ["delay", "hold", "duplicate"];
 
 /** @param {string} id */
 function byId(id) {
@@ -34,7 +36,11 @@ function describeEvent(place) {
   byId("link").setAttribute("href", fragmentOf(place));
   byId("link-status").textContent = "";
   const chain = [...causesOf(timeline, selected)].filter((index) => index !== selected && !factors.includes(index));
-  listEvents("factors", timeline, factors.toSorted((a, b) => b - a));
+  const subject = factors.filter((index) => index === timeline.subject);
+  const isMild = (/** @type {number} */ index) => Number(MILD_FAULTS.includes(timeline.events[index].kind));
+  const faults = factors.filter((index) => !subject.includes(index));
+  listEvents("subject", timeline, subject);
+  listEvents("factors", timeline, faults.sort((a, b) => isMild(a) - isMild(b) || b - a));
   listEvents("causes", timeline, chain.sort((a, b) => b - a));
   listEvents("effects", timeline, effectsOf(timeline, selected));
 }
@@ -46,7 +52,7 @@ function describeEvent(place) {
  * @param {number[]} indexes
  */
 function listEvents(id, timeline, indexes) {
-  const buttons = [...new Set(indexes)].slice(0, LISTED_MAX).map((index) => {
+  const buttons = indexes.slice(0, LISTED_MAX).map((index) => {
     const { micros, who, text } = timeline.events[index];
     const button = document.createElement("button");
     button.dataset.index = String(index);
@@ -77,6 +83,6 @@ function describeGaps({ timeline, scope }) {
 }
 
 function fillLegend() {
-  const entries = [...MARKS].flatMap(([kind, { glyph, meaning }]) => [withText("dt", glyph, kind), withText("dd", meaning)]);
+  const entries = [...MARKS].flatMap(([kind, { glyph, meaning }]) => [withText("dt", glyph, `of-${kind}`), withText("dd", meaning)]);
   byId("marks").replaceChildren(...entries);
 }

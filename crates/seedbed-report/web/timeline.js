@@ -33,6 +33,7 @@
  * @property {number[]} selectedNodes Indexes of the nodes whose events the page holds. Empty means all.
  * @property {LogEvent[]} events
  * @property {number | null} focus Index of the failure, or of a divergence's first difference, if the page holds it.
+ * @property {number | null} subject Index of the earlier event that the failure is about, if the page holds it.
  * @property {{start: number, end: number}[]} windows The failed check's windows, in virtual microseconds.
  */
 

@@ -30,6 +30,7 @@ pub struct Timeline {
     selected_nodes: Vec<usize>,
     events: Vec<Event>,
     focus: Option<usize>,
+    subject: Option<usize>,
     windows: Vec<Range<u64>>,
 }
 
@@ -66,13 +67,10 @@ impl Timeline {
         if timeline.focus.is_none() {
             timeline.left_out.push(format!("It leaves out the failure, at {}.", of.log.time));
         }
-        if let Some(subject) = of.failure.subject {
-            match timeline.events.iter_mut().find(|event| event.position == subject) {
-                Some(event) => event.note = Some("The failure is about this event.".into()),
-                None => timeline
-                    .left_out
-                    .push(format!("It leaves out event {subject}, which the failure is about.")),
-            }
+        if let Some(subject) = timeline.subject {
+            timeline.events[subject].note = Some("The failure is about this event.".into());
+        } else if let Some(position) = of.failure.subject {
+            timeline.left_out.push(format!("It leaves out event {position}, which the failure is about."));
         }
         timeline
     }
@@ -168,6 +166,7 @@ impl Timeline {
             selected_nodes: lanes_of(&excerpt.nodes),
             events: (0..entries.len()).map(event).collect(),
             focus: causes.failure,
+            subject: causes.subject,
             windows: excerpt.windows.iter().map(|window| micros(window.start)..micros(window.end)).collect(),
         }
     }

@@ -5,7 +5,7 @@ import { button, open, rows, selected } from "./fixture.mjs";
 
 test("the causes of a missed deadline include its request, though it looks like chatter", async (t) => {
   const page = await open(t, "plain/deadline.html", "#schedule=original");
-  assert.ok((await page.locator("#factors span").allTextContents()).includes("emitted RequestStarted req=7"));
+  assert.equal(await page.locator("#subject span").textContent(), "emitted RequestStarted req=7");
   await page.keyboard.press("ArrowLeft");
   assert.equal(await selected(page), "emitted RequestStarted req=7");
   assert.equal(await page.locator(".row.selected .note").textContent(), "The failure is about this event.");

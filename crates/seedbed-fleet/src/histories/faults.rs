@@ -9,7 +9,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 use super::workers::WorkerEvent;
-use super::world::{Event, Place, World};
+use super::world::{Event, Place, Theme, World};
 use crate::ledger::simulated::Disk;
 
 #[derive(Clone, Copy, Debug)]
@@ -66,8 +66,15 @@ pub(super) struct Faults {
 }
 
 impl Faults {
-    pub fn draw(random: &mut Rng) -> Faults {
-        let mix = KINDS.into_iter().flat_map(|kind| vec![kind; [0, 0, 1, 4][random.usize(..4)]]).collect();
+    pub fn draw(theme: Theme, random: &mut Rng) -> Faults {
+        let mix = match theme {
+            Theme::Anything => {
+                KINDS.into_iter().flat_map(|kind| vec![kind; [0, 0, 1, 4][random.usize(..4)]]).collect()
+            }
+            Theme::LastSlots => {
+                [vec![Fault::ResetSession; 5], vec![Fault::CrashWorker, Fault::Pause]].concat()
+            }
+        };
         Faults {
             end: Duration::from_secs(random.u64(5..=20)),
             slow_one_in: [10, 100, u32::MAX][random.usize(..3)],

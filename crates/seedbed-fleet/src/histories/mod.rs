@@ -5,7 +5,7 @@
 //! checked throughout. To replay one seed and see its events:
 //!
 //! ```sh
-//! SEEDBED_FLEET_SEEDS=17 cargo test --release -p seedbed-fleet --lib histories::every -- --nocapture
+//! SEEDBED_FLEET_SEED=17 cargo test --release -p seedbed-fleet --lib histories::every -- --nocapture
 //! ```
 //!
 //! | Module | Job |
@@ -28,12 +28,12 @@ mod world;
 use std::collections::BTreeMap;
 use std::panic::catch_unwind;
 
+use rayon::iter::Either;
 use rayon::prelude::*;
-use seedbed_format::Seeds;
 
 use world::{Summary, World};
 
-const HISTORIES: u64 = 10_000;
+const HISTORIES: u64 = 20_000;
 
 /// Each must happen in at least one history of a thousand, or the histories would prove little about it.
 const SITUATIONS: [&str; 14] = [
@@ -55,15 +55,21 @@ const SITUATIONS: [&str; 14] = [
 
 #[test]
 fn every_history_keeps_the_promises() {
-    let chosen = std::env::var("SEEDBED_FLEET_SEEDS").ok().map(|seeds| seeds.parse::<Seeds>().unwrap());
-    let first = chosen.map_or(0, Seeds::first);
-    let count = chosen.map_or(HISTORIES, |seeds| seeds.count().expect("the range of seeds must end"));
-    let outcomes = (first..first + count)
-        .into_par_iter()
-        .map(|seed| catch_unwind(|| World::run(seed, count == 1)).map_err(|_| seed));
-    let summaries: Vec<Summary> = outcomes.collect::<Result<_, _>>().unwrap_or_else(|seed| {
-        panic!("a history broke a promise; replay it with SEEDBED_FLEET_SEEDS={seed}")
-    });
+    if let Some(seed) = setting("SEEDBED_FLEET_SEED") {
+        World::run(seed, true);
+        return;
+    }
+    let count = setting("SEEDBED_FLEET_HISTORIES").unwrap_or(HISTORIES);
+    let outcomes =
+        (0..count).into_par_iter().map(|seed| catch_unwind(|| World::run(seed, false)).map_err(|_| seed));
+    let (summaries, failed): (Vec<Summary>, Vec<u64>) =
+        outcomes.partition_map(|outcome| outcome.map_or_else(Either::Right, Either::Left));
+    if let [first, ..] = failed[..] {
+        panic!(
+            "{} histories broke a promise; replay the first with SEEDBED_FLEET_SEED={first}",
+            failed.len()
+        );
+    }
 
     let mut reached = BTreeMap::from(SITUATIONS.map(|situation| (situation, 0)));
     for situation in summaries.iter().flat_map(|summary| &summary.situations) {
@@ -82,4 +88,9 @@ fn a_seed_gives_the_same_history_every_time() {
     let (first, second) = rayon::join(histories, histories);
     assert_eq!(first, second);
     assert_ne!(first[0], first[1]);
+}
+
+fn setting(variable: &str) -> Option<u64> {
+    let text = std::env::var(variable).ok()?;
+    Some(text.parse().unwrap_or_else(|_| panic!("{variable} must be a whole number, not `{text}`")))
 }

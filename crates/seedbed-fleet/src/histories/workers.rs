@@ -8,7 +8,7 @@ use seedbed_runner::FailureAlarm;
 
 use super::promises::Claim;
 use super::workload::BUILD;
-use super::world::{Event, World};
+use super::world::{Event, Theme, World};
 use crate::coordinator::leader::SessionId;
 use crate::protocol::work::{FromWorker, Job, JobResult, Join, Lease, ToWorker};
 use crate::worker::machine::{Worker, WorkerEffect};
@@ -68,14 +68,18 @@ enum Download {
 }
 
 impl Host {
-    pub fn draw(random: &mut Rng) -> Host {
-        let machine = format!("machine-{}", random.u32(..3));
-        Host {
-            machine,
-            slots: [1, 1, 2, 3][random.usize(..4)],
+    pub fn draw_all(theme: Theme, random: &mut Rng) -> Vec<Host> {
+        let (count, slots_max) = match theme {
+            Theme::Anything => (random.usize(1..=4), 3),
+            Theme::LastSlots => (random.usize(2..=3), 1),
+        };
+        let host = |_| Host {
+            machine: format!("machine-{}", random.u32(..3)),
+            slots: random.u32(1..=slots_max),
             disk_mended_at: Duration::ZERO,
             process: None,
-        }
+        };
+        (0..count).map(host).collect()
     }
 
     /// The jobs that its worker holds.

@@ -10,7 +10,7 @@ use seedbed_runner::{Dispute, FailureAlarm};
 use serde::Serialize;
 
 use super::coordinators::Waiter;
-use super::world::World;
+use super::world::{Theme, World};
 use crate::ledger::{
     AuditFinding, Command, INLINE_BYTES_MAX, QueryError, Refusal, SweepId, SweepSpec, SweepState,
 };
@@ -60,9 +60,10 @@ pub(super) struct Workload {
 
 impl Workload {
     /// Sweeps that are submitted before `end`.
-    pub fn draw(random: &mut Rng, end: Duration) -> Workload {
+    pub fn draw(theme: Theme, random: &mut Rng, end: Duration) -> Workload {
+        let count = if theme == Theme::LastSlots { 1 } else { random.u64(1..=3) };
         Workload {
-            sweeps: (0..random.u64(1..=3)).map(|id| PlannedSweep::draw(SweepId(id), random, end)).collect(),
+            sweeps: (0..count).map(|id| PlannedSweep::draw(SweepId(id), theme, random, end)).collect(),
         }
     }
 
@@ -72,7 +73,7 @@ impl Workload {
 }
 
 impl PlannedSweep {
-    fn draw(id: SweepId, random: &mut Rng, end: Duration) -> PlannedSweep {
+    fn draw(id: SweepId, theme: Theme, random: &mut Rng, end: Duration) -> PlannedSweep {
         let nature = |random: &mut Rng| match random.u32(..500) {
             0 => Nature::PassesAtLength,
             1..50 => Nature::Fails,
@@ -81,7 +82,12 @@ impl PlannedSweep {
             150..200 => Nature::Leaks,
             _ => Nature::Passes,
         };
-        let (runs_max, milliseconds) = [(12, 20), (6, 600), (3, 2500), (1, 4000)][random.usize(..4)];
+        let (runs_max, milliseconds) = match theme {
+            Theme::Anything => [(12, 20), (6, 600), (3, 2500), (1, 4000)][random.usize(..4)],
+            Theme::LastSlots => (1, 3000),
+        };
+        let audits_per_thousand =
+            if theme == Theme::LastSlots { 1000 } else { [0, 400, 1000, 1000][random.usize(..4)] };
         let submit_at = end.mul_f64(random.f64() * 0.8);
         let withdraw_at = submit_at + end.mul_f64(random.f64() * 0.2);
         PlannedSweep {
@@ -90,7 +96,7 @@ impl PlannedSweep {
             spec: SweepSpec {
                 build: *BUILD,
                 build_file: *BUILD,
-                audits_per_thousand: [0, 400, 1000, 1000][random.usize(..4)],
+                audits_per_thousand,
                 stop_after_failures: (random.u32(..20) == 0).then_some(1),
                 ..SweepSpec::default()
             },
@@ -143,7 +149,7 @@ impl World {
 
     /// Decides how long an attempt on a worker takes, whether it raises an alarm, and how it ends.
     pub fn execute(&mut self, worker: usize, lease: &Lease) -> (Duration, Option<FailureAlarm>, JobResult) {
-        let slowness = if self.has_faults() && self.one_in(10) { 4.0 } else { 1.0 };
+        let slowness = if self.has_faults() && self.one_in(5) { 4.0 } else { 1.0 };
         let run_time = self.workload.sweeps[lease.job.sweep.0 as usize].run_time;
         let time = run_time.mul_f64(slowness * (0.5 + self.random.f64()));
         let nature = self.workload.nature_of(lease.job);

@@ -37,6 +37,15 @@ pub(super) enum Event {
     Clients,
 }
 
+/// What a history concentrates on.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Theme {
+    /// Any sweeps on any fleet, with any faults.
+    Anything,
+    /// A long run that is audited, on so few slots that each one counts, while workers come and go.
+    LastSlots,
+}
+
 /// What a history came to.
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Summary {
@@ -95,12 +104,13 @@ impl World {
     fn new(mut random: Rng, prints_events: bool) -> World {
         let cluster =
             ClusterIdentity { id: "simulated".into(), coordinators: [1, 3, 3, 3, 5][random.usize(..5)] };
-        let faults = Faults::draw(&mut random);
+        let theme = if random.u32(..4) == 0 { Theme::LastSlots } else { Theme::Anything };
+        let faults = Faults::draw(theme, &mut random);
         let mut world = World {
             coordinators: (0..cluster.coordinators).map(|_| Coordinator::found(&cluster)).collect(),
-            hosts: (0..random.usize(1..=4)).map(|_| Host::draw(&mut random)).collect(),
+            hosts: Host::draw_all(theme, &mut random),
             sessions: Vec::new(),
-            workload: Workload::draw(&mut random, faults.end),
+            workload: Workload::draw(theme, &mut random, faults.end),
             promises: Promises::default(),
             time: Duration::ZERO,
             began: Instant::now(),

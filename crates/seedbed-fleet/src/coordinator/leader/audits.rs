@@ -50,13 +50,26 @@ impl Parties {
 impl Leader {
     /// Requeues an audit that did not finish, or abandons it. Unlike a run's tries, its `tries` are counted only in
     /// memory.
-    pub(super) fn retry_audit(&mut self, report: OpenReport, tries: usize, reason: String) {
-        if tries >= TRIES as usize {
-            self.save_finding(report, AuditFinding::Abandoned { reason });
-        } else {
+    pub(super) fn retry_audit(
+        &mut self,
+        report: OpenReport,
+        tries: usize,
+        reason: String,
+        context: Context,
+    ) -> Result<(), StoreError> {
+        if tries < TRIES as usize {
             self.dispatcher.requeue(report.job);
             self.confirm(report);
+            return Ok(());
         }
+        let saved = found(context.ledger.verdict(report.job.sweep, report.job.run))?.flatten();
+        if saved.is_some_and(|saved| is_repeatable(saved.verdict.outcome)) {
+            self.save_finding(report, AuditFinding::Abandoned { reason });
+        } else {
+            // This was an early audit. Its run may never need one, and if it does, saving its verdict queues another.
+            self.retire(report, context.now);
+        }
+        Ok(())
     }
 
     pub(super) fn save_finding(&mut self, report: OpenReport, finding: AuditFinding) {

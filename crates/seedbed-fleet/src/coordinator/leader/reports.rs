@@ -123,7 +123,7 @@ impl Leader {
             }
             (JobKind::Audit, JobResult::Unfinished { reason, uses_try, .. }) => {
                 let tries = self.dispatcher.unfinished(worker, job, uses_try, now);
-                self.retry_audit(report, tries, reason);
+                self.retry_audit(report, tries, reason, context)?;
             }
             (_, JobResult::Audited(finding)) => {
                 self.dispatcher.finished(worker, job, None, now);
@@ -140,8 +140,7 @@ impl Leader {
     /// Confirms a report whose job needs nothing more, and deals with the ledger's refusal if there was one.
     pub(super) fn conclude(&mut self, report: OpenReport, answer: CommandResult, now: Instant) {
         match answer {
-            // An early audit may be abandoned before its run has a verdict. Saving the verdict queues a new audit.
-            Ok(_) | Err(Refusal::NoVerdict(_)) => {}
+            Ok(_) => {}
             Err(Refusal::Ended(_) | Refusal::Deleted(_)) => self.refresh_at = now,
             Err(refusal) => {
                 tracing::warn!("the ledger refused a result from {}: {refusal}", report.worker.name)

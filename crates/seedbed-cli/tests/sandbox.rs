@@ -149,6 +149,7 @@ fn root_that_cannot_switch_users_is_confined_as_an_ordinary_user_is() {
         let status = confined("echo $EUID $(< /proc/self/status)");
         let printed = String::from_utf8_lossy(&status.stdout);
         assert!(printed.starts_with("0 ") && printed.contains("CapPrm: 0000000000000000"), "{status:?}");
+        assert!(printed.contains("CapBnd: 0000000000000000"), "a build could not turn off randomisation");
         let environment = format!("read -r -n 1 < /proc/{}/environ", worker.process.id());
         for forbidden in ["read -r < key", "echo > key", &environment] {
             assert!(!confined(forbidden).status.success(), "root can run `{forbidden}` in the sandbox");

@@ -136,6 +136,12 @@ fn confine(build: Option<&File>, secret: &Path) -> Result<()> {
     std::fs::write("/proc/self/oom_score_adj", "1000").context("cannot write /proc/self/oom_score_adj")?;
     // In a container, root may lack the capabilities to switch. It is then confined as an ordinary user is.
     let is_nobody = rustix::process::geteuid().is_root() && become_nobody().is_ok();
+    if rustix::process::geteuid().is_root() {
+        empty_bounding_set().context(
+            "this root process can neither switch to the user `nobody` nor give up its capabilities; run as an \
+             ordinary user, or drop every capability, or add CAP_SETUID and CAP_SETGID",
+        )?;
+    }
     rustix::thread::set_no_new_privs(true)?;
     let none = CapabilitySet::empty();
     rustix::thread::set_capabilities(
@@ -159,6 +165,15 @@ fn become_nobody() -> rustix::io::Result<()> {
     rustix::thread::set_thread_groups(&[])?;
     rustix::thread::set_thread_res_gid(group, group, group)?;
     rustix::thread::set_thread_res_uid(user, user, user)
+}
+
+/// Root is offered its bounding set at each `exec`. Even though `no_new_privs` refuses it, the kernel then turns address
+/// randomisation back on, and a build would execute itself again for ever in order to turn it off.
+fn empty_bounding_set() -> rustix::io::Result<()> {
+    (0..u64::BITS)
+        .map(|bit| CapabilitySet::from_bits_retain(1 << bit))
+        .filter(|&capability| rustix::thread::capability_is_in_bounding_set(capability) == Ok(true))
+        .try_for_each(rustix::thread::remove_capability_from_bounding_set)
 }
 
 /// Landlock also keeps the process from tracing, or reading the memory of, any process outside.

@@ -161,9 +161,9 @@ impl Runner {
         let wanted = artifact.get(which).failure.signature();
         let is_another = |other: &Artifact| !wanted.matches(&other.shrunk.failure.signature());
         let reach = match &applied {
-            Adapted::Pass(_) => Reach::Schedule,
-            Adapted::Stale(..) => Reach::Seed,
-            Adapted::Fail(_, failing) if failing.artifact().is_some_and(is_another) => Reach::Seed,
+            Adapted::Pass(_) => Reach::Brief,
+            Adapted::Stale(..) => Reach::Full,
+            Adapted::Fail(_, failing) if failing.artifact().is_some_and(is_another) => Reach::Full,
             Adapted::Fail(..) | Adapted::FailNearby(..) => return Ok(applied),
         };
         let Some(found) = self.search_near(&run, artifact, reach)? else { return Ok(applied) };
@@ -178,7 +178,7 @@ impl Runner {
     pub fn can_reproduce(&mut self, trace: &Trace) -> Result<bool, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
         self.check_names(&trace.run.scenario, trace.run.parameters.keys())?;
-        Ok(self.search_near(&trace.run, artifact, Reach::Seed)?.is_some())
+        Ok(self.search_near(&trace.run, artifact, Reach::Full)?.is_some())
     }
 
     /// Executes `run` under one of the schedules of `artifact`, which is the first of `trace`.

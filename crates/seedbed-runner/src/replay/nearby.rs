@@ -25,9 +25,11 @@ use crate::runner::On;
 use crate::{Error, Runner};
 
 /// How many events may be spent on moving the schedule.
-const MOVING_EVENTS: u64 = 100_000;
+const MOVING_EVENTS: u64 = 50_000;
 /// How many events may be spent on new schedules.
 const SEARCH_EVENTS: u64 = 500_000;
+/// The same, for a brief search.
+const BRIEF_SEARCH_EVENTS: u64 = 100_000;
 /// What starting an attempt costs, in events.
 const ATTEMPT_COST: u64 = 600;
 /// How much later than the stored failure an attempt may fail.
@@ -36,10 +38,10 @@ const EXTRA_TIME: Duration = Duration::from_secs(6);
 /// How far a search goes.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Reach {
-    /// Only the schedule, moved a little. This is for one that still fits, and so has most likely been fixed.
-    Schedule,
-    /// New schedules and the seed as well.
-    Seed,
+    /// Few new schedules, and not the seed. This is for a schedule that still fits, so its bug is most likely fixed.
+    Brief,
+    /// Every stage.
+    Full,
 }
 
 /// A stored failure, as the source of the attempts that look for it.
@@ -72,12 +74,12 @@ impl Runner {
         let itself = std::iter::once(wanted.attempt(Choices::Recorded(schedule.clone())));
         let moved = itself.chain((0..).map(|step| wanted.moved(step, &mut rng)));
         let mut found = self.first_failing(&wanted, moved, MOVING_EVENTS)?;
-        if found.is_none() && reach == Reach::Seed {
-            found =
-                self.first_failing(&wanted, (1..).map(|salt| wanted.new_schedule(salt)), SEARCH_EVENTS)?;
-            if found.is_none() {
-                found = self.first_failing(&wanted, [wanted.whole_run()], 0)?;
-            }
+        if found.is_none() {
+            let budget = if reach == Reach::Full { SEARCH_EVENTS } else { BRIEF_SEARCH_EVENTS };
+            found = self.first_failing(&wanted, (1..).map(|salt| wanted.new_schedule(salt)), budget)?;
+        }
+        if found.is_none() && reach == Reach::Full {
+            found = self.first_failing(&wanted, [wanted.whole_run()], 0)?;
         }
         Ok(found)
     }

@@ -128,7 +128,7 @@ impl From<&Artifact> for FailureSummary {
         Self {
             check: failure.check.clone(),
             cause: failure.cause.clone(),
-            circumstances: failure.circumstances.clone(),
+            circumstances: artifact.shrunk.circumstances(),
             message: failure.message.clone(),
             shrunk: Shrunk { nodes: log.nodes, decisions: schedule.decisions() as u32 },
         }

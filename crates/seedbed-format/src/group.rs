@@ -5,8 +5,9 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Digest;
 use crate::encoding::compact;
+use crate::schedule::{Action, Decision, Fate, Step};
+use crate::{Digest, Failure, Reproduction};
 
 /// What all failures of one bug are expected to share. It has no line numbers, times, node names or addresses.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,6 +47,35 @@ impl fmt::Display for Signature {
             write!(f, " ({})", self.circumstances.join("; "))?;
         }
         Ok(())
+    }
+}
+
+impl Reproduction {
+    /// The circumstances by which a shrunk failure is grouped: its own, and for a scenario's own check, the kind of
+    /// fault that it needs.
+    ///
+    /// One bug can usually be reached by several kinds of fault, so this splits bugs as well as telling them apart. A
+    /// kit's check and a panic say enough by themselves. Version 1 failures keep the groups that their verdicts have.
+    pub(crate) fn circumstances(&self) -> Vec<String> {
+        let Failure { check, circumstances, location, .. } = &self.failure;
+        let is_own_check = location.is_some() && ![Failure::NO_PANIC, "no-escape"].contains(&check.as_str());
+        let need = self.needed_fault().filter(|_| is_own_check && self.rules > 0);
+        circumstances.iter().cloned().chain(need.map(String::from)).collect()
+    }
+
+    /// Losses, delays, pauses and partitions can stand in for each other, so they are left unsaid.
+    fn needed_fault(&self) -> Option<&'static str> {
+        let mut need = None;
+        for decision in &self.schedule.whole()?.decisions {
+            match decision {
+                Decision::Step(Step { action: Action::Restart { .. }, .. }) => {
+                    return Some("after a restart");
+                }
+                Decision::Datagram { fate: Fate::Duplicate(_), .. } => need = Some("after a duplicate"),
+                _ => {}
+            }
+        }
+        need
     }
 }
 

@@ -49,12 +49,13 @@ impl Runner {
             return Err(Error::Unfinished("no schedule was recorded".into()));
         };
         let execution = Execution::new("the run", attempt, failed);
-        let replay_of = |schedule| Attempt {
-            until: attempt.until.clone(),
+        let replay_of = |schedule, until| Attempt {
+            until,
             ..Attempt::new(attempt.run.clone(), Choices::Recorded(schedule))
         };
         // Shrinking begins by replaying the whole run too, and one execution serves both.
-        let replay = Attempt { survey: first_survey(failed), ..replay_of(recorded.clone()) };
+        let replay =
+            Attempt { survey: first_survey(failed), ..replay_of(recorded.clone(), attempt.until.clone()) };
         let replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
         if let Some(divergence) =
             self.compare(&execution, &Execution::new("its replay", &replay, &replayed))?
@@ -72,12 +73,12 @@ impl Runner {
                 other => other.map(Some),
             }
         };
-        let schedule = shrink(&attempt.run, failed, budget, &mut try_candidate)?;
+        let (schedule, until) = shrink(&attempt.run, failed, budget, &mut try_candidate)?;
         let replay = Attempt { survey: None, ..replay };
 
         // A shrunk schedule that is too long to store gives way to the original, which the seed can regenerate.
         let stalled = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
-        let shrunk_replay = if stalled { replay.clone() } else { replay_of(schedule) };
+        let shrunk_replay = if stalled { replay.clone() } else { replay_of(schedule, until) };
         let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
         let (ending, evidence) = match self.execute_twice(&shrunk_replay, "the shrunk schedule") {
             // The original has been replayed, so the failure stands without a shrunk schedule.

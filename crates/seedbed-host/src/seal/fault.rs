@@ -99,6 +99,17 @@ fn seedbed_node_fails(fault: Box<Fault>) -> ! {
     unreachable!("an abandoned activation is never resumed")
 }
 
+/// The cause of a panic, which names its group. It has the file's name and the message's opening words, but no line,
+/// folder or value, since those change with edits and from run to run.
+fn panic_cause(message: &str, location: Option<&Location>) -> String {
+    let file = location.and_then(|at| at.file.rsplit('/').next());
+    let place = file.map_or(String::new(), |file| format!(" in {file}"));
+    let is_plain = |word: &&str| !word.contains(|c: char| c.is_ascii_digit() || "{[\"'".contains(c));
+    let opening = message.split(": ").next().and_then(|clause| clause.lines().next()).unwrap_or_default();
+    let words: Vec<_> = opening.split(' ').take_while(is_plain).collect();
+    format!("a node panicked{place}: {}", words.join(" ")).trim_end_matches([':', ' ']).into()
+}
+
 impl Fault {
     #[cold]
     fn explain(self) -> Failure {
@@ -106,8 +117,7 @@ impl Fault {
             Self::Panic { message, location, backtrace } => {
                 let location =
                     location.or_else(|| unsealed(|| backtrace.before_panic_hook().source())?.line());
-                let place = location.as_ref().map_or(String::new(), |at| format!(" at {at}"));
-                (Failure::NO_PANIC, format!("a node panicked{place}"), message, location)
+                (Failure::NO_PANIC, panic_cause(&message, location.as_ref()), message, location)
             }
             Self::Escape { action, detail, backtrace } => {
                 let mut message =
@@ -132,5 +142,31 @@ impl Fault {
             nodes: Vec::new(),
             location,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cause_of_a_panic_outlives_lines_folders_and_values() {
+        let cause = |message, file: &str, line| {
+            panic_cause(message, Some(&Location { file: file.into(), line, column: 1 }))
+        };
+        let expected = "a node panicked in table.rs: index out of bounds";
+        assert_eq!(
+            cause("index out of bounds: the len is 3 but the index is 3", "src/table.rs", 10),
+            expected
+        );
+        assert_eq!(
+            cause("index out of bounds: the len is 0 but the index is 7", "copy/table.rs", 12),
+            expected
+        );
+        assert_eq!(
+            cause("no session with 127.0.0.2:9000", "a.rs", 1),
+            "a node panicked in a.rs: no session with"
+        );
+        assert_eq!(panic_cause("17", None), "a node panicked");
     }
 }

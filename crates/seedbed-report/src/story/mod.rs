@@ -11,7 +11,7 @@ pub(crate) use divergence::{unseen_difference, where_they_differ};
 
 use crate::Status;
 use crate::text::{command, counted, printable, run_title};
-use seedbed_format::{Artifact, Evidence, Failure, Location, Trace, Vec1};
+use seedbed_format::{Artifact, Evidence, Failure, FailureSummary, Location, Trace, Vec1};
 use std::path::Path;
 use std::{env, fs};
 
@@ -34,7 +34,10 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
         }
     }
     text.push('\n');
-    if let Some(Artifact { original, shrunk, .. }) = trace.artifact() {
+    if let Some(artifact @ Artifact { original, shrunk, .. }) = trace.artifact() {
+        let circumstances = FailureSummary::from(artifact).circumstances;
+        let group = [artifact.group().to_string()].into_iter().chain(circumstances);
+        text += &format!("  group     {}\n", printable(&group.collect::<Vec<_>>().join(", ")));
         let (original, shrunk) = (original.log.hash, shrunk.log.hash);
         text += &format!(
             "  verified  original (log {original:.8}) and shrunk (log {shrunk:.8}) both fail again\n"
@@ -99,7 +102,21 @@ fn failure(artifact: &Artifact) -> String {
     } else {
         format!("Shrunk from {before} to {after}")
     };
-    format!("{text}\n{size} (marked *). Times are virtual.\n\n{}", events::tell(artifact))
+    format!(
+        "{text}\n{size} (marked *). Times are virtual.\n{}\n{}",
+        other_instance(artifact),
+        events::tell(artifact)
+    )
+}
+
+/// Says so if the shrunk schedule fails among other nodes, or with other values, than the run did.
+fn other_instance(Artifact { original, shrunk, .. }: &Artifact) -> String {
+    let (original, shrunk) = (&original.failure, &shrunk.failure);
+    if (&original.nodes, &original.message) == (&shrunk.nodes, &shrunk.message) {
+        return String::new();
+    }
+    let message = printable(original.message.lines().next().unwrap_or_default());
+    format!("This is another instance of the failure than the run's own, which was:\n  {message}\n")
 }
 
 /// The line of source at `location`, with its column marked, if the file is here.

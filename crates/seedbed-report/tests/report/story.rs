@@ -131,3 +131,15 @@ fn a_datagram_that_is_held_or_meets_a_pause_is_not_called_in_flight() {
         assert!(told.contains(note), "{note}: {told}");
     }
 }
+
+#[test]
+fn the_story_says_when_shrinking_arrived_at_another_instance() {
+    let mut trace = trace("replies", 1, failed("reply-whole", 0));
+    assert!(!story(&trace, None).contains("another instance"));
+    trace.artifact_mut().unwrap().original.failure.message = "n7 expected 9 records, got 4".into();
+    let told = story(&trace, None);
+    assert!(
+        told.contains("another instance") && told.contains("\n  n7 expected 9 records, got 4\n"),
+        "{told}"
+    );
+}

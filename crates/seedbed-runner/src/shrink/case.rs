@@ -2,6 +2,7 @@
 
 use seedbed_format::schedule::{Action, Decision};
 use seedbed_format::{Ending, Failure, Horizon, NodeId, Schedule, Signature, Until, VirtualTime, Workload};
+use std::time::Duration;
 
 /// A run with more events than this is long.
 const LONG_EVENTS: u64 = 100_000;
@@ -13,6 +14,9 @@ const ALLOCATIONS_PER_EVENT: u64 = 3;
 pub(super) fn cost(ending: &Ending) -> u64 {
     ending.events.max(ending.allocations / ALLOCATIONS_PER_EVENT)
 }
+
+/// Removing a datagram can move those that were queued behind it by this much.
+const SAME_MOMENT: Duration = Duration::from_micros(1);
 
 /// A schedule that is known to fail.
 #[derive(Clone)]
@@ -61,6 +65,18 @@ impl Case {
         Until::reaching(&self.failure, !self.earlier.is_empty())
     }
 
+    /// Whether a variation of this case shows the same bug.
+    ///
+    /// One with other circumstances may be another bug, so it counts only if it is the very same instance, in which
+    /// the same nodes fail in the same way at the same moment. The circumstances that it has shed were a coincidence.
+    pub fn has_same_bug(&self, variation: &Case) -> bool {
+        let (old, new) = (&self.failure, &variation.failure);
+        let is_same_instance = self.time.elapsed().abs_diff(variation.time.elapsed()) <= SAME_MOMENT
+            && (&old.check, &old.cause, &old.location, &old.nodes)
+                == (&new.check, &new.cause, &new.location, &new.nodes);
+        is_alike(old, new) || is_same_instance
+    }
+
     /// Whether the decision is a step that the scenario declared, and that its checks may rely on.
     pub fn declares(&self, decision: &Decision) -> bool {
         matches!((&self.workload, decision), (Some(Workload::Declared { steps, .. }), Decision::Step(step)) if steps.contains(&step.id))
@@ -81,6 +97,11 @@ impl Case {
     pub fn present(&self) -> Vec<NodeId> {
         [&self.fixed[..], &self.removable].concat()
     }
+}
+
+/// Whether two failures have the same signature and line.
+pub(super) fn is_alike(one: &Failure, other: &Failure) -> bool {
+    one.location == other.location && one.signature() == other.signature()
 }
 
 /// The nodes that are left out once only `kept` remain of the background.

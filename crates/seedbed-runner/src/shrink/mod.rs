@@ -28,7 +28,7 @@ use control::AllowedChanges;
 use fastrand::Rng;
 pub(crate) use nodes::first_survey;
 use search::Search;
-use seedbed_format::{Attempt, Ending, NodeId, Run, Schedule};
+use seedbed_format::{Attempt, Ending, NodeId, Run, Schedule, Until};
 use trials::{LAST_PASS, MAIN_PASS, ORDINARY_PASS, QUICK_PASS, Trials};
 use walk::walk;
 
@@ -46,13 +46,14 @@ const DELETION_REPLAYS: u64 = 100;
 /// How many events the random walk may spend without a gain, for each pair of decisions that remains.
 const WALK_EVENTS_PER_PAIR: u64 = 3000;
 
-/// The smallest schedule found that fails as `failed` did. `attempt` gives `None` for one that did not finish.
+/// The smallest schedule found that fails as `failed` did, and where its replay stops.
+/// `attempt` gives `None` for one that did not finish.
 pub(crate) fn shrink<E>(
     run: &Run,
     failed: &Ending,
     budget_events: u64,
     attempt: &mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
-) -> Result<Schedule, E> {
+) -> Result<(Schedule, Until), E> {
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget_events, attempt);
     let (allowed, baseline) = control::examine(trials, &original)?;
@@ -66,7 +67,8 @@ pub(crate) fn shrink<E>(
             delete_only(trials, original)?
         }
     };
-    Ok(best.schedule)
+    let until = best.until();
+    Ok((best.schedule, until))
 }
 
 /// The case without the nodes and decisions that it can spare. Nothing is added, and nothing is made slower.

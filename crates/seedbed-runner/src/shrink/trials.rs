@@ -1,6 +1,6 @@
 //! Trying candidates within the budget.
 
-use super::case::{self, Case};
+use super::case::{self, Case, is_alike};
 use super::constraints::{Baseline, Needs};
 use seedbed_format::{
     Attempt, Choices, Conclusion, Control, Ending, Failure, NodeId, Run, Schedule, Signature, Sketch,
@@ -34,10 +34,10 @@ pub(super) const LAST_PASS: Share = (7, 8);
 /// Executes candidates, and charges each to the budget.
 pub(super) struct Trials<'a, E> {
     run: &'a Run,
+    /// The failure of the latest case that was accepted.
     wanted: Failure,
-    /// The other failures that came before it in the original, and where an attempt stops that may go past those.
+    /// The other failures that came before it in the original.
     earlier: Vec<Signature>,
-    until: Until,
     /// What is left of the budget, in simulated events.
     pub budget: u64,
     /// What the deleting passes must leave.
@@ -61,7 +61,6 @@ impl<'a, E> Trials<'a, E> {
             run,
             wanted: original.failure.clone(),
             earlier: original.earlier.clone(),
-            until: original.until(),
             budget,
             needs: Needs::default(),
             baseline: None,
@@ -86,12 +85,13 @@ impl<'a, E> Trials<'a, E> {
 
     fn vary(&mut self, parent: &Case, choices: Choices) -> Result<Option<Case>, E> {
         let attempt = Attempt::new(self.run.clone(), choices);
-        self.judge(&Attempt {
+        let attempt = Attempt {
             give_up_at: parent.time + SLACK,
             horizon: parent.horizon,
             until: parent.until(),
             ..attempt
-        })
+        };
+        self.judge(&attempt, |case| parent.has_same_bug(case))
     }
 
     /// Replaces `case` if `schedule` fails in the same way, and says whether it did.
@@ -103,7 +103,9 @@ impl<'a, E> Trials<'a, E> {
     pub fn search(&mut self, network: Schedule, salt: u64, length: Duration) -> Result<Option<Case>, E> {
         let run = Run { strategy: Strategy::Guided, ..self.run.clone() };
         let attempt = Attempt::new(run, Choices::Search { network, salt });
-        self.judge(&Attempt { give_up_at: VirtualTime::ZERO + length, until: self.until.clone(), ..attempt })
+        let attempt = Attempt { give_up_at: VirtualTime::ZERO + length, until: self.until(), ..attempt };
+        let wanted = self.wanted.clone();
+        self.judge(&attempt, |case| is_alike(&case.failure, &wanted))
     }
 
     /// Replays a case to describe the conversation among `nodes`. `None` if it did not fail in the same way.
@@ -111,7 +113,9 @@ impl<'a, E> Trials<'a, E> {
         let mut attempt = Attempt::new(self.run.clone(), Choices::Recorded(case.schedule.clone()));
         attempt.survey = Some(nodes.into());
         attempt.until = case.until();
-        Ok(self.execute(&attempt)?.and_then(|ending| ending.survey))
+        let fails_alike =
+            |ending: &Ending| ending.conclusion.failure().is_some_and(|last| is_alike(last, &case.failure));
+        Ok(self.spend(&attempt)?.filter(fails_alike).and_then(|ending| ending.survey))
     }
 
     /// Lets `pass` use at most this many events of the budget.
@@ -145,16 +149,19 @@ impl<'a, E> Trials<'a, E> {
         Attempt {
             horizon: case.horizon,
             control: Some(Control { silent_from }),
-            until: self.until.clone(),
+            until: self.until(),
             ..attempt
         }
     }
 
-    /// Whether the attempt failed with the same signature as the original, and at the same line.
+    /// Where an attempt stops that may go past the failures that the original went on past.
+    fn until(&self) -> Until {
+        Until::reaching(&self.wanted, !self.earlier.is_empty())
+    }
+
+    /// Whether the attempt failed in the way that is wanted.
     pub fn is_same_failure(&self, ending: &Ending) -> bool {
-        (ending.conclusion.failure()).is_some_and(|failure| {
-            failure.signature() == self.wanted.signature() && failure.location == self.wanted.location
-        })
+        ending.conclusion.failure().is_some_and(|failure| is_alike(failure, &self.wanted))
     }
 
     /// Whether a control passed, apart from the failures that the original went on past.
@@ -167,9 +174,15 @@ impl<'a, E> Trials<'a, E> {
         }
     }
 
-    fn judge(&mut self, attempt: &Attempt) -> Result<Option<Case>, E> {
-        let Some(case) = self.execute(attempt)?.and_then(Case::of) else { return Ok(None) };
-        Ok(self.passes_control(&case)?.then_some(case))
+    /// The case that an attempt gives, if it `shows_bug` and passes its control.
+    fn judge(&mut self, attempt: &Attempt, shows_bug: impl Fn(&Case) -> bool) -> Result<Option<Case>, E> {
+        match self.spend(attempt)?.and_then(Case::of).filter(shows_bug) {
+            Some(case) if self.passes_control(&case)? => {
+                self.wanted = case.failure.clone();
+                Ok(Some(case))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn passes_control(&mut self, case: &Case) -> Result<bool, E> {
@@ -183,11 +196,6 @@ impl<'a, E> Trials<'a, E> {
             self.passed = Some(control);
         }
         Ok(passes)
-    }
-
-    /// The attempt's ending, if it failed in the same way.
-    fn execute(&mut self, attempt: &Attempt) -> Result<Option<Ending>, E> {
-        Ok(self.spend(attempt)?.filter(|ending| self.is_same_failure(ending)))
     }
 
     /// Executes an attempt at the budget's expense.

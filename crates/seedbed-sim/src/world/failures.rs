@@ -4,7 +4,7 @@
 //! be asked to go on, with [`Until`]. Failures that have one signature count as one, and only the first is logged.
 
 use super::World;
-use super::turns::Handled;
+use super::turns::{Handled, InputKind};
 use crate::dice::{Branch, follow};
 use crate::record::{NO_NODE, RecordKind};
 use seedbed_format::{Conclusion, Failure, Signature, Until, Vec1};
@@ -53,9 +53,13 @@ impl World {
     }
 
     /// Records a failure that the run can go on from, and ends the run if the attempt is to stop there.
-    pub fn fail_and_go_on(&mut self, failure: Failure) {
+    pub fn fail_and_go_on(&mut self, mut failure: Failure) {
         if self.conclusion.is_some() {
             return;
+        }
+        // A failure with no place in the user's source is a kit's, which knows better what matters in its protocol.
+        if failure.location.is_some() {
+            failure.circumstances.extend(self.last_input());
         }
         let signature = self.record_failure(failure);
         self.failures.could_go_on = self.failures.until.stops_at(&signature);
@@ -85,6 +89,16 @@ impl World {
         if self.failures.last_position.is_some_and(|last| self.log().end() >= last) {
             self.conclusion = self.failures.conclusion();
         }
+    }
+
+    /// The kind of datagram that a node is handling, as a circumstance. Other inputs are not told apart, because the
+    /// shrinker puts prompts in the place of timers.
+    fn last_input(&self) -> Option<String> {
+        let InputKind::Datagram(slot) = self.turns.input()? else { return None };
+        Some(match self.network.flight(slot).datagram.label.kind.name() {
+            "" => "when a datagram arrived".into(),
+            kind => format!("when a datagram of kind {kind} arrived"),
+        })
     }
 
     /// Counts a failure, logs it if it is the first with its signature, and returns that signature.

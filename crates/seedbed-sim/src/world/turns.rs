@@ -133,6 +133,11 @@ impl Turns {
         self.open.take().map(|turn| turn.handled)
     }
 
+    /// The input of the open turn, if there is one.
+    pub(super) fn input(&self) -> Option<InputKind> {
+        self.open.map(|turn| turn.handled.input)
+    }
+
     /// Whether the node whose turn it is was prompted in place of another event.
     pub fn is_stand_in(&self) -> bool {
         self.open.is_some_and(|turn| turn.is_stand_in)

@@ -15,12 +15,12 @@ fn failed_checks(ending: &Ending) -> Vec<&str> {
     failures.iter().map(|failure| failure.check.as_str()).collect()
 }
 
-/// Fails at every event of a node, with the cause that the function makes of the time in nanoseconds.
+/// Fails whenever a node gets an answer, with the cause that the function makes of the time in nanoseconds.
 struct Complains(fn(u64) -> String);
 
 impl Monitor<Event> for Complains {
     fn observe(&mut self, seen: &Seen<'_, Event>, review: &mut Review<'_>) {
-        if let Happening::Event(_) = seen.what {
+        if let Happening::Event(Event::Got(_)) = seen.what {
             review.fail("silent", &self.0(seen.time.0), "it spoke", &[seen.node]);
         }
     }

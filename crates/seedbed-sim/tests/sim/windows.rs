@@ -270,3 +270,14 @@ impl Condition<Event> for AnyPartition {
         "a partition".into()
     }
 }
+
+#[test]
+fn a_violation_says_which_kind_of_datagram_led_to_it() {
+    let failure = fails(|sim| {
+        let (ada, bob) = pair(sim);
+        ask(sim, ada, bob);
+        sim.never("got", event!(Event::Got(_))).during(secs(1))
+    });
+    assert_eq!(failure.circumstances, ["when a datagram of kind Answer arrived"]);
+    assert!(fails(|sim| alarm_at(sim, &[(secs(1), &[true])])).circumstances.is_empty());
+}

@@ -22,9 +22,10 @@ pub(super) fn input(history: &History, node: NodeId) -> &'static str {
 pub(super) fn stage(history: &History, node: NodeId, request: &Request) -> &'static str {
     let progress = request.progress;
     let peer = history.node_of(request.peer);
-    if !history[node].is_steady_since(request.started) {
+    let last_handshake = progress.handshake_sent_at.max(progress.handshake_accepted_at);
+    if !history[node].is_steady_since(last_handshake.unwrap_or(request.started)) {
         "after its node was paused"
-    } else if progress.accepted_handshake {
+    } else if progress.handshake_accepted_at.is_some() {
         "after the peer's own handshake was accepted"
     } else if !request.answers.is_empty() {
         "after the peer had answered"

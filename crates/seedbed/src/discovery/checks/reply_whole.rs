@@ -7,8 +7,8 @@
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::history::{Answer, NodeMap, Request};
 use seedbed_format::NodeId;
-use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{RecordTags, Reply};
+use seedbed_node::{Label, VirtualTime};
 use std::collections::{BTreeSet, VecDeque};
 
 const CHECK: Check = Check::ReplyWhole;
@@ -21,8 +21,7 @@ struct Part {
     from: NodeId,
     sent_at: VirtualTime,
     arrived_at: VirtualTime,
-    number: u8,
-    total: u8,
+    label: Label,
 }
 
 #[derive(Default)]
@@ -39,13 +38,11 @@ impl Checker for ReplyWhole {
             if parts.len() == PARTS_KEPT {
                 parts.pop_front();
             }
-            let (number, total) = (datagram.label.part, datagram.label.parts);
             parts.push_back(Part {
                 from: datagram.from,
                 sent_at: datagram.sent_at,
                 arrived_at: history.now,
-                number,
-                total,
+                label: *datagram.label,
             });
         }
         if let Observation::RequestOver(&EndedRequest {
@@ -108,7 +105,10 @@ fn judge(
     let peer = history.node_of(request.peer);
     let is_of_reply =
         |part: &&Part| Some(part.from) == peer && answers.iter().any(|answer| answer.at == part.sent_at);
-    let parts: Vec<_> = parts.iter().filter(is_of_reply).collect();
+    let mut parts: Vec<_> = parts.iter().filter(is_of_reply).collect();
+    // The peer may have answered several requests at one instant.
+    let labelled = parts.last().map(|last| last.label.request);
+    parts.retain(|part| Some(part.label.request) == labelled);
     findings.fail(CHECK, (cause, circumstance(&parts, request)), [node].into_iter().chain(peer), message);
 }
 
@@ -120,19 +120,19 @@ fn circumstance(parts: &[&Part], request: &Request) -> &'static str {
         |part: &Part| answers.iter().find(|answer| answer.at == part.sent_at).map(|answer| answer.boot);
     let latest_boot = parts.iter().filter_map(|part| boot_of(part)).max();
     let of_earlier_boots = || parts.iter().filter(|part| boot_of(part) < latest_boot);
-    let numbers: BTreeSet<_> = parts.iter().map(|part| part.number).collect();
+    let numbers: BTreeSet<_> = parts.iter().map(|part| part.label.part).collect();
     if parts.len() == 1 {
         "when the first part arrived"
     } else if of_earlier_boots().any(|part| Some(part.arrived_at) >= request.progress.handshake_sent_at) {
         "when a part from an earlier boot had arrived after the last handshake"
     } else if of_earlier_boots().next().is_some() {
         "when parts from two boots had arrived"
-    } else if numbers.len() >= usize::from(last.total) {
-        "when every part had arrived"
-    } else if parts.len() >= usize::from(last.total) {
+    } else if parts.len() < usize::from(last.label.parts) {
+        "when only some parts had arrived"
+    } else if numbers.len() < parts.len() {
         "when a part had arrived twice"
     } else {
-        "when only some parts had arrived"
+        "when every part had arrived"
     }
 }
 

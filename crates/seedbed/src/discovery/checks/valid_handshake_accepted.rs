@@ -84,14 +84,15 @@ fn circumstance(challenger: NodeId, challenge: &Challenge, history: &History) ->
         .is_some_and(|next| next.addressing.to_former_address != challenge.addressing.to_former_address)
     {
         "after a challenge to another address of the peer"
-    } else if challenge.met_other_handshake && next_to_peer.is_none() {
+    } else if challenge.met_other_handshake {
         "after another handshake from the peer"
-    } else if next_to_peer.is_some() {
-        "after a second challenge to the peer"
     } else if challenge.addressing.held_former_address {
         "after the peer had moved"
-    } else if later().any(|other| other.issued_at == challenge.issued_at) {
+    } else if later().any(|other| other.peer != challenge.peer && other.issued_at == challenge.issued_at) {
         "after a challenge to another peer at the same instant"
+    } else if next_to_peer.is_some() {
+        // This comes late, since a node that has forgotten a challenge for any reason will send another.
+        "after a second challenge to the peer"
     } else if challenge.request_ended {
         "after a request to the peer had ended"
     } else {

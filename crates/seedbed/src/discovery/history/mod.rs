@@ -311,7 +311,7 @@ impl History {
                 if let Some(peer) = self.node_of(peer) {
                     self.challenges.accept(node, peer);
                     self.requests_mut(node, peer)
-                        .for_each(|request| request.progress.accepted_handshake = true);
+                        .for_each(|request| request.progress.handshake_accepted_at = Some(now));
                 }
             }
             Event::Stored { peer, seq, content } => {

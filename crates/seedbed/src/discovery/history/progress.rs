@@ -13,8 +13,8 @@ pub(crate) struct Progress {
     pub challenged: bool,
     /// When the node last sent a handshake.
     pub handshake_sent_at: Option<VirtualTime>,
-    /// The node has accepted a handshake from the peer.
-    pub accepted_handshake: bool,
+    /// When it last accepted one from the peer.
+    pub handshake_accepted_at: Option<VirtualTime>,
     /// The network has delivered a copy of a part of a split reply.
     pub part_copied: bool,
 }

@@ -38,6 +38,9 @@ pacing of their reports, and we did not measure the two changes apart.
 In the last two trials with the 3 s queue we also counted bytes. The leader sent 19.9 Mbit/s at first, and 18.6 and 19.4 during the
 submission, so the link is the limit. Two copies of the build alone need 32 s of it.
 
+On a fast path the cost is small. Submitting a 107 MB build over loopback took 2.4 to 3.2 s before and 2.8 to 3.4 s after, in four
+trials each, although the later binary was less optimised. One further submission, beside a running worker and a compiler, took 9 s.
+
 ## The five elections of the million-run sweep
 
 The same cause fits, but is not proven. Of the squeezes tried then, only a full link deposed a leader, and a deposed leader followed its

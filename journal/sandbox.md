@@ -47,3 +47,10 @@ of a process that is already inside.
 - Runs can read `/proc`, and so other processes' command lines. Each fork has its own directory there, which rules out a
   narrower rule.
 - A build enforces its own limits on time and memory. One that lies can hold a slot until its sweep is cancelled.
+
+## Root that cannot become `nobody`
+
+Such a worker now drops its capabilities and relies on Landlock, as an ordinary user does. We thought that emptying the permitted set was
+enough, and it was in a process without a bounding set. Under `unshare -Ur` every build then spun at its start. Root is offered its bounding set at
+each `exec`, which makes the kernel turn address randomisation back on, and a build executes itself again until that is off. So the
+sandbox empties the bounding set too.

@@ -28,7 +28,8 @@ We had [dismissed it](dispatch-order.md) because it would break the memory budge
 Stopping remains for the case in which nothing fits.
 
 On real processes, with two workers of two slots, a sweep of 20 runs took 2 s when idle. During a night it took 1 s while the night's
-cost was unknown, 2 s once it was known, and 3 s with a new build. That machine had more cores than slots, so the runs may not have shared one.
+cost was unknown, 2 s once it was known, and 3 s with a new build. With everything pinned to four cores, so that runs had to share them, the four
+figures were 1, 2, 3 and 4 s.
 
 ## Stragglers
 

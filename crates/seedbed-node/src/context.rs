@@ -73,14 +73,12 @@ impl<'a, E: Serialize> Context<'a, E> {
 
     /// Reports an event.
     pub fn emit(&mut self, event: &E) {
-        self.scratch.clear();
         encode(self.scratch, event);
         self.driver.emit(self.scratch);
     }
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
     pub fn publish(&mut self, name: &str, value: &impl Serialize) {
-        self.scratch.clear();
         encode(self.scratch, value);
         self.driver.publish_typed(name, self.scratch, ValueType::of(value));
     }
@@ -106,30 +104,9 @@ impl<'a, E: Serialize> Context<'a, E> {
     }
 }
 
-/// Postcard's own sinks either own their vector or write each byte as a slice.
-struct Appending<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for Appending<'_> {
-    type Output = ();
-
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0.extend_from_slice(bytes);
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
+/// Replaces the contents of `buffer`, and keeps its allocation.
 fn encode(buffer: &mut Vec<u8>, value: &impl Serialize) {
-    postcard::serialize_with_flavor(value, Appending(buffer))
+    buffer.clear();
+    *buffer = postcard::to_extend(value, std::mem::take(buffer))
         .expect("events and published values must be encodable with postcard");
 }

@@ -70,12 +70,12 @@ impl Reporter {
         }
         self.progress.update(&self.tally);
         self.plots.add(self.started.elapsed(), saved.verdict);
-        let news = match saved.verdict.outcome {
+        let is_notable = match saved.verdict.outcome {
             RunOutcome::Pass => false,
             RunOutcome::Fail => self.tally.groups.count_new() > groups,
             RunOutcome::Diverged | RunOutcome::Inconclusive => true,
         };
-        if news && self.announced < ANNOUNCED_MAX {
+        if is_notable && self.announced < ANNOUNCED_MAX {
             self.announced += 1;
             let word = Status::from(saved.verdict.outcome).word();
             let example = Example::of_first_new(saved, &self.tally.known.list);

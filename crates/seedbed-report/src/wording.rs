@@ -170,12 +170,7 @@ impl Names {
         written(|out| self.write_line(out, entry, false))
     }
 
-    /// The same line, followed by the entry's bytes in hexadecimal.
-    pub fn line_with_payload(&self, entry: &Entry) -> String {
-        written(|out| self.write_line(out, entry, true))
-    }
-
-    /// Appends either of those lines to `out`. A log has millions, so this spares an allocation for each part.
+    /// Appends that line to `out`, followed by the entry's bytes in hexadecimal if `with_payload` is set.
     pub fn write_line(&self, out: &mut String, entry: &Entry, with_payload: bool) -> fmt::Result {
         let star = if entry.decided { '*' } else { ' ' };
         write!(out, "{:>8} {star} {:>11}  ", entry.index, entry.time)?;

@@ -1,4 +1,6 @@
 //! What becomes of a run whose tries do not finish. Local runs and the fleet's coordinators share this policy.
+//!
+//! A *try* is all the attempts that one verdict needs: the run itself, and any replays and shrinking after it.
 
 use std::fmt;
 

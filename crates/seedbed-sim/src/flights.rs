@@ -4,13 +4,15 @@ use crate::{Datagram, address};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::ops::{Index, IndexMut};
 
+/// A datagram and its payload, from its send until it is handled or lost.
 pub(crate) struct Flight {
     pub id: EventId,
     pub datagram: Datagram,
-    /// The datagram as it was sent, if its receiver was declared only while it travelled.
+    /// A copy of `datagram` from before its arrival filled in `to`. There is one only if the scenario started the
+    /// receiver after the datagram was sent.
     before_arrival: Option<Box<Datagram>>,
     pub payload: Vec<u8>,
-    /// The node that has, had or will have the address. Unlike `datagram.to`, it need not have been declared yet.
+    /// The node that the destination address belongs to. Unlike `datagram.to`, it is known before that node is started.
     pub receiver: Option<NodeId>,
     /// While it is held, the time before which it may not arrive.
     pub earliest: VirtualTime,

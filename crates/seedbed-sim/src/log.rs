@@ -33,10 +33,10 @@ pub(crate) struct Log {
     kept: Vec<LogRecord>,
     /// The position before the first kept entry.
     start: usize,
-    /// Where the log and its bytes ended when entries were last forgotten. Those before it are forgotten next.
-    mark: (usize, usize),
-    /// Where the log ended at the last two calls of [`forget_older`](Self::forget_older), the earlier first.
-    tidied_at: [usize; 2],
+    /// Where the log and its bytes ended when entries were last forgotten. All before that is forgotten next.
+    forget_next: (usize, usize),
+    /// Where the log ended the last two times that flights were recycled, the earlier first.
+    recycled_at: [usize; 2],
 }
 
 impl Log {
@@ -50,8 +50,8 @@ impl Log {
             boots: Vec::new(),
             kept: Vec::new(),
             start: 0,
-            mark: (0, 0),
-            tidied_at: [0; 2],
+            forget_next: (0, 0),
+            recycled_at: [0; 2],
         }
     }
 
@@ -125,24 +125,24 @@ impl Log {
     /// Whether it is time to forget the older entries, given that those before `used_up` are no longer needed.
     #[inline]
     pub fn can_forget(&self, used_up: usize) -> bool {
-        used_up >= self.tidied_at[1] + KEPT_WITH_DATAGRAMS
+        used_up >= self.recycled_at[1] + KEPT_WITH_DATAGRAMS
     }
 
     /// The position before which an entry's flight may have been recycled.
     pub fn start_of_datagrams(&self) -> usize {
-        self.tidied_at[0]
+        self.recycled_at[0]
     }
 
     /// Notes that the flights which ended before the previous call are gone, and now and then forgets old entries.
     pub fn forget_older(&mut self) {
-        self.tidied_at = [self.tidied_at[1], self.end()];
-        let (position, bytes) = self.mark;
+        self.recycled_at = [self.recycled_at[1], self.end()];
+        let (position, bytes) = self.forget_next;
         if self.end() < position + KEPT {
             return;
         }
         self.kept.drain(..position - self.start);
         self.bytes.forget_before(bytes);
         self.start = position;
-        self.mark = (self.end(), self.bytes.end());
+        self.forget_next = (self.end(), self.bytes.end());
     }
 }

@@ -1,7 +1,7 @@
 //! Results of pure functions, shared among the nodes of a run and keyed on exact bytes.
 //!
-//! Each function has its own table, so that one whose results are used once (a key agreement) cannot push
-//! one whose results are used millions of times (a record's check) out of the cache. Memory is bounded by
+//! Each function has its own table, so that one whose results are used once (a handshake's signature) cannot
+//! push out one whose results are used millions of times (a record's signature). Memory is bounded by
 //! keeping two generations of each, and dropping the older when the newer fills.
 
 use hashbrown::HashTable;

@@ -15,7 +15,7 @@ pub(crate) struct Occurrences {
     /// Those among them that have not occurred since.
     awaited: Faults,
     /// The longest base latency. A datagram that takes longer counts as delayed.
-    pub slowest: Duration,
+    pub base_latency_max: Duration,
     /// The datagrams on their way along each link, oldest first. They are kept only until one overtakes another.
     under_way: FxHashMap<(NodeId, SocketAddr), VecDeque<EventId>>,
     /// The datagrams that a decision holds. They are kept only until one counts as delayed.
@@ -49,7 +49,7 @@ impl Occurrences {
         }
         if record.decided {
             self.note(match record.kind {
-                RecordKind::Delay(_, latency) if latency > self.slowest => Faults::DELAY,
+                RecordKind::Delay(_, latency) if latency > self.base_latency_max => Faults::DELAY,
                 RecordKind::Drop(_, Loss::Dropped) => Faults::DROP,
                 RecordKind::Duplicate(_) => Faults::DUPLICATE,
                 RecordKind::Pause => Faults::PAUSE,
@@ -73,7 +73,7 @@ impl Occurrences {
                 self.held.insert(record.id);
             }
             RecordKind::Deliver(_)
-                if self.held.remove(&record.id) && record.time - datagram.sent > self.slowest =>
+                if self.held.remove(&record.id) && record.time - datagram.sent > self.base_latency_max =>
             {
                 self.note(Faults::DELAY);
             }

@@ -9,6 +9,7 @@ use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport, V
 use std::net::SocketAddr;
 
 /// The [`Driver`] that a [`Process`](crate::Process) gets for one input. Only plain data passes through it.
+/// It is a node's connection to the simulator, and has nothing to do with a UDP port.
 pub trait Port: Driver {
     /// Sends from another port of the node's address, or from its mapped IPv6 form.
     fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label);
@@ -21,9 +22,10 @@ pub trait Port: Driver {
 /// The port of one turn.
 pub(crate) struct TurnPort<'a> {
     pub now: VirtualTime,
-    /// Entropy is keyed by boot and event, so what one event draws never shifts another's.
     pub boot: Boot,
+    /// The input's id. Random bytes are a hash of it and the boot's id, so one turn's draws never change another's.
     pub event: EventId,
+    /// How many random words this turn has drawn.
     pub drawn: u64,
     /// How many timers this boot has set.
     pub timers: &'a mut u64,

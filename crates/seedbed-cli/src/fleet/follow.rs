@@ -88,7 +88,7 @@ impl<'a> Following<'a> {
     }
 
     /// Makes sure that there will be a report on `plan`, even if no verdict is ever read.
-    pub fn expect(&mut self, spec: &SweepSpec, plan: &Plan) {
+    pub fn start_report(&mut self, spec: &SweepSpec, plan: &Plan) {
         let folder = self.files.as_ref().and_then(|files| files.folder.for_reports());
         let output = Output { sweep: Some(self.id.to_string()), json: self.json, folder };
         self.reporter.get_or_insert_with(|| {
@@ -103,7 +103,7 @@ impl<'a> Following<'a> {
         if until == ReadUntil::Ended {
             client.never_give_up(|delay| say(&delay));
         }
-        self.expect(&sweep.spec, &plan);
+        self.start_report(&sweep.spec, &plan);
         let reporter = self.reporter.as_mut().expect("it was just started");
         if let Some(files) = &self.files {
             files.folder.remove_other_builds(sweep.spec.build)?;

@@ -105,7 +105,7 @@ impl Args {
             Some(Ok(())) if self.detach => Ok(ExitCode::SUCCESS),
             Some(ended) => following.report(ended),
             None => {
-                following.expect(&self.spec(&suite, &build), plan);
+                following.start_report(&self.spec(&suite, &build), plan);
                 following.report(Err(self.interruption(id)))
             }
         }

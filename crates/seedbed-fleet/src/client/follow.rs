@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use seedbed_format::Digest;
 
-use super::{Client, ClientError, OTHER_REPLY};
+use super::{Client, ClientError, UNEXPECTED_REPLY};
 use crate::dispatch::FleetLoad;
 use crate::ledger::{Audit, Position, SavedVerdict, Sweep, SweepId, SweepState, UnfinishedAttempt};
 use crate::protocol::sweeps::{ClientReply, ClientRequest, PAGE_LENGTH};
@@ -77,9 +77,9 @@ impl Follower {
             return Ok(None);
         }
         let request =
-            ClientRequest::Verdicts { sweep: self.sweep, cursor: self.cursor, linger: self.caught_up };
+            ClientRequest::Verdicts { sweep: self.sweep, cursor: self.cursor, wait_past: self.caught_up };
         let ClientReply::Verdicts { sweep, verdicts, load } = client.call(request).await? else {
-            return Err(OTHER_REPLY);
+            return Err(UNEXPECTED_REPLY);
         };
         let cursor = self.cursor + verdicts.len() as u64;
         let caught_up = (cursor == sweep.totals.saved()).then_some(client.seen);
@@ -92,7 +92,7 @@ impl Follower {
         if done && totals.audit_mismatches > 0 {
             let ClientReply::Mismatches(audits) = client.call(ClientRequest::Mismatches(self.sweep)).await?
             else {
-                return Err(OTHER_REPLY);
+                return Err(UNEXPECTED_REPLY);
             };
             update.mismatches = audits;
         }
@@ -135,7 +135,7 @@ impl Client {
         loop {
             let ClientReply::Unfinished(page) = self.call(ClientRequest::Unfinished(sweep, from)).await?
             else {
-                return Err(OTHER_REPLY);
+                return Err(UNEXPECTED_REPLY);
             };
             let next = page.get(PAGE_LENGTH - 1).map(|last| last.run.max(from + 1));
             attempts.extend(page);

@@ -57,7 +57,7 @@ pub enum ClientError {
     BadReply(&'static str),
 }
 
-const OTHER_REPLY: ClientError = ClientError::BadReply("the answer to another question");
+const UNEXPECTED_REPLY: ClientError = ClientError::BadReply("the answer to another question");
 
 /// A connection to whichever coordinator leads.
 pub struct Client {
@@ -116,7 +116,7 @@ impl Client {
     /// A sweep as it stands, and its plan.
     pub async fn open(&mut self, id: SweepId) -> Result<(Sweep, Plan), ClientError> {
         let ClientReply::Opened(sweep, plan) = self.call(ClientRequest::Open(id)).await? else {
-            return Err(OTHER_REPLY);
+            return Err(UNEXPECTED_REPLY);
         };
         Ok((sweep, plan))
     }
@@ -125,7 +125,7 @@ impl Client {
     pub async fn traces(&mut self, id: SweepId, runs: Vec<u64>) -> Result<Vec<Bytes>, ClientError> {
         match self.call(ClientRequest::Traces(id, runs)).await? {
             ClientReply::Files(files) if !files.is_empty() => Ok(files),
-            _ => Err(OTHER_REPLY),
+            _ => Err(UNEXPECTED_REPLY),
         }
     }
 
@@ -137,7 +137,7 @@ impl Client {
                 file: spec.build_file,
                 first: packed.len().div_ceil(CHUNK_BYTES) as u32,
             };
-            let ClientReply::Files(chunks) = self.call(request).await? else { return Err(OTHER_REPLY) };
+            let ClientReply::Files(chunks) = self.call(request).await? else { return Err(UNEXPECTED_REPLY) };
             if chunks.is_empty() {
                 break;
             }
@@ -152,7 +152,7 @@ impl Client {
     /// Every sweep, oldest first.
     pub async fn sweeps(&mut self) -> Result<Vec<Sweep>, ClientError> {
         let ClientReply::Sweeps(sweeps) = self.call(ClientRequest::List).await? else {
-            return Err(OTHER_REPLY);
+            return Err(UNEXPECTED_REPLY);
         };
         Ok(sweeps)
     }

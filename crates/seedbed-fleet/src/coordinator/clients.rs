@@ -98,11 +98,11 @@ impl Session<'_> {
             ClientRequest::Open(id) => {
                 self.read(move |view| Ok(ClientReply::Opened(view.sweep(id)?, view.plan(id)?))).await
             }
-            ClientRequest::Verdicts { sweep, cursor, linger } => {
-                if let Some(stale) = linger {
+            ClientRequest::Verdicts { sweep, cursor, wait_past } => {
+                if let Some(stale) = wait_past {
                     let mut changes = self.term.ledger.changes();
                     let update = async { changes.wait_for(|position| *position > stale).await.map(drop) };
-                    let _news_or_not = tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, update));
+                    _ = tokio::join!(sleep(LINGER_MIN), timeout(LINGER_MAX, update));
                 }
                 let load = self.term.load();
                 self.read(move |view| {

@@ -100,7 +100,7 @@ impl Dispatcher {
     }
 
     /// Learns what a run cost under an earlier leader.
-    pub fn recall(&mut self, run: &Run, verdict: &Verdict) {
+    pub fn learn_cost(&mut self, run: &Run, verdict: &Verdict) {
         self.costs.learn(Class::of(run), verdict);
     }
 
@@ -257,7 +257,7 @@ impl Dispatcher {
     }
 
     /// Stops trying a job, and cancels any lease on it.
-    pub fn retire(&mut self, job: Job, now: Instant) {
+    pub fn drop_job(&mut self, job: Job, now: Instant) {
         self.unpark(job);
         self.settle(job, now);
     }
@@ -285,7 +285,7 @@ impl Dispatcher {
         dispute: Option<Box<Dispute>>,
         now: Instant,
     ) {
-        self.retire(job, now);
+        self.drop_job(job, now);
         let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.begin(job)) else {
             return;
         };

@@ -69,8 +69,8 @@ pub enum ClientRequest {
         sweep: SweepId,
         /// How many to skip.
         cursor: u64,
-        /// Waits a moment first, for the ledger to move past this.
-        linger: Option<Position>,
+        /// Makes this a long poll: the answer waits a moment for the ledger to move past this position.
+        wait_past: Option<Position>,
     },
     /// The traces of these runs, or of as many from the front as suit one message: [`ClientReply::Files`].
     Traces(SweepId, Vec<u64>),

@@ -191,5 +191,5 @@ impl Worker {
 }
 
 fn may_start(lease: &Lease, reports: &Reports) -> bool {
-    reports.get(lease.job).is_none() && !reports.take_too_much_memory()
+    reports.get(lease.job).is_none() && !reports.is_over_memory_limit()
 }

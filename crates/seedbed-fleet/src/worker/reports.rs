@@ -13,7 +13,7 @@ use crate::wire::{FRAME_BYTES_MAX, encoded_size};
 pub(super) const WINDOW_BYTES_MIN: usize = 32 << 10;
 const WINDOW_BYTES_MAX: usize = 4 << 20;
 /// A confirmation that takes longer than this shrinks the window.
-pub(super) const PROMPT: Duration = Duration::from_millis(500);
+pub(super) const LATE_AFTER: Duration = Duration::from_millis(500);
 /// Reports share a message until it has this size.
 const BATCH_BYTES: usize = 1 << 20;
 /// The largest report that still fits a frame together with the rest of its batch.
@@ -101,7 +101,7 @@ impl Reports {
             return false;
         };
         let weight = held.weight();
-        let window = if now - *sent_at <= PROMPT {
+        let window = if now - *sent_at <= LATE_AFTER {
             self.window + weight
         } else {
             self.window.saturating_sub(weight / 2)
@@ -121,7 +121,7 @@ impl Reports {
         self.held.keys().copied()
     }
 
-    pub fn take_too_much_memory(&self) -> bool {
+    pub fn is_over_memory_limit(&self) -> bool {
         self.held_bytes > HELD_BYTES_MAX
     }
 

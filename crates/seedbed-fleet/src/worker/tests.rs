@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use seedbed_format::{Digest, Evidence, Seeds, Series, Trace};
 
 use super::machine::{Worker, WorkerEffect};
-use super::reports::{HELD_BYTES_MAX, PROMPT, WINDOW_BYTES_MIN};
+use super::reports::{HELD_BYTES_MAX, LATE_AFTER, WINDOW_BYTES_MIN};
 use crate::ledger::SweepId;
 use crate::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease};
 use crate::wire::FRAME_BYTES_MAX;
@@ -161,7 +161,7 @@ fn reports_are_resent_only_as_fast_as_they_are_confirmed() {
     it.start();
     while it.end(0, verdict(WINDOW_BYTES_MIN / 4)).is_some() {}
     assert_eq!([(); 3].map(|()| it.confirm_after(MOMENT)), [4, 8, 16]);
-    assert_eq!([(); 3].map(|()| it.confirm_after(2 * PROMPT)), [32, 16, 8]);
+    assert_eq!([(); 3].map(|()| it.confirm_after(2 * LATE_AFTER)), [32, 16, 8]);
     it.confirm_after(MOMENT);
 
     it.worker.handle_connected();

@@ -96,13 +96,13 @@ impl<L: Launch> Sim<L> {
     /// Shows the new records to the monitors, the prompter and whoever asked for the log.
     #[inline]
     pub(super) fn dispatch(&mut self) {
-        let watched = self.monitors.need_traffic()
+        let needs_traffic = self.monitors.need_traffic()
             || self.entries.is_some()
             || self.surveyor.is_some()
             || self.prompting.prompter.is_some();
         let is_traffic =
             |record: &LogRecord| matches!(record.kind, RecordKind::Send(_) | RecordKind::Deliver(_));
-        if watched || !self.world.log().unshown().iter().all(is_traffic) {
+        if needs_traffic || !self.world.log().unshown().iter().all(is_traffic) {
             self.show_records();
         } else {
             self.world.log().shown.set(self.world.log().end());

@@ -1,6 +1,6 @@
 //! The end of an attempt: running on after the scenario has returned, and summing up.
 
-use super::stepping::Until;
+use super::stepping::TimeLimit;
 use super::{Outcome, Sim};
 use crate::record::{COUNTED, SEND_TAG};
 use crate::{Launch, View};
@@ -23,7 +23,7 @@ impl<L: Launch> Sim<L> {
         // Running for no time finishes the turn and sounds the alarms of this instant, which can open a window.
         self.run_for(Duration::ZERO)?;
         while awaited.get() > 0 {
-            self.advance(Until::Time(VirtualTime::NEVER), || awaited.get() == 0)?;
+            self.advance(TimeLimit::Time(VirtualTime::NEVER), || awaited.get() == 0)?;
             self.run_for(Duration::ZERO)?;
         }
         self.monitors.finish(View(&self.world));

@@ -50,7 +50,9 @@ pub struct Sim<L: Launch> {
     pub(crate) world: World,
     seed: u64,
     parameters: BTreeMap<String, String>,
+    /// The nodes that the schedule leaves out.
     absent: Vec<NodeId>,
+    /// The time at which the attempt ends as unfinished.
     give_up_at: VirtualTime,
     monitors: monitors::Monitors<L::Event>,
     /// The position of the log at which the previous wait ended. A new monitor is first shown the entries after it.
@@ -248,7 +250,7 @@ impl<L: Launch> Sim<L> {
         Stopped(())
     }
 
-    /// `Ok` while the run goes on.
+    /// `Ok` while the run goes on, and [`Stopped`] once it has a conclusion, so that `?` leaves the scenario.
     #[inline]
     pub(crate) fn proceed(&self) -> Outcome {
         if self.world.conclusion.is_none() { Ok(()) } else { Err(Stopped(())) }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// How far time may pass, and whether a later wait still sees what happens meanwhile.
 #[derive(Clone, Copy)]
-pub(super) enum Until {
+pub(super) enum TimeLimit {
     /// Everything before this time happens, and no later wait sees it.
     Time(VirtualTime),
     /// As `Time`, and what is due at that very time happens too.
@@ -32,22 +32,22 @@ impl<L: Launch> Sim<L> {
     /// # Errors
     /// If a check fails meanwhile.
     pub fn run_until(&mut self, time: VirtualTime) -> Outcome {
-        self.advance(Until::Time(time.max(self.now())), || false)
+        self.advance(TimeLimit::Time(time.max(self.now())), || false)
     }
 
     /// Lets time pass for an action that cannot happen before `time`.
     pub(super) fn pass_time_for_action(&mut self, time: VirtualTime) {
         if time > self.now() {
             // If the run ends meanwhile, the action does nothing.
-            _ = self.advance(Until::ActionCanHappen(time), || false);
+            _ = self.advance(TimeLimit::ActionCanHappen(time), || false);
         }
     }
 
     /// Lets time pass until `done`, or else for as long as it may.
-    pub(super) fn advance(&mut self, until: Until, done: impl Fn() -> bool) -> Outcome {
+    pub(super) fn advance(&mut self, until: TimeLimit, done: impl Fn() -> bool) -> Outcome {
         let (end, limit) = match until {
-            Until::Time(end) | Until::ActionCanHappen(end) => (end, end),
-            Until::Deadline(end) => (end, end + Duration::from_nanos(1)),
+            TimeLimit::Time(end) | TimeLimit::ActionCanHappen(end) => (end, end),
+            TimeLimit::Deadline(end) => (end, end + Duration::from_nanos(1)),
         };
         let is_cut_off = limit > self.give_up_at;
         let (end, limit) = (end.min(self.give_up_at), limit.min(self.give_up_at));
@@ -56,7 +56,7 @@ impl<L: Launch> Sim<L> {
             if done() {
                 return Ok(());
             }
-            if !matches!(until, Until::ActionCanHappen(_)) {
+            if !matches!(until, TimeLimit::ActionCanHappen(_)) {
                 self.use_up(self.world.log().end());
             }
             let alarm = self.monitors.next_alarm();

@@ -1,6 +1,6 @@
 //! Waiting for a condition, always with a virtual deadline.
 
-use super::stepping::Until;
+use super::stepping::TimeLimit;
 use super::{Outcome, Sim, Watch};
 use crate::record::RecordKind;
 use crate::{Condition, Launch};
@@ -68,7 +68,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         let command = sim.latest_command.filter(|&position| position >= sim.used_up);
         let Watch(watched) = sim.add_watch(condition, true);
         sim.missed.begin_wait(sim.used_up);
-        sim.advance(Until::Deadline(sim.now() + limit), || watched.borrow().result.is_some())?;
+        sim.advance(TimeLimit::Deadline(sim.now() + limit), || watched.borrow().result.is_some())?;
         let watched = &mut *watched.borrow_mut();
         let Some((output, position)) = watched.result.take() else {
             let (reason, subject) = sim.explain_miss(&mut *watched.condition.inner, command);

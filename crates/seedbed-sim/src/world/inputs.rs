@@ -1,5 +1,6 @@
-//! The way of an input through the world: it reaches a node, the node's code runs, and the effects are applied one at a
-//! time. A datagram begins at [`World::send`], and goes on at [`World::arrive`].
+//! How an input passes through the world: it reaches a node, the node's code runs, and the effects are applied one at a
+//! time. A datagram starts as an [`Effect::Send`], gets its fate in [`World::send`], and reaches its receiver in
+//! [`World::arrive`]. All the way it is named by its `slot` in the network's table of flights.
 
 use super::World;
 use super::nodes::{Timer, Waiting};
@@ -202,7 +203,7 @@ impl World {
                 let (to, payload) = (routes.owner(destination), turns.bytes().get(payload));
                 let length = payload.len() as u32;
                 let datagram = Datagram { from: node, to, source, destination, label, length, sent: now };
-                let slot = network.accept(id, cause, datagram, payload, timeline);
+                let slot = network.start_flight(id, cause, datagram, payload, timeline);
                 self.send(slot, cause);
             }
             Effect::SetTimer { number, deadline, token, peer } => {

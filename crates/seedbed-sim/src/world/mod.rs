@@ -118,7 +118,7 @@ impl World {
     }
 
     pub fn set_links(&mut self, links: Links) {
-        self.timeline.log.occurrences.slowest = links.latency.end;
+        self.timeline.log.occurrences.base_latency_max = links.latency.end;
         self.network.links = links;
     }
 

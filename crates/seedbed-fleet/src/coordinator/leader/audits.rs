@@ -67,7 +67,7 @@ impl Leader {
             self.save_finding(report, AuditFinding::Abandoned { reason });
         } else {
             // This was an early audit. Its run may never need one, and if it does, saving its verdict queues another.
-            self.retire(report, context.now);
+            self.confirm_and_drop_job(report, context.now);
         }
         Ok(())
     }
@@ -138,7 +138,7 @@ impl Leader {
         for early in self.early_results.remove(&audit).into_iter().flatten() {
             match &saved {
                 Some(saved) => self.compare(early, saved, context.now),
-                None => self.retire(early.report, context.now),
+                None => self.confirm_and_drop_job(early.report, context.now),
             }
         }
         Ok(())

@@ -135,7 +135,7 @@ impl Leader {
             LeaderEvent::Committed(ticket, answer) => self.committed(ticket, answer, context)?,
             LeaderEvent::SweepsChanged => self.refresh(context)?,
             LeaderEvent::Recalled(samples) => {
-                samples.iter().for_each(|(run, verdict)| self.dispatcher.recall(run, verdict))
+                samples.iter().for_each(|(run, verdict)| self.dispatcher.learn_cost(run, verdict))
             }
             LeaderEvent::Tick => {
                 if context.now >= self.refresh_at {

@@ -146,12 +146,12 @@ impl Leader {
                 tracing::warn!("the ledger refused a result from {}: {refusal}", report.worker.name)
             }
         }
-        self.retire(report, now);
+        self.confirm_and_drop_job(report, now);
     }
 
     /// Confirms a report, and stops trying its job.
-    pub(super) fn retire(&mut self, report: OpenReport, now: Instant) {
-        self.dispatcher.retire(report.job, now);
+    pub(super) fn confirm_and_drop_job(&mut self, report: OpenReport, now: Instant) {
+        self.dispatcher.drop_job(report.job, now);
         self.confirm(report);
     }
 

@@ -1,4 +1,4 @@
-//! Writes a run's verdict, or an attempt that gave none, to the ledger.
+//! Writes a run's verdict to the ledger. An attempt that gave none is *listed* there instead, with its reason.
 
 use std::collections::VecDeque;
 
@@ -73,7 +73,7 @@ impl Leader {
             if report.submission.sweep.audits(run) {
                 match is_repeatable(outcome) {
                     true => self.dispatcher.audit(sweep, run, report.worker.location),
-                    false => self.dispatcher.retire(Job::audit(sweep, run), context.now),
+                    false => self.dispatcher.drop_job(Job::audit(sweep, run), context.now),
                 }
             }
         }
@@ -95,14 +95,15 @@ impl Leader {
             }
             Ok(CommandEffect::Listed { .. }) => match found(inconclusive(context.ledger, &report))? {
                 Some((verdict, file)) => self.save(report, verdict, file.into(), SaveOf::Run),
-                None => self.retire(report, context.now),
+                None => self.confirm_and_drop_job(report, context.now),
             },
             _ => self.conclude(report, answer, context.now),
         }
         Ok(())
     }
 
-    /// Like [`attempt_listed`](Self::attempt_listed), for a run that the dispatcher took for done.
+    /// Like [`attempt_listed`](Self::attempt_listed), for a pass that the ledger refused. The dispatcher has
+    /// already counted that run as finished.
     pub(super) fn refused_pass_listed(
         &mut self,
         report: OpenReport,

@@ -93,7 +93,7 @@ impl Leader {
                 match self.lease(grant, context.ledger) {
                     Ok(lease) => leases.push(lease),
                     // The sweep was deleted a moment ago.
-                    Err(QueryError::Refused(_)) => self.dispatcher.retire(grant.job, context.now),
+                    Err(QueryError::Refused(_)) => self.dispatcher.drop_job(grant.job, context.now),
                     Err(QueryError::Store(error)) => return Err(error),
                 }
                 // An audit carries its trace, and several artifacts together may be too large for a message.

@@ -385,7 +385,7 @@ impl Model {
             self.dispatcher.audit_again(auditor.worker, audit, author, self.now());
         } else {
             self.needed.remove(&audit);
-            self.dispatcher.retire(audit, self.now());
+            self.dispatcher.drop_job(audit, self.now());
         }
         self.early.remove(&audit);
     }

@@ -46,7 +46,9 @@ pub struct Globals {
 pub struct RunRow {
     /// Its verdict's place in the sweep's order of saving.
     pub cursor: Option<u64>,
+    /// How many of its attempts gave no verdict.
     pub unfinished: u32,
+    /// How many of those count against its limit on tries.
     pub tries: u32,
     pub audit_pending: bool,
     /// The first alarm, while the run has no verdict.

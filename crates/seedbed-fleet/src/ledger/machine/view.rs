@@ -176,6 +176,7 @@ impl<'a> LedgerView<'a> {
         verified(contents.into(), file)
     }
 
+    /// The row of a file whose upload is complete.
     pub(super) fn sealed(&self, file: Digest) -> Result<FileRow, QueryError> {
         Ok(self.rows.row(&schema::file(file))?.ok_or(Refusal::NoSuchFile(file))?)
     }

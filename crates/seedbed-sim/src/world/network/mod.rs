@@ -1,6 +1,7 @@
 //! Datagrams in flight: their latency, their order on a link, and the gates and partitions that they may meet.
 //!
 //! A datagram is named by the slot of its [`Flight`]. The network chooses no fault, and carries out those it is given.
+//! A parameter called `decided` is true if a decision of the schedule is the cause, and false if the scenario is.
 
 mod cuts;
 mod gates;
@@ -70,7 +71,7 @@ impl Network {
 
     /// Logs a datagram that a node has sent, and returns its slot. It does not travel until it is given a fate.
     #[inline]
-    pub(super) fn accept(
+    pub(super) fn start_flight(
         &mut self,
         id: EventId,
         cause: EventId,
@@ -96,7 +97,7 @@ impl Network {
         // With a constant latency, datagrams that leave together arrive together. Their ids would then decide their
         // order, and that reordering would not appear in the schedule.
         if self.keeps_order() || self.constant_latency.is_some() {
-            time = self.order.next(self.link(slot), timeline.now(), time);
+            time = self.order.reserve(self.link(slot), timeline.now(), time);
         }
         self.flights[slot].base_arrival = Some(time);
         self.arrive_at(time, slot, timeline);
@@ -150,7 +151,7 @@ impl Network {
         self.record_at_sender(slot, true, RecordKind::Delay(slot, latency), timeline);
         let mut time = timeline.now() + latency;
         if self.keeps_order() {
-            time = self.order.next(self.link(slot), timeline.now(), time);
+            time = self.order.reserve(self.link(slot), timeline.now(), time);
         }
         self.arrive_at(time, slot, timeline);
     }

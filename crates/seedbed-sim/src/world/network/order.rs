@@ -14,8 +14,8 @@ pub(crate) struct Order {
 }
 
 impl Order {
-    /// The earliest time from `wanted` on that comes after everything else sent on the link, and takes it.
-    pub fn next(&mut self, link: LinkEnds, now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
+    /// Reserves the earliest arrival time, from `wanted` on, that is after every earlier arrival on the link.
+    pub fn reserve(&mut self, link: LinkEnds, now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
         if self.free_from.len() == self.free_from.capacity() {
             self.free_from.retain(|_, free| *free > now);
             self.free_from.reserve(self.free_from.len());
@@ -26,7 +26,7 @@ impl Order {
         time
     }
 
-    /// As [`next`](Self::next), without taking the time.
+    /// The time that [`reserve`](Self::reserve) would return. Nothing is reserved.
     pub fn peek(&self, link: LinkEnds, wanted: VirtualTime) -> VirtualTime {
         self.free_from.get(&link).map_or(wanted, |&free| wanted.max(free))
     }
@@ -50,7 +50,7 @@ mod tests {
                 let expected = map.get(&(from, to)).map_or(wanted, |last| wanted.max(last + 1));
                 map.insert((from, to), expected);
                 assert_eq!(order.peek((from, to), VirtualTime(wanted)).0, expected);
-                assert_eq!(order.next((from, to), VirtualTime(now), VirtualTime(wanted)).0, expected);
+                assert_eq!(order.reserve((from, to), VirtualTime(now), VirtualTime(wanted)).0, expected);
             }
         }
     }

@@ -33,8 +33,8 @@ pub(super) struct HeldDatagrams {
 }
 
 impl Scheduler {
-    /// Takes the fates out of `moves` and sends the datagram on its way. It meets the first fate that is allowed, and
-    /// gets at most one copy.
+    /// Takes the fates out of `moves` and sends the datagram on its way. A fate is a loss, a chosen arrival or a copy.
+    /// Only the first allowed loss or arrival applies, and only the first allowed copy.
     #[inline]
     pub fn apply_fates(
         &mut self,
@@ -144,6 +144,7 @@ impl Scheduler {
         network.arrive_at(time, held.slot, timeline);
     }
 
+    /// Releases the datagrams that were held until `event`.
     #[inline]
     pub(super) fn release_behind(&mut self, event: EventId, network: &Network, timeline: &mut Timeline) {
         if !self.held.by_event.is_empty() {

@@ -62,7 +62,8 @@ This is not solved: with eight defects, replaying and shrinking still take 89% o
 - **Repeated candidates** are now answered from memory, which cannot change a result. The gain was not measured by itself.
 - **A budget weighed by allocations** lost. Allocations do follow time: the reference node makes 2 for each event of 4.5 µs, and `discv5` 22 to 30 for each of 55 µs. But a
   late failure of `discv5` then ran out of budget before it had left its 50 nodes, and every further replay of it took over 10 s. On one such seed,
-  the weighed budget took 194 s and left a failure at 50 nodes and 8,458 decisions. The plain one took 154 s and filed that failure under an earlier one. Another seed stalled at 25 nodes.
+  the weighed budget took 194 s and left a failure at 50 nodes and 8,458 decisions. The plain one took 154 s and filed that failure under an earlier one. On a second seed the weighed budget stalled at 25 nodes after 227 s, and
+  the plain one had not finished when we stopped it after seven minutes. So weighing can bound the time, but it does so by giving up the shrunk schedule.
 - **Late failures are dear.** Executing the run up to each chosen failure, and replaying that, took over a third of the time on `discv5`. The first of those two executions could be saved
   if the attempt that goes on recorded a prefix of its schedule for each failure.
 

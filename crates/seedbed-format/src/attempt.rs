@@ -174,9 +174,6 @@ pub struct Ending {
     /// How often each of its distinct failures happened.
     #[serde(default)]
     pub instances: Vec<u64>,
-    /// How often the nodes allocated memory. It stands for the work that they did, and does not depend on the machine.
-    #[serde(default)]
-    pub allocations: u64,
 }
 
 impl Ending {

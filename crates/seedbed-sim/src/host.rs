@@ -70,11 +70,6 @@ pub trait HostedBoot {
     fn live_bytes(&self) -> usize {
         0
     }
-
-    /// How often the node has allocated, if the host counts that.
-    fn allocations(&self) -> u64 {
-        0
-    }
 }
 
 /// A host that catches panics and guards nothing else: its nodes share the process's statics and heap. It hands log

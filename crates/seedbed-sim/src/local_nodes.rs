@@ -22,8 +22,6 @@ pub(crate) struct LocalNodes {
     nodes: Vec<LocalNode>,
     memo: Memo,
     effects: Effects,
-    /// How often the boots that have crashed had allocated.
-    past_allocations: u64,
 }
 
 impl Nodes for LocalNodes {
@@ -58,18 +56,13 @@ impl Nodes for LocalNodes {
 
     fn crash(&mut self, node: NodeId, survivors: &Survivors) {
         let LocalNode { hosted, disk, timers, .. } = &mut self.nodes[node.index()];
-        self.past_allocations += hosted.take().map_or(0, |hosted| hosted.allocations());
+        *hosted = None;
         disk.crash(survivors);
         *timers = 0;
     }
 
     fn live_bytes(&self, node: NodeId) -> usize {
         self.nodes[node.index()].hosted.as_ref().map_or(0, |hosted| hosted.live_bytes())
-    }
-
-    fn allocations(&self) -> u64 {
-        let live = self.nodes.iter().filter_map(|node| node.hosted.as_ref());
-        self.past_allocations + live.map(|hosted| hosted.allocations()).sum::<u64>()
     }
 
     fn wipe(&mut self, node: NodeId) {

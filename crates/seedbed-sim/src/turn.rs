@@ -104,9 +104,6 @@ pub(crate) trait Nodes {
     /// The bytes that the node's present boot has allocated and not freed.
     fn live_bytes(&self, node: NodeId) -> usize;
 
-    /// How often all boots of all nodes have allocated.
-    fn allocations(&self) -> u64;
-
     /// Empties the disk of a node that is down.
     fn wipe(&mut self, node: NodeId);
 
@@ -147,10 +144,6 @@ mod tests {
 
         fn live_bytes(&self, node: NodeId) -> usize {
             self.0.live_bytes(node)
-        }
-
-        fn allocations(&self) -> u64 {
-            self.0.allocations()
         }
 
         fn wipe(&mut self, node: NodeId) {

@@ -4,9 +4,6 @@ use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
-use seedbed_format::log::Filter;
-use seedbed_format::{Attempt, Choices, Seeds, Series, Strategy, Until};
-use seedbed_runner::{Build, Options, Runner};
 use serde_json::Value;
 
 use crate::fixture::{Project, Said};
@@ -127,21 +124,6 @@ fn the_failures_of_a_run_that_later_dies_are_still_reported() {
         (checks(&said), &said.last("verdict")["attempts"]),
         (vec!["common".into(), "rare".into()], &1.into())
     );
-}
-
-#[test]
-fn the_allocations_that_shrinking_is_charged_include_crashed_boots_and_nothing_of_the_log() {
-    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
-    let mut runner = Runner::start(&build, Options::default()).unwrap();
-    let mut run = Series { strategy: Strategy::Dense, ..Series::new("two_checks", Seeds::only(1)) }.run(1);
-    let mut allocations = |run, log| {
-        let attempt = Attempt { log, until: Until::End, ..Attempt::new(run, Choices::Strategy) };
-        runner.attempt(&attempt, drop).unwrap().allocations
-    };
-    let without_crashes = allocations(run.clone(), None);
-    assert_eq!(allocations(run.clone(), Some(Filter::default())), without_crashes);
-    run.parameters.insert("on_duplicate".into(), "panic".into());
-    assert!(allocations(run, None) > without_crashes);
 }
 
 #[test]

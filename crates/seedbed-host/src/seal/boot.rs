@@ -48,8 +48,4 @@ impl HostedBoot for SealedBoot {
     fn live_bytes(&self) -> usize {
         self.memory.live_bytes()
     }
-
-    fn allocations(&self) -> u64 {
-        self.memory.allocation_count()
-    }
 }

@@ -38,8 +38,6 @@ struct HeapState {
     /// The bytes that count against the attempt's limit. A small block keeps its pages when it is freed, so it
     /// still counts.
     charged: usize,
-    /// How many blocks have been asked for.
-    allocations: u64,
     free: [usize; CLASSES],
 }
 
@@ -65,16 +63,7 @@ impl Heap {
         let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve]
             .map(|range| range.start.next_multiple_of(ALIGNMENT) + HEADER..range.end);
         // SAFETY: the caller's promise.
-        unsafe {
-            heap.0.write(HeapState {
-                unused,
-                reserve,
-                live: 0,
-                charged: 0,
-                allocations: 0,
-                free: [0; CLASSES],
-            })
-        };
+        unsafe { heap.0.write(HeapState { unused, reserve, live: 0, charged: 0, free: [0; CLASSES] }) };
         heap
     }
 
@@ -111,19 +100,12 @@ impl Heap {
         unsafe { self.0.as_ref() }.live
     }
 
-    /// How many blocks have been asked for.
-    pub(super) fn allocations(self) -> u64 {
-        // SAFETY: see the module's invariants.
-        unsafe { self.0.as_ref() }.allocations
-    }
-
     /// A block of at least `size` bytes, and whether it is known to be zero.
     #[inline]
     pub(super) fn allocate(mut self, size: usize) -> (*mut u8, bool) {
         let class = class_of(size);
         // SAFETY: see the module's invariants.
         let state = unsafe { self.0.as_mut() };
-        state.allocations += 1;
         match state.free.get(class) {
             None => stop::out_of_memory(),
             Some(0) => (self.carve(class), true),

@@ -59,11 +59,6 @@ impl PrivateMemory {
         self.allocations.heap.live() + self.allocations.mappings.borrow().bytes()
     }
 
-    /// How often the node has allocated. What runs on the side heap is left out, since only some attempts run it.
-    pub(crate) fn allocation_count(&self) -> u64 {
-        self.allocations.heap.allocations()
-    }
-
     /// Where each of the node's turns starts on the stack.
     pub(super) fn stack_top(&self) -> usize {
         self.allocations.space.stack_top(Region::NODES)

@@ -7,14 +7,6 @@ use std::time::Duration;
 /// A run with more events than this is long.
 const LONG_EVENTS: u64 = 100_000;
 
-/// Light nodes allocate less often than this for each event. Heavier ones are charged for their allocations instead.
-const ALLOCATIONS_PER_EVENT: u64 = 3;
-
-/// What an attempt's work is worth, in the events of a light node. An event of a real stack takes ten times as long.
-pub(super) fn cost(ending: &Ending) -> u64 {
-    ending.events.max(ending.allocations / ALLOCATIONS_PER_EVENT)
-}
-
 /// Removing a datagram can move those that were queued behind it by this much.
 const SAME_MOMENT: Duration = Duration::from_micros(1);
 
@@ -27,8 +19,6 @@ pub(super) struct Case {
     pub earlier: Vec<Signature>,
     pub time: VirtualTime,
     pub events: u64,
-    /// What replaying it takes from the budget.
-    pub cost: u64,
     /// How many nodes booted.
     pub nodes: u32,
     /// The background nodes that are still present.
@@ -47,7 +37,6 @@ impl Case {
         };
         Some(Self {
             earlier: ending.conclusion.earlier_failures().iter().map(Failure::signature).collect(),
-            cost: cost(&ending),
             horizon: ending.horizon(),
             removable: ids(true).collect(),
             fixed: ids(false).collect(),

@@ -120,7 +120,7 @@ fn walk_limit(case: &Case) -> u64 {
 /// Applies every pass to one instance of the failure.
 fn reduce<E>(trials: &mut Trials<'_, E>, mut case: Case, rng: &mut Rng) -> Result<Case, E> {
     case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
-    let share = DELETION_EVENTS.max(DELETION_REPLAYS * case.cost).min(trials.budget / 2);
+    let share = DELETION_EVENTS.max(DELETION_REPLAYS * case.events).min(trials.budget / 2);
     case = trials.within(share, |trials| decisions::delete(trials, case))?;
     case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
     // Making the latency constant may list every datagram, which is costly in a long run. So a walk shortens it first.

@@ -40,7 +40,7 @@ pub(super) fn narrow<E>(
         return Ok(case);
     }
     if let Some(small) =
-        trials.within(case.cost.max(FIRST_SEARCH_EVENTS), |trials| search.next(trials, &case))?
+        trials.within(case.events.max(FIRST_SEARCH_EVENTS), |trials| search.next(trials, &case))?
     {
         return Ok(small);
     }

@@ -1,6 +1,6 @@
 //! Trying candidates within the budget.
 
-use super::case::{self, Case, is_alike};
+use super::case::{Case, is_alike};
 use super::constraints::{Baseline, Needs};
 use seedbed_format::{
     Attempt, Choices, Conclusion, Control, Ending, Failure, NodeId, Run, Schedule, Signature, Sketch,
@@ -56,7 +56,7 @@ impl<'a, E> Trials<'a, E> {
         budget: u64,
         attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
     ) -> Self {
-        let budget = budget.saturating_add(ORIGINAL_REPLAYS * original.cost);
+        let budget = budget.saturating_add(ORIGINAL_REPLAYS * original.events);
         Self {
             run,
             wanted: original.failure.clone(),
@@ -206,7 +206,7 @@ impl<'a, E> Trials<'a, E> {
         let ending = (self.attempt)(attempt)?;
         // An attempt that hung reports no events, but took a whole time limit. It is charged over half of what is
         // left, so that a few of them end the shrinking.
-        let cost = ending.as_ref().map_or(self.budget / 2 + HANG_COST, case::cost);
+        let cost = ending.as_ref().map_or(self.budget / 2 + HANG_COST, |ending| ending.events);
         // A schedule must be sent and loaded, however soon the attempt ends.
         let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len());
         self.budget =

@@ -104,7 +104,6 @@ impl<L: Launch> Sim<L> {
             survey,
             workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
             rules: RULES,
-            allocations: world.turns.processes.allocations(),
             could_go_on: world.failures.could_go_on,
             instances: world.failures.instances(),
         }

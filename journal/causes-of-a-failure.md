@@ -34,8 +34,8 @@ nodes since the subject. For `parts-mixed-across-restart`, the causes are then 2
 
 That rule is weak where the strategy has concentrated on one pair. In a `request-stranded` run of 500 nodes, the two nodes
 had 3,038 rows between them. The first version listed the request among the faults, newest first and cut at 40, and the
-screenshot showed only delays. The subject now has its own heading, and losses, crashes and partitions come before delays,
-holds and duplicates. The same screenshot showed the lanes solid with arrows whose ends were both out of sight; those are no longer drawn
+screenshot showed only delays, holds and duplicates. The subject now has its own heading, and losses, crashes and partitions come before
+those. The same screenshot showed the lanes solid with arrows whose ends were both out of sight; those are no longer drawn
 when there are more than six. The invented logs of the browser tests had shown neither problem.
 
 With several causes for an event, Right no longer has one answer, and it never undid Left when an input had several effects.

@@ -64,7 +64,7 @@ pub(crate) fn commands(trace: &Trace, file: &Path) -> Vec<(&'static str, String)
 
 /// A line for each failure that the first one led to, and for each later one with its own file.
 fn later_failures(artifacts: &Vec1<Artifact>, file: Option<&Path>) -> String {
-    let title = |failure: &Failure| printable(&format!("{}: {}", failure.check, failure.cause)).to_string();
+    let title = |failure: &Failure| printable(&failure.signature().to_string()).to_string();
     let mut text = String::new();
     for consequence in &artifacts.first().consequences {
         text += &format!("\nLater, and never without this failure: {}\n", title(consequence));

@@ -47,7 +47,7 @@ fn each_role_gets_its_own_services_and_no_others() {
         );
         assert_eq!(
             admitted(&cluster, &cluster.submitter()).await,
-            [Service::Sweeps, Service::Status, Service::Forward]
+            [Service::Sweeps, Service::Status, Service::Forward, Service::Backup]
         );
     });
 }

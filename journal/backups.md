@@ -37,3 +37,7 @@ After 56 of 58 sweeps were deleted, 977 MiB was still 977 MiB an hour later. The
 
 Each tree is now compacted by itself, files first. Their tree holds only pointers, so that needs almost no room. Before, deleting one
 build rewrote every verdict and trace, on a disk that was probably nearly full.
+
+We could not make a follower stay failed after its disk had filled. On a tmpfs of 1 GiB we filled one six times, with 1 to 36 MiB left
+when a build of 20 MiB arrived, and it rejoined each time that room was made. With 32 MiB left, deleting those six sweeps then brought the
+free space above 100 MiB. A disk with no room at all cannot apply a deletion, which may be what was seen.

@@ -57,11 +57,30 @@ Adding the new actions diluted the old ones: 20,000 walks of 600 steps on five v
 longer caught a shortcut that they used to, which is now a story. With whole elections and roll calls as single choices, rarer restarts
 and 400 steps for each coordinator, 6,000 walks reach 1,351 promotions and 8,823 skips.
 
-One walk did overwrite an applied entry. A rejoining coordinator had read a snapshot, the last disk that held those entries was then
-emptied, and the snapshot was stored afterwards. No disk held the entries in between, and two were empty at once, which the product
-refuses without `accept_loss`. It is the known case of a backup from a lost history, so the walks now leave it out too.
+A million walks each on three and five voters lost no entry that had a copy, and none ended in a deadlock. They had 940,000 and 1,500,000
+skips, and 440,000 and 220,000 promotions. On the way there, two walks overwrote an applied entry. Neither needed retirement.
+
+- A rejoining coordinator had read a snapshot, the last disk that held those entries was emptied, and the snapshot was stored afterwards.
+  No disk held the entries in between, and two were empty at once, which the product refuses without `accept_loss`. It is the known case
+  of a backup from a lost history, so the walks now leave it out too.
+- The model let a follower apply whatever was committed anywhere. A real one hears of a commit from a leader, whose ballot it then
+  holds, and so refuses the older leader that overwrote the entry here. The model now requires that ballot.
 
 Not modelled: pre-votes, two late messages or two replaced processes at once, and a process that reopens its disk without restarting.
+
+## On real processes
+
+Three coordinators on one busy machine started on data from 62799eb, with a sweep running. We stopped the leader with SIGSTOP, and it was
+retired 22 s later. The other two were then killed in turn and started on empty disks, and a client had its answer 0.3 s and 1.1 s after each
+start. The stopped one voted again within 1.4 s of waking. This is one run.
+
+## A second use for the roll call
+
+Followers had been seen to apply nothing for 25 to 38 s after a large copy. Only the *source* of a copy put off purging its log, and the
+source is whichever peer is furthest ahead, with ties going to the highest id. If that is a follower, the leader purges meanwhile, and must then
+send the whole state a second time. The time fits, since one copy of 1,250,000 verdicts took 40 s. An answer to the roll call now says
+whether its sender is copying, and nobody purges until it is done. A test checks that. We have not repeated the original measurement, so this
+may not be the only cause.
 
 ## The price
 

@@ -152,11 +152,10 @@ impl Peers {
         self.ids().filter(|id| !self.peers[id].surveyed.load(Ordering::Relaxed)).collect()
     }
 
-    /// This process's answer to a roll call. A peer counts as silent once it has not answered for `silence`.
-    pub fn attendance(&self, silence: Duration) -> Attendance {
+    /// The peers that have not answered this process for `silence`.
+    pub fn silent_for(&self, silence: Duration) -> Vec<CoordinatorId> {
         let answered_at = |id: &_| self.peers[id].answered_at.lock().unwrap().unwrap_or(self.started_at);
-        let silent = self.ids().filter(|id| answered_at(id).elapsed() >= silence).collect();
-        Attendance { unsurveyed: self.unsurveyed(), silent, trusted: self.trusted_boots() }
+        self.ids().filter(|id| answered_at(id).elapsed() >= silence).collect()
     }
 
     pub fn trusted_boots(&self) -> Boots {

@@ -11,6 +11,7 @@ use super::peers::Peers;
 use super::raft::Raft;
 use super::raft_types::Proposal;
 use super::stored::Storable;
+use super::survey::Attendance;
 use super::{
     Command, CommandResult, Leadership, LedgerConfig, LedgerPhase, Position, Refusal, WRITE_BYTES_MAX,
 };
@@ -43,6 +44,16 @@ impl Replica {
             bytes_in_flight: Semaphore::new(WRITE_BYTES_MAX),
             shut_down: CancellationToken::new(),
             incarnation: Mutex::new(None),
+        }
+    }
+
+    /// This coordinator's answer to a roll call.
+    pub fn attendance(&self) -> Attendance {
+        Attendance {
+            unsurveyed: self.peers.unsurveyed(),
+            silent: self.peers.silent_for(self.config.settings.retire_after()),
+            trusted: self.peers.trusted_boots(),
+            is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
         }
     }
 

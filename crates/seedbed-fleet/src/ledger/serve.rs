@@ -12,7 +12,7 @@ use openraft::type_config::alias::SnapshotOf;
 use tokio::time::timeout;
 
 use super::incarnation::Incarnation;
-use super::peers::{PeerError, PeerReply, PeerRequest, Peers, Stamped, within};
+use super::peers::{PeerError, PeerReply, PeerRequest, Stamped, within};
 use super::raft::Raft;
 use super::raft_types::{LogId, MESSAGE_BYTES, Types, Vote};
 use super::replica::Replica;
@@ -30,12 +30,7 @@ const SEND_LIMIT: Duration = Duration::from_secs(30);
 
 /// Answers requests from coordinator `from` until the connection is of no more use.
 pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connection) -> Result<(), PeerError> {
-    let mut caller = Caller {
-        connection,
-        from,
-        peers: &replica.peers,
-        retire_after: replica.config.settings.retire_after(),
-    };
+    let mut caller = Caller { connection, from, replica };
     loop {
         let request: Stamped<PeerRequest> = within(IDLE_LIMIT, caller.connection.recv()).await?;
         let _serving = match request.message {
@@ -60,8 +55,7 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
 struct Caller<'a> {
     connection: Connection,
     from: CoordinatorId,
-    peers: &'a Peers,
-    retire_after: Duration,
+    replica: &'a Replica,
 }
 
 impl Caller<'_> {
@@ -70,12 +64,12 @@ impl Caller<'_> {
         let reply = match request {
             PeerRequest::Identify => PeerReply::Identified,
             PeerRequest::Survey => {
-                drop(self.peers.serving(self.from)?.write().await);
-                let unsurveyed = self.peers.unsurveyed();
+                drop(self.replica.peers.serving(self.from)?.write().await);
+                let unsurveyed = self.replica.peers.unsurveyed();
                 let survey = DiskSurvey { unsurveyed, ..incarnation.survey().await? };
-                PeerReply::Surveyed(survey, self.peers.trusted_boots())
+                PeerReply::Surveyed(survey, self.replica.peers.trusted_boots())
             }
-            PeerRequest::RollCall => PeerReply::Present(self.peers.attendance(self.retire_after)),
+            PeerRequest::RollCall => PeerReply::Present(self.replica.attendance()),
             PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
             PeerRequest::Append(request) => {
                 match raft().await?.append_entries(request).await.map_err(unavailable)? {
@@ -138,7 +132,7 @@ impl Caller<'_> {
     }
 
     async fn reply(&mut self, message: PeerReply) -> Result<(), PeerError> {
-        within(SEND_LIMIT, self.connection.send(&Stamped { boot: self.peers.boot, message })).await
+        within(SEND_LIMIT, self.connection.send(&Stamped { boot: self.replica.peers.boot, message })).await
     }
 }
 

@@ -50,4 +50,6 @@ pub struct Attendance {
     /// The peers that have not answered it for long enough to be retired.
     pub silent: Vec<CoordinatorId>,
     pub trusted: Boots,
+    /// Whether it is copying history, and so will soon need the leader's entries from where that copy ends.
+    pub is_copying: bool,
 }

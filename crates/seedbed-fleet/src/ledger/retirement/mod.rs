@@ -36,11 +36,15 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
         sleep(interval).await;
         let leading = LeaderState::of(raft, peers.own_id);
         let mut answers = ask_everyone(peers).await;
+        if answers.values().any(|answer| answer.is_copying) {
+            // The peer may be copying from another coordinator, but it will ask a leader for what follows.
+            incarnation.store.note_copy();
+        }
         let Some(LeaderState { ballot, roster, holders }) = leading else { continue };
         if std::mem::replace(&mut latest, roster) != roster {
             latest_since = Instant::now();
         }
-        answers.insert(peers.own_id, peers.attendance(silence));
+        answers.insert(peers.own_id, replica.attendance());
         let coordinators = peers.ids().count() + 1;
         let is_overdue = latest_since.elapsed() > interval * ROLL_CALLS_PER_RECALL;
         let call = RollCall { coordinators, voters: roster.voters, holders, answers, is_overdue };

@@ -63,7 +63,7 @@ mod tests {
     use super::{Attendance, RollCall, Voters};
 
     fn roll_call(voters: Voters, present: &[u64]) -> RollCall {
-        let answer = Attendance { unsurveyed: Vec::new(), silent: vec![4, 5], trusted: [(5, 1)].into() };
+        let answer = Attendance { silent: vec![4, 5], trusted: [(5, 1)].into(), ..Attendance::default() };
         let answers = present.iter().map(|&id| (id, answer.clone())).collect();
         RollCall { coordinators: 5, voters, holders: (1..=4).collect(), answers, is_overdue: false }
     }

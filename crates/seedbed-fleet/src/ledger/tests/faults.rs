@@ -115,6 +115,38 @@ async fn a_follower_that_missed_purged_entries_is_sent_the_state() {
     cluster.assert_saved(behind, saved).await;
 }
 
+/// Otherwise the leader would have to send the whole state a second time.
+#[tokio::test(flavor = "multi_thread")]
+async fn nobody_purges_while_a_coordinator_copies_from_another() {
+    const MORE_THAN_THE_LOG_HOLDS: u64 = 1000;
+    let cluster = Cluster::with_log_kib(3, 8).await;
+    let mut saved = cluster.save_until_purged(0).await;
+    let [leader, copying, other] = cluster.roles().await;
+    cluster.stop(copying).await;
+    cluster.empty_disk(copying);
+    cluster.cut_off(&[copying]);
+    let changes = cluster.start(copying).changes();
+    cluster.until(copying, |phase| matches!(phase, LedgerPhase::Surveying { .. })).await;
+
+    // Installing the copy ends by announcing its change, which waits for this borrow as if the copy were large.
+    let slow_copy = changes.borrow();
+    cluster.cut_off(&[]);
+    cluster.until(copying, |phase| matches!(phase, LedgerPhase::Copying { .. })).await;
+    let purged = || [leader, other].map(|id| cluster.ledger(id).status().purged);
+    let both_keep_their_logs = async {
+        let (mut before, mut unpurged) = (purged(), 0);
+        while unpurged < MORE_THAN_THE_LOG_HOLDS {
+            cluster.save(saved..saved + 1).await;
+            saved += 1;
+            unpurged = if std::mem::replace(&mut before, purged()) == before { unpurged + 1 } else { 0 };
+        }
+    };
+    soon("purging to stop", both_keep_their_logs).await;
+
+    drop(slow_copy);
+    cluster.assert_saved(copying, saved).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replaced_leader_is_fenced() {
     let cluster = Cluster::new(3).await;

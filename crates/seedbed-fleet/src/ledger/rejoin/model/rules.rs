@@ -168,7 +168,12 @@ impl ClusterModel {
         let (own, silent) = (&self.processes[slot], (1..).take(self.size).collect());
         match self.takes(Shortcut::NoFence) {
             true => Attendance { silent, ..Attendance::default() },
-            false => Attendance { silent, unsurveyed: own.unsurveyed.clone(), trusted: own.trusted.clone() },
+            false => Attendance {
+                silent,
+                unsurveyed: own.unsurveyed.clone(),
+                trusted: own.trusted.clone(),
+                is_copying: false,
+            },
         }
     }
 

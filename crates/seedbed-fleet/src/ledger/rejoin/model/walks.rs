@@ -98,7 +98,7 @@ fn the_rule_holds_for_five_coordinators() {
 }
 
 #[test]
-#[ignore = "takes several minutes"]
+#[ignore = "takes a quarter of an hour"]
 fn the_rule_holds_in_a_long_search() {
     std::thread::scope(|scope| {
         for size in [3, 5] {

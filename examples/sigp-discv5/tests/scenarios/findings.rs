@@ -8,7 +8,7 @@ use seedbed::discovery::{Command, Event, Kit, Query, Reply, Ticket};
 use seedbed::prelude::*;
 use sigp_discv5::Config;
 
-use crate::split::far_buckets_of;
+use crate::split::{far_buckets_of, is_in_far_buckets};
 use crate::{Discv5, pair};
 
 macro_rules! finding {
@@ -131,7 +131,9 @@ fn lookup_with_late_tail(sim: &mut Sim<Discv5>, duplicate: bool) -> Outcome {
     let others: Vec<_> = (2..18).map(|number| sim.start(&format!("n{number}"), &node)).collect();
     // The lookups with which nodes join must be over, or they would use these records too.
     sim.run_for(secs(1))?;
-    let (bobs, others) = (sim.record(bob), others.iter().map(|&other| sim.record(other)).collect());
+    let (bobs, others): (_, Vec<_>) =
+        (sim.record(bob), others.iter().map(|&other| sim.record(other)).collect());
+    let named = others.iter().filter(|other| is_in_far_buckets(other, &bobs)).count();
     sim.command(bob, Command::Learn(others));
     sim.command(ada, Command::Learn(vec![bobs.clone()]));
     if duplicate {
@@ -144,7 +146,9 @@ fn lookup_with_late_tail(sim: &mut Sim<Discv5>, duplicate: bool) -> Outcome {
     sim.run_for(millis(200))?;
     sim.release(tail);
 
-    sim.wait(lookup).within(secs(30)).map(drop)
+    let found = sim.wait(lookup).within(secs(30))?;
+    // With the copy, it is the stock check that must notice. Without, the lookup returns Bob and those he named, up to 16.
+    sim.check("the lookup uses every part", duplicate || found.len() == (named + 1).min(16))
 }
 
 finding!(lookup_with_late_tail, duplicate_part_counted => "lookup-finds-closest", a_lookup_waits_for_a_late_part);

@@ -20,6 +20,11 @@ pub fn far_buckets_of(node: &Record) -> PeerId {
     target
 }
 
+/// Whether `node` would keep `peer` in one of its three farthest buckets.
+pub fn is_in_far_buckets(peer: &Record, node: &Record) -> bool {
+    Id(peer.id.0).log_distance(&Id(node.id.0)) >= 254
+}
+
 /// Has Ada, who knows only Bob, start a lookup. His reply names `NAMED` nodes that do not exist.
 ///
 /// The result runs the lookup to its end, and checks that she tried them all.
@@ -30,7 +35,7 @@ pub fn look_up_through(
 ) -> Outcome<impl FnOnce(&mut Kit<'_, Discv5>) -> Outcome + use<>> {
     let bobs = sim.record(bob);
     let target = far_buckets_of(&bobs);
-    let is_far = |record: &Record| Id(record.id.0).log_distance(&Id(bobs.id.0)) >= 254;
+    let is_far = |record: &Record| is_in_far_buckets(record, &bobs);
     let named = sim.strangers(3 * NAMED as u16).into_iter().filter(is_far).take(NAMED).collect();
 
     // The lookups with which nodes join must be over, or they would use these records too.

@@ -90,3 +90,9 @@ six minutes the list of decisions doubled again, needed 1,344 MiB while it was c
 
 The decisions are now kept in pieces of 65,536, and joined only for a failure. Seeds 0 and 1 then passed six minutes at
 1,460 and 1,476 MiB. At eight minutes one peaked at 1,934 MiB and the other did not finish. [Later changes](long-runs.md) took that to fifteen minutes.
+
+## Why all this was taken out again
+
+The tables, batches and fetching above gave a storm of the reference node 10%, and a run of the real crate nothing that could be measured.
+They made the checks hard to trust, and the fetching let safe code read freed memory. The checks now use plain maps and lists, and are
+800 lines shorter. `nonce-unique` keeps a map of nonces for each key. The old design can be read at commit 62799eb.

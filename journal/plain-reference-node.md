@@ -49,8 +49,28 @@ times slower than on a quiet core, and it varied between the runs, so only the r
 | `storm`, seed 0 | 69 | 110 | 1.6 |
 | Its memory, in MiB | 311 | 497 | 1.6 |
 
-Since the logs are equal, a defect is caught after the same number of runs as before. Catching one among 50 nodes should therefore
-cost about 2.5 times the processor time.
+Since the logs are equal, a defect is caught after the same number of runs as before. We guessed that a catch would cost 2.5 times as
+much. Measured side by side with `benches/catch`, under `guided` at 50 nodes with three trials for each of the 32 defects, the geometric
+mean rose from 0.12 to 0.20 core-seconds, or 1.7 times. That compares c1a6108 with c5bec9d, so it includes the plain checks.
+
+The whole clean-up was then timed on an otherwise idle family 25 machine with a busy host, in three alternating rounds of `seedbed run`'s
+build. The logs had the same hashes wherever both finished.
+
+| Processor seconds | c1a6108 | 0d1e664 |
+| --- | --- | --- |
+| `network`, 50 nodes, four seeds | 3.4, 3.2, 3.2 | 6.8, 7.0, 9.5 |
+| `network`, 500 nodes | 11.4, 11.5, 10.9 | 22.7, 24.4, 25.3 |
+| `storm` | 47.1, 49.2, 50.3 | Over the 90 s limit each time |
+| `echo` | 3.8, 3.8, 4.4 | 3.7, 4.2, 5.8 |
+| `echo_tokio` | 12.9, 14.2, 15.8 | 13.9, 14.2, 18.2 |
+| madsim's echo, in the same round | 20.8, 18.6, 18.9 | 16.1, 19.3, 17.5 |
+
+**So the storm misses its 60 s.** We had expected about 24 s from library cryptography alone, but that estimate kept the secret keys in
+the memo. It also missed that the storm had already gone from about 15 s on such a machine to 48 s before this change, through assertions,
+a heap for each node, and the end of prefetching. In a profile of its first 12 virtual seconds, libsecp256k1 has about a third of the
+samples, and the allocator 13%, which we take to be cold memory. Nothing else has more than 5%. Each node's heap lies in small pages,
+16 GiB from the next, so we suspect misses in address translation too. The next things to try are stripes of huge pages, handling a node's
+near inputs in a row, and sharing key agreement outside the node.
 
 ## A wrong guess
 

@@ -184,7 +184,7 @@ impl Dispatcher {
     }
 
     /// A worker has finished an audit that began before its run had a verdict. Other copies stop, and the job waits for
-    /// [`audit_again`](Self::audit_again), [`continue_dispute`](Self::continue_dispute) or [`retire`](Self::retire).
+    /// [`audit_again`](Self::audit_again), [`continue_dispute`](Self::continue_dispute) or [`drop_job`](Self::drop_job).
     pub fn finished_early_audit(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         self.release(worker, job, now);
         self.holders.entry(worker).and_modify(LeaseHolder::note_finished);
@@ -227,7 +227,7 @@ impl Dispatcher {
     }
 
     /// A worker could not finish a job. The job waits for [`requeue`](Self::requeue) or
-    /// [`retire`](Self::retire). Returns how many tries it has used under this leader.
+    /// [`drop_job`](Self::drop_job). Returns how many tries it has used under this leader.
     pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) -> usize {
         self.release(worker, job, now);
         let Some(holder) = self.holders.get_mut(&worker) else { return 0 };

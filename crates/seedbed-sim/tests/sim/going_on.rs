@@ -15,12 +15,12 @@ fn failed_checks(ending: &Ending) -> Vec<&str> {
     failures.iter().map(|failure| failure.check.as_str()).collect()
 }
 
-/// Fails whenever a node gets an answer, with the cause that the function makes of the time in nanoseconds.
+/// Fails at every event of a node, with the cause that the function makes of the time in nanoseconds.
 struct Complains(fn(u64) -> String);
 
 impl Monitor<Event> for Complains {
     fn observe(&mut self, seen: &Seen<'_, Event>, review: &mut Review<'_>) {
-        if let Happening::Event(Event::Got(_)) = seen.what {
+        if let Happening::Event(_) = seen.what {
             review.fail("silent", &self.0(seen.time.0), "it spoke", &[seen.node]);
         }
     }
@@ -95,8 +95,9 @@ fn chatters_for_ever(sim: &mut Sim<Puppet>, cause: fn(u64) -> String) -> Outcome
 fn a_run_goes_on_for_a_bounded_number_of_events_and_counts_repeats_as_one_failure() {
     let attempt = Attempt { until: Until::End, log: None, ..attempt(1, Strategy::Guided, Choices::Strategy) };
     let (ending, _) = play_attempt(&attempt, |sim| chatters_for_ever(sim, |_| "it spoke".into()));
-    assert_eq!(failed_checks(&ending), ["silent"]);
-    assert!(ending.instances[0] > 1000);
+    // The nodes speak as they boot and as answers arrive, which are two circumstances.
+    assert_eq!(failed_checks(&ending), ["silent", "silent"]);
+    assert!(ending.instances.iter().all(|&count| count > 1) && ending.instances[1] > 1000);
     assert!((Until::EVENTS_MAX..Until::EVENTS_MAX + 10).contains(&ending.events), "{}", ending.events);
 }
 

@@ -25,14 +25,14 @@ pub(super) fn stage(history: &History, node: NodeId, request: &Request) -> &'sta
     let last_handshake = progress.handshake_sent_at.max(progress.handshake_accepted_at);
     if !history[node].is_steady_since(last_handshake.unwrap_or(request.started)) {
         "after its node was paused"
+    } else if progress.challenged && progress.handshake_sent_at.is_none() && request.answers.is_empty() {
+        "with the peer's challenge unanswered"
     } else if progress.handshake_accepted_at.is_some() {
         "after the peer's own handshake was accepted"
     } else if !request.answers.is_empty() {
         "after the peer had answered"
     } else if progress.handshake_sent_at.is_some() {
         "after a handshake was sent"
-    } else if progress.challenged {
-        "with the peer's challenge unanswered"
     } else if !progress.sent {
         "with nothing sent"
     } else if peer.is_some_and(|peer| history.lost_since(node, peer, request.started)) {

@@ -1,6 +1,7 @@
 //! Larkspur under the simulator: the stock scenarios, and scripts that force particular races.
 
 mod defects;
+mod groups;
 mod handshakes;
 mod hard;
 mod idle;

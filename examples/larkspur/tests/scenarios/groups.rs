@@ -1,0 +1,86 @@
+//! Defects that fail one check have groups of their own, and a schedule never shrinks from one into another.
+
+use seedbed_format::{Attempt, Choices, Run, Strategy, Which};
+use seedbed_runner::{Build, Options, Runner};
+use std::collections::BTreeSet;
+
+fn runner() -> Runner {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    Runner::start(&build, Options::default()).unwrap()
+}
+
+fn run(defects: &str, check: &str, seed: u64) -> Run {
+    let parameters = [("nodes", "20"), ("duration", "20s"), ("defect", defects), ("checks", check)];
+    let parameters = parameters.map(|(name, value)| (name.into(), value.into())).into();
+    Run { scenario: "network".into(), parameters, strategy: Strategy::Guided, seed }
+}
+
+/// The first two runs whose first failure is of `check`.
+fn failing(runner: &mut Runner, check: &str, defects: &str) -> Vec<Run> {
+    let fails = |run: &Run| {
+        let ending = runner.attempt(&Attempt::new(run.clone(), Choices::Strategy), drop).unwrap();
+        ending.conclusion.failure().is_some_and(|failure| failure.check == check)
+    };
+    (0..50).map(|seed| run(defects, check, seed)).filter(fails).take(2).collect()
+}
+
+#[track_caller]
+fn have_one_group_each(check: &str, defects: &[&str]) {
+    let (runner, mut all) = (&mut runner(), BTreeSet::new());
+    for defect in defects {
+        let runs = failing(runner, check, defect);
+        let own: BTreeSet<_> =
+            runs.iter().map(|run| runner.run(run).unwrap().verdict.failures[0].signature()).collect();
+        assert!(own.len() == 1 && own.is_disjoint(&all), "{defect} has {own:?}, after {all:?}");
+        all.extend(own);
+    }
+}
+
+#[test]
+fn refused_handshakes_are_told_apart() {
+    have_one_group_each(
+        "valid-handshake-accepted",
+        &[
+            "challenge-overwritten",
+            "bad-handshake-burns-challenge",
+            "moved-peer-ignored",
+            "challenge-keyed-by-id",
+        ],
+    );
+}
+
+#[test]
+fn incomplete_replies_are_told_apart() {
+    have_one_group_each("reply-whole", &["first-part-only", "duplicate-part-counted", "part-cap-too-low"]);
+}
+
+#[test]
+fn failed_requests_are_told_apart() {
+    have_one_group_each(
+        "undisturbed-request-succeeds",
+        &["handshake-state-stuck", "zero-total-hang", "parallel-openers"],
+    );
+}
+
+#[test]
+fn a_schedule_does_not_shrink_into_a_defect_that_needs_less() {
+    let (mut runner, check) = (runner(), "valid-handshake-accepted");
+    let (harder, both) =
+        ("bad-handshake-burns-challenge", "bad-handshake-burns-challenge,challenge-overwritten");
+    let mut first_failure = |defects, seed| {
+        let attempt = Attempt::new(run(defects, check, seed), Choices::Strategy);
+        runner.attempt(&attempt, drop).unwrap().conclusion.failure().cloned()
+    };
+    // The run's failure must be one that the harder defect explains, and the easier one does not.
+    let is_harder_first = |&seed: &u64| {
+        let [harder, easier, both] = [harder, "challenge-overwritten", both]
+            .map(|defects| first_failure(defects, seed).map(|failure| failure.message));
+        harder.is_some() && both == harder && both != easier
+    };
+    let seed = (0..500).find(is_harder_first).expect("no run met the harder defect first");
+
+    let trace = runner.run(&run(both, check, seed)).unwrap().trace;
+    let (shrunk, _) = runner.recorded(&trace, Which::Shrunk).unwrap();
+    let ending = runner.attempt(&Attempt { run: run(harder, check, seed), ..shrunk }, drop).unwrap();
+    assert_eq!(ending.conclusion.failure(), Some(&trace.artifact().unwrap().shrunk.failure));
+}

@@ -60,8 +60,11 @@ fn every_history_keeps_the_promises() {
         return;
     }
     let count = setting("SEEDBED_FLEET_HISTORIES").unwrap_or(HISTORIES);
-    let outcomes =
-        (0..count).into_par_iter().map(|seed| catch_unwind(|| World::run(seed, false)).map_err(|_| seed));
+    let outcomes = (0..count).into_par_iter().map(|seed| {
+        catch_unwind(|| World::run(seed, false))
+            .map_err(|_| seed)
+            .inspect_err(|seed| eprintln!("seed {seed} failed"))
+    });
     let (summaries, failed): (Vec<Summary>, Vec<u64>) =
         outcomes.partition_map(|outcome| outcome.map_or_else(Either::Right, Either::Left));
     if let [first, ..] = failed[..] {

@@ -12,7 +12,7 @@ use super::validation::InspectedReport;
 use super::writes::Write;
 use super::{Context, Leader, LeaderEffect, Reservation};
 use crate::dispatch::{Grant, WorkerKey, WorkerLocation};
-use crate::ledger::{LedgerView, QueryError, Refusal, StoreError, SweepSpec};
+use crate::ledger::{LedgerView, QueryError, Refusal, StoreError, SweepSpec, is_repeatable};
 use crate::protocol::work::{AuditStage, Job, Join, Lease, ToWorker};
 
 /// Names one connection of a worker. The driver chooses it, and never uses it twice in a term.
@@ -92,7 +92,7 @@ impl Leader {
             for grant in orders.lease {
                 match self.lease(grant, context.ledger) {
                     Ok(lease) => leases.push(lease),
-                    // The sweep was deleted a moment ago.
+                    // The sweep was deleted a moment ago, or the run has got a verdict that needs no audit.
                     Err(QueryError::Refused(_)) => self.dispatcher.drop_job(grant.job, context.now),
                     Err(QueryError::Store(error)) => return Err(error),
                 }
@@ -117,14 +117,18 @@ impl Leader {
         Ok(Lease { job, build, build_file, run, wall_limit, memory_limit, memory, audited, at_once })
     }
 
-    /// What an audit's lease starts from. It is `None` for an early audit, whose run has no verdict yet.
+    /// What an audit's lease starts from. It is `None` for an early audit, whose run has no verdict yet. It is
+    /// refused if the verdict has no log to compare with.
     fn audit_stage(&self, job: Job, ledger: &LedgerView) -> Result<Option<AuditStage>, QueryError> {
         if let Some(dispute) = self.dispatcher.dispute(job) {
             return Ok(Some(AuditStage::Dispute(dispute)));
         }
-        match ledger.trace(job.sweep, job.run) {
-            Err(QueryError::Refused(Refusal::NoVerdict(_))) => Ok(None),
-            trace => Ok(Some(AuditStage::Trace(trace?))),
+        match ledger.verdict(job.sweep, job.run)? {
+            None => Ok(None),
+            Some(saved) if is_repeatable(saved.verdict.outcome) => {
+                Ok(Some(AuditStage::Trace(ledger.trace(job.sweep, job.run)?)))
+            }
+            Some(_) => Err(Refusal::NoVerdict(job.run).into()),
         }
     }
 }

@@ -216,10 +216,11 @@ impl LeaseHolder {
     }
 
     /// Records an unfinished attempt. The worker gets a strike at once if `was_its_fault` is set, or if it has just
-    /// been benched. Otherwise it gets one only when another worker finishes the same job.
-    pub(super) fn note_unfinished(&mut self, was_its_fault: bool, now: Instant) {
+    /// been benched and another worker could do its work. Otherwise it gets one only when another worker finishes the
+    /// same job.
+    pub(super) fn note_unfinished(&mut self, was_its_fault: bool, is_alone: bool, now: Instant) {
         self.failed_last_job = true;
-        if was_its_fault || self.strikes >= STRIKES_TO_BENCH {
+        if was_its_fault || (self.strikes >= STRIKES_TO_BENCH && !is_alone) {
             self.strike(now);
         }
     }

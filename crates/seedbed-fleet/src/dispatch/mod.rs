@@ -230,8 +230,9 @@ impl Dispatcher {
     /// [`drop_job`](Self::drop_job). Returns how many tries it has used under this leader.
     pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) -> usize {
         self.release(worker, job, now);
+        let is_alone = self.holders.len() == 1;
         let Some(holder) = self.holders.get_mut(&worker) else { return 0 };
-        holder.note_unfinished(!uses_try, now);
+        holder.note_unfinished(!uses_try, is_alone, now);
         let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job)) else {
             return 0;
         };

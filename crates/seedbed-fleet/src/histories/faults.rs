@@ -134,12 +134,10 @@ impl World {
                 self.restart_coordinator(coordinator, length / 8);
                 self.coordinators[coordinator].listed = [1, 3, 5][self.random.usize(..3)];
             }
+            // Lengthening a pause would reorder the events that wait for its end.
+            Fault::Pause if self.faults.pause_of(place, self.time).is_some() => {}
             Fault::Pause => {
-                self.faults
-                    .pauses
-                    .entry(place)
-                    .and_modify(|end| *end = (*end).max(self.time + length))
-                    .or_insert(self.time + length);
+                self.faults.pauses.insert(place, self.time + length);
                 if length > Duration::from_secs(2) {
                     self.end_sessions(|session| session.ends().contains(&place));
                 }

@@ -300,6 +300,21 @@ fn broken_workers_are_benched_and_use_up_no_runs_tries() {
 }
 
 #[test]
+fn the_only_worker_is_not_benched_again_for_runs_that_die() {
+    let mut fleet = Model::with_workers(0);
+    let worker = fleet.add("only", PLAIN);
+    let (job, now) = (Job::run(SweepId(1), 0), fleet.now());
+    for _its_disk_is_full in 0..3 {
+        fleet.dispatcher.unfinished(worker, job, false, now);
+    }
+    assert_eq!(fleet.dispatcher.load(now).workers_benched, 1);
+
+    let later = now + secs(2.0);
+    fleet.dispatcher.unfinished(worker, job, true, later);
+    assert_eq!(fleet.dispatcher.load(later).workers_benched, 0);
+}
+
+#[test]
 fn every_audit_goes_to_another_machine() {
     let mut fleet = Model::with_workers(0);
     for machine in ["a", "a", "a", "b"] {

@@ -77,3 +77,28 @@ fn a_timed_run_counts_the_seeds_that_it_started() {
     let said = night(&project, "out", "--for 1h --seeds 0..3 --set takes_late=false").exits(0);
     assert_eq!(said.last("summary")["pass"], 3);
 }
+
+#[test]
+fn a_report_records_its_date_and_the_commit_and_features_of_its_build() {
+    let project = Project::new();
+    // This stands in for cargo's compiler, which would need minutes for a real build.
+    let compiled = r#"{"target":{"name":"x","kind":["test"],"test":true},"profile":{"test":true},"features":["fast"],"executable":"build"}"#;
+    let cargo = format!("#!/bin/sh\n[ $1 = test ] || exec '{}' \"$@\"\necho '{compiled}'", env!("CARGO"));
+    fs::write(project.path("script"), cargo).unwrap();
+    let commit =
+        "git -c user.name=Ada -c user.email=ada@example.org -c commit.gpgsign=false commit -qm start";
+    let start =
+        format!("install script cargo && git init -q && git add lib.rs && {commit} && git rev-parse HEAD");
+    let head = project.sh(&start).exits(0).stdout;
+    let record = || {
+        project.sh("CARGO=./cargo seedbed run polls --seed 0 --set takes_late=false --out out").exits(0);
+        serde_json::from_slice::<Value>(&fs::read(project.path("out/report.json")).unwrap()).unwrap()
+    };
+    let clean = record();
+    assert_eq!((&clean["commit"], &clean["features"][0]), (&head.trim().into(), &"fast".into()));
+    assert!(humantime::parse_rfc3339(clean["date"].as_str().unwrap()).is_ok());
+    assert!(fs::read_to_string(project.path("out/report.html")).unwrap().contains(head.trim()));
+
+    fs::write(project.path("lib.rs"), "// An edit.").unwrap();
+    assert_eq!(record()["commit"], format!("{}-dirty", head.trim()));
+}

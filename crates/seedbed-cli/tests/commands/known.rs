@@ -79,7 +79,7 @@ fn cargo_test_goes_on_past_known_failures_and_reports_idle_entries() {
         fs::write(&list, text).unwrap();
         project.test_at("", "pollers::polls")
     };
-    let (known, runs) = (listing(&seen, "scenario = 'polls'"), &seen.last("group")["runs"]);
+    let (known, runs) = (listing(&seen, "scenario = 'polls'"), seen.all("group")[0]["runs"].clone());
     test(&known).exits(0).says("in the kept regression").says(&format!("({runs} runs): next <week>"));
     let idle = format!("{known}[[known]]\ngroup = '{UNSEEN}'\nreason = 'gone'\nscenario = ");
     test(&format!("{idle}'polls'")).exits(0).says(&format!("no run had the known failure {UNSEEN}"));

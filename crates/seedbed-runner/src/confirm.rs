@@ -9,7 +9,7 @@ use seedbed_format::{
 };
 
 use crate::divergence::Execution;
-use crate::known_endings::KnownEndings;
+use crate::ending_cache::EndingCache;
 use crate::runner::On;
 use crate::shrink::{first_survey, shrink};
 use crate::{Error, Runner};
@@ -64,11 +64,11 @@ impl Runner {
         }
 
         let budget = self.options.shrink_budget;
-        let (mut replayed, mut known) = (Some(replayed), KnownEndings::default());
+        let (mut replayed, mut cache) = (Some(replayed), EndingCache::default());
         let mut try_candidate = |candidate: &Attempt| {
             let replayed = replayed.take().filter(|_| *candidate == replay);
             let execute = || replayed.map_or_else(|| self.execute(On::First, candidate, &mut drop), Ok);
-            match known.get_or_execute(candidate, execute) {
+            match cache.get_or_execute(candidate, execute) {
                 Err(Error::Unfinished(_)) => Ok(None),
                 other => other.map(Some),
             }
@@ -77,8 +77,8 @@ impl Runner {
         let replay = Attempt { survey: None, ..replay };
 
         // A shrunk schedule that is too long to store gives way to the original, which the seed can regenerate.
-        let stalled = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
-        let shrunk_replay = if stalled { replay.clone() } else { replay_of(schedule, until) };
+        let is_too_long = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
+        let shrunk_replay = if is_too_long { replay.clone() } else { replay_of(schedule, until) };
         let original = Reproduction::new(StoredSchedule::original(recorded), failed, failure);
         let (ending, evidence) = match self.execute_twice(&shrunk_replay, "the shrunk schedule") {
             // The original has been replayed, so the failure stands without a shrunk schedule.
@@ -92,7 +92,7 @@ impl Runner {
                 if artifacts.first().shrunk.failure.check == original.failure.check =>
             {
                 let (artifact, _) = artifacts.split_off_first();
-                let shrunk = if stalled { original.clone() } else { artifact.shrunk };
+                let shrunk = if is_too_long { original.clone() } else { artifact.shrunk };
                 Ok(Confirmed::failure(Artifact { original, shrunk, ..artifact }, shrunk_replay, &ending))
             }
             Evidence::Diverged(divergence) => Ok(Confirmed::Diverged(divergence)),

@@ -19,7 +19,7 @@ pub(crate) struct Failures {
     /// The first failure with each signature, in order.
     distinct: Vec<Distinct>,
     /// The position of the log at which the attempt gives up. There is none before the first failure.
-    last_position: Option<usize>,
+    give_up_position: Option<usize>,
     /// Whether the attempt stopped at a failure only because it was asked to.
     pub could_go_on: bool,
 }
@@ -86,7 +86,7 @@ impl World {
     /// Ends a run that has gone on for too long since its first failure.
     #[inline]
     pub(super) fn limit_continuation(&mut self) {
-        if self.failures.last_position.is_some_and(|last| self.log().end() >= last) {
+        if self.failures.give_up_position.is_some_and(|last| self.log().end() >= last) {
             self.conclusion = self.failures.conclusion();
         }
     }
@@ -114,7 +114,7 @@ impl World {
         if self.failures.until == Until::End {
             self.host.failed(&failure);
         }
-        self.failures.last_position.get_or_insert(self.timeline.log.end() + Until::EVENTS_MAX as usize);
+        self.failures.give_up_position.get_or_insert(self.timeline.log.end() + Until::EVENTS_MAX as usize);
         self.failures.distinct.push(Distinct { failure, signature: signature.clone(), instances: 1 });
         signature
     }

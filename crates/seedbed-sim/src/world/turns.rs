@@ -20,7 +20,7 @@ pub(crate) enum InputKind {
     Command(Span),
 }
 
-/// An event that a node handles.
+/// The input of a turn, and the node that handles it.
 #[derive(Clone, Copy)]
 pub(crate) struct Handled {
     /// The id that the turn's effects descend from.

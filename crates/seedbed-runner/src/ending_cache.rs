@@ -12,9 +12,9 @@ use seedbed_format::{Attempt, Digest, Ending};
 const SHORT: usize = 1000;
 
 #[derive(Default)]
-pub(crate) struct KnownEndings(HashMap<Digest, Ending>);
+pub(crate) struct EndingCache(HashMap<Digest, Ending>);
 
-impl KnownEndings {
+impl EndingCache {
     /// The ending that `attempt` had before, or else the one that `execute` gives.
     pub(crate) fn get_or_execute<E>(
         &mut self,

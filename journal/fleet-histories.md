@@ -76,7 +76,8 @@ None of these lost a verdict.
 | 1 of 300,000 | The only worker's disk filled and was mended. Each death of a run that dies anywhere then benched it for up to 64 s | The only worker gets no strike for those |
 
 We guessed that the last was a mistake in the simulation, where lengthening a pause could reorder a session's messages. That mistake
-was real and is mended, but the replay showed the bench.
+was real and is mended, but the replay showed the bench. With all of these mended, 300,000 histories of 483 million events pass. The two
+hangs, put back once more, then failed 13 and 33 histories of 20,000.
 
 ## The leader's memory under full audit
 

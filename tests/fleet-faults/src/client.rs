@@ -86,8 +86,7 @@ impl Client<'_> {
             if line["type"] == "summary" {
                 read.summary = Some(serde_json::from_value(line)?);
             } else if line["type"] == "verdict" {
-                // The artifact's local path is the one field that may differ between reads.
-                line.as_object_mut().map(|fields| fields.remove("artifact"));
+                remove_local_paths(&mut line);
                 line["line"] = blake3::hash(format!("{sweep}{line}").as_bytes()).to_hex()[..24].into();
                 let verdict: Verdict = serde_json::from_value(line)?;
                 read.seen.push((self.recorder.verdict(verdict.clone())?, self.recorder.now()));
@@ -216,6 +215,26 @@ pub fn trace_path(directory: &Path, run: u64) -> PathBuf {
     directory.join(format!("{run}.seedbed"))
 }
 
+/// Removes the paths at which a client saved a verdict's artifacts. They are all that may differ between reads.
+fn remove_local_paths(verdict: &mut Value) {
+    let remove_path = |owner: &mut Value| drop(owner.as_object_mut().map(|fields| fields.remove("artifact")));
+    remove_path(verdict);
+    verdict.get_mut("failures").and_then(Value::as_array_mut).into_iter().flatten().for_each(remove_path);
+}
+
 fn sweep_of(line: &Value) -> Option<String> {
     line["sweep"].as_str().map(str::to_owned)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    #[test]
+    fn only_local_paths_are_left_out_when_verdicts_are_compared() {
+        let failures = json!([{"check": "a", "artifact": "out/1"}, {"check": "b", "artifact": "out/2"}]);
+        let mut verdict = json!({"cpu_s": 0.5, "artifact": "out/1", "failures": failures});
+        super::remove_local_paths(&mut verdict);
+        assert_eq!(verdict, json!({"cpu_s": 0.5, "failures": [{"check": "a"}, {"check": "b"}]}));
+    }
 }

@@ -140,7 +140,7 @@ impl TraceArgs {
 #[derive(clap::Args, Clone, Debug)]
 pub struct LimitArgs {
     /// Give up on an attempt that computes, or is stuck, for this long. Time spent waiting for a
-    /// core or frozen does not count [default: 90s]
+    /// core or frozen does not count [default: 90s, or the scenario's own `wall_limit`]
     #[arg(long, value_name = "TIME", value_parser = positive_duration)]
     pub wall_limit: Option<Duration>,
     /// Give up on an attempt that needs more memory than this [default: 2048]

@@ -71,6 +71,9 @@ pub struct ScenarioListing {
     /// The names of the strategies that it can run under, besides the built-in ones.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub strategies: Vec<String>,
+    /// The processor time that it asks for in place of the default [`Limits::cpu`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub wall_limit: Option<Duration>,
     /// Where cargo compiled it.
     pub origin: BuildOrigin,
 }

@@ -27,6 +27,7 @@ fn plan(text: &str) -> Plan {
 fn mistake(right: &str, wrong: &str) -> String {
     let listing = |name: &str| ScenarioListing {
         strategies: Vec::new(),
+        wall_limit: None,
         name: name.into(),
         parameters: ["nodes", "duration", "defect"].map(|name| Parameter::new(name, "")).into(),
         origin: Default::default(),

@@ -2,6 +2,7 @@
 
 use seedbed_format::protocol::{BuildOrigin, ScenarioListing};
 use seedbed_sim::Scenario;
+use std::time::Duration;
 
 /// Everything that [`register!`](crate::register) has added, in no particular order.
 #[doc(hidden)]
@@ -12,6 +13,8 @@ pub static SCENARIOS: [Registered];
 #[doc(hidden)]
 pub struct Registered {
     pub scenario: fn() -> Scenario,
+    /// The limit that the scenario asks for, if it asks for one.
+    pub wall_limit: Option<Duration>,
     pub package: Option<&'static str>,
     pub module: &'static str,
     /// Whether plain `cargo test` compiled it. The runner's optimised builds have debug assertions too.
@@ -27,6 +30,7 @@ impl Registered {
             name: name.into(),
             parameters: parameters(),
             strategies: seedbed_sim::strategy::custom_names(),
+            wall_limit: self.wall_limit,
             origin,
         }
     }
@@ -36,11 +40,18 @@ impl Registered {
 #[macro_export]
 macro_rules! register {
     ($scenario:expr $(,)?) => {
+        $crate::register!(@with $scenario, ::core::option::Option::None);
+    };
+    ($scenario:expr, $wall_limit:expr) => {
+        $crate::register!(@with $scenario, ::core::option::Option::Some($wall_limit));
+    };
+    (@with $scenario:expr, $wall_limit:expr) => {
         const _: () = {
             #[$crate::linkme::distributed_slice($crate::SCENARIOS)]
             #[linkme(crate = $crate::linkme)]
             static REGISTERED: $crate::Registered = $crate::Registered {
                 scenario: || $scenario,
+                wall_limit: $wall_limit,
                 package: ::core::option_env!("CARGO_PKG_NAME"),
                 module: ::core::module_path!(),
                 debug: ::core::cfg!(debug_assertions) && ::core::option_env!("SEEDBED_OPTIMISED").is_none(),

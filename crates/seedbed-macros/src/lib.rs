@@ -120,6 +120,7 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
     };
     let (names, defaults): (Vec<_>, Vec<_>) =
         parameters.iter().map(|(name, default)| (name, default)).unzip();
+    let wall_limit = options.wall_limit.iter();
     quote! {
         ::seedbed::harness::register!(::seedbed::backend::Scenario {
             name: #name,
@@ -129,6 +130,6 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
             ),
             faults: ::seedbed::Faults::empty() #(.union(::seedbed::Faults::#faults))*,
             body: #body,
-        });
+        } #(, #wall_limit)*);
     }
 }

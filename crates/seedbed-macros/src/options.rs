@@ -11,7 +11,7 @@ use syn::parse::{ParseStream, Parser};
 use syn::spanned::Spanned;
 use syn::{Error, Expr, ExprArray, Ident, LitStr, Result, Token, bracketed, parenthesized};
 
-const KEYS: &str = "`seeds`, `faults`, `strategy`, `params`, `sometimes`, `name` or `fails`";
+const KEYS: &str = "`seeds`, `faults`, `strategy`, `params`, `sometimes`, `wall_limit`, `name` or `fails`";
 
 #[derive(Default)]
 pub(crate) struct Options {
@@ -28,6 +28,8 @@ pub(crate) struct Options {
     pub inherited: Vec<Expr>,
     /// The names of `sometimes` checks that the function's own code does not show.
     pub sometimes: Vec<Expr>,
+    /// An expression of type `Duration`.
+    pub wall_limit: Option<Expr>,
     pub fails: Option<Expr>,
     /// An option that means nothing without a test.
     pub only_for_tests: Option<Span>,
@@ -63,6 +65,7 @@ impl Options {
                 });
             }
             "strategy" => self.strategy = Some(meta.value()?.parse()?),
+            "wall_limit" => self.wall_limit = Some(meta.value()?.parse()?),
             "fails" => self.fails = Some(meta.value()?.parse()?),
             _ => return Err(meta.error(format!("unknown option `{key}`; expected {KEYS}"))),
         }

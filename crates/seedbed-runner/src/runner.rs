@@ -7,7 +7,7 @@
 use std::ffi::OsString;
 
 use seedbed_format::log::Entry;
-use seedbed_format::protocol::{Guard, Hello, ProtocolError, ScenarioListing, Terms, Usage, Version};
+use seedbed_format::protocol::{Guard, Hello, Limits, ProtocolError, ScenarioListing, Terms, Usage, Version};
 use seedbed_format::{Attempt, Conclusion, Ending, Failure, Strategy, suggest};
 
 use crate::server::Server;
@@ -184,11 +184,17 @@ impl Runner {
         attempt: &Attempt,
         on_entry: &mut dyn FnMut(Entry),
     ) -> Result<Ending, Error> {
+        let mut terms = terms.clone();
+        if terms.limits.cpu == Limits::default().cpu
+            && let Ok(&ScenarioListing { wall_limit: Some(limit), .. }) = self.scenario(&attempt.run.scenario)
+        {
+            terms.limits.cpu = limit;
+        }
         let mut server = match self.servers[on as usize].take() {
             Some(server) => server,
             None => Server::start(&self.build, &self.options.wrapper, &self.options.cancel)?.0,
         };
-        let result = server.execute(terms, attempt, on_entry);
+        let result = server.execute(&terms, attempt, on_entry);
         self.options.cancel.check()?;
         let result = result.map_err(|error| match error {
             // The build and the runner do not understand each other, so another try would fail too.

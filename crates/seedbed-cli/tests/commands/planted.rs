@@ -147,6 +147,13 @@ fn leak_core(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::LeaksCore, true, 1)
 }
 
+#[seedbed::scenario(wall_limit = millis(50))]
+fn impatient(_: &mut Sim<Asker>) -> Outcome {
+    loop {
+        std::hint::spin_loop();
+    }
+}
+
 #[seedbed::scenario]
 fn hoard(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::Hoards, true, 1)

@@ -128,3 +128,10 @@ fn a_cancelled_runner_gives_no_verdict() {
     options.cancel.cancel();
     assert!(matches!(runner.run(&run), Err(Error::Cancelled)));
 }
+
+#[test]
+fn a_scenario_has_the_time_limit_that_it_asks_for_unless_the_command_gives_another() {
+    let project = Project::new();
+    project.run("impatient --seed 0").exits(106).says("50ms");
+    project.run("impatient --seed 0 --wall-limit 70ms").exits(106).says("70ms");
+}

@@ -69,8 +69,8 @@ build. The logs had the same hashes wherever both finished.
 the memo. It also missed that the storm had already gone from about 15 s on such a machine to 48 s before this change, through assertions,
 a heap for each node, and the end of prefetching. In a profile of its first 12 virtual seconds, libsecp256k1 has about a third of the
 samples, and the allocator 13%, which we take to be cold memory. Nothing else has more than 5%. Each node's heap lies in small pages,
-16 GiB from the next, so we suspect misses in address translation too. The next things to try are stripes of huge pages, handling a node's
-near inputs in a row, and sharing key agreement outside the node.
+16 GiB from the next, so we suspect misses in address translation too. [Stripes of huge pages](heap-stripes.md) then gained at most a tenth.
+The next things to try are handling a node's near inputs in a row, and sharing key agreement outside the node.
 
 ## A wrong guess
 

@@ -7,9 +7,9 @@
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::{mem, ptr};
+use std::ptr;
 
-use super::layout::{self, Region};
+use super::layout::{self, Region, Stripes};
 use super::state::seal_state;
 use super::stop;
 
@@ -31,7 +31,9 @@ seal_state! {
 
 struct HeapState {
     unused: Range<usize>,
-    /// Where to carry on once a block does not fit.
+    /// Where small blocks go once `unused` is full.
+    stripes: Option<Stripes>,
+    /// For the blocks that fit in neither.
     reserve: Range<usize>,
     /// The bytes of the blocks that are in use.
     live: usize,
@@ -54,17 +56,31 @@ impl Heap {
         Self(unsafe { ptr::NonNull::new_unchecked(address as _) })
     }
 
-    /// Starts an empty heap that uses `first`, where it keeps its state, and then `reserve`.
+    /// Starts an empty heap that uses `first`, where it keeps its state, then any `stripes`, and then `reserve`.
     ///
     /// # Safety
-    /// Both must be zero and unused, and stay mapped while the heap or its blocks are in use.
-    pub(super) unsafe fn create(first: Range<usize>, reserve: Range<usize>) -> Self {
+    /// All must be zero and unused, and stay mapped while the heap or its blocks are in use.
+    pub(super) unsafe fn create(
+        first: Range<usize>,
+        stripes: Option<Stripes>,
+        reserve: Range<usize>,
+    ) -> Self {
         let heap = Self::at(first.start);
-        let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve]
-            .map(|range| range.start.next_multiple_of(ALIGNMENT) + HEADER..range.end);
+        let [unused, reserve] = [first.start + size_of::<HeapState>()..first.end, reserve].map(aligned);
         // SAFETY: the caller's promise.
-        unsafe { heap.0.write(HeapState { unused, reserve, live: 0, charged: 0, free: [0; CLASSES] }) };
+        unsafe {
+            heap.0.write(HeapState { unused, stripes, reserve, live: 0, charged: 0, free: [0; CLASSES] })
+        };
         heap
+    }
+
+    /// Clears the stripes that this heap has used.
+    ///
+    /// # Safety
+    /// None of its blocks may be used again.
+    pub(super) unsafe fn clear_stripes(self) {
+        // SAFETY: the caller's promise, and the module's invariants.
+        unsafe { self.0.as_ref().stripes.iter().for_each(|stripes| stripes.clear()) };
     }
 
     /// The heap that serves `malloc`, if the C library's does not.
@@ -130,14 +146,19 @@ impl Heap {
         let size = size_of_class(class);
         state.charged += charge(size);
         state.live += size;
-        if size > state.unused.len() {
-            state.unused = mem::take(&mut state.reserve);
+        // A larger block would waste too much of a stripe.
+        if size > state.unused.len()
+            && size <= layout::STRIPE / 4
+            && let Some(stripe) = state.stripes.as_mut().and_then(Stripes::take)
+        {
+            state.unused = aligned(stripe);
         }
-        if size > state.unused.len() {
+        let room = if size <= state.unused.len() { &mut state.unused } else { &mut state.reserve };
+        if size > room.len() {
             stop::die("a heap is full; each of the first 512 nodes has 12 GiB, and each later one 370 MiB");
         }
-        let start = state.unused.start;
-        state.unused.start += size;
+        let start = room.start;
+        room.start += size;
         // SAFETY: `start` is unused memory of this heap.
         unsafe { *(start as *mut usize) = header };
         (start + HEADER) as _
@@ -227,6 +248,11 @@ pub(super) fn charge(bytes: usize) -> usize {
 pub(super) fn refund(bytes: usize) -> usize {
     ALLOWANCE.set(ALLOWANCE.get().saturating_add(bytes));
     bytes
+}
+
+/// The part of `range` in which a block that follows its header is aligned.
+fn aligned(range: Range<usize>) -> Range<usize> {
+    range.start.next_multiple_of(ALIGNMENT) + HEADER..range.end
 }
 
 /// Classes step by 16 bytes up to 512, and then four times for each doubling.

@@ -13,6 +13,7 @@ use seedbed_format::NodeId;
 use super::state::unsealed;
 
 pub(super) const PAGE: usize = 4096;
+const HUGE_PAGE: usize = 2 << 20;
 /// The size of every stack.
 const STACK: usize = 7 << 20;
 /// A stack, and the unmapped gap below it that stops an overflow. It is a whole number of huge pages.
@@ -29,13 +30,17 @@ const REGION_SPAN: usize = 256 << 30;
 /// The size of the first part of a boot's heap. It is an odd number of cache lines, to spread the nodes over
 /// the cache's sets.
 const FIRST_CHUNK: usize = (48 << 10) + 64;
+/// After its first chunk, a heap grows by stripes. Neighbouring nodes' stripes share a huge page, where a huge page
+/// for each node would be mostly empty.
+pub(super) const STRIPE: usize = 128 << 10;
+const STRIPES_PER_NODE: usize = 16;
 /// There is not enough address space to give every possible node the large span, so only the first have it.
 const LARGE_NODES: usize = 512;
 const LARGE_SPAN: usize = 16 << 30;
 const SMALL_SPAN: usize = 512 << 20;
 
-/// How far a boot's key can shift its stacks, its first chunk and the rest of its memory. The first two are small
-/// because a larger range would not stay in the cache.
+/// How far a boot's key can shift its stacks, its first chunk and stripes, and the rest of its memory. The first two
+/// are small because a larger range would not stay in the cache.
 const STACK_SHIFT_MAX: usize = 64 << 10;
 const FIRST_CHUNK_SHIFT_MAX: usize = 16 << 10;
 const SPAN_SHIFT_MAX: usize = 16 << 20;
@@ -50,8 +55,8 @@ pub(crate) struct Region {
 impl Region {
     /// For the simulator and the scenario.
     pub(crate) const SIMULATOR: Self = Self::numbered(0);
-    /// The stack on which every turn starts, and the first chunk of every node's heap. Those are packed so that
-    /// hundreds of nodes need only a few huge pages, which spares the processor's cache of address translations.
+    /// The stack on which every turn starts, and the first chunk and stripes of every node's heap. Those are packed so
+    /// that nodes share huge pages, which spares the processor's cache of address translations.
     pub(super) const NODES: Self = Self::numbered(1);
     /// The stack on which tokio's runtimes take turns.
     pub(crate) const RUNTIMES: Self = Self::numbered(2);
@@ -81,8 +86,8 @@ impl Region {
     }
 }
 
-/// The addresses of one boot. Its heap starts in its first chunk, and goes on in a span of its own, which also has
-/// room for its mappings and its side heap.
+/// The addresses of one boot. Its heap starts in its first chunk, and goes on in its stripes and then in a span of its
+/// own, which also has room for its mappings and its side heap.
 #[derive(Clone, Copy)]
 pub(super) struct AddressSpace {
     node: NodeId,
@@ -120,6 +125,15 @@ impl AddressSpace {
         start + self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16)..start + FIRST_CHUNK
     }
 
+    /// Its stripes, which are always mapped. They lie in the upper half of [`Region::NODES`].
+    pub(super) fn stripes(self) -> Stripes {
+        let (group, place) =
+            (self.node.index() / (HUGE_PAGE / STRIPE), self.node.index() % (HUGE_PAGE / STRIPE));
+        let start =
+            Region::NODES.end - REGION_SPAN / 2 + group * STRIPES_PER_NODE * HUGE_PAGE + place * STRIPE;
+        Stripes { first: start + self.shift(16, FIRST_CHUNK_SHIFT_MAX, 16)..start + STRIPE, taken: 0 }
+    }
+
     /// The rest of its heap, its side heap, and the room for its mappings.
     pub(super) fn parts(self) -> [Range<usize>; 3] {
         let Range { start, end } = self.span();
@@ -145,6 +159,37 @@ impl AddressSpace {
         unsafe {
             (self.first_chunk().start as *mut u8).write_bytes(0, self.first_chunk().len());
             unsealed(|| libc::munmap(self.span().start as _, self.span().len()));
+        }
+    }
+}
+
+/// The stripes of one boot, a huge page apart.
+pub(super) struct Stripes {
+    first: Range<usize>,
+    taken: usize,
+}
+
+impl Stripes {
+    fn numbered(&self, number: usize) -> Range<usize> {
+        self.first.start + number * HUGE_PAGE..self.first.end + number * HUGE_PAGE
+    }
+
+    /// The next stripe, if one is left.
+    pub(super) fn take(&mut self) -> Option<Range<usize>> {
+        (self.taken < STRIPES_PER_NODE).then(|| {
+            self.taken += 1;
+            self.numbered(self.taken - 1)
+        })
+    }
+
+    /// Clears the stripes that were taken, for the node's next boot.
+    ///
+    /// # Safety
+    /// Nothing may refer to any of them again.
+    pub(super) unsafe fn clear(&self) {
+        for stripe in (0..self.taken).map(|number| self.numbered(number)) {
+            // SAFETY: the caller's promise.
+            unsafe { (stripe.start as *mut u8).write_bytes(0, stripe.len()) };
         }
     }
 }
@@ -192,9 +237,15 @@ mod tests {
     fn no_two_parts_of_any_nodes_overlap() {
         for key in [0, 12_345, u64::MAX] {
             let spaces = (0..1 << 16).map(|node| AddressSpace::new(NodeId(node), key));
+            let mut stripes = Vec::new();
+            for mut own in spaces.clone().map(AddressSpace::stripes) {
+                stripes.extend(std::iter::from_fn(|| own.take()));
+            }
+            stripes.sort_by_key(|stripe| stripe.start);
             let parts = [Region::SIMULATOR.stack(), Region::SIMULATOR.heap(), Region::NODES.stack()]
                 .into_iter()
                 .chain(spaces.clone().map(AddressSpace::first_chunk))
+                .chain(stripes)
                 .chain([Region::RUNTIMES.stack()])
                 .chain(spaces.flat_map(AddressSpace::parts));
             let mut previous_end = ALL.start;

@@ -85,7 +85,7 @@ pub(crate) fn prepare() -> Vec<Guard> {
 pub(crate) unsafe fn close(terms: &Terms) {
     heap::allow(terms.limits.memory as usize);
     // SAFETY: the server mapped the region and never touches its heap.
-    unsafe { Heap::create(Region::SIMULATOR.heap(), 0..0) }.select();
+    unsafe { Heap::create(Region::SIMULATOR.heap(), None, 0..0) }.select();
     // Another allocator would carry the server's past into attempts, and one node's memory into the next.
     if !layout::ALL.contains(&(&raw const **std::hint::black_box(&Box::new(0u8))).addr()) {
         stop::die(

@@ -44,8 +44,8 @@ impl PrivateMemory {
             stop::die(&format!("cannot reserve memory for node {}: {error}", node.0));
         }
         let [rest_of_heap, _, mappings] = space.parts();
-        // SAFETY: the last boot left the first chunk zero, and the rest stays mapped until `self` is dropped.
-        let heap = unsafe { Heap::create(space.first_chunk(), rest_of_heap) };
+        // SAFETY: the last boot left the first chunk and stripes zero, and the rest is mapped until `self` is dropped.
+        let heap = unsafe { Heap::create(space.first_chunk(), Some(space.stripes()), rest_of_heap) };
         let (side_heap, mappings) = (OnceCell::new(), RefCell::new(Mappings::new(mappings)));
         Self {
             allocations: Allocations { space, heap, side_heap, mappings },
@@ -90,7 +90,10 @@ impl Drop for PrivateMemory {
             heap.charged() + side_heap.get().map_or(0, |heap| heap.charged()) + mappings.get_mut().bytes(),
         );
         // SAFETY: by the contract of `enter`, nothing outside refers to the memory.
-        unsafe { space.release() };
+        unsafe {
+            heap.clear_stripes();
+            space.release();
+        }
     }
 }
 
@@ -106,7 +109,7 @@ pub(crate) fn on_side_heap(code: impl FnOnce()) {
     let side_heap = with_running(|running| {
         let [_, memory, _] = running.space.parts();
         // SAFETY: nothing else uses that part, and it stays mapped as long as the heap.
-        *running.side_heap.get_or_init(|| unsafe { Heap::create(memory, 0..0) })
+        *running.side_heap.get_or_init(|| unsafe { Heap::create(memory, None, 0..0) })
     });
     outside_on(side_heap.expect("a node is running"), code);
 }

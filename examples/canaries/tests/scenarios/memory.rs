@@ -28,6 +28,8 @@ enum Probe {
     Hoard,
     /// Allocates and frees a MiB.
     Churn,
+    /// Takes 3 MiB in small zeroed blocks, fills them, and reports how many were not zero.
+    Fill,
 }
 
 static LIST: Mutex<Vec<u64>> = Mutex::new(Vec::new());
@@ -83,6 +85,15 @@ impl Probe {
                 black_box(vec![1u8; MIB].leak());
                 // SAFETY: the mapping is this long.
                 unsafe { map(MIB).write_bytes(1, MIB) };
+            }
+            Self::Fill => {
+                let blocks = (0..3 << 10).map(|_| black_box(vec![0u8; 1 << 10].leak()));
+                let dirty = blocks.filter_map(|block| {
+                    let dirt = block.iter().copied().find(|&byte| byte != 0);
+                    block.fill(1);
+                    dirt
+                });
+                return vec![dirty.count().to_string()];
             }
             Self::Churn => {
                 black_box(vec![1u8; MIB]);
@@ -151,6 +162,14 @@ fn no_state_passes_between_boots_nodes_and_the_scenario(sim: &mut Sim<Prober>) -
     }
     let again = process_state().remove(0);
     sim.check("the scenario keeps its own", again.starts_with(r#"(2, 1) (Ok("set"), 2) (846930886, "#))
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_boot_finds_nothing_of_an_earlier_one_in_its_heap(sim: &mut Sim<Prober>) -> Outcome {
+    for report in reports(sim, Probe::Fill)? {
+        sim.check_eq("every new block is zero", report[0].as_str(), "0")?;
+    }
+    Ok(())
 }
 
 #[seedbed::test(seeds = 5)]

@@ -54,6 +54,21 @@ fn take_back_and_save(model: &mut ClusterModel) -> Outcome {
 }
 
 #[test]
+fn a_forgotten_vote_must_be_restored() {
+    assert_only_the_shortcut_fails(Shortcut::NoVoteRestore, 3, |model| {
+        model.act(A, &[Campaign, send(B), send(C)])?;
+        model.act(C, &[BackUp])?;
+        // C elects B, and forgets that. It has nothing to copy, so only the survey can bring its vote back.
+        model.act(B, &[Campaign, send(C)])?;
+        model.act(C, &[Restart(Old)])?;
+        model.rejoin_among(&[C], &[A, B])?;
+        // A has not heard that it was deposed, and saves an entry on C.
+        model.act(A, &[Propose, send(C)])?;
+        model.act(B, &[Propose])
+    });
+}
+
+#[test]
 fn a_source_that_was_rolled_back_must_not_be_copied() {
     assert_only_the_shortcut_fails(Shortcut::AnySource, 3, |model| {
         // A's backup holds an entry that is never committed. B commits another, on A and itself.

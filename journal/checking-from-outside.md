@@ -73,3 +73,29 @@ hung, slow and full disks, 32 old, empty or damaged ones, a lossy network and cl
 | Two more disks spoilt while the last two replacements still lagged | 19 s |
 | The coordinators' links cut to 10 Mbit/s | 14 s, with one election after another |
 | A coordinator left down while two others restarted | 125 s. They waited for it, and said so |
+
+## After retirement, forwarding and backups
+
+The fleet of 0.2.0 was checked again by someone who had written none of it, on one overloaded machine. Nine histories hold 145,303
+verdicts, 6,333 of them failures, and show no violation. Five are whole schedules: the two of `.ci/faults`, and three new seeds, of which one
+had power cuts and one had a run with two failures. The other four ran `fleet-faults load` beside a script, for faults that no episode plays.
+
+| Scripted fault | What happened |
+| --- | --- |
+| The leader is dead for 30 s, and the others restart in turn on empty and then old disks, of three and of five | Each rejoined in 0.5 to 1.8 s. The dead one voted again 1.9 s after it started |
+| The leader is paused until it is retired, and both survivors restart | Nobody led, as the manual says. The cluster was whole 2.9 s after it woke |
+| Two backups under load, the second while its leader is killed, are restored onto five | They held all 6,720 and 7,560 verdicts that had been seen before them. Every trace had the original's bytes |
+| Data from 0.1.0, with ended, cancelled, deleted and open sweeps (compared directly, without a history) | All 523 verdicts and traces were unchanged, and the open sweep finished with the old hashes |
+
+**The checker raised a false alarm.** It reported every failed run as `Changed`. A verdict had gained a list of failures, each with the
+local path of its artifact, and the checker left out only the first such path. It now leaves them all out. A wrapper that alters one
+failure's `cause` in the output of `verdicts` is still caught.
+
+**One schedule stopped for want of progress, and its suite was to blame.** A run in it took 22 s of processor time to shrink, on two starved
+workers of which one was broken every few seconds. Shrinking starts again with each attempt, so no verdict came for 60 s. Once the faults
+ended, every run got its verdict, after up to ten attempts, and the history held. A suite for fault tests needs short runs, shrinking included.
+
+**The rejoin model's walks had become weaker than their counts suggested.** They used to catch a gate that does not restore its vote at seed 93. With
+retirement among their actions they first catch it at seed 15,238, and the tests run 15,000. That step now has a story of its own. Two other
+changes to the gate pass every walk and story: ignoring a peer's restart between the two rounds, and asking the witness only in the first.
+We have not worked out whether either can lose a verdict.

@@ -54,8 +54,9 @@ The echoes' heaps hardly grow, and they did not become slower. In three runs eac
 5.5 s after, which we cannot explain and take for noise. `echo_tokio` took 22 to 25 s both ways, but its memory rose from 50 to 111 MiB.
 With stripes, one run of `network` with 500 nodes of the `discv5` crate peaked at 932 MiB. We did not run it without them.
 
-A full `storm` took 131 s before and 126 s after, side by side at a load of about 75, with 642 and 757 MiB. An earlier pair, whose new build
-also had the fewer copies and the prefetching in `malloc`, took 133 s and 120 s. **So the stripes do not bring the storm under 60 s.**
+A full `storm` took 131 s before and 126 s after, side by side at a load of about 75, with 642 and 757 MiB. At a load of about 45 it took
+126 s and 117 s. An earlier pair, whose new build also had the fewer copies and the prefetching in `malloc`, took 133 s and 120 s.
+**So the stripes do not bring the storm under 60 s.**
 
 ## A wrong guess, and what is left
 

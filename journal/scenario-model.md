@@ -40,6 +40,9 @@ The second run of 100,000 seeds disagreed on four, all through faults of the sim
   imitate this, and the imitation was what broke. The entry now reads as it was logged.
 - A shrunk schedule excused a window over `each` for a missing value, unless the window was also too short.
 
+The third run, after runs had learnt to go on past a failure, disagreed on one seed. An endless window over `a.and(b)` passed although it
+was no longer than the `lasting` rule of `b`, because that rule fired at the very instant at which the run ended. That is fixed too.
+
 To see that the model can fail, someone other than its author planted 14 one-line bugs before reading it: in partitions, gates, link order,
 pauses, crashes, syncs, deadlines and windows. The default 1,000 seeds caught all 14. The rarest disagreed on 2 seeds and the commonest on 338.
 

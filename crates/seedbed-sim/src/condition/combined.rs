@@ -55,8 +55,11 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
     }
 
     fn flaw(&self, view: View<'_>) -> Option<Flaw> {
-        let first = self.first.0.flaw(view).filter(|_| self.first.1.is_none());
-        first.into_iter().chain(self.second.0.flaw(view).filter(|_| self.second.1.is_none())).min()
+        // A half that has held is sound, unless its `lasting` rule fired only as the window ended.
+        let counts = |flaw: &Flaw, has_held: bool| !has_held || matches!(flaw, Flaw::TooEarly(_));
+        let first = self.first.0.flaw(view).filter(|flaw| counts(flaw, self.first.1.is_some()));
+        let second = self.second.0.flaw(view).filter(|flaw| counts(flaw, self.second.1.is_some()));
+        first.into_iter().chain(second).min()
     }
 
     fn vacuity(&self) -> Option<String> {

@@ -19,7 +19,7 @@ const RETRIES: usize = 4;
 #[test]
 fn they_agree_on_the_rare_seeds_that_once_showed_a_bug_in_the_simulator() {
     let mut simulator = Simulator::start();
-    for seed in [1465, 6441, 40920, 82040, 92350, 93666] {
+    for seed in [1465, 6441, 24107, 40920, 82040, 92350, 93666] {
         if let Err(case) = compare_seed(&mut simulator, seed) {
             panic!("{}", explain(&mut simulator, case));
         }

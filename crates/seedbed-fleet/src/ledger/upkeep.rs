@@ -29,13 +29,22 @@ const DAY: Duration = Duration::from_secs(24 * 3600);
 /// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
 /// up to where the state was synced the time before, and syncs it again.
 pub async fn purge_log(store: &Store, raft: &Raft, log_bytes: u64) -> Infallible {
+    // The bytes applied between the last purge and the sync that it asked for, and the sync that it purged up to.
+    let mut unpurged_bytes = 0;
+    let mut purged = None;
     loop {
         sleep(PURGE_INTERVAL).await;
-        if store.applied_bytes.load(Ordering::Relaxed) <= log_bytes / 2 || store.copied_within(COPY_GRACE) {
+        let synced = raft.metrics().borrow_watched().snapshot;
+        let is_half_full = store.applied_bytes.load(Ordering::Relaxed) > log_bytes / 2;
+        // One burst can leave more than the whole allowance behind, and no later write need come to push it out.
+        let is_overfull = unpurged_bytes > log_bytes && synced != purged;
+        if !(is_half_full || is_overfull) || store.copied_within(COPY_GRACE) {
             continue;
         }
-        store.applied_bytes.store(0, Ordering::Relaxed);
-        let synced = raft.metrics().borrow_watched().snapshot;
+        // Until the last sync has finished, this purge removes nothing.
+        let still_unpurged = if synced == purged { unpurged_bytes } else { 0 };
+        unpurged_bytes = still_unpurged + store.applied_bytes.swap(0, Ordering::Relaxed);
+        purged = synced;
         // These fail only when Raft has stopped, which ends this task too.
         if let Some(synced) = synced {
             let _ = raft.trigger().purge_log(synced.index).await;

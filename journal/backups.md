@@ -41,3 +41,10 @@ build rewrote every verdict and trace, on a disk that was probably nearly full.
 We could not make a follower stay failed after its disk had filled. On a tmpfs of 1 GiB we filled one six times, with 1 to 36 MiB left
 when a build of 20 MiB arrived, and it rejoined each time that room was made. With 32 MiB left, deleting those six sweeps then brought the
 free space above 100 MiB. A disk with no room at all cannot apply a deletion, which may be what was seen.
+
+## A burst that stayed in the log
+
+The test that deletes three builds failed once in a whole run of the tests, and then 7 times in 147 when repeated side by side. The space
+that was left, up to 11 MB, was in the log and not in the state. The log is purged up to the sync before last, and only when more is
+written, so the end of a burst stayed for as long as the cluster was idle. It is now purged again if more than its whole allowance
+is left. The unchanged test then passed 157 times of 157.

@@ -3,6 +3,8 @@
 //! The `.frames` samples are all that a version 1 runner and its build said to each other while they confirmed a
 //! failure: a replay of the recorded schedule, and then one of the shrunk schedule with its log.
 
+mod every_kind;
+
 use std::time::Duration;
 
 use seedbed_format::encoding::{compact, tagged};

@@ -190,6 +190,6 @@ fn assignment(text: &str) -> Result<(String, Setting), String> {
 
 /// Parses a length of time that is not zero.
 pub fn positive_duration(text: &str) -> Result<Duration, String> {
-    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    let duration = seedbed_format::parse_duration(text).map_err(|error| error.to_string())?;
     if duration.is_zero() { Err("no attempt could finish in no time".into()) } else { Ok(duration) }
 }

@@ -14,6 +14,7 @@ use seedbed_runner::{Build, Options, Runner};
 
 use crate::args::TraceArgs;
 use crate::exit::BadInput;
+use crate::out::spare_input;
 
 /// Print a run's event log, regenerated and checked against its hash
 #[derive(clap::Args)]
@@ -49,10 +50,10 @@ pub struct SelectionArgs {
     #[arg(long = "node", value_name = "NAME")]
     nodes: Vec<String>,
     /// Only events at or after this virtual time, such as 1.5s
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = seedbed_format::parse_duration)]
     from: Option<Duration>,
     /// Only events before this virtual time
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = seedbed_format::parse_duration)]
     to: Option<Duration>,
 }
 
@@ -97,6 +98,7 @@ impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let TraceArgs { file, limits, build, .. } = &self.trace;
         let (trace, which, options) = (Trace::read(file)?, self.trace.which(), limits.options());
+        spare_input(file, self.pcapng.as_deref(), "--pcapng")?;
         let build = build.resolve_for(file, &trace)?;
         let mut runner = Runner::start(&build, options.clone())?;
         let payloads = self.payloads || self.pcapng.is_some();

@@ -15,6 +15,7 @@ use seedbed_report::Reporter;
 use seedbed_runner::{Build, JudgedRun};
 
 use crate::args::OUT_DEFAULT;
+use crate::exit::BadInput;
 
 /// Names the artifacts and builds that commands wrote, one on each line.
 const LIST: &str = ".seedbed-files";
@@ -59,6 +60,12 @@ impl OutFolder {
     /// Where the reports go, if they are wanted.
     pub fn for_reports(&self) -> Option<PathBuf> {
         self.claimed.is_some().then(|| self.path.clone())
+    }
+
+    /// Refuses a folder in which the reports would replace someone else's files.
+    pub fn check_room_for_reports(&self) -> Result<(), BadInput> {
+        let checked = self.for_reports().map_or(Ok(()), |folder| Reporter::check_room_for_reports(&folder));
+        checked.map_err(|error| BadInput(error.to_string()))
     }
 
     /// Removes the builds of earlier commands except `current`, unless the user has artifacts here that may need them.
@@ -118,6 +125,14 @@ pub fn save_as(file: &Path, trace: &Trace, build: &Build) -> anyhow::Result<()> 
     write_whole(file, 0o666, |out| out.write_all(&trace.encode()))
         .with_context(|| format!("cannot write {}", file.display()))?;
     Ok(build.keep_in(file.parent().unwrap_or(Path::new("")))?)
+}
+
+/// Refuses an `option` that would have a command write over the `file` that it reads.
+pub fn spare_input(file: &Path, out: Option<&Path>, option: &str) -> Result<(), BadInput> {
+    if out.is_some_and(|out| out.canonicalize().is_ok_and(|out| file.canonicalize().ok() == Some(out))) {
+        return Err(BadInput(format!("{option} would replace the run's own file; choose another name")));
+    }
+    Ok(())
 }
 
 fn is_artifact(file: &Path) -> bool {

@@ -12,7 +12,7 @@ use seedbed_runner::{Adapted, Build, Package, Runner, Target};
 
 use crate::args::{SetArgs, TraceArgs, origin};
 use crate::exit::BadInput;
-use crate::out::save_as;
+use crate::out::{save_as, spare_input};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -128,11 +128,7 @@ impl Args {
     fn adapt(&self, json: bool) -> anyhow::Result<ExitCode> {
         let TraceArgs { file, limits, .. } = &self.stored;
         let mut trace = Trace::read(file)?;
-        let is_same_file = |out: &PathBuf| out.canonicalize().ok() == file.canonicalize().ok();
-        ensure!(
-            !self.out.as_ref().is_some_and(is_same_file),
-            BadInput("--out would replace the failure's own file; choose another name".into())
-        );
+        spare_input(file, self.out.as_deref(), "--out")?;
         let changed = self.changed_build(&trace)?;
         self.restore(&mut trace, &changed)?;
         let (mut runner, which, changes) =

@@ -86,6 +86,7 @@ impl Args {
         runner.check_names(&series.scenario, series.settings.keys())?;
         runner.check_strategy(&series.scenario, series.strategy)?;
         drop(runner);
+        folder.check_room_for_reports()?;
         folder.remove_other_builds(build.digest())?;
         if self.out.is_some() {
             // `seedbed compare` tries other sweeps' failures on it, so it is needed even if every run passes.

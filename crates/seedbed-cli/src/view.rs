@@ -14,6 +14,7 @@ use seedbed_runner::Runner;
 use crate::args::{BuildArgs, LimitArgs};
 use crate::exit::BadInput;
 use crate::log::SelectionArgs;
+use crate::out::spare_input;
 
 /// Write a run as one self-contained HTML page
 ///
@@ -41,6 +42,7 @@ pub struct Args {
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let trace = Trace::read(&self.file)?;
+        spare_input(&self.file, Some(&self.out), "--out")?;
         let start = || anyhow::Ok(self.limits.start(&self.build.resolve_for(&self.file, &trace)?)?);
         let timelines = match &trace.evidence {
             Evidence::Passed(_) => vec![self.timeline(&mut start()?, &trace, Which::Original)?],

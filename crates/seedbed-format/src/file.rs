@@ -132,7 +132,13 @@ impl Trace {
 
 /// Creates or replaces the file at `path`, and any missing directory above it, so that no reader and
 /// no crash sees a part of it. On Unix the file gets `mode`, less the umask.
+///
+/// A symbolic link is followed. A pipe or a device is written to, and never replaced.
 pub fn write_whole(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+    if path.exists() && !path.is_file() || path.is_symlink() && !path.exists() {
+        return fill(&mut File::create(path)?);
+    }
+    let path = &if path.is_symlink() { path.canonicalize()? } else { path.into() };
     let directory = path.parent().unwrap_or(Path::new("."));
     std::fs::create_dir_all(directory)?;
     let mut builder = tempfile::Builder::new();

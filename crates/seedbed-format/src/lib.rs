@@ -14,6 +14,7 @@ mod artifact;
 mod attempt;
 mod decisions;
 mod digest;
+mod duration;
 pub mod encoding;
 mod file;
 mod group;
@@ -42,6 +43,7 @@ pub use attempt::{
     Participant, Sending, Sketch, Survey, Workload,
 };
 pub use digest::Digest;
+pub use duration::parse_duration;
 pub use file::{DecodeError, ReadError, write_whole};
 pub use group::{BadGroupId, GroupId, Signature};
 pub use log::{EventId, NodeId};

@@ -7,6 +7,7 @@ use anstyle::AnsiColor;
 use indicatif::{ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
 use seedbed_format::VirtualTime;
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -112,5 +113,7 @@ pub fn say(text: &str) {
         });
         painted.unwrap_or_else(|| format!("{line}\n"))
     };
-    anstream::eprint!("{}", without_ci_commands(text).lines().map(paint).collect::<String>());
+    let text: String = without_ci_commands(text).lines().map(paint).collect();
+    // With nowhere to say so, a closed or full stderr must not cost the reports or the exit status.
+    let _ = anstream::stderr().write_all(text.as_bytes());
 }

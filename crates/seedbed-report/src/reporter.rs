@@ -47,6 +47,11 @@ impl Reporter {
         files::remove_reports(folder)
     }
 
+    /// Fails if a report would replace a file in `folder` that seedbed did not write.
+    pub fn check_room_for_reports(folder: &Path) -> io::Result<()> {
+        files::check_room(folder)
+    }
+
     /// Starts showing progress.
     pub fn start(tally: Tally, output: Output) -> Self {
         let progress = Progress::start(&tally);

@@ -235,7 +235,7 @@ impl Runner {
             terms.limits.cpu = terms.limits.cpu.saturating_mul(UNSHARED_SLOWDOWN);
         }
         let slot = usize::from(!matches!(on, On::First));
-        let mut server = match self.servers[slot].take() {
+        let mut server = match self.servers[slot].take().filter(Server::is_alive) {
             Some(server) => server,
             None => Server::start(&self.build, &self.options.wrapper, &self.options.cancel)?.0,
         };
@@ -245,7 +245,10 @@ impl Runner {
             // Whoever has stopped listening no longer wants to know.
             _ = self.options.progress.as_ref().map(|listener| listener.send((attempt.run.seed, time)));
         });
-        self.options.cancel.check()?;
+        // An attempt that had ended before it was cancelled may have failed, and that must be heard.
+        if !result.as_ref().is_ok_and(|result| result.ending.is_ok()) {
+            self.options.cancel.check()?;
+        }
         self.was_interrupted = result
             .as_ref()
             .map_or(true, |result| result.ending.as_ref().is_err_and(|why| progress.was_interrupted(why)));

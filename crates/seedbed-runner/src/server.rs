@@ -92,6 +92,11 @@ impl Server {
         }
     }
 
+    /// Whether its process is still there. One that was killed while idle is no fault of the next attempt.
+    pub(crate) fn is_alive(&self) -> bool {
+        matches!(lock(&self.process).try_wait(), Ok(None))
+    }
+
     /// Waits for a process that has closed its output to end.
     fn has_failed(&self) -> bool {
         lock(&self.process).wait().is_ok_and(|status| !status.success())

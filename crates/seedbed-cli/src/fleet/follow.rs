@@ -35,6 +35,7 @@ pub struct WaitArgs {
 impl WaitArgs {
     pub async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let folder = OutFolder::prepare(self.out.as_deref())?;
+        folder.check_room_for_reports()?;
         let stop = stop_signal()?;
         let mut client = self.target.cluster.connect()?;
         let id = self.target.sweep;

@@ -84,6 +84,9 @@ impl Args {
         let build = self.build.resolve_for_suite(&suite)?;
         suite.check(self.limits.start(&build)?.scenarios())?;
         self.check_values(suite.plan(), &build)?;
+        if !self.detach {
+            folder.check_room_for_reports()?;
+        }
 
         let (id, plan) =
             (self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key), suite.plan());

@@ -117,3 +117,44 @@ fn the_reports_replay_command_works_in_a_copy_of_its_folder() {
         project.sh(&format!("cd download && {command}")).exits(100).says("fails here");
     }
 }
+
+#[test]
+fn another_tools_reports_are_neither_removed_nor_replaced() {
+    for name in ["junit.xml", "report.html", "report.json", "summary.md"] {
+        let project = after_a_green_night();
+        fs::write(project.path("out").join(name), "mine").unwrap();
+
+        project.run("missing --out out").exits(4);
+        project.run("duplicate --seeds 1 --set fixed=true --out out").exits(2).says(name);
+        project.sh("seedbed sweep long.toml --build ./build --out out").exits(2).says(name);
+
+        assert_eq!(project.sh("cat out/*.*").stdout, "mine");
+    }
+}
+
+#[test]
+fn no_command_writes_over_its_input_or_replaces_a_pipe_or_a_link() {
+    let project = Project::new();
+    let (_, file) = project.catch("");
+    let before = fs::read(project.path(&file)).unwrap();
+    project.sh(&format!("ln -s {file} alias && seedbed view {file} --out alias")).exits(2);
+    project.sh(&format!("seedbed log {file} --pcapng ./{file}")).exits(2);
+    assert_eq!(fs::read(project.path(&file)).unwrap(), before);
+
+    project.sh("mkfifo pipe && echo old > page && ln -s page latest && ln -s later dangling").exits(0);
+    project.sh(&format!("seedbed log {file} --shrunk --pcapng pipe 3<> pipe && test -p pipe")).exits(0);
+    for (link, target) in [("latest", "page"), ("dangling", "later")] {
+        project
+            .sh(&format!("seedbed view {file} --out {link} && test -L {link} && grep -q html {target}"))
+            .exits(0);
+    }
+}
+
+#[test]
+fn a_stderr_that_cannot_be_written_costs_no_report_and_no_status() {
+    let project = Project::new();
+    let failing = "duplicate --strategy dense --seeds 0..300 --fail-fast --out out 2> /dev/full";
+    let artifact = project.run(failing).exits(100).last("verdict")["artifact"].clone();
+    assert!(project.path("out/junit.xml").exists());
+    project.sh(&format!("seedbed replay {artifact} --shrunk 2> /dev/full")).exits(100);
+}

@@ -46,7 +46,7 @@ impl Class {
 fn magnitude(value: &str) -> Option<f64> {
     let number = value.parse::<u64>().ok().map(|number| number as f64);
     number
-        .or_else(|| Some(humantime::parse_duration(value).ok()?.as_secs_f64()))
+        .or_else(|| Some(seedbed_format::parse_duration(value).ok()?.as_secs_f64()))
         .filter(|&number| number > 0.0)
 }
 

@@ -38,7 +38,7 @@ impl Runner {
         self.usage = usage;
         if expected.is_some() && hash != expected {
             // The build has printed the lines to the same stream.
-            eprint!("{CHANGED}");
+            let _ = std::io::Write::write_all(&mut std::io::stderr(), CHANGED.as_bytes());
             self.output += CHANGED;
         }
         Ok(())

@@ -202,7 +202,7 @@ impl<L: Launch> Sim<L> {
     #[track_caller]
     pub fn duration_param(&mut self, name: &str) -> Outcome<Duration> {
         let text: String = self.param(name)?;
-        humantime::parse_duration(&text).map_err(|_| {
+        seedbed_format::parse_duration(&text).map_err(|_| {
             self.reject(format!("`{name}` cannot be `{text}`: write a duration, such as 500ms, 90s or 2m"))
         })
     }

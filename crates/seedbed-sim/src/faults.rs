@@ -59,16 +59,21 @@ impl LinkQuality {
     }
 }
 
+/// The longest fault of a scenario that states none.
+pub(crate) const LONGEST_FAULT_DEFAULT: Duration = secs(2);
+/// A greater limit counts as this one, ten years, so that strategies can multiply it.
+pub(crate) const LONGEST_FAULT_MAX: Duration = secs(10 * 365 * 24 * 3600);
+
 /// The limits on a strategy. The world applies them, so no strategy can overstep.
 pub(crate) struct Allowance {
     pub faults: Faults,
-    /// No hold, delay, pause, partition or downtime lasts longer, unless it is a long outage.
+    /// No hold, delay, pause, partition or downtime lasts longer.
     pub longest: Duration,
 }
 
 impl Allowance {
     pub fn new(faults: Faults) -> Self {
-        Self { faults: faults.with_prerequisites(), longest: secs(2) }
+        Self { faults: faults.with_prerequisites(), longest: LONGEST_FAULT_DEFAULT }
     }
 
     /// The longest that this fate may keep a datagram in flight, if it is allowed at all. The datagram's base

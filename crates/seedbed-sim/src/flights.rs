@@ -65,7 +65,7 @@ impl Flights {
             datagram,
             before_arrival: None,
             payload: Vec::new(),
-            receiver: datagram.to.or_else(|| address::owner(datagram.destination)),
+            receiver: address::receiver(&datagram),
             earliest: datagram.sent,
             base_arrival: None,
             arrival: VirtualTime::NEVER,

@@ -126,7 +126,7 @@ impl Subscribers {
             _ => {}
         }
         if let Some(datagram) = seen.what.datagram().filter(|_| self.datagram_interests > 0) {
-            let receiver = address::owner(datagram.destination);
+            let receiver = address::receiver(datagram);
             for kind in [None, Some(datagram.label.kind)] {
                 look_up(Topic::Datagrams(kind), &[datagram.from, receiver.unwrap_or(datagram.from)]);
             }

@@ -1,10 +1,10 @@
 //! The simulated driver. It notes what a node does as [`Effects`], which the world applies after the turn.
 
+use crate::PointCounts;
 use crate::dice::mix;
 use crate::disk::Files;
 use crate::memo::Memo;
 use crate::turn::{Boot, Effect, Effects, StallReport};
-use crate::{PointCounts, address};
 use seedbed_format::schedule::{SendError, Stall};
 use seedbed_format::{EventId, Exit, Label, VirtualTime};
 use seedbed_node::{Clock, Disk, Driver, Entropy, Observer, TimerId, Transport, ValueType};
@@ -150,7 +150,7 @@ impl Clock for TurnPort<'_> {
 
     fn set_timer(&mut self, deadline: VirtualTime, token: u64, peer: Option<SocketAddr>) -> TimerId {
         *self.timers += 1;
-        let (number, peer) = (*self.timers, peer.and_then(address::owner));
+        let number = *self.timers;
         self.effects.list.push(Effect::SetTimer { number, deadline, token, peer });
         TimerId(number)
     }

@@ -55,7 +55,7 @@ pub(crate) enum Effect {
         number: u64,
         deadline: VirtualTime,
         token: u64,
-        peer: Option<NodeId>,
+        peer: Option<SocketAddr>,
     },
     CancelTimer(u64),
     /// An operation on the disk. Its name is what a story calls it.

@@ -1,7 +1,7 @@
 //! Patterns over datagrams' labels and ends, and the conditions made from them.
 
 use super::scope::Scope;
-use crate::{Condition, Datagram, Flaw, Happening, Interest, PerNode, Seen, View};
+use crate::{Condition, Datagram, Flaw, Happening, Interest, PerNode, Seen, View, address};
 use seedbed_format::{Kind, Label, NodeId, VirtualTime};
 use std::fmt;
 use std::rc::Rc;
@@ -135,9 +135,9 @@ impl Packets {
         self.kind.is_none_or(|kind| kind == datagram.label.kind)
     }
 
-    fn has_ends_of(&self, &Datagram { from, destination, .. }: &Datagram) -> bool {
-        // The receiver may be a node that starts later.
-        let Some(to) = crate::address::owner(destination) else {
+    fn has_ends_of(&self, datagram: &Datagram) -> bool {
+        let from = datagram.from;
+        let Some(to) = address::receiver(datagram) else {
             return self.senders.contains(from) && self.receivers.listed().is_none() && self.pairs.is_empty();
         };
         let is_pair = |pair: &[NodeId; 2]| *pair == [from, to] || *pair == [to, from];

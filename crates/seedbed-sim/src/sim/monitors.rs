@@ -5,7 +5,7 @@
 
 use crate::alarms::Alarms;
 use crate::interest::Subscribers;
-use crate::monitor::{Purpose, Request};
+use crate::monitor::Request;
 use crate::world::World;
 use crate::{Happening, Interest, Monitor, Review, Seen, View};
 use seedbed_format::search::Footprint;
@@ -112,12 +112,7 @@ impl<E: 'static> Monitors<E> {
         let mut requests = std::mem::take(&mut self.requests);
         for request in requests.drain(..) {
             match request {
-                Request::SetAlarm(alarm, purpose) => {
-                    if !matches!(purpose, Purpose::Wake) {
-                        world.bar_long_outages_until(alarm.time);
-                    }
-                    self.alarms.set(alarm, purpose);
-                }
+                Request::SetAlarm(alarm, purpose) => self.alarms.set(alarm, purpose),
                 Request::CancelAlarm(alarm) => self.alarms.cancel(alarm),
                 Request::Fail(failure) => world.fail_and_go_on(failure),
                 Request::Log(name, kind) if world.conclusion.is_none() => world.record_check(&name, kind),

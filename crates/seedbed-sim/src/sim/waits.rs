@@ -117,10 +117,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         let Self { sim, name, condition, location } = self;
         let command = sim.latest_command.filter(|&position| position >= sim.used_up);
         let watch = sim.begin_wait(&name, condition, &location);
-        let deadline = sim.world.begin_timed_wait() + limit;
-        let output = sim.await_watch(&name, &watch, deadline)?;
-        sim.world.end_timed_wait();
-        if let Some(output) = output {
+        if let Some(output) = sim.await_watch(&name, &watch, sim.now() + limit)? {
             return Ok(output);
         }
         let (reason, subject) = sim.explain_miss(&mut *watch.0.borrow_mut().condition.inner, command);

@@ -1,6 +1,7 @@
 //! What the scenario leaves to the schedule: declared steps, and the faults that a strategy may add.
 
 use super::Sim;
+use crate::faults::LONGEST_FAULT_MAX;
 use crate::prompter::FromClosure;
 use crate::world::World;
 use crate::{Faults, Launch, PromptContext, Prompter, StandIns, Wording};
@@ -32,11 +33,10 @@ impl<L: Launch> Sim<L> {
 
     /// Limits every hold, delay, pause, partition and downtime that a strategy causes.
     ///
-    /// Until this is called the limit is 2 s, with one exception. While no wait's deadline, window or alarm is pending, one
-    /// pause, partition or downtime at a time may last up to two minutes, so that it outlasts the nodes' own timers.
+    /// Until this is called the limit is 2 s. With a greater one, `guided` also makes pauses, partitions and downtimes that
+    /// are meant to outlast the nodes' own timers. No deadline waits for a fault, so allow for the limit in each.
     pub fn set_longest_fault(&mut self, longest: Duration) {
-        self.world.bar_long_outages_until(VirtualTime::NEVER);
-        self.world.scheduler.allowance.longest = longest;
+        self.world.scheduler.allowance.longest = longest.min(LONGEST_FAULT_MAX);
     }
 
     /// Says what prompts mean. Without a prompter they do nothing.

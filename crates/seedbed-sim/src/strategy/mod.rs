@@ -100,8 +100,8 @@ pub enum Move {
     /// Stalls a thread during the event that is about to be handled. It does nothing unless the turn reaches that point.
     /// Only [`Strategy::before_event`] may make this move.
     Stall(Stall),
-    /// As [`Step`](Self::Step), for a restart, pause or partition that lasts longer than the longest fault, and two minutes at
-    /// most. It does nothing unless the run [allows one](RunView::allows_long_outage) when its moment comes.
+    /// As [`Step`](Self::Step), for a restart, pause or partition that is meant to outlast the nodes' timers. It does
+    /// nothing unless the run [allows one](RunView::allows_long_outage) when its moment comes.
     LongOutage(Step),
     /// Gives a [pending command](RunView::commands) another moment. It does nothing unless that lies in the command's
     /// span, and after the present.

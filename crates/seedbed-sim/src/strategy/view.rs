@@ -16,7 +16,8 @@ pub trait RunView {
     /// The longest that a hold, delay, pause, partition or downtime may last.
     fn longest_fault(&self) -> Duration;
 
-    /// Whether a [`Move::LongOutage`](super::Move::LongOutage) could begin now.
+    /// Whether a [`Move::LongOutage`](super::Move::LongOutage) could begin now: the longest fault is over 2 s, and none is
+    /// under way.
     fn allows_long_outage(&self) -> bool;
 
     /// Whether a long outage is under way.

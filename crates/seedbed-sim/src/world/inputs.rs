@@ -253,7 +253,7 @@ impl World {
                 self.count_datagram(node, length as usize);
             }
             Effect::SetTimer { number, deadline, token, peer } => {
-                let peer = peer.filter(|peer| peer.index() < nodes.len());
+                let peer = peer.and_then(|peer| routes.owner(peer));
                 let id = turns.next_id(cause, Branch::Timer, peer);
                 nodes.set_timer(
                     node,

@@ -28,7 +28,6 @@ mod turns;
 pub(crate) use actions::Prompts;
 pub(crate) use impairments::Lasts;
 pub(crate) use network::Treatment;
-pub(crate) use scheduler::LONG_OUTAGE_MAX;
 pub(crate) use search::Source;
 
 pub use bounds::Bounds;
@@ -159,9 +158,6 @@ impl World {
     /// Lets the strategy use exactly these faults from now on.
     pub fn allow(&mut self, faults: Faults) {
         let faults = faults.with_prerequisites();
-        if !faults.contains(self.scheduler.allowance.faults) {
-            self.shorten_long_outage();
-        }
         self.scheduler.allow(faults, &mut self.timeline);
         self.impairments.end_unless(faults, &mut self.timeline);
         self.network.allows_reordering = faults.contains(Faults::REORDER);

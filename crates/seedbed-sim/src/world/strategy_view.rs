@@ -65,11 +65,11 @@ impl RunView for StrategyView<'_> {
     }
 
     fn allows_long_outage(&self) -> bool {
-        self.scheduler.long_outages.can_begin(self.now)
+        self.scheduler.allows_long_outage(self.now)
     }
 
     fn has_long_outage(&self) -> bool {
-        self.scheduler.long_outages.is_under_way(self.now)
+        self.scheduler.has_long_outage(self.now)
     }
 
     fn commands(&self, node: NodeId) -> &[PendingCommand] {

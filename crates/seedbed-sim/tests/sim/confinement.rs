@@ -74,9 +74,8 @@ fn a_fault_that_is_too_long_is_cut_short_and_does_not_count_as_replayed() {
         sim.set_longest_fault(secs(2));
         rough_in_the_middle(sim)
     };
-    // Without a stated limit, only an outage of more than two minutes is too long.
-    for (downtime, script) in [(secs(10), with_a_stated_limit), (secs(121), rough_in_the_middle)] {
-        let (ending, log) = replay(one_step(3, restart(downtime)), script);
+    for script in [with_a_stated_limit, rough_in_the_middle] {
+        let (ending, log) = replay(one_step(3, restart(secs(10))), script);
         let back = log.iter().rfind(|entry| matches!(entry.what, What::Boot(_))).unwrap();
         assert_eq!((back.time.elapsed(), ending.unmatched), (secs(5), 1));
     }

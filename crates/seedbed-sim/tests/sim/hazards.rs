@@ -233,3 +233,49 @@ fn a_strategy_finds_the_missing_length_check_and_needs_no_other_fault() {
     };
     assert!(ending.schedule.unwrap().decisions.iter().any(is_damage));
 }
+
+/// Starts three nodes, and gives the second and the third each other's addresses.
+fn swapped(sim: &mut Sim<Puppet>) -> [NodeId; 3] {
+    let [ada, bob, cyd] = ["ada", "bob", "cyd"].map(|name| sim.start(name, ()));
+    sim.swap_addresses(bob, cyd);
+    sim.restart(bob);
+    sim.restart(cyd);
+    [ada, bob, cyd]
+}
+
+#[test]
+fn after_a_swap_a_window_sees_the_datagrams_of_the_node_that_it_names() {
+    let failure = fails(|sim| {
+        let [ada, bob, _] = swapped(sim);
+        ask(sim, ada, bob);
+        sim.never("a question for bob", packet!(Ask).to(bob).delivered()).during(secs(1))
+    });
+    assert_eq!(failure.cause, "it happened");
+    passes(|sim| {
+        let [ada, bob, cyd] = swapped(sim);
+        ask(sim, ada, bob);
+        sim.never("a question for cyd", packet!(Ask).to(cyd).delivered()).during(secs(1))
+    });
+}
+
+#[test]
+fn after_a_swap_a_gate_catches_the_datagrams_of_the_node_that_it_names() {
+    passes(|sim| {
+        let [ada, bob, cyd] = swapped(sim);
+        sim.drop(packet!(Ask).between(ada, bob));
+        sim.never("bob answers", packet!(Answer).from(bob).sent()).over(..secs(1));
+        ask(sim, ada, bob);
+        ask(sim, ada, cyd);
+        sim.wait(packet!(Answer).from(cyd).sent()).within(secs(1)).map(drop)
+    });
+}
+
+#[test]
+fn after_a_swap_a_timer_waits_for_the_node_that_has_the_address() {
+    let log = log_of(|sim| {
+        let [ada, bob, _] = swapped(sim);
+        ask(sim, ada, bob);
+        sim.run_for(secs(1))
+    });
+    assert!(log.iter().any(|entry| matches!(entry.what, What::Timer(_, Some(NodeId(1))))));
+}

@@ -176,34 +176,45 @@ fn longest_outage(script: Script) -> Duration {
 }
 
 #[test]
-fn some_outages_outlast_the_nodes_timers_and_calm_ends_them_within_two_seconds() {
+fn outages_outlast_the_nodes_timers_if_the_scenario_asks_and_end_within_its_limit() {
     let longest = longest_outage(|sim| {
+        sim.set_longest_fault(secs(30));
+        sim.never("a sync", event!(Event::Synced)).over(..);
         rough_minute(sim)?;
         sim.calm();
-        sim.run_for(millis(2001))?;
+        sim.run_for(millis(30_001))?;
         sim.check("sound", is_sound(sim.view()))?;
         sim.never("an outage", state("unsound", |view| !is_sound(view))).during(secs(120))
     });
-    assert!(longest > secs(20), "{longest:?}");
+    assert!(secs(20) < longest && longest <= secs(30), "{longest:?}");
 }
 
 #[test]
-fn no_outage_is_long_under_a_stated_limit_a_window_or_a_deadline() {
-    let scripts: [Script; 3] = [
-        |sim| {
-            sim.set_longest_fault(secs(2));
-            rough_minute(sim)
-        },
-        |sim| {
-            sim.never("a sync", event!(Event::Synced)).over(..);
-            rough_minute(sim)
-        },
-        |sim| {
-            let (ada, _) = pair(sim);
-            sim.command(ada, Command::Set(secs(60), vec![true]));
-            sim.allow(Faults::PAUSE | Faults::PARTITION);
-            sim.wait(raised()).within(secs(100)).map(drop)
-        },
-    ];
-    assert!(scripts.into_iter().all(|script| longest_outage(script) <= secs(2)));
+fn no_outage_is_long_unless_the_scenario_asks() {
+    assert!(longest_outage(rough_minute) <= secs(2));
+}
+
+#[test]
+fn no_outage_moves_a_deadline() {
+    fn slow_answer<const LONGEST: u64>(sim: &mut Sim<Puppet>) -> Outcome {
+        if LONGEST > 0 {
+            sim.set_longest_fault(secs(LONGEST));
+        }
+        rough_minute(sim)?;
+        sim.calm();
+        let cyd = sim.start("cyd", ());
+        sim.command(cyd, Command::Set(secs(3), vec![true]));
+        sim.wait(raised()).within(secs(1)).map(drop)
+    }
+    for script in [slow_answer::<0>, slow_answer::<120>, slow_answer::<{ u64::MAX }>] {
+        for seed in 0..30 {
+            let ending = play_attempt(&attempt(seed, Strategy::Guided, Choices::Strategy), script).0;
+            let cause = ending.conclusion.failure().map(|failure| failure.cause.as_str());
+            assert_eq!(
+                (cause, ending.time.elapsed()),
+                (Some("the deadline passed"), secs(61)),
+                "seed {seed}"
+            );
+        }
+    }
 }

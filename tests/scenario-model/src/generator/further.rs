@@ -60,10 +60,8 @@ impl Author {
         if !self.with_faults {
             return;
         }
-        // Replacing the line keeps the names, which are the numbers of lines.
-        for line in self.script.lines.iter_mut().filter(|line| matches!(line, Line::SetLongestFault(_))) {
-            *line = Line::Calm;
-        }
+        let longest = self.pick(&[2_000, 30_000]) * MILLI;
+        self.push(Line::SetLongestFault(longest));
         let faults = vec![Fault::Partition, self.pick(&[Fault::Pause, Fault::Restart])];
         self.push(Line::Allow(faults));
         let timer = Act::SetTimer { after: 12_000 * MILLI, peer: None, then: Vec::new() };

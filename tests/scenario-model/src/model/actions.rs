@@ -7,7 +7,7 @@ use super::turns::Input;
 use super::{Model, Outcome};
 use crate::notes::{Look, NodeLook, marker, note};
 use crate::puppet::Act;
-use crate::script::{Line, Nanos, Node, Script, check_name};
+use crate::script::{Line, Node, Script, check_name};
 
 impl Model<'_> {
     pub(super) fn play(&mut self, script: &Script) -> Outcome {
@@ -29,12 +29,9 @@ impl Model<'_> {
                     .set(cut, Quality { least: *least, greatest: *greatest, loss_percent: *loss_percent });
             }
             Line::Spare(pattern, faults) => self.link_rules.spared.push((pattern.clone(), faults.clone())),
-            Line::SetLongestFault(longest) => {
-                self.bar_long_outages_until(Nanos::MAX);
-                self.faults.longest = *longest;
-            }
-            Line::Allow(faults) => self.allow(faults),
-            Line::Calm => self.allow(&[]),
+            Line::SetLongestFault(longest) => self.faults.longest = *longest,
+            Line::Allow(faults) => self.faults.allowed.clone_from(faults),
+            Line::Calm => self.faults.allowed.clear(),
             Line::Declare { after, action } => self.declare(*after, action),
 
             Line::Start(puppet) => {

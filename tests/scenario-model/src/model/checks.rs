@@ -158,10 +158,7 @@ impl Model<'_> {
         condition: &Condition,
         within: Nanos,
     ) -> Outcome<Sight> {
-        self.long_outages.is_waiting = true;
-        self.shorten_long_outage();
-        let sight = self.wait_until(check.clone(), condition, self.start_of_limit() + within)?;
-        self.long_outages.is_waiting = false;
+        let sight = self.wait_until(check.clone(), condition, self.now + within)?;
         sight.map_or_else(|| self.fail(Failure { line: self.line, check, cause: None }), Ok)
     }
 
@@ -227,7 +224,6 @@ impl Model<'_> {
             }
             if value == answers.rule.question {
                 let alarm = (noted.time + answers.rule.patience).max(self.now);
-                self.bar_long_outages_until(alarm);
                 answers.questions.push(Question {
                     alarm,
                     answered: false,

@@ -11,7 +11,6 @@ use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{EventId, NodeId};
 
 use super::log::Predicted;
-use super::long_outages::LONG_OUTAGE_MAX;
 use super::nodes::{BOOT_GAP, Pauser};
 use super::time::{Bounds, Due, Pending};
 use super::turns::Input;
@@ -60,8 +59,9 @@ impl Faults {
         implied || self.allowed.contains(&fault)
     }
 
-    /// Whether a strategy may do this now, if no fault may last more than `longest`.
-    fn admit(&self, action: &Declared, longest: Nanos) -> bool {
+    /// Whether a strategy may do this now.
+    fn admit(&self, action: &Declared) -> bool {
+        let longest = self.longest;
         match *action {
             Declared::Prompt { .. } => self.allows(Fault::Prompt),
             Declared::Restart { downtime, wiped, moved, .. } => {
@@ -224,11 +224,8 @@ impl<'a> Model<'a> {
         self.faults.used.insert(index);
         let is_declared =
             |(time, declared): &(Nanos, Declared)| *time == self.now && is_weaker(&action, declared);
-        if !self.faults.admit(&action, self.faults.longest) && !self.faults.declared.iter().any(is_declared) {
-            if !(self.faults.admit(&action, LONG_OUTAGE_MAX) && self.may_begin_long_outage()) {
-                return self.disagree(format!("{action:?} is neither allowed now, nor declared for now"));
-            }
-            self.begin_long_outage(step.id, &action);
+        if !self.faults.admit(&action) && !self.faults.declared.iter().any(is_declared) {
+            return self.disagree(format!("{action:?} is neither allowed now, nor declared for now"));
         }
         if self.passes_over(&action) {
             return self.disagree(format!("{action:?} should pass its node over"));

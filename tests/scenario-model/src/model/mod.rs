@@ -10,7 +10,7 @@
 //! | `time` | What happens next while time passes |
 //! | `nodes`, `turns`, `disk` | Boots, crashes and pauses; what a puppet does with an input; what a crash keeps |
 //! | `network`, `links`, `gates` | When a datagram arrives, and what becomes of it |
-//! | `faults`, `long_outages`, `commands` | What a schedule may decide, and what its decisions do |
+//! | `faults`, `commands` | What a schedule may decide, and what its decisions do |
 //! | `conditions`, `checks`, `windows`, `responses` | Waits, watches, monitors, windows and the end of a run |
 
 mod actions;
@@ -22,7 +22,6 @@ mod faults;
 mod gates;
 mod links;
 mod log;
-mod long_outages;
 mod network;
 mod nodes;
 mod responses;
@@ -114,7 +113,6 @@ struct Model<'a> {
     gates: BTreeMap<Name, gates::Gate>,
     faults: faults::Faults,
     link_rules: links::LinkRules,
-    long_outages: long_outages::LongOutages,
     commands: commands::Commands,
     checks: checks::Checks,
     /// The failures that have been logged.
@@ -136,7 +134,6 @@ impl<'a> Model<'a> {
             gates: BTreeMap::new(),
             faults: faults::Faults::default(),
             link_rules: links::LinkRules::default(),
-            long_outages: long_outages::LongOutages::default(),
             commands: commands::Commands::default(),
             checks: checks::Checks::default(),
             failures: Vec::new(),

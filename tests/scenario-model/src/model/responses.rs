@@ -57,7 +57,6 @@ impl Model<'_> {
                 let deadline = noted.time + rule.within;
                 let (alarm, prolongs_run) = (self.now.max(deadline + 1), !self.checks.has_returned);
                 owed.push(Owed { node: noted.node, deadline, alarm, prolongs_run });
-                self.bar_long_outages_until(alarm);
             }
         }
         if alarm {

@@ -98,8 +98,6 @@ impl Model<'_> {
         if !guard.conditions().iter().any(|condition| self.says_nothing(condition)) {
             if matches!(guard.phase, Phase::OpensAt(start) if start == self.now) {
                 self.open(&mut guard, Start::Line)?;
-            } else if let (Phase::OpensAt(start), Some(_)) = (&guard.phase, length) {
-                self.bar_long_outages_until(*start);
             }
             self.add_observer(Observer::Window(guard))?;
         }
@@ -114,7 +112,6 @@ impl Model<'_> {
         let track = |condition: &Condition| Tracker::new(self, condition, start);
         let (violation, witness) = (track(&guard.violation()), guard.window.witness.as_ref().map(track));
         guard.phase = Phase::Open { since: self.now, violation, witness };
-        self.bar_long_outages_until(guard.end().unwrap_or(Nanos::MAX));
         Ok(())
     }
 

@@ -1,10 +1,10 @@
 //! Outages that outlast a node's own timers.
 //!
 //! A protocol gives up on a peer after a timeout, or after several periods of silence. So an outage takes its length from a
-//! timer that is set, and lasts from one to [`PERIODS_MAX`] times as long.
+//! timer that is set, and lasts from one to [`PERIODS_MAX`] times as long, within the longest fault.
 
+use crate::faults::LONGEST_FAULT_DEFAULT;
 use crate::strategy::{Move, RunView};
-use crate::world::LONG_OUTAGE_MAX;
 use crate::{Dice, Faults};
 use seedbed_format::schedule::{Action, Step, Trigger};
 use seedbed_format::{EventId, NodeId, VirtualTime};
@@ -59,12 +59,12 @@ impl LongOutages {
 
     /// A length that outlasts one of the node's timers, unless those are so short that an ordinary fault does.
     fn length(&mut self, node: NodeId, view: &dyn RunView) -> Option<Duration> {
-        let (ordinary, salt) = (view.longest_fault(), self.dice.bits());
+        let (ordinary, longest, salt) = (LONGEST_FAULT_DEFAULT, view.longest_fault(), self.dice.bits());
         let timers = view.timers(node).map(|timer| (timer.id, timer.deadline - view.now()));
         let (_, wait) = timers
-            .filter(|&(_, wait)| wait < LONG_OUTAGE_MAX && wait * PERIODS_MAX > ordinary)
+            .filter(|&(_, wait)| wait < longest && wait * PERIODS_MAX > ordinary)
             .min_by_key(|&(id, _)| id.0 ^ salt)?;
-        Some(self.dice.spread(wait.max(ordinary)..LONG_OUTAGE_MAX.min(wait * PERIODS_MAX)))
+        Some(self.dice.spread(wait.max(ordinary)..longest.min(wait * PERIODS_MAX)))
     }
 
     /// Cuts the node off, either alone or together with about half of the others.

@@ -132,19 +132,6 @@ impl NodeTable {
         timeline.schedule(time, id, Task::Boot(node));
     }
 
-    /// Moves the boot with this id forward to `time`, unless it has happened or been cancelled.
-    pub(super) fn hasten_boot(
-        &mut self,
-        time: VirtualTime,
-        node: NodeId,
-        id: EventId,
-        timeline: &mut Timeline,
-    ) {
-        if self[node.index()].next_boot.is_some_and(|(_, next)| next == id) {
-            self.boot_at(time, node, id, timeline);
-        }
-    }
-
     /// The id of the node's next boot, if that is due and the scenario has not put it off.
     pub fn due_boot(&self, node: NodeId, now: VirtualTime) -> Option<EventId> {
         let state = &self[node.index()];

@@ -8,12 +8,10 @@ mod choices;
 mod commands;
 mod declarations;
 mod fates;
-mod long_outages;
 mod offers;
 mod replay;
 mod steps;
 
-pub(crate) use long_outages::LONG_OUTAGE_MAX;
 pub(super) use steps::StepSource;
 
 use super::network::Network;
@@ -21,8 +19,8 @@ use super::timeline::Timeline;
 use crate::faults::{Allowance, Faults};
 use crate::strategy::Move;
 use applied::Applied;
-use seedbed_format::EventId;
 use seedbed_format::schedule::{Action, Prompt, Step};
+use seedbed_format::{EventId, VirtualTime};
 
 pub(crate) struct Scheduler {
     pub allowance: Allowance,
@@ -31,7 +29,8 @@ pub(crate) struct Scheduler {
     pub any_workload: bool,
     pub(super) steps: steps::Steps,
     pub commands: commands::Commands,
-    pub(super) long_outages: long_outages::LongOutages,
+    /// When the strategy's latest long outage ends.
+    long_outage_end: VirtualTime,
     is_strategy_active: bool,
     /// Whether any fault has been allowed so far.
     has_allowed_faults: bool,
@@ -52,7 +51,7 @@ impl Scheduler {
             any_workload: false,
             steps: steps::Steps::default(),
             commands: commands::Commands::default(),
-            long_outages: long_outages::LongOutages::default(),
+            long_outage_end: VirtualTime::ZERO,
             is_strategy_active: !faults.is_empty(),
             has_allowed_faults: !faults.is_empty(),
             applied: Applied::default(),

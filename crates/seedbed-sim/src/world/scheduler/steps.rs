@@ -1,7 +1,7 @@
 //! Steps (prompts, restarts, pauses and partitions) that wait for their moment.
 
-use super::{LONG_OUTAGE_MAX, Scheduler};
-use crate::faults::Allowance;
+use super::Scheduler;
+use crate::faults::LONGEST_FAULT_DEFAULT;
 use crate::queue::Task;
 use crate::world::timeline::Timeline;
 use rustc_hash::FxHashMap;
@@ -18,7 +18,7 @@ pub(crate) enum StepSource {
     Unlisted,
     /// A strategy, which may do only what is allowed at that moment.
     Chosen,
-    /// A strategy, for an outage that is taken only if it may last longer than the longest fault.
+    /// A strategy, for an outage that is taken only if [a long one can begin](Scheduler::allows_long_outage).
     LongOutage,
     /// A strategy, for a prompt whose request the prompter is still to invent from these random bits.
     Invented(u64),
@@ -32,8 +32,7 @@ pub(crate) struct AdmittedStep {
     pub source: StepSource,
     /// Its action before it was trimmed.
     wanted: Action,
-    /// When it begins, if it is a long outage.
-    long_from: Option<VirtualTime>,
+    start: VirtualTime,
 }
 
 #[derive(Default)]
@@ -98,26 +97,36 @@ impl Scheduler {
         let (mut step, source) = *self.steps.waiting.remove(&number).expect("a step is taken once");
         let wanted = step.action.clone();
         let is_declared = self.replay.as_ref().is_some_and(|replay| replay.declared.contains(&step.id));
-        let is_long = matches!(source, StepSource::LongOutage | StepSource::Replayed)
-            && self.long_outages.admit(&step.action, self.allowance.longest, now);
         let is_allowed = match source {
             StepSource::Declared | StepSource::Unlisted => true,
             // The scenario's declaration has added the same step, and that one is taken.
             StepSource::Replayed if is_declared => false,
             StepSource::Replayed if self.any_workload && matches!(step.action, Action::Prompt(_)) => true,
-            _ if is_long => Allowance { longest: LONG_OUTAGE_MAX, ..self.allowance }.admit(&mut step.action),
-            StepSource::LongOutage => false,
+            StepSource::LongOutage => self.allows_long_outage(now) && self.allowance.admit(&mut step.action),
             StepSource::Chosen | StepSource::Invented(_) | StepSource::Replayed => {
                 self.allowance.admit(&mut step.action)
             }
         };
-        is_allowed.then_some(AdmittedStep { step, source, wanted, long_from: is_long.then_some(now) })
+        is_allowed.then_some(AdmittedStep { step, source, wanted, start: now })
+    }
+
+    /// Whether the scenario has asked for long outages, by raising the longest fault, and none is under way.
+    pub fn allows_long_outage(&self, now: VirtualTime) -> bool {
+        self.allowance.longest > LONGEST_FAULT_DEFAULT && !self.has_long_outage(now)
+    }
+
+    pub fn has_long_outage(&self, now: VirtualTime) -> bool {
+        now < self.long_outage_end
     }
 
     /// Records a step that takes effect.
-    pub fn record_step(&mut self, AdmittedStep { step, source, wanted, long_from }: AdmittedStep) {
-        if let Some(start) = long_from {
-            self.long_outages.begin(&step, self.allowance.longest, start);
+    pub fn record_step(&mut self, AdmittedStep { step, source, wanted, start }: AdmittedStep) {
+        if source == StepSource::LongOutage
+            && let Action::Restart { downtime: Some(duration), .. }
+            | Action::Pause { duration, .. }
+            | Action::Partition { duration, .. } = step.action
+        {
+            self.long_outage_end = start + duration;
         }
         if matches!(source, StepSource::Declared | StepSource::Unlisted) && !self.any_workload {
             self.declarations.taken.insert(step.id);

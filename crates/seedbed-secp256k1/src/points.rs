@@ -2,7 +2,8 @@
 //!
 //! They come from libsecp256k1, which is the faster of the two. Only a hook's shortcut may call these functions.
 
-use secp256k1::{All, PublicKey, Secp256k1, SecretKey, ffi};
+use secp256k1::ffi::types::AlignedType;
+use secp256k1::{AllPreallocated, PublicKey, Secp256k1, SecretKey, ffi};
 use seedbed_host::table;
 
 use crate::libsecp256k1_hooks::CREATE;
@@ -27,12 +28,14 @@ table!(
 );
 table!(
     /// One context for all nodes, under the empty key.
-    static CONTEXT: &'static Secp256k1<All>
+    static CONTEXT: &'static Secp256k1<AllPreallocated<'static>>
 );
 
-fn context() -> &'static Secp256k1<All> {
+/// `Secp256k1::new` would draw from the calling node's `rand::rng()`, if any crate in the build has turned on `rand`.
+fn context() -> &'static Secp256k1<AllPreallocated<'static>> {
     CONTEXT.get(&()).unwrap_or_else(|| {
-        let context = Box::leak(Box::new(Secp256k1::new()));
+        let room = vec![AlignedType::zeroed(); Secp256k1::preallocate_size()].leak();
+        let context = Box::leak(Box::new(Secp256k1::preallocated_new(room).expect("the room has that size")));
         CONTEXT.insert(&(), context);
         context
     })

@@ -2,7 +2,7 @@
 
 use crate::PointCounts;
 use crate::dice::mix;
-use crate::disk::Files;
+use crate::disk::{Files, SyncScope};
 use crate::memo::Memo;
 use crate::turn::{Boot, Effect, Effects, StallReport};
 use seedbed_format::schedule::{SendError, Stall};
@@ -36,6 +36,10 @@ pub trait Port: Driver {
 
     /// Ends the process, which must then do nothing more. Returns false, and does nothing, if it may not end.
     fn exit(&mut self, exit: Exit) -> bool;
+
+    /// Whether the node has sent, emitted, published, written or synced anything in this turn.
+    #[doc(hidden)]
+    fn has_had_effect(&self) -> bool;
 
     /// The node's files, for the model of Linux. Changes are stamped with `calendar`, the time since 1970.
     #[doc(hidden)]
@@ -105,6 +109,13 @@ impl Port for TurnPort<'_> {
     fn exit(&mut self, exit: Exit) -> bool {
         self.effects.list.extend(self.may_exit.then_some(Effect::Exit(exit)));
         self.may_exit
+    }
+
+    fn has_had_effect(&self) -> bool {
+        let is_private = |effect: &_| {
+            matches!(effect, Effect::SetTimer { .. } | Effect::CancelTimer(_) | Effect::Stall(_))
+        };
+        !self.effects.list.iter().all(is_private)
     }
 
     fn files(&mut self, calendar: Duration) -> Files<'_> {
@@ -180,7 +191,7 @@ impl Disk for TurnPort<'_> {
     }
 
     fn sync(&mut self, token: u64) {
-        self.effects.list.push(Effect::Sync { token, inode: None });
+        self.effects.list.push(Effect::Sync { token, scope: SyncScope::Disk });
     }
 }
 

@@ -5,7 +5,7 @@
 //! crash cuts off, and the nodes could run in another process.
 
 use crate::bytes::{Bytes, Span};
-use crate::disk::{Disk, DiskUpdate, InodeId, Reach};
+use crate::disk::{Disk, DiskUpdate, Reach, SyncScope};
 use crate::prefetch::Depth;
 use crate::{Conditions, Host, Input, PointCounts, Program, Setup};
 use seedbed_format::schedule::Stall;
@@ -63,10 +63,9 @@ pub(crate) enum Effect {
         name: Span,
         reach: Reach,
     },
-    /// A sync of one file or directory, or of the whole disk.
     Sync {
         token: u64,
-        inode: Option<InodeId>,
+        scope: SyncScope,
     },
     Emit(Span),
     /// It is always the last.

@@ -72,6 +72,7 @@ impl TokioNode for Canary {
                 }
             }
         });
+        std::future::pending().await
     }
 }
 

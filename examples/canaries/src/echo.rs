@@ -238,6 +238,7 @@ impl TokioNode for TokioEcho {
             tokio::spawn(echo.clone().keep_requesting(slot, link));
         }
         tokio::spawn(echo.keep_receiving());
+        std::future::pending().await
     }
 }
 

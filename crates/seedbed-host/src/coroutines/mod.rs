@@ -69,10 +69,14 @@ pub(crate) struct Coroutines {
     records: u32,
     /// Present if the main thread runs on the stack that all nodes share.
     frames: Option<Frames>,
-    /// Whether the node's `main` has returned, so that the main thread only keeps the boot going.
-    pub(crate) has_main_returned: bool,
-    /// Whether a tokio node's `run` has returned. Its main thread still runs the tasks that it spawned.
+    /// Whether the main thread has ended, and only keeps the boot going.
+    pub(crate) has_main_thread_ended: bool,
+    /// Whether a tokio node's `run` has returned. Its main thread then only idles in the runtime.
     pub(crate) has_run_returned: bool,
+    /// The thread that `run` has left as the node's `main`, if it has.
+    pub(crate) heir: Option<ThreadId>,
+    /// Whether the node's `main` has returned, which on Linux ends the process.
+    pub(crate) has_returned: bool,
 }
 
 /// Lends out the coroutines of the node that is running, if one is. `code` runs on the simulator's heap.

@@ -6,10 +6,10 @@ use seedbed_kernel::Host;
 use super::with_kernel;
 use crate::seal::fault::{abandon, refuse};
 
-/// Runs no more of the node. Unless the scenario lets it end, that is a failure.
+/// Runs no more of the node. Unless the scenario lets it end, that is a failure. So is an exit from a panic hook.
 #[cold]
 pub(super) fn end_process(exit: Exit) -> ! {
-    if with_kernel(|_, seal| seal.port().is_some_and(|port| port.exit(exit))) {
+    if !std::thread::panicking() && with_kernel(|_, seal| seal.port().is_some_and(|port| port.exit(exit))) {
         abandon()
     }
     match exit {

@@ -172,6 +172,10 @@ pub(crate) fn suspend() {
     if outside::is_outside() || with_coroutines(|all| all.is_running()) != Some(true) {
         refuse_to_wait();
     }
+    // This is a panic hook of the node's own, and the panic may never get as far as unwinding.
+    if std::thread::panicking() {
+        refuse("waited", String::new);
+    }
     let interruptibility = Interruptibility::take();
     // SAFETY: this is a coroutine, and it is not within `outside`. No caller borrows the kernel or the coroutines.
     unsafe { coroutines::suspend() };
@@ -215,9 +219,9 @@ pub(crate) fn monotonic() -> Duration {
 }
 
 /// Shows the node's classifier what the last call sent or received, and sends the former. The kernel is not borrowed
-/// meanwhile, because a classifier is the node's own code.
+/// meanwhile, because a classifier is the node's own code. Its calls, and other threads', find none of this traffic.
 fn pass_on_traffic() {
-    while let Some(traffic) = with_kernel(|kernel, _| kernel.next_traffic()) {
+    for traffic in with_kernel(|kernel, _| kernel.take_traffic()) {
         match traffic {
             Traffic::Sent { source, destination, payload, wants_errors } => {
                 let label = classifier::sent(destination, &payload);

@@ -1,7 +1,7 @@
 //! The points at which a thread can lose the processor, and the stalls that are planned for them.
 //!
 //! A point counts only in the node's own code: in one of its threads, on its own heap, and not while it is
-//! [`uninterrupted`]. Whatever seedbed does during a turn runs on another heap, so it can neither be split nor move a
+//! [`uninterrupted`] or has begun to panic. Whatever seedbed does during a turn runs on another heap, so it can neither be split nor move a
 //! later point. The C library's own calls and allocations are no points either, since its locks are shared by all nodes.
 
 use std::cell::{Cell, RefCell};
@@ -83,7 +83,7 @@ pub(crate) fn uninterrupted<R>(code: impl FnOnce() -> R) -> R {
 
 #[inline]
 fn is_in_node_code() -> bool {
-    NODE_HEAP.get().is_some_and(|heap| Some(heap) == Heap::current())
+    NODE_HEAP.get().is_some_and(|heap| Some(heap) == Heap::current()) && !std::thread::panicking()
 }
 
 /// Passes a point, and stalls the thread if that is planned.

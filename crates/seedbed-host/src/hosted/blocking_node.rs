@@ -48,7 +48,7 @@ pub trait BlockingNode: Sized + 'static {
     /// How many processors the node sees, from 1 to 64. Thread pools size themselves by this.
     const PROCESSORS: u32 = PROCESSORS;
 
-    /// The node's `main`. Threads that it has started keep running after it returns.
+    /// The node's `main`. Its return ends the process, so it must outlast the threads that serve.
     fn main(config: Self::Config, link: Link<Blocking<Self>>);
 }
 

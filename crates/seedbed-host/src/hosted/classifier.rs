@@ -1,5 +1,6 @@
 //! Labelling the datagrams of a node that has a `main`.
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 use std::sync::{Mutex, OnceLock};
 
@@ -7,11 +8,12 @@ use seedbed_node::Label;
 
 use crate::entry::points::uninterrupted;
 use crate::entry::with_kernel;
+use crate::seal::fault::refuse;
 
 /// Describes the datagrams of code that knows nothing of labels, for patterns, strategies and logs.
 ///
-/// It runs as part of the node, so it may keep state and use a [`Link`](crate::Link), but not a socket. It is
-/// called on whichever thread sends or reads, one call at a time, and is never preempted.
+/// It runs as part of the node, so it may keep state, read clocks, log and use a [`Link`](crate::Link). Sending or
+/// reading a datagram in it fails the run. It is called on whichever thread sends or reads, one call at a time, and is never preempted.
 pub trait Classifier: 'static {
     /// The label for a datagram that the node is sending.
     fn sent(&mut self, to: SocketAddr, payload: &[u8]) -> Label;
@@ -37,6 +39,10 @@ unsafe impl Sync for Installed {}
 /// Every boot has its own copy, as of any static.
 static INSTALLED: OnceLock<Installed> = OnceLock::new();
 
+thread_local! {
+    static IS_CLASSIFYING: Cell<bool> = const { Cell::new(false) };
+}
+
 pub(super) fn install(classifier: impl Classifier) {
     with_kernel(|kernel, _| kernel.report_reads());
     let installed = INSTALLED.get_or_init(|| Installed(Mutex::new(Box::new(|_, _: &[u8]| Label::NONE))));
@@ -45,7 +51,12 @@ pub(super) fn install(classifier: impl Classifier) {
 
 fn with_installed<R>(code: impl FnOnce(&mut dyn Classifier) -> R) -> Option<R> {
     let installed = INSTALLED.get()?;
-    Some(uninterrupted(|| code(&mut **installed.0.lock().expect("a panic ends the boot"))))
+    if IS_CLASSIFYING.replace(true) {
+        refuse("used a socket in its classifier", String::new);
+    }
+    let result = uninterrupted(|| code(&mut **installed.0.lock().expect("a panic ends the boot")));
+    IS_CLASSIFYING.set(false);
+    Some(result)
 }
 
 /// The label for a datagram that the running node is sending.

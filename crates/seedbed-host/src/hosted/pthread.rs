@@ -54,10 +54,12 @@ pub(super) fn first_frame() -> ! {
     exit(unsafe { routine(argument) })
 }
 
-/// Ends the running thread. The main thread only stops, so that the others keep running.
+/// Ends the running thread. The main thread only stops, since the boot needs it.
 fn exit(result: *mut c_void) -> ! {
-    if with_kernel(|kernel, _| kernel.running_thread()) == ThreadId::MAIN {
-        with_threads(|all| all.has_main_returned = true);
+    let thread = with_kernel(|kernel, _| kernel.running_thread());
+    with_threads(|all| all.has_returned |= all.heir == Some(thread));
+    if thread == ThreadId::MAIN {
+        with_threads(|all| all.has_main_thread_ended = true);
         loop {
             std::thread::park();
         }

@@ -2,6 +2,7 @@
 
 use std::ffi::c_void;
 
+use seedbed_format::Exit;
 use seedbed_sim::{Input, Port, Process};
 
 use super::{pthread, waits};
@@ -27,6 +28,7 @@ pub(super) fn boot(Main { function, stack_size, processors }: Main, config: &[u8
         // SAFETY: `boot` made the box for this one call.
         let (function, config) = *unsafe { Box::from_raw(argument.cast::<Argument>()) };
         function(&config);
+        with_threads(|all| all.has_returned = true);
         std::ptr::null_mut()
     }
     let argument = Box::<Argument>::into_raw(Box::new((function, config.into())));
@@ -53,6 +55,7 @@ impl Scheduler {
         if !with_port(|kernel, port| kernel.begin(port.now(), input)) {
             return with_port(|_, port| port.refuse_datagram());
         }
+        let had_returned = with_threads(|all| all.has_returned);
         // SAFETY: this is the scheduler of the one turn that is under way, and the frames are in place while threads run.
         points::during_turn(|| unsafe {
             with_threads(|all| all.restore_frames());
@@ -65,6 +68,9 @@ impl Scheduler {
             kernel.end(port);
             kernel.is_stuck()
         });
+        if with_threads(|all| all.has_returned) && end_after_return(had_returned) {
+            return;
+        }
         if is_stuck && !std::mem::replace(&mut self.is_stuck, true) {
             check_for_deadlock();
         }
@@ -75,6 +81,18 @@ impl Process for Scheduler {
     fn handle(&mut self, input: Input<'_>, _: &mut dyn Port) {
         self.take(&input);
     }
+}
+
+/// Ends a turn of a node whose `main` has returned, and says whether its process has ended too.
+///
+/// Where exits are allowed, this is one. Elsewhere the node may simply have done its work, and stays up. It then fails
+/// as soon as that makes a difference: when something that it left running has an effect in a later turn.
+#[cold]
+fn end_after_return(is_later_turn: bool) -> bool {
+    if is_later_turn && with_port(|_, port| port.has_had_effect()) {
+        fault::refuse("went on after its `main` had returned", String::new);
+    }
+    with_port(|_, port| port.exit(Exit::Status(0)))
 }
 
 #[cold]

@@ -11,6 +11,7 @@ use tokio::runtime::Runtime;
 
 use super::scheduler::{self, Main, with_threads};
 use super::{Link, Linked, PROCESSORS, decode};
+use crate::entry::with_kernel;
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
 ///
@@ -51,7 +52,10 @@ pub trait TokioNode: Sized + 'static {
     /// How many processors the node sees, from 1 to 64. Thread pools size themselves by this.
     const PROCESSORS: u32 = PROCESSORS;
 
-    /// The node's `main`. Tasks and threads that it has started keep running after it returns.
+    /// The node's `main`. Its return ends the process, so it must outlast the tasks and threads that serve.
+    ///
+    /// A `main` that blocks cannot be called inside a runtime. So if this starts a thread and returns with no socket open,
+    /// the thread that it started last is the node's `main`.
     fn run(config: Self::Config, link: Link<Self>) -> impl Future<Output = ()>;
 }
 
@@ -75,7 +79,7 @@ impl<T: TokioNode> Launch for Tokio<T> {
     }
 }
 
-/// What `#[tokio::main]` does, except that it keeps the runtime going after [`TokioNode::run`] returns.
+/// What `#[tokio::main]` does, except that the scheduler deals with the return of [`TokioNode::run`].
 ///
 /// The runtime and the task are boxed, to keep them out of the frames that are copied at each turn.
 fn main<T: TokioNode>(config: &[u8]) {
@@ -88,7 +92,10 @@ fn main<T: TokioNode>(config: &[u8]) {
     fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = ()> + '_>> {
         Box::pin(async move {
             T::run(decode(config), Link::new()).await;
-            with_threads(|all| all.has_run_returned = true);
+            let heir = with_kernel(|kernel, _| kernel.latest_thread().filter(|_| !kernel.has_socket()));
+            with_threads(|all| {
+                (all.has_run_returned, all.heir, all.has_returned) = (true, heir, heir.is_none())
+            });
             std::future::pending().await
         })
     }

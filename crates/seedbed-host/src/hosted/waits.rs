@@ -93,7 +93,7 @@ impl<'a> Waiter<'a> {
             let backtrace = unsafe { coroutines.backtrace(state.id) };
             let is_main = state.id == ThreadId::MAIN;
             let meaning = match state.wait {
-                _ if is_main && coroutines.has_main_returned => Meaning::Finished,
+                _ if is_main && coroutines.has_main_thread_ended => Meaning::Finished,
                 // This is how the runtime idles. Any other wait is that of a task which blocks the thread.
                 Some(Wait::Descriptors) if is_main && coroutines.has_run_returned => Meaning::Finished,
                 Some(Wait::End(_)) => Meaning::End,

@@ -10,6 +10,10 @@ pub(super) fn advice(action: &str) -> Option<&'static str> {
         "exited the process" | "was ended by a signal of its own" => {
             "If the node may do that on purpose, call `sim.allow_exits` in the scenario."
         }
+        "went on after its `main` had returned" => {
+            "On Linux that return ends the process. If the node is meant to go on, end `main` by joining its threads, or \
+             `run` with `std::future::pending().await`. If it may end, call `sim.allow_exits` in the scenario."
+        }
         "started a thread" | "slept in real time" | "blocked on a lock, channel or thread" => {
             "Only a node with a `main` of its own can do that. Start this code as `Tokio<T>`, or use the context's timers."
         }

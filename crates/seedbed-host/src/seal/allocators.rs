@@ -6,47 +6,72 @@
 use std::ffi::{c_int, c_void};
 use std::ptr;
 
-use elf::ElfBytes;
-
-use super::{executable, patch};
+use super::patch;
 
 /// In jemalloc's flags, the logarithm of the alignment, and the request for zeros.
 const ALIGNMENT_BITS: c_int = 0x3f;
 const ZEROED: c_int = 0x40;
 
-/// Redirects the allocators that the build contains.
+/// The first byte of a function that only jumps to a neighbour, which is redirected itself. It has no room for a longer jump.
+const SHORT_JUMP: u8 = 0xeb;
+
+/// An entry point, which is null unless the build contains it, and the function that takes its place.
+#[repr(C)]
+struct Redirection {
+    entry: *const u8,
+    equivalent: *const u8,
+}
+
+/// Has the linker fill in a table of [`Redirection`]s, so that a stripped build is sealed too. An equivalent may ignore
+/// later arguments. Unlike `.weak`, `.weakref` weakens no other reference to a name.
+macro_rules! redirections {
+    ($($entry:ident => $equivalent:ident,)*) => {
+        std::arch::global_asm!(
+            ".pushsection .data.rel.ro.seedbed_redirections, \"aw\"",
+            ".balign 8",
+            ".globl SEEDBED_REDIRECTIONS",
+            ".hidden SEEDBED_REDIRECTIONS",
+            "SEEDBED_REDIRECTIONS:",
+            $(
+                concat!(".weakref seedbed_", stringify!($entry), ", ", stringify!($entry)),
+                concat!(".quad seedbed_", stringify!($entry), ", {}"),
+            )*
+            ".popsection",
+            $(sym $equivalent,)*
+        );
+        unsafe extern "C" {
+            static SEEDBED_REDIRECTIONS: [Redirection; [$(stringify!($entry)),*].len()];
+        }
+    };
+}
+
+redirections! {
+    _rjem_malloc => plain, mi_malloc => plain, mi_malloc_small => plain,
+    mi_zalloc => zeroed, mi_zalloc_small => zeroed,
+    mi_wmalloc_small => zeroed_words, mi_wzalloc_small => zeroed_words,
+    _rjem_calloc => zeroed_array, mi_calloc => zeroed_array,
+    _rjem_mallocx => with_flags, mi_malloc_aligned => aligned, mi_zalloc_aligned => zeroed_aligned,
+    _rjem_realloc => resize, mi_realloc => resize,
+    _rjem_rallocx => resize_with_flags, mi_realloc_aligned => resize_aligned,
+    _rjem_malloc_usable_size => usable_size, _rjem_sallocx => usable_size, mi_usable_size => usable_size,
+    _rjem_free => free, _rjem_dallocx => free, _rjem_sdallocx => free,
+    mi_free => free, mi_free_small => free, mi_free_small_nonnull => free, mi_free_size => free,
+}
+
+/// Redirects the allocators that the executable contains. One in a shared library is out of a jump's reach.
 ///
 /// # Safety
 /// No other thread may run, and nothing that they have allocated may be in use.
 pub(super) unsafe fn redirect() {
-    let Some(bytes) = executable::map_file() else { return };
-    let Ok(file) = ElfBytes::minimal_parse(&bytes) else { return };
-    for (name, code) in patch::functions(&file).into_iter().flatten() {
-        if let Some(target) = equivalent(name).filter(|_| code.len() >= patch::JUMP_LENGTH) {
-            // SAFETY: the caller's promise.
-            unsafe { patch::overwrite(code.start, &patch::jump(code.start, target.addr())) };
+    // SAFETY: the caller's promise. The table never changes, and an entry point that is not null is code.
+    unsafe {
+        for Redirection { entry, equivalent } in &SEEDBED_REDIRECTIONS {
+            let is_near = i32::try_from(entry.addr().abs_diff(equivalent.addr())).is_ok();
+            if !entry.is_null() && is_near && **entry != SHORT_JUMP {
+                patch::overwrite(entry.addr(), &patch::jump(entry.addr(), equivalent.addr()));
+            }
         }
     }
-}
-
-/// The function that takes the place of an allocator's. It may ignore later arguments.
-fn equivalent(name: &[u8]) -> Option<*const ()> {
-    Some(match name {
-        b"_rjem_malloc" | b"mi_malloc" | b"mi_malloc_small" => plain as _,
-        b"mi_zalloc" | b"mi_zalloc_small" => zeroed as _,
-        b"mi_wmalloc_small" | b"mi_wzalloc_small" => zeroed_words as _,
-        b"_rjem_calloc" | b"mi_calloc" => zeroed_array as _,
-        b"_rjem_mallocx" => with_flags as _,
-        b"mi_malloc_aligned" => aligned as _,
-        b"mi_zalloc_aligned" => zeroed_aligned as _,
-        b"_rjem_realloc" | b"mi_realloc" => resize as _,
-        b"_rjem_rallocx" => resize_with_flags as _,
-        b"mi_realloc_aligned" => resize_aligned as _,
-        b"_rjem_malloc_usable_size" | b"_rjem_sallocx" | b"mi_usable_size" => usable_size as _,
-        b"_rjem_free" | b"_rjem_dallocx" | b"_rjem_sdallocx" => free as _,
-        b"mi_free" | b"mi_free_small" | b"mi_free_small_nonnull" | b"mi_free_size" => free as _,
-        _ => return None,
-    })
 }
 
 extern "C" fn plain(size: usize) -> *mut c_void {

@@ -37,6 +37,10 @@ impl Port for Boundary<'_> {
         self.0.conditions()
     }
 
+    fn has_had_effect(&self) -> bool {
+        self.0.has_had_effect()
+    }
+
     forward! {
         fn send_from(&mut self, source: SocketAddr, destination: SocketAddr, payload: &[u8], label: Label, wants_errors: bool);
         fn refuse_datagram(&mut self);

@@ -109,7 +109,7 @@ pub(crate) unsafe fn close(terms: &Terms) {
     // SAFETY: the server mapped the region and never touches its heap.
     unsafe { Heap::create(Region::SIMULATOR.heap(), None, 0..0) }.select();
     // Another allocator would carry the server's past into attempts, and one node's memory into the next.
-    if !layout::ALL.contains(&(&raw const **std::hint::black_box(&Box::new(0u8))).addr()) {
+    if !Region::SIMULATOR.heap().contains(&(&raw const **std::hint::black_box(&Box::new(0u8))).addr()) {
         stop::die(
             "the build's `#[global_allocator]` is not the default one, jemalloc or mimalloc, and does not wrap one; declare it in your binary, not in tests or libraries",
         );

@@ -5,7 +5,7 @@
 //!
 //! - `set_hook` drops the hook that it replaces, and the seal's hook puts itself back when dropped.
 //! - A node that keeps the seal's hook from `take_hook` has its own hook run. The panic is then caught
-//!   as it starts to unwind, or in [`fault::refuse`] if that hook exits or aborts.
+//!   as it starts to unwind, or in [`fault::refuse`] if that hook exits, aborts or waits.
 
 use std::ffi::{c_int, c_void};
 use std::panic::{self, PanicHookInfo};

@@ -1,6 +1,6 @@
 //! Reading, writing and resizing files.
 
-use seedbed_sim::disk::{Attribute, Content, DiskFull, Files as Disk, InodeId, Pages};
+use seedbed_sim::disk::{Attribute, Content, DiskFull, Files as Disk, InodeId, Pages, SyncScope};
 use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, WRITE, check_permission};
@@ -110,11 +110,7 @@ fn write_to(
     if offset.is_none() {
         kernel.file(id).offset = start + length;
     }
-    if flags & libc::O_DSYNC == 0 {
-        Ok(length)
-    } else {
-        kernel.start_file_sync(&mut disk, Some(inode), length)
-    }
+    kernel.end_write(&mut disk, flags, inode, start, length)
 }
 
 impl Kernel {
@@ -131,6 +127,21 @@ impl Kernel {
         let length = disk.write(inode, offset, &bytes[..bytes.len().min(room as usize)]);
         self.files.mappings.show(memory, inode, offset, &bytes[..length as usize])?;
         if length == 0 { Err(Errno::ENOSPC.into()) } else { Ok(length) }
+    }
+
+    /// Answers a call that has written `length` bytes, after syncing them if the file's flags ask for that.
+    fn end_write(
+        &mut self,
+        disk: &mut Disk<'_>,
+        flags: i32,
+        file: InodeId,
+        start: u64,
+        length: u64,
+    ) -> Outcome {
+        if flags & libc::O_DSYNC == 0 {
+            return Ok(length);
+        }
+        self.start_file_sync(disk, &[SyncScope::Bytes { file, start, end: start + length }], length)
     }
 
     /// Changes an attribute. What a truncation cuts off also leaves the file's mappings.
@@ -225,6 +236,9 @@ pub(super) fn allocate(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 /// `copy_file_range`.
 pub(super) fn copy(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    if let Some(outcome) = kernel.resume_sync() {
+        return outcome;
+    }
     let [from, from_offset, to, to_offset, length, flags] = call.arguments;
     let ((from, source), (to, target)) =
         (kernel.open_file(from, Errno::EINVAL)?, kernel.open_file(to, Errno::EINVAL)?);
@@ -249,7 +263,7 @@ pub(super) fn copy(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     for (id, given, offset) in [(from, from_offset, start + copied), (to, to_offset, destination + copied)] {
         if given == 0 { kernel.file(id).offset = offset } else { call.memory.put(given, &offset)? }
     }
-    Ok(copied)
+    kernel.end_write(&mut disk, kernel.descriptors[to].flags, target, destination, copied)
 }
 
 /// The calls that only affect speed.

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, PROT_WRITE};
-use seedbed_sim::disk::{Files as Disk, InodeId, PAGE};
+use seedbed_sim::disk::{Files as Disk, InodeId, PAGE, SyncScope};
 use syscalls::Errno;
 
 use crate::calls::{Call, Host, Outcome, refuse};
@@ -390,20 +390,26 @@ pub(super) fn protect(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     Ok(call.memory.change(MemoryChange::Protect(start, length, access))?)
 }
 
-/// `msync`. It syncs the whole file, which Linux may do too.
+/// `msync`.
 pub(super) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if let Some(outcome) = kernel.resume_sync() {
         return outcome;
     }
     let addresses = pages(call.arguments[0], call.arguments[1].max(1))?;
     let is_shared = |mapping: &&Mapping| matches!(mapping.sharing, Sharing::Shared { .. });
-    let mut inodes: Vec<_> =
-        kernel.files.mappings.within(addresses).filter(is_shared).map(|it| it.inode).collect();
-    inodes.dedup();
-    if inodes.is_empty() || call.integers()[2] & libc::MS_SYNC == 0 {
+    let scope = |mapping: &Mapping| {
+        let offset = |address: u64| {
+            mapping.offset
+                + (address.clamp(mapping.addresses.start, mapping.addresses.end) - mapping.addresses.start)
+        };
+        SyncScope::Bytes { file: mapping.inode, start: offset(addresses.start), end: offset(addresses.end) }
+    };
+    let scopes: Vec<_> =
+        kernel.files.mappings.within(addresses.clone()).filter(is_shared).map(scope).collect();
+    if scopes.is_empty() || call.arguments[1] == 0 || call.integers()[2] & libc::MS_SYNC == 0 {
         return Ok(0);
     }
     let mut disk = kernel.disk(call.host, b"")?;
     kernel.files.mappings.collect_all(&mut disk, call.memory)?;
-    kernel.start_file_sync(&mut disk, Some(inodes[0]).filter(|_| inodes.len() == 1), 0)
+    kernel.start_file_sync(&mut disk, &scopes, 0)
 }

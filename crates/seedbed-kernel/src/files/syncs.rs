@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use seedbed_sim::disk::{Content, Files as Disk, InodeId};
+use seedbed_sim::disk::{Content, Files as Disk, SyncScope};
 use syscalls::{Errno, Sysno};
 
 use crate::calls::{Call, Outcome, refuse};
@@ -22,16 +22,17 @@ pub(super) struct Syncs {
 struct Sync {
     /// What the call returns once the sync has ended.
     result: Result<u64, Errno>,
-    has_ended: bool,
+    /// How many of its parts are still under way.
+    parts: usize,
 }
 
 impl Kernel {
-    /// Starts a sync of one inode or of the whole disk, and suspends the thread. The call's handler must begin with
+    /// Starts a sync of each scope, and suspends the thread. The call's handler must begin with
     /// [`resume_sync`](Self::resume_sync), which gives `result` if the sync succeeds.
     pub(super) fn start_file_sync(
         &mut self,
         disk: &mut Disk<'_>,
-        inode: Option<InodeId>,
+        scopes: &[SyncScope],
         result: u64,
     ) -> Outcome {
         if self.setup.role == Role::Handlers {
@@ -40,8 +41,8 @@ impl Kernel {
         }
         let token = FIRST_TOKEN + self.files.syncs.started;
         self.files.syncs.started += 1;
-        self.files.syncs.awaited.insert(token, Sync { result: Ok(result), has_ended: false });
-        disk.sync(inode, token);
+        self.files.syncs.awaited.insert(token, Sync { result: Ok(result), parts: scopes.len() });
+        scopes.iter().for_each(|&scope| disk.sync(scope, token));
         *self.threads.progress() = Some(token);
         Err(self.threads.block(Wait::Sync, None))
     }
@@ -49,7 +50,7 @@ impl Kernel {
     /// The outcome of a call that is being repeated because it waits for a sync.
     pub(super) fn resume_sync(&mut self) -> Option<Outcome> {
         let (token, awaited) = ((*self.threads.progress())?, &mut self.files.syncs.awaited);
-        if !awaited.get(&token)?.has_ended {
+        if awaited.get(&token)?.parts > 0 {
             return Some(Err(self.threads.block(Wait::Sync, None)));
         }
         Some(awaited.remove(&token)?.result.map_err(Into::into))
@@ -58,7 +59,7 @@ impl Kernel {
     /// Takes the end of a sync, and says whether it was one of a file call's.
     pub(crate) fn end_file_sync(&mut self, token: u64, has_failed: bool) -> bool {
         let Some(sync) = self.files.syncs.awaited.get_mut(&token) else { return false };
-        sync.has_ended = true;
+        sync.parts -= 1;
         if has_failed {
             sync.result = Err(Errno::EIO);
         }
@@ -81,5 +82,5 @@ pub(super) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         return Err(Errno::EINVAL.into());
     }
     kernel.files.mappings.collect_all(&mut disk, call.memory)?;
-    kernel.start_file_sync(&mut disk, inode, 0)
+    kernel.start_file_sync(&mut disk, &[inode.map_or(SyncScope::Disk, SyncScope::Inode)], 0)
 }

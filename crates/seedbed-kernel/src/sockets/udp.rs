@@ -263,9 +263,9 @@ impl Kernel {
         }
     }
 
-    /// Takes the oldest datagram that the node has sent or read. The host must take all of them after each call.
-    pub fn next_traffic(&mut self) -> Option<Traffic> {
-        take_first(&mut self.traffic)
+    /// Takes the datagrams that the node has sent or read, oldest first. The host must do so after each call.
+    pub fn take_traffic(&mut self) -> VecDeque<Traffic> {
+        std::mem::take(&mut self.traffic)
     }
 
     /// Makes the traffic include what the node reads, from now on.

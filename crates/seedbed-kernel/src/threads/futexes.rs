@@ -1,5 +1,6 @@
 //! `futex`, on which locks, condition variables and channels are built.
 
+use seedbed_format::VirtualTime;
 use syscalls::Errno;
 
 use super::Wait;
@@ -9,8 +10,7 @@ use crate::calls::{Call, Outcome, refuse};
 
 const ALL_BITS: u32 = u32::MAX;
 
-/// The progress of a call to wait.
-const ASLEEP: u64 = 0;
+/// The progress of a wait that has been woken. A wait is also repeated at its deadline, and for a signal.
 const WOKEN: u64 = 1;
 
 pub(super) fn futex(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
@@ -31,29 +31,28 @@ pub(super) fn futex(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 fn wait(kernel: &mut Kernel, call: &mut Call<'_>, bits: u32) -> Outcome {
     let [address, operation, expected, timeout, ..] = call.arguments;
-    match *kernel.threads.progress() {
-        Some(WOKEN) => return Ok(0),
-        Some(_) => return Err(Errno::ETIMEDOUT.into()),
-        None => {}
+    if *kernel.threads.progress() == Some(WOKEN) {
+        return Ok(0);
     }
-    let timeout = call.memory.get_if_given(timeout)?.map(Timespec::duration).transpose()?;
-    let deadline = match timeout {
-        None => None,
-        Some(timeout) if operation as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT => {
-            Some(kernel.now + timeout)
+    let has_passed = |deadline: Option<VirtualTime>, now| deadline.is_some_and(|deadline| deadline <= now);
+    if has_passed(kernel.threads.running().call_deadline, kernel.now) {
+        return Err(Errno::ETIMEDOUT.into());
+    }
+    let timeout = match call.memory.get_if_given(timeout)?.map(Timespec::duration).transpose()? {
+        Some(reading) if operation as i32 & libc::FUTEX_CMD_MASK == libc::FUTEX_WAIT_BITSET => {
+            let is_calendar = operation as i32 & libc::FUTEX_CLOCK_REALTIME != 0;
+            let clock = if is_calendar { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC };
+            Some(kernel.time_of(clock, reading)?.max(kernel.now) - kernel.now)
         }
-        Some(reading) if operation as i32 & libc::FUTEX_CLOCK_REALTIME != 0 => {
-            Some(kernel.time_of(libc::CLOCK_REALTIME, reading)?)
-        }
-        Some(reading) => Some(kernel.time_of(libc::CLOCK_MONOTONIC, reading)?),
+        relative => relative,
     };
+    let deadline = kernel.threads.deadline(kernel.now, timeout);
     if call.memory.get::<u32>(address)? != expected as u32 {
         return Err(Errno::EAGAIN.into());
     }
-    if deadline.is_some_and(|deadline| deadline <= kernel.now) {
+    if has_passed(deadline, kernel.now) {
         return Err(Errno::ETIMEDOUT.into());
     }
-    *kernel.threads.progress() = Some(ASLEEP);
     Err(kernel.threads.block(Wait::Futex { address, bits }, deadline))
 }
 

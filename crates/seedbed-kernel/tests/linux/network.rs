@@ -20,7 +20,7 @@ fn sent(node: &mut Machine) -> Vec<(String, usize)> {
         Traffic::Sent { source, payload, .. } => Some((source.to_string(), payload.len())),
         Traffic::Received { .. } => None,
     };
-    std::iter::from_fn(|| node.kernel().next_traffic()).filter_map(describe).collect()
+    node.kernel().take_traffic().into_iter().filter_map(describe).collect()
 }
 
 #[test]

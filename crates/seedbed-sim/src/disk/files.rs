@@ -1,7 +1,7 @@
 //! How a node changes its disk during a turn. Each change is applied at once, and reported to the world as an effect.
 
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
-use super::{Disk, PAGE, Reach, pages};
+use super::{Disk, PAGE, Reach, SyncScope, pages};
 use crate::turn::{Effect, Effects};
 use seedbed_format::VirtualTime;
 use std::time::Duration;
@@ -70,7 +70,7 @@ impl Files<'_> {
     pub fn release(&mut self, inode: InodeId) {
         if self.inodes.get(&inode).is_some_and(|inode| inode.links == 0) {
             self.disk.visible.inodes.remove(&inode);
-            self.disk.released.push_back((inode, self.disk.operations));
+            self.disk.released.push(inode);
             self.disk.free_released_inodes();
         }
     }
@@ -111,7 +111,7 @@ impl Files<'_> {
             Attribute::Times { .. } => "set times".into(),
         };
         let name = format!("{} ({what})", self.shown_path(inode));
-        self.operate(Change::Attribute(inode, attribute), &name, Reach::Attribute(inode));
+        self.operate(Change::Attribute(inode, attribute), &name, Reach::Attribute(inode, attribute));
         Ok(())
     }
 
@@ -140,9 +140,9 @@ impl Files<'_> {
         self.set_entries(vec![(from, displaced.filter(|_| exchange)), (to, moved)], &what);
     }
 
-    /// Starts a sync of one file or directory, or of the whole disk. It ends in an input that has this token.
-    pub fn sync(&mut self, inode: Option<InodeId>, token: u64) {
-        self.effects.list.push(Effect::Sync { token, inode });
+    /// Starts a sync. It ends in an input that has this token.
+    pub fn sync(&mut self, scope: SyncScope, token: u64) {
+        self.effects.list.push(Effect::Sync { token, scope });
     }
 
     fn has_space_at(&self, file: InodeId, offset: u64) -> bool {
@@ -153,17 +153,30 @@ impl Files<'_> {
     fn set_entries(&mut self, entries: Vec<(Entry, Option<InodeId>)>, what: &str) {
         let both = [&entries[0].0, &entries[entries.len() - 1].0];
         let is_named_afterwards = |inode| entries.iter().any(|(_, named)| *named == Some(inode));
-        let former = both.map(|entry| self.find(entry.directory, &entry.name));
-        let former_directories =
-            || former.into_iter().flatten().filter(|&inode| self[inode].entries().is_some());
+        let former = || both.into_iter().filter_map(|entry| self.find(entry.directory, &entry.name));
+        let directories = both.map(|entry| entry.directory);
         let reach = Reach::Entries {
-            directories: both.map(|entry| entry.directory),
+            directories,
             names: both.map(|entry| XxHash3_64::oneshot_with_seed(entry.directory.0, &entry.name)),
-            removed_directory: former_directories().find(|&inode| !is_named_afterwards(inode)),
-            moves_directory: former_directories().any(is_named_afterwards),
+            created: entries.iter().filter_map(|(_, named)| *named).find(|&inode| self[inode].links == 0),
+            removed: former().find(|&inode| self[inode].links == 1 && !is_named_afterwards(inode)),
+            moves_directory: former()
+                .any(|inode| self[inode].entries().is_some() && is_named_afterwards(inode)),
+            new_directories: (directories[0] != directories[1])
+                .then(|| self.new_directories_above(directories))
+                .flatten(),
         };
         let name = format!("{} ({what})", self.shown_path(both[0].directory));
         self.operate(Change::Entries(entries), &name, reach);
+    }
+
+    /// The first and the last that have no durable name, of these directories and those above them.
+    fn new_directories_above(&self, directories: [InodeId; 2]) -> Option<[InodeId; 2]> {
+        let parent = |&directory: &InodeId| (directory != InodeId::ROOT).then(|| self[directory].parent);
+        let above =
+            directories.into_iter().flat_map(|directory| std::iter::successors(Some(directory), parent));
+        let new = above.filter(|&directory| self.disk.durable[directory].links == 0);
+        Some([new.clone().min()?, new.max()?])
     }
 
     fn operate(&mut self, change: Change, name: &str, reach: Reach) {

@@ -1,15 +1,11 @@
 //! What the world knows of a disk: its unsynced operations, and the syncs that are under way.
 
-use super::{DiskUpdate, InodeId};
+use super::dependencies::add_dependencies;
+use super::obsolete::{RECENT, find_overwritten, find_scratch_removals};
+use super::{Attribute, DiskUpdate, InodeId, PAGE};
 use seedbed_format::{EventId, VirtualTime};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
-
-/// An operation becomes durable without a sync once about this many others have followed it, as Linux writes old pages
-/// back. This bounds the log of a node that never syncs.
-pub(super) const WRITEBACK_AGE: u64 = 4096;
-/// Old operations are looked for this often.
-const WRITEBACK_INTERVAL: u64 = 256;
 
 /// What an operation touches, which decides the syncs that cover it and the ways in which a crash can keep it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -19,31 +15,67 @@ pub(crate) enum Reach {
     /// Bytes within one page of a file.
     Data { file: InodeId, offset: u64, length: u64, appends: bool },
     /// An inode's length, space, mode or times.
-    Attribute(InodeId),
+    Attribute(InodeId, Attribute),
     /// Two entries of directories, or one twice. `names` are hashes of a directory and a name in it.
     Entries {
         directories: [InodeId; 2],
         names: [u64; 2],
-        removed_directory: Option<InodeId>,
+        /// The inode that gets its first name.
+        created: Option<InodeId>,
+        /// The inode that loses its last.
+        removed: Option<InodeId>,
         moves_directory: bool,
+        /// For a move between directories: the first and the last of the directories above either entry whose own names
+        /// are not durable.
+        new_directories: Option<[InodeId; 2]>,
+    },
+}
+
+/// What a sync covers.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum SyncScope {
+    /// Every file, directory and named value.
+    Disk,
+    /// A file's bytes and attributes, or a directory's entries and attributes.
+    Inode(InodeId),
+    /// A file's attributes, and the pages that hold some of its bytes.
+    Bytes {
+        /// The file.
+        file: InodeId,
+        /// The offset of the first byte.
+        start: u64,
+        /// The offset after the last.
+        end: u64,
     },
 }
 
 impl Reach {
-    /// Whether a sync of this inode covers the operation. `None` stands for the whole disk.
-    fn is_covered_by(self, synced: Option<InodeId>) -> bool {
-        synced.is_none_or(|synced| match self {
-            Self::Value { .. } => false,
-            Self::Data { file: inode, .. } | Self::Attribute(inode) => inode == synced,
-            Self::Entries { directories, .. } => directories.contains(&synced),
-        })
+    fn is_covered_by(self, scope: SyncScope) -> bool {
+        match (scope, self) {
+            (SyncScope::Disk, _) => true,
+            (SyncScope::Inode(synced), Self::Entries { directories, .. }) => directories.contains(&synced),
+            (SyncScope::Bytes { file, start, end }, Self::Data { file: written, offset, .. }) => {
+                file == written && (start / PAGE..end.div_ceil(PAGE)).contains(&(offset / PAGE))
+            }
+            (SyncScope::Inode(synced) | SyncScope::Bytes { file: synced, .. }, _) => {
+                self.inode() == Some(synced)
+            }
+        }
+    }
+
+    /// The inode whose bytes or attributes the operation changes.
+    pub(super) fn inode(self) -> Option<InodeId> {
+        match self {
+            Self::Data { file: inode, .. } | Self::Attribute(inode, _) => Some(inode),
+            Self::Value { .. } | Self::Entries { .. } => None,
+        }
     }
 
     /// How many bytes the operation writes.
     pub fn length(self) -> u64 {
         match self {
             Self::Value { length } | Self::Data { length, .. } => length,
-            Self::Attribute(_) | Self::Entries { .. } => 0,
+            Self::Attribute(..) | Self::Entries { .. } => 0,
         }
     }
 }
@@ -59,9 +91,15 @@ pub(crate) struct Operation {
 struct Sync {
     id: EventId,
     token: u64,
-    inode: Option<InodeId>,
+    scope: SyncScope,
     /// How many operations came before it.
     operations: u64,
+}
+
+impl Sync {
+    fn covers(&self, operation: &Operation) -> bool {
+        operation.number < self.operations && operation.reach.is_covered_by(self.scope)
+    }
 }
 
 pub(crate) struct FinishedSync {
@@ -77,6 +115,8 @@ pub(crate) struct DiskLog {
     /// How many operations there have been since the power came on.
     operations: u64,
     under_way: Vec<Sync>,
+    /// The number of operations at which obsolete ones are next looked for.
+    next_pruning: u64,
     /// The sync of a file or directory fails if it finishes before this time.
     failing_until: VirtualTime,
 }
@@ -86,17 +126,34 @@ impl DiskLog {
         &self.unsynced
     }
 
-    /// Adds the next operation, and returns the old ones that are written back now, if any are due.
+    /// Adds the next operation. Now and then it also removes the obsolete ones, and tells of that.
     pub fn push(&mut self, id: EventId, name: String, reach: Reach) -> Option<DiskUpdate> {
         self.unsynced.push(Operation { number: self.operations, id, name, reach });
         self.operations += 1;
-        let recent = self.operations.checked_sub(WRITEBACK_AGE)?;
-        let is_due = recent.is_multiple_of(WRITEBACK_INTERVAL);
-        is_due.then(|| DiskUpdate::Durable(self.take(|operation| operation.number < recent)))
+        (self.unsynced.len() > RECENT && self.operations >= self.next_pruning).then(|| self.prune())
     }
 
-    pub fn start_sync(&mut self, id: EventId, token: u64, inode: Option<InodeId>) {
-        self.under_way.push(Sync { id, token, inode, operations: self.operations });
+    /// Keeps the log of a node that never syncs in proportion to its files.
+    fn prune(&mut self) -> DiskUpdate {
+        let mut chosen = find_scratch_removals(&self.unsynced);
+        add_dependencies(&self.unsynced, &mut chosen);
+        let removed = |(operation, chosen): (&Operation, &bool)| match operation.reach {
+            Reach::Entries { removed, .. } if *chosen => removed,
+            _ => None,
+        };
+        let gone: BTreeSet<_> = self.unsynced.iter().zip(&chosen).filter_map(removed).collect();
+        let durable = self.remove(chosen);
+        let mut chosen = find_overwritten(&self.unsynced, &gone);
+        for (operation, chosen) in self.unsynced.iter().zip(&mut chosen) {
+            *chosen &= !self.under_way.iter().any(|sync| sync.covers(operation));
+        }
+        let forgotten = self.remove(chosen);
+        self.next_pruning = self.operations + self.unsynced.len() as u64 / 8;
+        DiskUpdate::Pruned { durable, forgotten }
+    }
+
+    pub fn start_sync(&mut self, id: EventId, token: u64, scope: SyncScope) {
+        self.under_way.push(Sync { id, token, scope, operations: self.operations });
     }
 
     /// Settles the operations that the sync covers, unless it belongs to an earlier boot.
@@ -105,15 +162,12 @@ impl DiskLog {
     /// whole disk has no way to report an error, and so never fails.
     pub fn finish_sync(&mut self, id: EventId, now: VirtualTime) -> Option<FinishedSync> {
         let sync = self.under_way.remove(self.under_way.iter().position(|sync| sync.id == id)?);
-        let is_covered = |operation: &Operation| {
-            operation.number < sync.operations && operation.reach.is_covered_by(sync.inode)
-        };
-        let has_failed = sync.inode.is_some() && now < self.failing_until;
+        let has_failed = sync.scope != SyncScope::Disk && now < self.failing_until;
         let update = if has_failed {
             let is_data = |operation: &Operation| matches!(operation.reach, Reach::Data { .. });
-            DiskUpdate::Abandoned(self.take(|operation| is_covered(operation) && is_data(operation)))
+            DiskUpdate::Abandoned(self.take(|operation| sync.covers(operation) && is_data(operation)))
         } else {
-            DiskUpdate::Durable(self.take(is_covered))
+            DiskUpdate::Durable(self.take_covered(&sync))
         };
         Some(FinishedSync { token: sync.token, has_failed, update })
     }
@@ -138,35 +192,33 @@ impl DiskLog {
         *self = Self { failing_until: self.failing_until, ..Self::default() };
     }
 
+    /// Takes what a sync covers. A truncation brings the writes that it cut, which would otherwise be applied after it.
+    fn take_covered(&mut self, sync: &Sync) -> Vec<u64> {
+        let truncation = |operation: &Operation| match operation.reach {
+            Reach::Attribute(file, Attribute::Length(length)) => Some((operation.number, file, length)),
+            _ => None,
+        };
+        let truncations: Vec<_> =
+            self.unsynced.iter().filter(|it| sync.covers(it)).filter_map(truncation).collect();
+        let is_cut = |operation: &Operation| {
+            let Reach::Data { file, offset, length, .. } = operation.reach else { return false };
+            truncations
+                .iter()
+                .any(|&(number, cut, end)| number > operation.number && cut == file && end < offset + length)
+        };
+        self.take(|operation| sync.covers(operation) || is_cut(operation))
+    }
+
     /// Removes the chosen operations and those that they depend on, and returns their numbers.
     fn take(&mut self, is_chosen: impl Fn(&Operation) -> bool) -> Vec<u64> {
         let mut chosen: Vec<_> = self.unsynced.iter().map(is_chosen).collect();
         add_dependencies(&self.unsynced, &mut chosen);
+        self.remove(chosen)
+    }
+
+    fn remove(&mut self, chosen: Vec<bool>) -> Vec<u64> {
         let mut chosen = chosen.into_iter();
         let taken = self.unsynced.extract_if(.., |_| chosen.next() == Some(true));
         taken.map(|operation| operation.number).collect()
-    }
-}
-
-/// Adds to the chosen operations the earlier ones without which they would leave a broken file system.
-///
-/// A change to an entry needs the earlier changes to that entry, so a name is never reused before its file has left. The
-/// removal of a directory needs the changes that emptied it. The move of a directory needs the earlier moves of
-/// directories, so there is never a cycle. Writes need nothing, and nothing needs them.
-pub(super) fn add_dependencies(operations: &[Operation], chosen: &mut [bool]) {
-    let (mut needed_names, mut emptied, mut needs_moves) = (BTreeSet::new(), BTreeSet::new(), false);
-    for (operation, chosen) in operations.iter().zip(chosen).rev() {
-        let Reach::Entries { directories, names, removed_directory, moves_directory } = operation.reach
-        else {
-            continue;
-        };
-        *chosen |= names.iter().any(|name| needed_names.contains(name))
-            || directories.iter().any(|directory| emptied.contains(directory))
-            || moves_directory && needs_moves;
-        if *chosen {
-            needed_names.extend(names);
-            emptied.extend(removed_directory);
-            needs_moves |= moves_directory;
-        }
     }
 }

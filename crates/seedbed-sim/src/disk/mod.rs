@@ -6,9 +6,11 @@
 //! The contents are kept beside the node, in a `Disk`. The world has only a `DiskLog` of the unsynced operations, and
 //! decides their fate. It tells the node's side in a `DiskUpdate`. `docs/files.md` has the rules.
 
+mod dependencies;
 mod files;
 mod log;
 mod lone;
+mod obsolete;
 mod pages;
 mod provision;
 mod survivors;
@@ -17,6 +19,7 @@ mod tests;
 mod tree;
 
 pub use files::{DiskFull, Files};
+pub use log::SyncScope;
 pub(crate) use log::{DiskLog, FinishedSync, Operation, Reach};
 pub use lone::LoneDisk;
 pub use pages::{PAGE, Pages};
@@ -26,7 +29,7 @@ pub use tree::{Attribute, Content, Entry, Inode, InodeId, Tree};
 
 use seedbed_format::VirtualTime;
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tree::Change;
 
@@ -37,6 +40,8 @@ pub(crate) enum DiskUpdate {
     Durable(Vec<u64>),
     /// A sync has failed to write these operations. They stay visible, and will never be durable.
     Abandoned(Vec<u64>),
+    /// Obsolete operations have left the log: some are durable, and the others will never be.
+    Pruned { durable: Vec<u64>, forgotten: Vec<u64> },
     /// Nothing gets more space before this time.
     FullUntil(VirtualTime),
     /// The process has ended after this many operations. Any later ones were in the part of its turn that never happened.
@@ -59,9 +64,10 @@ pub(crate) struct Disk {
     /// How many operations there have been since the power came on.
     operations: u64,
     latest_inode: InodeId,
-    /// The inodes that are no longer visible, each with the number of operations before that. Once all of those
-    /// are durable, no crash can bring the inode back.
-    released: VecDeque<(InodeId, u64)>,
+    /// The inodes that are no longer visible, but that a crash may bring back.
+    released: Vec<InodeId>,
+    /// The number of operations at which those are next looked through.
+    next_freeing: u64,
     full_until: VirtualTime,
 }
 
@@ -77,6 +83,10 @@ impl Disk {
             }
             DiskUpdate::Abandoned(numbers) => {
                 numbers.iter().for_each(|number| _ = self.unsynced.remove(number))
+            }
+            DiskUpdate::Pruned { durable, forgotten } => {
+                self.update(DiskUpdate::Abandoned(forgotten));
+                self.update(DiskUpdate::Durable(durable));
             }
             DiskUpdate::FullUntil(time) => self.full_until = self.full_until.max(time),
             DiskUpdate::Killed(operations) => self.end_process(operations),
@@ -102,7 +112,7 @@ impl Disk {
         }
         // The process no longer holds its removed files open.
         let removed = self.visible.inodes.extract_if(.., |_, inode| inode.links == 0);
-        self.released.extend(removed.map(|(inode, _)| (inode, operations)));
+        self.released.extend(removed.map(|(inode, _)| inode));
     }
 
     fn lose_power(&mut self, kept: Vec<(u64, u64)>) {
@@ -111,14 +121,20 @@ impl Disk {
         self.visible = self.durable.clone();
         self.unsynced.clear();
         self.released.clear();
-        self.operations = 0;
+        (self.operations, self.next_freeing) = (0, 0);
     }
 
+    /// Frees those that have no durable name, and that no unsynced operation concerns.
     fn free_released_inodes(&mut self) {
-        let oldest_unsynced = self.unsynced.keys().next().copied().unwrap_or(self.operations);
-        while let Some((inode, _)) = self.released.pop_front_if(|(_, before)| *before <= oldest_unsynced) {
-            self.durable.inodes.remove(&inode);
+        let is_due = self.operations >= self.next_freeing || self.unsynced.is_empty();
+        if self.released.is_empty() || !is_due {
+            return;
         }
+        let concerned: BTreeSet<_> = self.unsynced.values().flat_map(|(change, _)| change.inodes()).collect();
+        let is_free = |inode: &mut InodeId| self.durable[*inode].links == 0 && !concerned.contains(inode);
+        let freed: Vec<_> = self.released.extract_if(.., is_free).collect();
+        freed.iter().for_each(|inode| _ = self.durable.inodes.remove(inode));
+        self.next_freeing = self.operations + self.unsynced.len() as u64 / 8;
     }
 
     /// Adds an inode that has no name yet.

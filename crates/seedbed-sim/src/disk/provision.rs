@@ -3,7 +3,7 @@
 use super::tree::{Attribute, Change, Content, Entry, Inode, InodeId, Tree};
 use super::{Disk, pages};
 use seedbed_format::VirtualTime;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The time of the files that a node is given: 2025-12-31T00:00:00Z, the day before a run begins.
@@ -37,7 +37,8 @@ impl Default for Disk {
             unsynced: BTreeMap::new(),
             operations: 0,
             latest_inode: InodeId::ROOT,
-            released: VecDeque::new(),
+            released: Vec::new(),
+            next_freeing: 0,
             full_until: VirtualTime::ZERO,
         }
     }

@@ -1,18 +1,17 @@
 //! Which unsynced operations a loss of power keeps, and how a story tells of them.
 
-use super::log::add_dependencies;
+use super::dependencies::{SECTOR, add_dependencies};
 use super::{DiskUpdate, Operation, Reach};
 use crate::Dice;
 use seedbed_format::schedule::KeptWrite;
-
-/// A disk writes a sector whole or not at all.
-const SECTOR: u64 = 512;
 
 /// The fate of each unsynced operation of a disk.
 pub(crate) struct Survivors<'a> {
     operations: &'a [Operation],
     /// For each operation, how many of its bytes are kept, or `None` if it is lost.
     lengths: Vec<Option<u64>>,
+    /// For each operation, whether a later kept one needs it. It is then kept whole.
+    needed: Vec<bool>,
 }
 
 impl<'a> Survivors<'a> {
@@ -20,12 +19,12 @@ impl<'a> Survivors<'a> {
     pub fn listed(operations: &'a [Operation], listed: impl FnMut(&Operation) -> Option<u64>) -> Self {
         let listed: Vec<_> = operations.iter().map(listed).collect();
         let mut is_kept: Vec<_> = listed.iter().map(Option::is_some).collect();
-        add_dependencies(operations, &mut is_kept);
+        let needed = add_dependencies(operations, &mut is_kept);
         let length = |place: usize| match operations[place].reach {
-            Reach::Data { length, .. } => listed[place].map(|listed| listed.min(length)),
+            Reach::Data { length, .. } if !needed[place] => listed[place].map(|listed| listed.min(length)),
             whole => is_kept[place].then(|| whole.length()),
         };
-        Self { operations, lengths: (0..operations.len()).map(length).collect() }
+        Self { operations, lengths: (0..operations.len()).map(length).collect(), needed }
     }
 
     /// Draws the survivors. Any subset can survive. The likeliest are none, all, the first few and all but one, since real
@@ -48,7 +47,9 @@ impl<'a> Survivors<'a> {
     /// is stored apart from its bytes. Other writes end between two sectors.
     fn tear(&mut self, dice: &mut Dice) {
         let is_kept_data = |&place: &usize| {
-            self.lengths[place].is_some() && matches!(self.operations[place].reach, Reach::Data { .. })
+            self.lengths[place].is_some()
+                && !self.needed[place]
+                && matches!(self.operations[place].reach, Reach::Data { .. })
         };
         let places: Vec<_> = (0..self.operations.len()).filter(is_kept_data).collect();
         let place = match dice.below(4) {

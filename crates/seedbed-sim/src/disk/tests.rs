@@ -1,6 +1,6 @@
 //! A disk and its log, joined as the world joins them.
 
-use super::log::WRITEBACK_AGE;
+use super::obsolete::RECENT;
 use super::*;
 use crate::Dice;
 use crate::turn::{Effect, Effects};
@@ -43,7 +43,11 @@ impl Machine {
 
     /// Says whether the sync succeeded.
     fn sync_at(&mut self, inode: InodeId, now: u64) -> bool {
-        self.log.start_sync(EventId(0), 0, Some(inode));
+        self.sync_scope(SyncScope::Inode(inode), now)
+    }
+
+    fn sync_scope(&mut self, scope: SyncScope, now: u64) -> bool {
+        self.log.start_sync(EventId(0), 0, scope);
         let finished = self.log.finish_sync(EventId(0), VirtualTime(now)).unwrap();
         self.disk.update(finished.update);
         !finished.has_failed
@@ -177,7 +181,7 @@ fn a_full_disk_takes_only_writes_that_need_no_space() {
 #[test]
 fn a_node_that_never_syncs_does_not_grow_its_disk() {
     let mut machine = Machine::default();
-    for _ in 0..5 * WRITEBACK_AGE {
+    for _ in 0..5 * RECENT {
         let file = machine.create("scratch", b"x");
         machine.turn(|files| {
             files.unlink(entry(ROOT, "scratch"));
@@ -186,7 +190,72 @@ fn a_node_that_never_syncs_does_not_grow_its_disk() {
     }
     let Disk { unsynced, durable, released, .. } = &machine.disk;
     let sizes = [machine.log.unsynced().len(), unsynced.len(), durable.inodes.len(), released.len()];
-    assert!(sizes.iter().all(|&size| size < 2 * WRITEBACK_AGE as usize), "{sizes:?}");
+    assert!(sizes.iter().all(|&size| size < 2 * RECENT), "{sizes:?}");
+}
+
+/// Rewrites a file, replaces another through a temporary one, and writes a value, all with the same bytes each time.
+fn rewrite(machine: &mut Machine, file: InodeId) {
+    machine.turn(|files| {
+        files.set(file, Attribute::Length(0)).unwrap();
+        files.write(file, 0, b"new");
+    });
+    machine.create("temporary", b"new");
+    machine.turn(|files| {
+        let replaced = files.find(ROOT, b"replaced").unwrap();
+        files.rename(entry(ROOT, "temporary"), entry(ROOT, "replaced"), false);
+        files.release(replaced);
+    });
+}
+
+#[test]
+fn a_crash_can_lose_whatever_is_unsynced_however_much_came_later() {
+    let mut machine = Machine::default();
+    let [file, _] = ["rewritten", "replaced"].map(|name| durable_file(&mut machine, name, b"old"));
+    machine.create("key", b"x");
+    (0..5 * RECENT).for_each(|_| rewrite(&mut machine, file));
+    let sizes = [machine.log.unsynced().len(), machine.disk.durable.inodes.len()];
+    assert!(sizes.iter().all(|&size| size < 3 * RECENT), "{sizes:?}");
+    machine.disk.update(Survivors::listed(machine.log.unsynced(), |_| None).update());
+    let left = ["key", "rewritten", "replaced"].map(|name| machine.disk.read_file(name));
+    assert_eq!(left, [None, some("old"), some("")]);
+}
+
+#[test]
+fn a_sync_keeps_what_was_visible_whatever_was_pruned_or_synced_in_part() {
+    for seed in 0..12 {
+        let (mut machine, mut dice) = (Machine::default(), Dice::new(seed, "writes"));
+        let file = durable_file(&mut machine, "a", b"");
+        for step in 0..3 * RECENT {
+            let offset = dice.below(12) * 1500;
+            // The odd seeds sync so seldom that the log is pruned.
+            match dice.below(if seed % 2 == 0 { 20 } else { 5000 }) {
+                0 => {
+                    assert!(machine.sync_scope(SyncScope::Bytes { file, start: offset, end: offset + 1 }, 0))
+                }
+                choice if choice % 19 == 1 => {
+                    machine.turn(|files| files.set(file, Attribute::Length(offset))).unwrap()
+                }
+                _ => {
+                    _ = machine
+                        .turn(|files| files.write(file, offset, &vec![step as u8; dice.below(3000) as usize]))
+                }
+            }
+        }
+        let visible = machine.disk.read_file("a");
+        machine.sync(file);
+        machine.lose_power(seed);
+        assert!(machine.disk.read_file("a") == visible, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_sector_never_has_a_later_write_without_an_earlier_one() {
+    let seen = outcomes(["log"], |machine| {
+        let file = durable_file(machine, "log", b"");
+        (0..3).for_each(|record| _ = machine.turn(|files| files.write(file, 2 * record, b"xy")));
+    });
+    let has_hole = |log: &[u8]| log.windows(2).any(|pair| pair[0] == 0 && pair[1] != 0);
+    assert!(seen.len() > 6 && !seen.iter().any(|[log]| has_hole(log.as_ref().unwrap())), "{seen:?}");
 }
 
 /// Makes, moves or removes a random name, if that makes sense. It never removes the file `precious`.
@@ -222,13 +291,6 @@ fn no_crash_amid_moves_loses_or_doubles_a_durable_file() {
             machine.turn(|files| change_a_name(files, &mut directories, precious, &mut dice));
             if dice.chance(1, 4) {
                 machine.sync(*dice.pick(&directories).unwrap());
-            }
-            // A new directory is made durable at once, since a crash could otherwise lose it with all that it holds.
-            let newest = *directories.last().unwrap();
-            if let Some(inode) =
-                machine.disk.visible.inodes.get(&newest).filter(|_| machine.disk.durable[newest].links == 0)
-            {
-                machine.sync(inode.parent);
             }
         }
         machine.lose_power(seed);

@@ -97,8 +97,21 @@ pub(super) enum Change {
     Entries(Vec<(Entry, Option<InodeId>)>),
 }
 
+impl Change {
+    /// The inodes that it changes or names.
+    pub(super) fn inodes(&self) -> Vec<InodeId> {
+        match self {
+            Self::Value(..) => Vec::new(),
+            Self::Data(inode, ..) | Self::Attribute(inode, _) => vec![*inode],
+            Self::Entries(entries) => {
+                entries.iter().flat_map(|(entry, named)| [Some(entry.directory), *named]).flatten().collect()
+            }
+        }
+    }
+}
+
 /// A change to an inode that is not a write.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Attribute {
     /// Truncates or extends a file.
     Length(u64),

@@ -269,9 +269,9 @@ impl World {
                     turns.processes.update_disk(node, update);
                 }
             }
-            Effect::Sync { token, inode } => {
+            Effect::Sync { token, scope } => {
                 let id = turns.next_id(cause, Branch::Sync, None);
-                nodes.disk(node).start_sync(id, token, inode);
+                nodes.disk(node).start_sync(id, token, scope);
                 timeline.schedule(now + network.links.sync, id, Task::Sync(node));
             }
             Effect::Exit(exit) => self.exit(node, cause, exit),

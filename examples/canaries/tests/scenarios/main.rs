@@ -1,15 +1,19 @@
 //! The canaries' scenarios, and tests that start this same executable as a build.
 
+mod classifiers;
+mod crashes;
 mod files;
 mod fixture;
 mod heap;
 mod logging;
 mod machine;
 mod memory;
+mod on_linux;
 mod outside;
 mod panics;
 mod processor;
 mod refusals;
+mod returns;
 mod seal;
 mod sending;
 mod setup;

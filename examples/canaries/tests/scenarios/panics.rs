@@ -28,16 +28,26 @@ impl TokioNode for Hider {
                 std::mem::forget(take_hook());
                 set_hook(Box::new(|_| std::process::abort()));
             }
+            "kept-aside-and-exits" => {
+                std::mem::forget(take_hook());
+                set_hook(Box::new(|_| std::process::exit(1)));
+            }
+            "kept-aside-and-waits" => {
+                std::mem::forget(take_hook());
+                set_hook(Box::new(|_| std::thread::park()));
+            }
             "skipped" => _ = catch_unwind(|| panic::resume_unwind(Box::new("hidden 7"))),
             _ => {}
         }
         tokio::spawn(async { catch_unwind(|| panic!("hidden {}", std::hint::black_box(7))) });
+        std::future::pending().await
     }
 }
 
 #[seedbed::scenario(params(hook = "untouched"))]
 fn hidden_panic(sim: &mut Sim<Tokio<Hider>>) -> Outcome {
     let hook = sim.param("hook")?;
+    sim.allow_exits(None);
     sim.start("ada", hook);
     sim.run_for(millis(10))
 }
@@ -53,6 +63,8 @@ fn a_caught_panic_in_a_task_fails_at_its_line_under_any_hook() {
         ("chained", "hidden 7", "panic!"),
         ("kept-aside", "hidden 7", "panic!"),
         ("kept-aside-and-aborts", "its own panic hook then aborted the process", "panic!"),
+        ("kept-aside-and-exits", "its own panic hook then exited the process", "panic!"),
+        ("kept-aside-and-waits", "its own panic hook then waited", "panic!"),
         ("skipped", "hidden 7", "resume_unwind"),
     ] {
         let trace = runner.run(&run("hidden_panic", &[("hook", hook)])).unwrap().trace;

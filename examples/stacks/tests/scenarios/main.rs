@@ -1,5 +1,6 @@
 //! Published stacks and a production-style node, with no patch, pinned version or variable.
 
+mod allocator;
 mod gossip;
 mod kademlia;
 mod quic;

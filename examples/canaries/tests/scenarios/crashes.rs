@@ -1,0 +1,87 @@
+//! What a loss of power can take from a node that synced too little, and what it cannot take from one that synced enough.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+
+use memmap2::MmapMut;
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Link, Setup};
+
+/// Where `/store` has its data. Its header is its first byte.
+const DATA: usize = 8192;
+
+/// Sets the header and the data of `/store` to one, and syncs them in the way that its configuration names.
+struct Saver;
+
+fn open(flags: i32) -> File {
+    File::options().read(true).write(true).custom_flags(flags).open("/store").unwrap()
+}
+
+impl BlockingNode for Saver {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn main(way: String, link: Link<Blocking<Self>>) {
+        // SAFETY: nothing else changes the file's length.
+        let mut mapping = unsafe { MmapMut::map_mut(&open(0)) }.unwrap();
+        mapping[0] = 1;
+        link.publish("header", &1);
+        match way.as_str() {
+            "flushed-range" => {
+                mapping[DATA] = 1;
+                mapping.flush_range(DATA, 1).unwrap();
+            }
+            "written-through" => open(libc::O_DSYNC).write_all_at(&[1], DATA as u64).unwrap(),
+            "copied" => {
+                fs::write("/draft", [1]).unwrap();
+                let mut store = open(libc::O_SYNC);
+                std::io::Seek::seek_relative(&mut store, DATA as i64).unwrap();
+                std::io::copy(&mut File::open("/draft").unwrap(), &mut store).unwrap();
+            }
+            _ => {
+                let mut log = File::create("/log").unwrap();
+                (0..12_000).for_each(|_| log.write_all(b"a line\n").unwrap());
+                log.sync_data().unwrap();
+                open(libc::O_DSYNC).write_all_at(&[1], DATA as u64).unwrap();
+            }
+        }
+        link.emit(&());
+    }
+}
+
+fn keeps_only_the_data_for_certain(sim: &mut Sim<Blocking<Saver>>, way: &str) -> Outcome<bool> {
+    let ada = sim.start_with("ada", way.into(), Setup::new().file("/store", [0; DATA + 1]));
+    sim.wait(event!(())).within(secs(1))?;
+    sim.crash(ada);
+    let store = sim.read_file(ada, "/store").unwrap();
+    sim.check_eq("the data is kept", store[DATA], 1)?;
+    Ok(store[0] == 0)
+}
+
+#[seedbed::test(seeds = 20)]
+fn a_sync_of_a_range_leaves_the_rest_of_the_file_unsynced(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
+    let is_header_lost = keeps_only_the_data_for_certain(sim, "flushed-range")?;
+    sim.sometimes("the header is lost", is_header_lost);
+    Ok(())
+}
+
+#[seedbed::test(seeds = 20)]
+fn a_write_that_syncs_itself_syncs_no_other(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
+    let is_header_lost = keeps_only_the_data_for_certain(sim, "written-through")?;
+    sim.sometimes("the header is lost", is_header_lost);
+    Ok(())
+}
+
+#[seedbed::test(seeds = 20)]
+fn a_copy_into_a_file_that_syncs_its_writes_is_durable(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
+    keeps_only_the_data_for_certain(sim, "copied").map(drop)
+}
+
+#[seedbed::test(seeds = 20)]
+fn later_writes_make_no_earlier_one_durable(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
+    let is_header_lost = keeps_only_the_data_for_certain(sim, "after-a-long-log")?;
+    sim.sometimes("the header is lost", is_header_lost);
+    Ok(())
+}

@@ -1,0 +1,120 @@
+//! A process ends when its `main` returns, so what the node has left running may do nothing more.
+
+use std::net::UdpSocket;
+use std::thread;
+
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Exit, Link, Signal, Tokio, TokioNode, exited};
+use seedbed_format::Conclusion;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::fixture::{attempt, run, runner};
+
+/// Returns at once. A thread does later what the configuration names.
+struct Leaver;
+
+impl BlockingNode for Leaver {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn main(deed: String, link: Link<Blocking<Self>>) {
+        thread::spawn(move || {
+            thread::sleep(millis(5));
+            match deed.as_str() {
+                "emit" => link.emit(&()),
+                "publish" => link.publish("alive", &true),
+                "write" => std::fs::write("/tmp/late", "x").unwrap(),
+                "send" => _ = UdpSocket::bind(link.address()).unwrap().send_to(b"x", "127.1.9.9:1"),
+                _ => thread::sleep(millis(5)),
+            }
+        });
+    }
+}
+
+/// Returns at once, or at SIGTERM. A task emits every second.
+struct TokioLeaver;
+
+impl TokioNode for TokioLeaver {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    async fn run(awaits_signal: bool, link: Link<Self>) {
+        tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(secs(1)).await;
+                link.emit(&());
+            }
+        });
+        if awaits_signal {
+            signal(SignalKind::terminate()).unwrap().recv().await;
+        }
+    }
+}
+
+#[seedbed::scenario(params(deed = "nothing"))]
+fn left_running(sim: &mut Sim<Blocking<Leaver>>) -> Outcome {
+    match sim.param::<String>("deed")? {
+        deed if deed == "task" => sim.start_as::<Tokio<TokioLeaver>>("ada", false),
+        deed => sim.start("ada", deed),
+    };
+    sim.run_for(secs(2))
+}
+
+#[test]
+fn what_is_left_running_fails_the_run_once_it_has_any_effect() {
+    let mut runner = runner();
+    let mut conclusion = |deed| attempt(&mut runner, &run("left_running", &[("deed", deed)])).conclusion;
+    assert_eq!(conclusion("nothing"), Conclusion::Passed);
+    for deed in ["emit", "publish", "write", "send", "task"] {
+        let cause = conclusion(deed).failure().expect(deed).cause.clone();
+        assert_eq!(cause, "a node went on after its `main` had returned", "{deed}");
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_return_is_an_exit_where_exits_are_allowed(sim: &mut Sim<Blocking<Leaver>>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = sim.start("ada", "write".into());
+    assert_eq!(sim.wait(exited(ada)).within(millis(1))?, Exit::Status(0));
+    sim.run_for(secs(1))?;
+    sim.check("its thread has ended too", sim.files(ada).is_empty())
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_node_that_returns_at_a_signal_has_exited(sim: &mut Sim<Tokio<TokioLeaver>>) -> Outcome {
+    let ada = sim.start("ada", true);
+    sim.wait(event!(())).within(secs(2))?;
+    sim.signal(ada, Signal::Terminate);
+    sim.wait(exited(ada)).within(millis(1)).map(drop)
+}
+
+/// Leaves its `main` to a thread, which returns after 2.5 s. Another thread emits every second.
+struct Adapter;
+
+impl TokioNode for Adapter {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    async fn run((): (), link: Link<Self>) {
+        thread::spawn(move || {
+            thread::spawn(move || {
+                loop {
+                    thread::sleep(secs(1));
+                    link.emit(&());
+                }
+            });
+            thread::sleep(millis(2500));
+        });
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_thread_to_which_run_hands_over_is_the_main(sim: &mut Sim<Tokio<Adapter>>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = sim.start("ada", ());
+    sim.wait(event!(()).times(2)).within(secs(3))?;
+    sim.wait(exited(ada)).within(secs(1)).map(drop)
+}

@@ -93,7 +93,8 @@ pub enum Command {
         /// How many ended sweeps are kept.
         keep_sweeps: usize,
     },
-    /// Notes that an attempt failed or diverged. The run can then never pass, and a saved pass gets a mismatch.
+    /// Notes that an attempt failed or diverged. The run can then never pass, and a verdict that says
+    /// otherwise gets a mismatch.
     Alarm {
         /// The run's sweep.
         sweep: SweepId,
@@ -108,6 +109,8 @@ pub enum Command {
     Pause(SweepId),
     /// Opens a paused sweep again.
     Resume(SweepId),
+    /// Carries out a command by the rules of this earlier data format, in which it was stored.
+    OfFormat(u32, Box<Command>),
 }
 
 impl Command {
@@ -168,4 +171,6 @@ pub enum Refusal {
     TooLarge { what: String, limit: u64 },
     #[error("run {0} cannot pass, because an earlier attempt failed or diverged")]
     PassAfterAlarm(u64),
+    #[error("the leader's disk has only {} MiB free; delete some sweeps", free_bytes >> 20)]
+    NoRoom { free_bytes: u64 },
 }

@@ -41,7 +41,7 @@ pub struct SweepSpec {
     pub build_file: Digest,
     /// How many runs in a thousand are audited.
     pub audits_per_thousand: u16,
-    /// Ends the sweep at this many failed or diverged runs.
+    /// Ends the sweep at this many failed or diverged runs, counting the passes that have a mismatch.
     pub stop_after_failures: Option<u64>,
     /// The wall time that one attempt may take. If it is `None`, the scenario's own limit or the default applies.
     pub wall_limit: Option<Duration>,
@@ -83,6 +83,13 @@ pub struct Sweep {
     pub totals: SweepTotals,
     /// The ledger's clock when it ended.
     pub(super) ended_at: Option<Duration>,
+    /// Its place among the sweeps that have ended, from 1, since the clock moves too seldom to tell. It is 0 if the
+    /// sweep ended in an earlier data format.
+    #[serde(default)]
+    pub(super) ending: u64,
+    /// How many of its passes have a mismatch.
+    #[serde(default)]
+    pub(super) passes_contradicted: u64,
 }
 
 impl Sweep {
@@ -93,6 +100,15 @@ impl Sweep {
         (fraction * 1000) >> 32 < u64::from(self.spec.audits_per_thousand)
             || self.spec.always_audited.binary_search(&run).is_ok()
     }
+}
+
+/// Which ended sweeps the ledger keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    /// How many.
+    pub keep_sweeps: usize,
+    /// For how long, on the ledger's clock.
+    pub keep_for: Duration,
 }
 
 /// Whether a sweep still takes results. Once it has left `Open`, it takes only audit mismatches.

@@ -94,6 +94,8 @@ pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> In
         let _ = timeout(GARBAGE_INTERVAL, replica.garbage_due.notified()).await;
         // Time is counted even if the write then fails. Losing some keeps a sweep longer, which is harmless.
         let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
+        // A longer time means that this process was paused, and so did not lead.
+        let elapsed = elapsed.min(2 * GARBAGE_INTERVAL);
         let keep_for = DAY * settings.keep_days;
         let command = Command::CollectGarbage { elapsed, keep_for, keep_sweeps: settings.keep_sweeps.get() };
         if let Ok((answers, _)) = propose(replica, incarnation, vec![command]).await

@@ -91,15 +91,15 @@ impl Service {
     /// The application protocol's name. Its number changes when an older process could not follow the messages.
     pub(crate) fn protocol(self) -> &'static [u8] {
         match self {
-            Service::Peer => b"seedbed-peer/3",
-            Service::Work => b"seedbed-work/3",
+            Service::Peer => b"seedbed-peer/4",
+            Service::Work => b"seedbed-work/4",
             Service::Builds => b"seedbed-builds/2",
-            Service::Sweeps => b"seedbed-sweeps/3",
-            Service::Backup => b"seedbed-backup/1",
+            Service::Sweeps => b"seedbed-sweeps/4",
+            Service::Backup => b"seedbed-backup/2",
             Service::Status => b"seedbed-status/2",
             // These carry `Work` and `Sweeps`, so their numbers change with either.
-            Service::Forward => b"seedbed-forward/3",
-            Service::Forwarded => b"seedbed-forwarded/3",
+            Service::Forward => b"seedbed-forward/4",
+            Service::Forwarded => b"seedbed-forwarded/4",
         }
     }
 }

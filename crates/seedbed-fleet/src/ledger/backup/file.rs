@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tempfile::NamedTempFile;
 
 use crate::durable::sync_directory;
-use crate::ledger::store::FORMAT;
+use crate::ledger::stored::FORMAT;
 
 const FIRST_LINE: &[u8] = b"seedbed backup\n";
 /// Builds are compressed already, so a higher level would gain little.

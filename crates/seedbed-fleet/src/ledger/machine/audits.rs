@@ -1,4 +1,4 @@
-//! Evidence from a run's other attempts: audits, second copies and alarms.
+//! Evidence from a run's other attempts: audits and second copies.
 //!
 //! None of it changes a verdict. Whatever contradicts one is stored beside it as a mismatch, even after the sweep
 //! has ended, and nothing withdraws a mismatch.
@@ -7,8 +7,8 @@ use seedbed_format::{Digest, RunOutcome};
 
 use super::{QueryError, StateMachine, require_open, schema};
 use crate::ledger::{
-    Audit, AuditFinding, CommandEffect, PackedVerdict, RaisedAlarm, Refusal, SavedVerdict, SweepId,
-    SweepState, SweepTotals, is_repeatable,
+    Audit, AuditFinding, CommandEffect, PackedVerdict, Refusal, SavedVerdict, SweepId, SweepState,
+    SweepTotals, is_repeatable,
 };
 
 impl StateMachine<'_> {
@@ -32,41 +32,12 @@ impl StateMachine<'_> {
         Ok(CommandEffect::Repeat)
     }
 
-    pub(super) fn alarm(
-        &mut self,
-        id: SweepId,
-        run: u64,
-        raised: RaisedAlarm,
-    ) -> Result<CommandEffect, QueryError> {
-        let (sweep, mut row) = self.view().run(id, run)?;
-        if let Some(saved) = self.view().verdict(id, run)? {
-            if saved.verdict.outcome != RunOutcome::Pass {
-                return Ok(CommandEffect::Repeat);
-            }
-            let difference = match raised.alarm.check {
-                Some(check) => format!("another attempt failed the check `{check}`"),
-                None => "another attempt diverged".to_owned(),
-            };
-            return self
-                .audit(id, provisional_mismatch(run, raised.worker, raised.alarm.log_hash, difference));
-        }
-        require_open(&sweep)?;
-        // The first alarm stands, except that one from the run's own attempt replaces an audit's.
-        if row.alarm.as_ref().is_some_and(|earlier| raised.by_audit || !earlier.by_audit) {
-            return Ok(CommandEffect::Repeat);
-        }
-        row.alarm = Some(raised);
-        self.changes.put(schema::runs(id).at(run), &row);
-        Ok(CommandEffect::New)
-    }
-
     /// The first result stands, except that a mismatch replaces any other: it must never be hidden. A
     /// provisional mismatch is closed by the next other result, and takes its description if it has one.
     pub(super) fn audit(&mut self, id: SweepId, mut audit: Audit) -> Result<CommandEffect, QueryError> {
         let (mut sweep, mut row) = self.view().run(id, audit.run)?;
-        if row.cursor.is_none() {
-            return Err(Refusal::NoVerdict(audit.run).into());
-        }
+        let cursor = row.cursor.ok_or(Refusal::NoVerdict(audit.run))?;
+        let mismatches_before = sweep.totals.audit_mismatches;
         let is_open = sweep.state == SweepState::Open;
         if let AuditFinding::Mismatch { provisional, .. } = &mut audit.finding {
             // No worker will look any further once the sweep has ended.
@@ -89,6 +60,10 @@ impl StateMachine<'_> {
             require_open(&sweep)?;
         }
         *count_of(&audit.finding, &mut sweep.totals) += 1;
+        if self.format >= 3 && sweep.totals.audit_mismatches > mismatches_before {
+            let saved = self.rows().required(&schema::verdicts(id).at(cursor))?;
+            sweep.passes_contradicted += u64::from(saved.verdict.outcome == RunOutcome::Pass);
+        }
         sweep.totals.audits_pending -= u64::from(row.audit_pending);
         row.audit_pending = audit.is_provisional();
         sweep.totals.audits_pending += u64::from(row.audit_pending);

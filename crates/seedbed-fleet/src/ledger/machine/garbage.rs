@@ -12,10 +12,10 @@ use super::files::GRACE;
 use super::rows::Key;
 use super::schema::{self, TraceRow, tag};
 use super::{QueryError, StateMachine};
-use crate::ledger::stored::Storable;
-use crate::ledger::{CommandEffect, Refusal, StoreError, SweepId};
+use crate::ledger::stored::{Storable, row_length};
+use crate::ledger::{CommandEffect, Refusal, Retention, StoreError, SweepId};
 
-/// How much one `CollectGarbage` removes, counting each row as [`ROW_COST`] more than its value, and each file as
+/// How much one `CollectGarbage` removes, counting each row as [`ROW_COST`] more than its [`row_length`], and each file as
 /// [`FILE_COST`] more than its rows.
 const SLICE_BYTES: usize = 4 << 20;
 const ROW_COST: usize = 512;
@@ -39,19 +39,26 @@ impl StateMachine<'_> {
     pub(super) fn collect_garbage(
         &mut self,
         elapsed: Duration,
-        keep_for: Duration,
-        keep_sweeps: usize,
+        retention: Retention,
     ) -> Result<CommandEffect, QueryError> {
         self.globals.clock += elapsed;
         let sweeps = self.view().sweeps()?;
-        let mut ended: Vec<_> = sweeps.iter().filter_map(|s| Some((s.ended_at?, s.number, s.id))).collect();
+        let mut ended: Vec<_> =
+            sweeps.iter().filter_map(|s| Some((s.ended_at?, s.ending, s.number, s.id))).collect();
         ended.sort_unstable();
-        for (newer, (ended_at, _, id)) in ended.into_iter().rev().enumerate() {
-            if newer >= keep_sweeps || self.globals.clock - ended_at > keep_for {
+        for (newer, (ended_at, _, _, id)) in ended.into_iter().rev().enumerate() {
+            if newer >= retention.keep_sweeps || self.globals.clock - ended_at > retention.keep_for {
                 self.delete(id, GRACE)?;
             }
         }
         let mut budget = SLICE_BYTES;
+        if self.format >= 3 {
+            self.globals.retention = Some(retention);
+            // Freeing everything at once brings all coordinators to the same point.
+            if !std::mem::replace(&mut self.globals.is_level, true) {
+                budget = usize::MAX;
+            }
+        }
         self.free_sweeps(&mut budget)?;
         self.free_files(&mut budget)?;
         Ok(if budget == 0 { CommandEffect::New } else { CommandEffect::Repeat })
@@ -112,7 +119,8 @@ impl StateMachine<'_> {
                 break;
             }
             let (key, value) = row?;
-            *budget = budget.saturating_sub(value.len() + ROW_COST);
+            let length = if self.format == 2 { value.len() } else { row_length(key[0], &value)? };
+            *budget = budget.saturating_sub(length + ROW_COST);
             removed.push((key, value));
         }
         for (key, _) in &removed {

@@ -4,6 +4,7 @@
 //! writes holds the same rows, however it batches them. A command checks everything before it changes
 //! anything: a refused one leaves no mark.
 
+mod alarms;
 mod audits;
 mod files;
 mod garbage;
@@ -20,19 +21,24 @@ pub use view::{LedgerView, QueryError};
 
 use self::rows::{Changes, Rows, Writes};
 use self::schema::Globals;
-use super::{Command, CommandEffect, CommandResult, Position, Refusal, StoreError, Sweep, SweepState};
+use super::stored::FORMAT;
+use super::{
+    Command, CommandEffect, CommandResult, Position, Refusal, Retention, StoreError, Sweep, SweepState,
+};
 
 /// Applies writes to some stored rows.
 pub struct StateMachine<'a> {
     changes: Changes<'a>,
     globals: Globals,
+    /// The data format by whose rules the present command is carried out.
+    format: u32,
 }
 
 impl<'a> StateMachine<'a> {
     /// Starts from `stored`, which it never changes.
     pub fn new(stored: &'a dyn Rows) -> Result<StateMachine<'a>, StoreError> {
         let globals = stored.row(&schema::globals())?.unwrap_or_default();
-        Ok(StateMachine { changes: Changes::new(stored), globals })
+        Ok(StateMachine { changes: Changes::new(stored), globals, format: FORMAT })
     }
 
     /// Applies the write at `position`, and answers each of its commands.
@@ -74,13 +80,19 @@ impl<'a> StateMachine<'a> {
                 require_open(&self.view().sweep(sweep)?)?;
                 self.execute(*command)
             }
+            Command::OfFormat(format, command) => {
+                self.format = format;
+                let answer = self.execute(*command);
+                self.format = FORMAT;
+                answer
+            }
             Command::Pause(sweep) => self.pause(sweep),
             Command::Resume(sweep) => self.resume(sweep),
             Command::Cancel(sweep) => self.cancel(sweep),
             Command::Delete(sweep) => self.delete(sweep, Duration::ZERO),
             Command::DeleteKeepingBuild(sweep) => self.delete(sweep, files::GRACE),
             Command::CollectGarbage { elapsed, keep_for, keep_sweeps } => {
-                self.collect_garbage(elapsed, keep_for, keep_sweeps)
+                self.collect_garbage(elapsed, Retention { keep_sweeps, keep_for })
             }
         }
     }

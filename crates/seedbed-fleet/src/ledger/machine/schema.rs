@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::rows::Key;
 use crate::ledger::stored::Storable;
-use crate::ledger::{Audit, Position, RaisedAlarm, SavedVerdict, Sweep, SweepId, UnfinishedAttempt};
+use crate::ledger::{
+    Audit, Position, RaisedAlarm, Retention, SavedVerdict, Sweep, SweepId, UnfinishedAttempt,
+};
 
 /// The first byte of a key. Tag 0 belongs to the store.
 pub mod tag {
@@ -39,6 +41,15 @@ pub struct Globals {
     /// How long the cluster has had a leader. It is a sum of durations, so no two clocks are compared.
     pub clock: Duration,
     pub submissions: u64,
+    /// How many sweeps have ended since data format 3.
+    #[serde(default)]
+    pub endings: u64,
+    /// The leader's settings, as of the latest collection of garbage since data format 3.
+    #[serde(default)]
+    pub retention: Option<Retention>,
+    /// Whether every coordinator is known to have freed the same rows. Format 2 did not ensure that.
+    #[serde(default)]
+    pub is_level: bool,
 }
 
 /// A run that has a verdict, an alarm or an unfinished attempt. Other runs have no row.
@@ -51,9 +62,13 @@ pub struct RunRow {
     /// How many of those count against its limit on tries.
     pub tries: u32,
     pub audit_pending: bool,
-    /// The first alarm, while the run has no verdict.
+    /// The first alarm, unless the run has a verdict other than `fail`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub alarm: Option<RaisedAlarm>,
+    /// An alarm that differs from that one, while the run has no verdict. No verdict can agree with both, so a third
+    /// would add nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub other_alarm: Option<RaisedAlarm>,
 }
 
 /// Where a verdict's trace is.

@@ -20,16 +20,21 @@ impl StateMachine<'_> {
         match self.view().sweep(id) {
             Err(QueryError::Refused(Refusal::NoSuchSweep(_))) => {}
             existing => {
-                let same = existing?.spec.build == spec.build && self.view().plan(id)? == *plan;
+                let existing = existing?.spec;
+                let same = existing.build == spec.build
+                    && self.view().plan(id)? == *plan
+                    && (self.format < 3 || existing.known == spec.known);
                 return if same { Ok(CommandEffect::Repeat) } else { Err(Refusal::IdTaken(id).into()) };
             }
         }
         self.hold_file(spec.build_file)?;
         let number = self.globals.submissions;
         self.globals.submissions += 1;
+        self.globals.is_level |= number == 0 && self.format >= 3;
         self.changes.put(schema::plan(id), plan);
         let totals = SweepTotals { planned: plan.len(), ..SweepTotals::default() };
-        self.update(Sweep { id, number, spec, state: SweepState::Open, totals, ended_at: None });
+        let (state, ended_at) = (SweepState::Open, None);
+        self.update(Sweep { id, number, spec, state, totals, ended_at, ending: 0, passes_contradicted: 0 });
         Ok(CommandEffect::New)
     }
 
@@ -42,13 +47,16 @@ impl StateMachine<'_> {
         trace: Option<Bytes>,
     ) -> Result<CommandEffect, QueryError> {
         let (mut sweep, mut row) = self.view().run(id, run)?;
-        let trace_bytes = self.check_trace(run, verdict.checksum, trace.as_deref())?;
+        // A second verdict's file is not kept, so one that could not be uploaded is no reason to ignore the verdict.
+        let needs_trace = self.format < 3 || row.cursor.is_none() || trace.is_some();
+        let trace_bytes =
+            if needs_trace { self.check_trace(run, verdict.checksum, trace.as_deref())? } else { 0 };
         if let Some(cursor) = row.cursor {
             return self.compare_repeat(id, cursor, &verdict, worker);
         }
         require_open(&sweep)?;
-        let alarm = row.alarm.take();
-        if verdict.outcome == RunOutcome::Pass && alarm.as_ref().is_some_and(|raised| !raised.by_audit) {
+        let alarms = [row.alarm.take(), row.other_alarm.take()];
+        if verdict.outcome == RunOutcome::Pass && alarms.iter().flatten().any(|raised| !raised.by_audit) {
             return Err(Refusal::PassAfterAlarm(run).into());
         }
 
@@ -73,7 +81,7 @@ impl StateMachine<'_> {
         self.changes.put(schema::traces(id).at(cursor), &trace);
         self.changes.put(schema::runs(id).at(run), &row);
         self.update(sweep);
-        if let Some(raised) = alarm.filter(|raised| raised.by_audit) {
+        for raised in alarms.into_iter().flatten() {
             self.alarm(id, run, raised)?;
         }
         Ok(CommandEffect::New)
@@ -146,14 +154,18 @@ impl StateMachine<'_> {
     /// Stores a sweep that was open, and ends it if its totals say so.
     pub(super) fn update(&mut self, mut sweep: Sweep) {
         let SweepTotals { fail, diverged, audits_pending, .. } = sweep.totals;
-        let limit_reached =
-            sweep.spec.stop_after_failures.is_some_and(|limit| fail + diverged >= limit.max(1));
+        let failures = fail + diverged + sweep.passes_contradicted;
+        let limit_reached = sweep.spec.stop_after_failures.is_some_and(|limit| failures >= limit.max(1));
         if sweep.totals.pending() == 0 && audits_pending == 0 {
             sweep.state = SweepState::Finished;
         } else if limit_reached {
             sweep.state = SweepState::Stopped;
         }
         sweep.ended_at = (sweep.state != SweepState::Open).then_some(self.globals.clock);
+        if sweep.ended_at.is_some() && self.format >= 3 {
+            self.globals.endings += 1;
+            sweep.ending = self.globals.endings;
+        }
         self.changes.put(schema::sweeps().at(sweep.id.0), &sweep);
     }
 }

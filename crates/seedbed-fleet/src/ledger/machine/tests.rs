@@ -411,3 +411,168 @@ fn a_late_mismatch_is_kept_unless_its_command_is_of_format_1() {
     assert_eq!(apply(Command::WhileOpen(SWEEP, other().into())), (SweepState::Cancelled, 0, 0));
     assert_eq!(apply(other()), (SweepState::Cancelled, 1, 0));
 }
+
+fn of_format(format: u32, command: Command) -> Command {
+    Command::OfFormat(format, command.into())
+}
+
+fn alarm(check: Option<&str>, log: &[u8], by_audit: bool) -> Command {
+    let alarm = seedbed_runner::FailureAlarm { check: check.map(Into::into), log_hash: Digest::of(log) };
+    Command::Alarm { sweep: SWEEP, run: 0, raised: RaisedAlarm { alarm, worker: "w".into(), by_audit } }
+}
+
+/// Checks that `commands` leave run 0 with this mismatch or none, in every order and if each is sent twice.
+fn assert_mismatch_in_any_order(ledger: &Memory, mut commands: Vec<Command>, expected: Option<&str>) {
+    let mut random = fastrand::Rng::with_seed(1);
+    commands.extend(commands.clone());
+    for _ in 0..100 {
+        random.shuffle(&mut commands);
+        let mut ledger = ledger.clone();
+        ledger.apply_all(commands.clone());
+        let found = ledger.view().audit(SWEEP, 0).unwrap().map(|audit| format!("{:?}", audit.finding));
+        assert_eq!(found.is_some(), expected.is_some(), "{commands:#?}");
+        assert!(found.unwrap_or_default().contains(expected.unwrap_or_default()));
+        assert_eq!(ledger.sweep().state, SweepState::Finished);
+    }
+}
+
+#[test]
+fn a_failure_gets_a_mismatch_from_any_alarm_that_had_another_log() {
+    let ledger = Memory::with_sweep(spec(), 1);
+    let fail = || save(SWEEP, 0, RunOutcome::Fail, trace_of(0));
+    let own = |by_audit| alarm(Some("old-bug"), &trace_of(0)[1..], by_audit);
+    assert_mismatch_in_any_order(&ledger, vec![fail(), own(false), own(true)], None);
+    for by_audit in [false, true] {
+        for (check, named) in [(Some("new-bug"), "new-bug"), (None, "diverged")] {
+            let commands = vec![fail(), own(false), own(true), alarm(check, b"another log", by_audit)];
+            assert_mismatch_in_any_order(&ledger, commands, Some(named));
+        }
+    }
+}
+
+#[test]
+fn a_searchs_alarm_is_compared_with_its_checks_and_its_other_alarms() {
+    use seedbed_format::{Plan, Series, Strategy, Trace};
+
+    let file = include_bytes!("../../../../seedbed-format/tests/samples/fail.seedbed");
+    let (verdict, trace) = Trace::decode(file).unwrap().verdict();
+    let check = verdict.failures[0].check.clone();
+    let (verdict, trace) = (verdict.into(), Some(trace.into()));
+    let fail = Command::Save { sweep: SWEEP, run: 0, verdict, worker: "w".into(), trace };
+    let series = Series { strategy: Strategy::Exhaustive, ..Series::new("race", "0..1".parse().unwrap()) };
+    let submit = Command::Submit { sweep: SWEEP, spec: spec(), plan: Plan::new(vec![series]).unwrap() };
+    let mut ledger = Memory::default();
+    ledger.apply_all(Command::upload(BUILD.into()).chain([submit]));
+
+    let first = alarm(Some(&check), b"the first example", false);
+    assert_mismatch_in_any_order(&ledger, vec![fail.clone(), first.clone()], None);
+    assert_mismatch_in_any_order(&ledger, vec![fail.clone(), alarm(Some("new"), b"", false)], Some("new"));
+    assert_mismatch_in_any_order(&ledger, vec![fail, first, alarm(Some(&check), b"", false)], Some(&check));
+}
+
+#[test]
+fn a_paused_sweep_keeps_an_alarm() {
+    let mut ledger = Memory::with_sweep(spec(), 1);
+    ledger.apply_all([Command::Pause(SWEEP), alarm(Some("a-check"), b"", false), Command::Resume(SWEEP)]);
+    assert_eq!(ledger.apply(pass(0)), Err(Refusal::PassAfterAlarm(0)));
+}
+
+#[test]
+fn a_second_verdict_is_compared_although_its_file_never_arrived() {
+    let mut ledger = Memory::with_sweep(spec(), 2);
+    assert_eq!(ledger.apply_all([pass(0), save_as_file(0, &noise(1, 10))]), [Ok(New), Ok(Repeat)]);
+    assert_eq!(ledger.sweep().totals.audit_mismatches, 1);
+}
+
+#[test]
+fn a_submission_with_other_known_failures_is_no_repeat() {
+    let group = "0123456789".parse().unwrap();
+    let known = vec![seedbed_format::KnownFailure { group, reason: "old".into(), scenario: None }];
+    let listing = SweepSpec { known: seedbed_format::KnownFailures(known).into(), ..spec() };
+    let mut ledger = Memory::with_sweep(listing.clone(), 1);
+
+    assert_eq!(ledger.apply(submit(SWEEP, listing, 1)), Ok(Repeat));
+    assert_eq!(ledger.apply(submit(SWEEP, spec(), 1)), Err(Refusal::IdTaken(SWEEP)));
+}
+
+#[test]
+fn each_run_that_fails_or_diverges_in_an_audit_counts_once_towards_the_limit() {
+    let mut ledger = Memory::with_sweep(SweepSpec { stop_after_failures: Some(3), ..spec() }, 10);
+    ledger.apply_all([save(SWEEP, 0, RunOutcome::Fail, trace_of(0)), audit(0, mismatch())]);
+    ledger.apply_all([pass(1), audit(1, dispute(true)), audit(1, mismatch()), pass(2)]);
+    assert_eq!(ledger.sweep().state, SweepState::Open);
+
+    ledger.apply(audit(2, dispute(true))).unwrap();
+
+    assert_eq!(ledger.sweep().state, SweepState::Stopped);
+}
+
+#[test]
+fn commands_of_format_2_keep_their_meaning() {
+    let mut ledger = Memory::with_sweep(SweepSpec { stop_after_failures: Some(2), ..spec() }, 10);
+    let other = || alarm(Some("new-bug"), b"another log", false);
+    let fail = save(SWEEP, 0, RunOutcome::Fail, trace_of(0));
+
+    ledger.apply_all([other(), fail, other(), pass(1), audit(1, mismatch())].map(|it| of_format(2, it)));
+
+    assert_eq!((ledger.sweep().state, ledger.sweep().totals.audit_mismatches), (SweepState::Open, 1));
+}
+
+#[test]
+fn retention_keeps_the_sweeps_that_ended_last() {
+    let mut ledger = Memory::with_sweep(spec(), 1);
+    for id in [1, 2].map(SweepId) {
+        ledger.apply_all([submit(id, spec(), 1), Command::Cancel(id)]);
+    }
+    ledger.apply(pass(0)).unwrap();
+
+    ledger.collect_garbage(Duration::ZERO);
+
+    assert_eq!(Vec::from_iter(ledger.view().sweeps().unwrap().iter().map(|it| it.id.0)), [SWEEP.0, 2]);
+}
+
+/// Two copies of a ledger whose large sweep has been deleted. One applied its entries in format 1, and one later.
+fn deleted_in_two_formats(submitted_in: u32) -> [Memory; 2] {
+    use seedbed_format::encoding::compact;
+
+    use crate::ledger::stored::Storable;
+
+    let mut new = Memory::default();
+    new.apply_all(begin(20_000).into_iter().map(|command| of_format(submitted_in, command)));
+    new.apply_all((0..20_000).map(pass).chain([Command::Delete(SWEEP)]));
+    let mut old = new.clone();
+    for (_, value) in old.rows.range_mut(vec![tag::VERDICT]..vec![tag::VERDICT + 1]) {
+        *value = compact::encode(&SavedVerdict::decode(value).unwrap()).into();
+    }
+    [old, new]
+}
+
+#[test]
+fn rows_of_any_format_are_freed_at_the_same_pace() {
+    for format in [1, 3] {
+        let [mut old, mut new] = deleted_in_two_formats(format);
+        let mut slices = 0;
+        while old.view().file_len(Digest::of(BUILD)).unwrap().is_some() {
+            for ledger in [&mut old, &mut new] {
+                ledger.apply_all([of_format(format, collect_garbage(Duration::ZERO))]);
+            }
+            slices += 1;
+            assert!(old.rows.keys().eq(new.rows.keys()), "after {slices} slices of format {format}");
+        }
+        assert!(slices > 10);
+    }
+}
+
+#[test]
+fn copies_that_format_2_has_freed_unevenly_are_levelled() {
+    let mut ledgers = deleted_in_two_formats(2);
+    let mut collect = |format, slices| {
+        let [old, new] = ledgers.each_mut().map(|ledger| {
+            ledger.apply_all(vec![of_format(format, collect_garbage(Duration::ZERO)); slices]);
+            ledger.rows.len()
+        });
+        old == new
+    };
+    assert!(!collect(2, 5));
+    assert!(collect(3, 1));
+}

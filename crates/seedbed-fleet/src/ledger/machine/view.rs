@@ -9,7 +9,7 @@ use seedbed_runner::FailureAlarm;
 use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
 use crate::ledger::{
-    Audit, CHUNK_BYTES, Pending, Position, Refusal, SavedVerdict, StoreError, Sweep, SweepId,
+    Audit, CHUNK_BYTES, Pending, Position, Refusal, Retention, SavedVerdict, StoreError, Sweep, SweepId,
     UnfinishedAttempt,
 };
 
@@ -52,6 +52,11 @@ impl<'a> LedgerView<'a> {
         let starts =
             rows.map(|row| row.map(|(complement, incarnation)| Position { index: !complement, incarnation }));
         Ok(starts.collect::<Result<Vec<_>, _>>()?.into_iter().rev().collect())
+    }
+
+    /// The leader's settings, unless none has led since data format 3.
+    pub fn retention(&self) -> Result<Option<Retention>, StoreError> {
+        Ok(self.rows.row(&schema::globals())?.unwrap_or_default().retention)
     }
 
     /// One sweep.
@@ -135,7 +140,8 @@ impl<'a> LedgerView<'a> {
 
     /// What keeps a run that has no verdict from passing, if anything does.
     pub fn alarm(&self, id: SweepId, run: u64) -> Result<Option<FailureAlarm>, QueryError> {
-        Ok(self.run(id, run)?.1.alarm.filter(|raised| !raised.by_audit).map(|raised| raised.alarm))
+        let row = self.run(id, run)?.1;
+        Ok(row.alarm.filter(|raised| row.cursor.is_none() && !raised.by_audit).map(|raised| raised.alarm))
     }
 
     /// The result of one run's audit, if there is one.

@@ -21,8 +21,8 @@ use super::CommandResult;
 use super::history::HistorySummary;
 use super::raft_types::{Ballot, LogId, RaftEntry, Vote, founding_entry, position_of};
 use super::rejoin::gate::{RejoinGate, RejoinStep};
-use super::store::FORMAT;
 use super::store::log::{DiskIdentity, LogStore};
+use super::stored::FORMAT;
 use super::survey::{DiskReport, DiskSurvey};
 use crate::wire::{ClusterIdentity, CoordinatorId};
 

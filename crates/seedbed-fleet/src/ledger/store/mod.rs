@@ -36,13 +36,11 @@ use super::history::HistorySummary;
 use super::machine::LedgerView;
 use super::raft_types::{LogId, MESSAGE_BYTES, founding_entry, position_of};
 use super::roster::{Roster, cluster_size};
+use super::stored::FORMAT;
 use super::survey::DiskReport;
 use super::{Position, StoreError};
 use crate::durable::{create_directory, sync_directory, sync_tree};
 use crate::wire::ClusterIdentity;
-
-/// Raised whenever an older release could misread the rows or commands. Every older format still opens.
-pub const FORMAT: u32 = 2;
 
 const LEDGER: &str = "ledger";
 const DAMAGED: &str = "damaged";

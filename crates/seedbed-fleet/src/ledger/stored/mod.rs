@@ -6,7 +6,9 @@
 //! Numbers, bytes and Raft's own types are still stored by position.
 //!
 //! Coordinators apply one log entry at different times, and so perhaps with different releases. A stored command
-//! must therefore keep its meaning for good. New behaviour needs a new command or a new field.
+//! must therefore keep its meaning for good, so each log entry says in which format it was written, and is applied
+//! by that format's rules. For the same reason two coordinators can hold one row in different formats, so no answer
+//! may depend on a row's bytes.
 
 mod v1;
 
@@ -14,11 +16,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::Digest;
-use seedbed_format::encoding::{Malformed, compact};
-use serde::Serialize;
+use seedbed_format::encoding::{Malformed, compact, tagged};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use super::StoreError;
+pub use self::v1::row_length;
+use super::{Command, StoreError};
+
+/// Raised whenever an older release could misread the rows or commands. Every older format still opens.
+pub const FORMAT: u32 = 3;
 
 /// Begins every record since format 2. In format 1 each began with a number, and none was ever written like this.
 const TAGGED: &[u8] = &[0x80, 0x00];
@@ -51,6 +57,34 @@ macro_rules! record {
 }
 use record;
 
+/// The commands of a log entry since format 3. Format 2 stored a bare list, so its reader refuses this.
+#[derive(Serialize, Deserialize)]
+struct Write<C> {
+    format: u32,
+    commands: C,
+}
+
+impl Storable for Vec<Command> {
+    fn encode(&self) -> Bytes {
+        [TAGGED, &tagged::encode(&Write { format: FORMAT, commands: self })].concat().into()
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, StoreError> {
+        let write = match bytes.strip_prefix(TAGGED) {
+            None => v1::commands(bytes).map(|commands| Write { format: 1, commands }),
+            // This is how MessagePack begins a small map.
+            Some(write @ [0x80..=0x8f, ..]) => tagged::decode(write),
+            Some(list) => tagged::decode(list).map(|commands| Write { format: 2, commands }),
+        };
+        let Write { format, commands } = write.map_err(unreadable)?;
+        match format {
+            FORMAT => Ok(commands),
+            ..FORMAT => Ok(commands.into_iter().map(|it| Command::OfFormat(format, it.into())).collect()),
+            _ => Err(StoreError::Failed(format!("the log has data format {format}, from a later release"))),
+        }
+    }
+}
+
 impl Storable for () {}
 impl Storable for u64 {}
 impl Storable for String {}
@@ -65,16 +99,14 @@ fn unreadable(error: Malformed) -> StoreError {
 
 #[test]
 fn a_record_gains_fields_and_variants_and_a_bad_one_is_an_error() {
-    use seedbed_format::encoding::tagged;
-
-    use super::{Command, SweepId};
+    use super::SweepId;
 
     #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
     enum Later {
         Postpone,
         Cancel(SweepId),
     }
-    let later = |command| [TAGGED, &tagged::encode(&[command])].concat();
+    let later = |command| [TAGGED, &tagged::encode(&Write { format: FORMAT, commands: [command] })].concat();
 
     let known = Vec::<Command>::decode(&later(Later::Cancel(SweepId(7)))).unwrap();
     assert!(matches!(known[..], [Command::Cancel(SweepId(7))]));
@@ -84,4 +116,15 @@ fn a_record_gains_fields_and_variants_and_a_bad_one_is_an_error() {
     let fields = std::collections::BTreeMap::from([("added_later", 1), ("holders", 2), ("bytes", 3)]);
     let file = super::machine::schema::FileRow::decode(&[TAGGED, &tagged::encode(&fields)].concat()).unwrap();
     assert_eq!((file.holders, file.bytes), (2, 3));
+}
+
+#[test]
+fn a_log_entry_keeps_the_rules_of_its_format_and_no_earlier_reader_takes_it() {
+    let commands = vec![Command::Cancel(super::SweepId(7))];
+    let of_format_2 = Vec::<Command>::decode(&[TAGGED, &tagged::encode(&commands)].concat()).unwrap();
+    assert!(matches!(&of_format_2[..], [Command::OfFormat(2, it)] if matches!(**it, Command::Cancel(_))));
+
+    assert!(tagged::decode::<Vec<Command>>(&commands.encode()[TAGGED.len()..]).is_err());
+    let later = [TAGGED, &tagged::encode(&Write { format: FORMAT + 1, commands })].concat();
+    assert!(Vec::<Command>::decode(&later).unwrap_err().to_string().contains("later release"));
 }

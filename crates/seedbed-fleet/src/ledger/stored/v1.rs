@@ -6,12 +6,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use seedbed_format::encoding::{compact, tagged};
+use seedbed_format::encoding::{Malformed, compact, tagged};
 use seedbed_format::{Digest, Plan, RunOutcome};
 use serde::Deserialize;
 
 use super::{Storable, TAGGED, record, unreadable};
-use crate::ledger::machine::schema;
+use crate::ledger::machine::schema::{self, tag};
 use crate::ledger::{self, AuditFinding, Position, StoreError, SweepId, SweepState};
 
 /// Declares a struct as it was, and converts it to today's. Fields that were added since follow `with`.
@@ -32,9 +32,9 @@ macro_rules! frozen {
     };
 }
 
-frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 });
+frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 } with endings, retention, is_level);
 frozen!(schema::FileRow { bytes: u64, holders: u64 });
-frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool } with alarm);
+frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool } with alarm, other_alarm);
 frozen!(ledger::Audit { run: u64, worker: String, finding: AuditFinding });
 frozen!(ledger::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool });
 frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 });
@@ -46,7 +46,7 @@ frozen!(ledger::Sweep {
     state: SweepState,
     totals: SweepTotals,
     ended_at: Option<Duration>,
-});
+} with ending, passes_contradicted);
 frozen!(ledger::SweepSpec {
     name: String,
     build: Digest,
@@ -72,16 +72,40 @@ frozen!(ledger::SweepTotals {
 });
 
 record!(Plan, Plan);
-record!(Vec<ledger::Command>, Commands);
 
 /// The commands of one log entry.
-#[derive(Deserialize)]
-struct Commands(Vec<Command>);
+pub(super) fn commands(bytes: &[u8]) -> Result<Vec<ledger::Command>, Malformed> {
+    Ok(compact::decode::<Vec<Command>>(bytes)?.into_iter().map(Command::into).collect())
+}
 
-impl From<Commands> for Vec<ledger::Command> {
-    fn from(old: Commands) -> Self {
-        old.0.into_iter().map(Command::into).collect()
-    }
+/// How long a row of a sweep is in format 1, whichever format it is stored in. Fields that were added since count for
+/// nothing.
+pub fn row_length(kind: u8, value: &[u8]) -> Result<usize, StoreError> {
+    let encoded = match kind {
+        tag::PLAN => compact::encode(&Plan::decode(value)?),
+        tag::RUN => {
+            let schema::RunRow { cursor, unfinished, tries, audit_pending, .. } = Storable::decode(value)?;
+            compact::encode(&(cursor, unfinished, tries, audit_pending))
+        }
+        tag::UNFINISHED => {
+            let attempt = ledger::UnfinishedAttempt::decode(value)?;
+            compact::encode(&(attempt.run, attempt.id, attempt.worker, attempt.reason, attempt.uses_try))
+        }
+        tag::AUDIT => {
+            let audit = ledger::Audit::decode(value)?;
+            compact::encode(&(audit.run, audit.worker, audit.finding))
+        }
+        tag::VERDICT => {
+            let saved = ledger::SavedVerdict::decode(value)?;
+            let ledger::PackedVerdict { outcome, log_hash, checksum, encoded } = saved.verdict;
+            let verdict = (outcome, log_hash, checksum, encoded);
+            compact::encode(&(saved.run, verdict, saved.worker, saved.unfinished_attempts))
+        }
+        // These have only ever been stored in one way.
+        tag::TRACE | tag::CHUNK => return Ok(value.len()),
+        _ => return Ok(0),
+    };
+    Ok(encoded.len())
 }
 
 #[derive(Deserialize)]

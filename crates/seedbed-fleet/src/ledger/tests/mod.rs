@@ -5,6 +5,7 @@ mod disks;
 mod faults;
 mod files;
 mod races;
+mod released;
 mod retirement;
 mod samples;
 mod space;

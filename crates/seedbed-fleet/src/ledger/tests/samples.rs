@@ -19,8 +19,8 @@ use super::cluster::{Cluster, identity};
 use super::submit;
 use crate::builds::Pack;
 use crate::ledger::raft_types::{Ballot, LogId, Proposal, RaftEntry, Vote, founding_entry};
-use crate::ledger::store::{FORMAT, Store};
-use crate::ledger::stored::Storable;
+use crate::ledger::store::Store;
+use crate::ledger::stored::{FORMAT, Storable};
 use crate::ledger::*;
 
 const IN_STATE: SweepId = SweepId(0x10);
@@ -102,7 +102,7 @@ fn sample(format: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/samples/data-{format}.tar.gz"))
 }
 
-fn tar(archive: &Path, directory: &Path, arguments: &[&str]) {
+pub fn tar(archive: &Path, directory: &Path, arguments: &[&str]) {
     let mut tar = std::process::Command::new("tar");
     tar.arg("-zf").arg(archive).arg("-C").arg(directory).args(arguments);
     assert!(tar.status().unwrap().success(), "{tar:?}");

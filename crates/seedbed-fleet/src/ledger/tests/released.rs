@@ -1,0 +1,122 @@
+//! What the released commands themselves stored still opens whole.
+//!
+//! Each sample is a lone coordinator's data after real workers ran real sweeps: finished, cancelled, deleted and open
+//! ones, with every kind of verdict. Their builds are small programs that start the examples' builds. Beside each is
+//! a text: its cluster's id, and then what that release's `sweeps` and `verdicts` said of it. None is ever replaced.
+
+use std::fmt::Write;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use seedbed_format::{Digest, RunOutcome, Trace};
+use tempfile::TempDir;
+
+use super::cluster::soon;
+use super::samples::tar;
+use super::{save, trace_of};
+use crate::builds::Pack;
+use crate::config::{self, CoordinatorConfig, Layout};
+use crate::ledger::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_of_each_release_opens_whole_and_its_open_sweeps_go_on() {
+    for name in ["released-2", "released-1-then-2"] {
+        let directory = TempDir::new().unwrap();
+        let text = fs::read_to_string(sample(&format!("{name}.txt"))).unwrap();
+        let (cluster, expected) = text.split_once('\n').unwrap();
+        let files = config::init(directory.path(), &lone()).unwrap();
+        let (mut config, _) = CoordinatorConfig::load(&files.coordinator(1)).unwrap();
+        fs::remove_file(config.data.join("founder")).unwrap();
+        tar(&sample(&format!("{name}.tar.gz")), &config.data, &["--extract"]);
+        config.cluster.id = cluster.into();
+
+        // The second start reads what the first has written beside the old rows.
+        for is_last in [false, true] {
+            let ledger = lead(&config, &files.coordinator(1)).await;
+            assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, expected, "{name}");
+            if is_last {
+                finish_open_sweeps(&ledger).await;
+            }
+            ledger.shut_down().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_released_backup_restores_whole() {
+    let directory = TempDir::new().unwrap();
+    let text = fs::read_to_string(sample("released-2.txt")).unwrap();
+    let expected = text.split_once('\n').unwrap().1.replace(" open ", " paused ");
+
+    let file = restore(&sample("released-2.backup"), directory.path(), &lone()).unwrap().0.coordinator(1);
+
+    let ledger = lead(&CoordinatorConfig::load(&file).unwrap().0, &file).await;
+    assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, expected);
+    finish_open_sweeps(&ledger).await;
+    ledger.shut_down().await;
+}
+
+fn sample(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples").join(name)
+}
+
+fn lone() -> Layout {
+    Layout { coordinators: vec!["127.0.0.1:0".into()] }
+}
+
+async fn lead(config: &CoordinatorConfig, file: &Path) -> Ledger {
+    let CoordinatorConfig { cluster, data, ledger: settings, .. } = config.clone();
+    let config = LedgerConfig { cluster: cluster.id, id: 1, data, settings };
+    let ledger = Ledger::start(config, CoordinatorConfig::load(file).unwrap().1);
+    let has_opened = |phase: &LedgerPhase| {
+        matches!(
+            phase,
+            LedgerPhase::Leading { .. } | LedgerPhase::DiskFailed { .. } | LedgerPhase::Stopped(_)
+        )
+    };
+    let phase = soon("the start", ledger.phase().wait_for(has_opened)).await.unwrap().clone();
+    assert!(matches!(phase, LedgerPhase::Leading { .. }), "{phase}");
+    ledger
+}
+
+/// Reads everything, and gives it in the form of the samples' texts.
+fn describe(view: &LedgerView) -> Result<String, QueryError> {
+    let mut text = String::new();
+    for Sweep { id, spec, state, totals, .. } in view.sweeps()? {
+        let (plan, state) = (view.plan(id)?, format!("{state:?}").to_lowercase());
+        let mismatches = view.mismatches(id, usize::MAX)?.len();
+        writeln!(text, "sweep {id} {state} planned={} mismatches={mismatches}", plan.len()).unwrap();
+        let build = Pack::parse(view.file(spec.build_file)?).unwrap().unpack().unwrap();
+        assert_eq!(Digest::of(&build), spec.build);
+        assert_eq!(view.unfinished(id, 0..plan.len(), usize::MAX)?.len() as u64, totals.unfinished_attempts);
+        for (number, run) in (0..).map_while(|number| Some((number, plan.run(number)?))) {
+            let Some(saved) = view.verdict(id, number)? else { continue };
+            let (verdict, trace) = (saved.verdict.unpack()?, view.trace(id, number)?);
+            assert_eq!(Trace::decode(&trace).unwrap().verdict().0.outcome, verdict.outcome);
+            let log_hash = verdict.log_hash.map_or("-".into(), |hash| hash.to_string());
+            write!(text, "{number} {} {} {} {log_hash} ", run.scenario, run.seed, verdict.outcome).unwrap();
+            write!(text, "{} {} {}", Digest::of(&trace), verdict.nodes, verdict.datagrams).unwrap();
+            for failure in &verdict.failures {
+                let (check, shrunk) = (&failure.check, failure.shrunk);
+                write!(text, " {check}/{}/{}/{}", failure.group(), shrunk.nodes, shrunk.decisions).unwrap();
+            }
+            text.push('\n');
+        }
+    }
+    Ok(text)
+}
+
+async fn finish_open_sweeps(ledger: &Ledger) {
+    let remaining = |view: &LedgerView| {
+        let mut commands = Vec::new();
+        for Sweep { id, .. } in view.sweeps()?.into_iter().filter(|sweep| sweep.ended_at.is_none()) {
+            let runs = view.pending(id)?.runs.into_iter().flatten();
+            commands.push(Command::Resume(id));
+            commands.extend(runs.map(|run| save(id, run, RunOutcome::Inconclusive, trace_of(run))));
+        }
+        Ok(commands)
+    };
+    let (answers, _) = ledger.write(ledger.read_local(remaining).await.unwrap()).await.unwrap();
+    assert!(answers.len() > 4 && answers.iter().all(Result::is_ok), "{answers:?}");
+    assert!(ledger.read_local(remaining).await.unwrap().is_empty());
+}

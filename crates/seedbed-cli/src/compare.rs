@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use seedbed_format::{Digest, Plan, Provenance, Run, Trace};
+use seedbed_format::{Digest, Plan, Provenance, RaisedLimits, Run, Trace};
 use seedbed_report::{Comparison, Search, Subject, SweepFolder, SweepRecord, Trial, json, say};
 use seedbed_runner::{Build, Runner};
 
@@ -68,8 +68,9 @@ impl Args {
 
 /// What the reports of a sweep that began at `date` say about it, for people and for a later comparison.
 pub fn subject(date: SystemTime, build: Digest, provenance: &Provenance, plan: &Plan) -> Subject {
+    let limits = RaisedLimits::default();
     let date = humantime::format_rfc3339_seconds(date).to_string();
-    Subject { date, build: build.to_string(), provenance: provenance.clone(), plan: plan.clone() }
+    Subject { date, build: build.to_string(), provenance: provenance.clone(), plan: plan.clone(), limits }
 }
 
 fn open(folder: &Path) -> Result<SweepFolder, BadInput> {

@@ -9,8 +9,8 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
-use seedbed_format::{KnownFailures, Plan, RunOutcome, Seeds, Series, Strategy};
-use seedbed_report::{Output, Reporter, Saved, Tally};
+use seedbed_format::{KnownFailures, Plan, RaisedLimits, RunOutcome, Seeds, Series, Strategy};
+use seedbed_report::{Output, Reporter, Saved, Subject, Tally};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 use tokio::sync::mpsc;
 
@@ -100,10 +100,12 @@ impl Args {
         let tally = if self.seed.is_some() { tally.excusing_sometimes() } else { tally };
         let count = self.jobs.map_or_else(thread::available_parallelism, Ok)?;
         let jobs = Jobs { fail_fast: self.fail_fast, known, time_limit: self.time_limit, ..Jobs::new(count) };
-        let subject = subject(SystemTime::now(), build.digest(), build.provenance(), &plan);
+        let options = self.limits.options();
+        let limits = RaisedLimits::new(options.wall_limit, options.memory_limit);
+        let subject =
+            Subject { limits, ..subject(SystemTime::now(), build.digest(), build.provenance(), &plan) };
         let mut reporter =
             Reporter::start(tally, Output { sweep: None, json, folder: folder.for_reports() }).about(subject);
-        let options = self.limits.options();
         let uncalled = options.uncalled.clone();
         let ended =
             execute_until_stopped(jobs, &build, options, plan, &mut reporter, |reporter, number, judged| {

@@ -5,10 +5,10 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::log::Entry;
-use crate::stored::{clipped, last_that_fit, shortened};
+use crate::stored::{clipped, clipped_to, last_that_fit, shortened};
 use crate::{
-    Attempt, Choices, Ending, Failure, FailureSummary, GroupId, Horizon, LogSummary, Participant, Run,
-    Shrunk, StoredSchedule, Until,
+    Attempt, Choices, Ending, Failure, FailureSummary, Former, GroupId, Horizon, LogSummary, Participant,
+    Run, Shrunk, StoredSchedule, Until,
 };
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
@@ -28,7 +28,10 @@ pub struct Artifact {
     /// Whether shrinking ran out of budget, so that a smaller schedule may be within reach.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_out_of_budget: bool,
-    /// Later failures of the run that could not be shrunk free of this one, and so are taken for its damage.
+    /// Whether the failure is a *follower*: it was not shrunk free of the failures before it, and may be their damage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_follower: bool,
+    /// The followers of this failure, in a version 2 file. They had no artifacts of their own then.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub consequences: Vec<Failure>,
 }
@@ -53,6 +56,9 @@ pub struct Reproduction {
     /// Where a replay stops, if other failures come before this one.
     #[serde(default, skip_serializing_if = "Until::is_first_failure")]
     pub until: Until,
+    /// What earlier releases called the failure, if that was something else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former: Option<Former>,
 }
 
 impl Reproduction {
@@ -77,6 +83,7 @@ impl Reproduction {
             horizon: ending.horizon(),
             rules: ending.rules,
             until,
+            former: ending.former.clone(),
         }
     }
 
@@ -107,6 +114,7 @@ impl Artifact {
             last_events: last_that_fit(events),
             key_events: Vec::new(),
             is_out_of_budget: false,
+            is_follower: false,
             consequences: Vec::new(),
         }
     }
@@ -149,12 +157,22 @@ impl Artifact {
 
 impl From<&Artifact> for FailureSummary {
     fn from(artifact: &Artifact) -> Self {
-        let Reproduction { schedule, log, failure, .. } = &artifact.shrunk;
+        /// A run may have dozens of followers, and its verdict must stay small.
+        const FOLLOWER_MESSAGE_BYTES_MAX: usize = 1 << 10;
+        let Reproduction { schedule, log, failure, former, .. } = &artifact.shrunk;
+        // A follower's schedule also has the faults that the earlier failures need, so it says nothing of its own need.
+        let (circumstances, message) = if artifact.is_follower {
+            (failure.circumstances.clone(), clipped_to(&failure.message, FOLLOWER_MESSAGE_BYTES_MAX))
+        } else {
+            (artifact.shrunk.circumstances(), failure.message.clone())
+        };
         Self {
             check: failure.check.clone(),
             cause: failure.cause.clone(),
-            circumstances: artifact.shrunk.circumstances(),
-            message: failure.message.clone(),
+            circumstances,
+            is_follower: artifact.is_follower,
+            former: former.clone(),
+            message,
             shrunk: Shrunk { nodes: log.nodes, decisions: schedule.decisions() as u32 },
         }
     }

@@ -5,7 +5,8 @@ use crate::log::Filter;
 use crate::schedule::{Decision, Step};
 use crate::search::{Path, SearchSummary};
 use crate::{
-    Digest, EventId, Label, Measurement, NodeId, Run, Schedule, Signature, Until, Vec1, VirtualTime,
+    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Run, Schedule, Signature, Until, Vec1,
+    VirtualTime,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -178,6 +179,12 @@ pub struct Ending {
     /// Whether it stopped at a failure only because of [`Attempt::until`].
     #[serde(default)]
     pub could_go_on: bool,
+    /// How far it got, if it failed. An attempt that stopped because of [`Attempt::until`] was cut short.
+    #[serde(default, skip_serializing_if = "Extent::is_unknown")]
+    pub extent: Extent,
+    /// What earlier releases called its last distinct failure, if that was something else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former: Option<Former>,
     /// How often each of its distinct failures happened.
     #[serde(default)]
     pub instances: Vec<u64>,
@@ -190,6 +197,11 @@ pub struct Ending {
 }
 
 impl Ending {
+    /// Whether its last failure is one at which `until` stops, under its present name or its former one.
+    pub fn has_reached(&self, until: &Until) -> bool {
+        self.conclusion.failure().is_some_and(|last| until.stops_at_failure(last, self.former.as_ref()))
+    }
+
     /// What an attempt that goes further than this one needs to know, to take the rest of the declared steps.
     pub fn horizon(&self) -> Option<Horizon> {
         match self.workload {
@@ -350,6 +362,9 @@ pub struct Coverage {
     pub exercised: BTreeMap<String, u64>,
     /// Whether each `sometimes` held.
     pub sometimes: BTreeMap<String, bool>,
+    /// The windows that were not judged in full, because a failure ended the scenario.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub open_windows: BTreeSet<String>,
     /// For each kind of fault that the scenario allowed at some time, whether it occurred.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub faults: BTreeMap<String, bool>,

@@ -7,7 +7,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
 use crate::schedule::{Action, Decision, Fate, Impairment, Step};
-use crate::{Digest, Failure, Reproduction};
+use crate::{Digest, Failure, FailureSummary, Reproduction};
+
+const AFTER_RESTART: &str = "after a restart";
+const AFTER_DUPLICATE: &str = "after a duplicate";
+const AFTER_FORGERY: &str = "after a forged datagram";
+const WITH_SKEW: &str = "with a skewed calendar";
+/// Every circumstance that names the fault which a shrunk schedule needs.
+const NEEDS: [&str; 4] = [AFTER_RESTART, AFTER_DUPLICATE, AFTER_FORGERY, WITH_SKEW];
+/// The only circumstance of a wide group.
+const AFTER_FAILURE: &str = "after another failure";
 
 /// What all failures of one bug are expected to share. It has no line numbers, times, node names or addresses.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,6 +59,64 @@ impl fmt::Display for Signature {
     }
 }
 
+/// The check and cause that earlier releases gave a failure. Users have listed the ids that those led to.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Former {
+    /// The check's name.
+    pub check: String,
+    /// The way in which it failed.
+    pub cause: String,
+    /// Whether the former id still covers the failure. It does not if it was shared by plainly different failures.
+    pub is_accepted: bool,
+}
+
+impl Former {
+    /// The former signature of a failure that has these circumstances.
+    pub fn signature(&self, circumstances: &[String]) -> Signature {
+        Signature {
+            check: self.check.clone(),
+            cause: self.cause.clone(),
+            circumstances: circumstances.into(),
+        }
+    }
+}
+
+impl FailureSummary {
+    /// For a follower, an id that covers every follower with its check and cause, and no failure that stands alone.
+    pub fn wide_group(&self) -> Option<GroupId> {
+        let wide = || Signature { circumstances: vec![AFTER_FAILURE.into()], ..self.signature() }.group();
+        self.is_follower.then(wide)
+    }
+
+    /// Every id that covers it in a list of known failures, starting with its own.
+    pub fn covering_groups(&self) -> Vec<GroupId> {
+        let mut groups = self.groups_of(self.signature());
+        groups.extend(self.wide_group());
+        groups.extend(self.former_groups(true));
+        groups
+    }
+
+    /// The ids that covered it in earlier releases, and no longer do.
+    pub fn refused_groups(&self) -> Vec<GroupId> {
+        self.former_groups(false)
+    }
+
+    fn former_groups(&self, is_accepted: bool) -> Vec<GroupId> {
+        let former = self.former.iter().filter(|former| former.is_accepted == is_accepted);
+        former.flat_map(|former| self.groups_of(former.signature(&self.circumstances))).collect()
+    }
+
+    /// The signature's id. The fault that a follower needs is not known, so it also has the id for each need.
+    fn groups_of(&self, signature: Signature) -> Vec<GroupId> {
+        let with_need = NEEDS.iter().filter(|_| self.is_follower).map(|&need| {
+            let mut signature = signature.clone();
+            signature.circumstances.push(need.into());
+            signature.group()
+        });
+        [signature.group()].into_iter().chain(with_need).collect()
+    }
+}
+
 impl Reproduction {
     /// The circumstances by which a shrunk failure is grouped: its own, and for a scenario's own check, the kind of
     /// fault that it needs.
@@ -70,16 +137,16 @@ impl Reproduction {
         for decision in &self.schedule.whole()?.decisions {
             match decision {
                 Decision::Step(Step { action: Action::Restart { .. } | Action::Redeploy { .. }, .. }) => {
-                    return Some("after a restart");
+                    return Some(AFTER_RESTART);
                 }
-                Decision::Datagram { fate: Fate::Duplicate(_), .. } => need = Some("after a duplicate"),
+                Decision::Datagram { fate: Fate::Duplicate(_), .. } => need = Some(AFTER_DUPLICATE),
                 Decision::Datagram { fate: Fate::Damage(_) | Fate::Forge(..), .. } => {
-                    return Some("after a forged datagram");
+                    return Some(AFTER_FORGERY);
                 }
                 Decision::Step(Step {
                     action: Action::Impair { impairment: Impairment::Skew(_), .. },
                     ..
-                }) => return Some("with a skewed calendar"),
+                }) => return Some(WITH_SKEW),
                 _ => {}
             }
         }

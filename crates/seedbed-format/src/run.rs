@@ -23,14 +23,6 @@ pub struct Run {
     pub seed: u64,
 }
 
-impl Run {
-    /// The same run, without any setting of [`Parameter::SHARING`].
-    pub fn without_sharing_setting(mut self) -> Self {
-        self.parameters.remove(Parameter::SHARING);
-        self
-    }
-}
-
 /// A named input of a scenario.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parameter {
@@ -41,8 +33,7 @@ pub struct Parameter {
 }
 
 impl Parameter {
-    /// The setting that turns sharing off in any scenario that has no parameter of this name itself. It cannot change a
-    /// run's log, so traces leave it out.
+    /// The setting that turns sharing off in any scenario that has no parameter of this name itself.
     pub const SHARING: &str = "sharing";
 
     /// A parameter with this default.

@@ -77,8 +77,12 @@ impl Schedule {
 
 /// Cuts a failure's text, which may quote a value of any size, and says so.
 pub(crate) fn clipped(text: &str) -> String {
-    const BYTES_MAX: usize = 8 << 10;
-    match text.split_at(text.floor_char_boundary(BYTES_MAX)) {
+    clipped_to(text, 8 << 10)
+}
+
+/// The same, to about this many bytes.
+pub(crate) fn clipped_to(text: &str, bytes: usize) -> String {
+    match text.split_at(text.floor_char_boundary(bytes)) {
         (whole, "") => whole.into(),
         (start, rest) => format!("{start}... and {} bytes more", rest.len()),
     }

@@ -11,8 +11,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
+use crate::protocol::Limits;
 use crate::{
-    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, FailureSummary, Reproduction, Run,
+    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, Extent, FailureSummary, Reproduction, Run,
     RunOutcome, Schedule, Strategy, Vec1, Verdict, VirtualTime, Which,
 };
 
@@ -29,6 +30,32 @@ pub struct Trace {
     /// The decisions of a pass that followed a schedule, and not the run's strategy. An adapted replay is such a pass.
     #[serde(default, skip_serializing_if = "Option::is_none", with = "compact")]
     pub schedule: Option<Schedule>,
+    /// See [`Verdict::extent`].
+    #[serde(default, skip_serializing_if = "Extent::is_unknown")]
+    pub extent: Extent,
+    /// The limits that executing it again may need.
+    #[serde(default, skip_serializing_if = "RaisedLimits::is_none")]
+    pub limits: RaisedLimits,
+}
+
+/// Those of a run's limits that the user set above the usual ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaisedLimits {
+    /// How long an attempt may compute, or be stuck.
+    pub time: Option<Duration>,
+    /// The bytes that an attempt may have allocated at once.
+    pub memory: Option<u64>,
+}
+
+impl RaisedLimits {
+    /// These limits, without one on memory that is no higher than the usual.
+    pub fn new(time: Option<Duration>, memory: u64) -> Self {
+        Self { time, memory: Some(memory).filter(|&bytes| bytes > Limits::default().memory) }
+    }
+
+    fn is_none(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// What a trace stores to support its run's outcome. There is one variant for each [`RunOutcome`].
@@ -78,7 +105,14 @@ impl From<&Ending> for LogSummary {
 impl Trace {
     /// The trace of a run whose decisions came from its strategy, or are in its artifacts.
     pub fn new(build: Digest, run: Run, evidence: Evidence) -> Self {
-        Self { build, run, evidence, schedule: None }
+        Self {
+            build,
+            run,
+            evidence,
+            schedule: None,
+            extent: Extent::Unknown,
+            limits: RaisedLimits::default(),
+        }
     }
 
     /// The run's outcome.
@@ -128,7 +162,13 @@ impl Trace {
     /// [`failure_path`](Self::failure_path).
     pub fn of_failure(&self, index: usize) -> Option<Self> {
         let evidence = Evidence::failed(self.artifacts().get(index)?.clone());
-        Some(Self::new(self.build, self.run.clone(), evidence))
+        Some(self.with_evidence(evidence))
+    }
+
+    /// A trace of the same run, with the same limits, that has other evidence.
+    #[must_use]
+    pub fn with_evidence(&self, evidence: Evidence) -> Self {
+        Self { limits: self.limits, ..Self::new(self.build, self.run.clone(), evidence) }
     }
 
     /// The file of the failure at `index`, for the run whose file is `path`. The first failure's is the run's own, and
@@ -190,6 +230,7 @@ impl Trace {
                 _ => 1,
             },
             failures: self.failures(),
+            extent: self.extent.clone(),
             coverage: Coverage::default(),
         };
         (verdict, file)
@@ -200,5 +241,6 @@ impl Trace {
         verdict.outcome == self.outcome()
             && verdict.log_hash == self.log().map(|log| log.hash)
             && verdict.failures == self.failures()
+            && verdict.extent == self.extent
     }
 }

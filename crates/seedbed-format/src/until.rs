@@ -2,12 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, Signature};
+use crate::{Failure, Former, Signature};
 
 /// The failure at which an attempt stops. Up to that point, the choice makes no difference to the event log.
 ///
 /// An attempt can go on past a monitor's or a window's failure, and past a node's panic, which is then a crash. Any
-/// other failure ends it, as do [`EVENTS_MAX`](Self::EVENTS_MAX) and [`FAILURES_MAX`](Self::FAILURES_MAX).
+/// other failure ends it, as does [`FAILURES_MAX`](Self::FAILURES_MAX).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub enum Until {
@@ -21,8 +21,6 @@ pub enum Until {
 }
 
 impl Until {
-    /// How many entries the event log may gain after the first failure. A damaged network may never fall quiet.
-    pub const EVENTS_MAX: u64 = 500_000;
     /// How many distinct failures an attempt may have. A cause that quotes a name or a time makes each one distinct.
     pub const FAILURES_MAX: usize = 64;
 
@@ -38,6 +36,12 @@ impl Until {
             Self::Failure(wanted) => wanted == signature,
             Self::End => false,
         }
+    }
+
+    /// The same for a failure. A schedule that an earlier release stored names its failure by the former signature.
+    pub fn stops_at_failure(&self, failure: &Failure, former: Option<&Former>) -> bool {
+        self.stops_at(&failure.signature())
+            || former.is_some_and(|former| self.stops_at(&former.signature(&failure.circumstances)))
     }
 
     pub(crate) fn is_first_failure(&self) -> bool {

@@ -1,7 +1,7 @@
 //! The one result of a run.
 
 use crate::encoding::{Malformed, tagged};
-use crate::{Coverage, Digest, GroupId, Signature, v1};
+use crate::{Coverage, Digest, Extent, Former, GroupId, Signature, v1};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::time::Duration;
@@ -54,6 +54,9 @@ pub struct Verdict {
     pub attempts: u32,
     /// The distinct failures, in the order in which they happened. There are none unless the outcome is `Fail`.
     pub failures: Vec<FailureSummary>,
+    /// How far the run went on after its first failure. It says nothing unless the outcome is `Fail`.
+    #[serde(default, skip_serializing_if = "Extent::is_unknown")]
+    pub extent: Extent,
     /// What the run reached.
     pub coverage: Coverage,
 }
@@ -62,6 +65,11 @@ impl Verdict {
     /// The first failure, if the outcome is `Fail`.
     pub fn failure(&self) -> Option<&FailureSummary> {
         self.failures.first()
+    }
+
+    /// Why a run that failed may have more failures than are listed, as a clause.
+    pub fn shortfall(&self) -> Option<&str> {
+        self.extent.shortfall().filter(|_| self.outcome == RunOutcome::Fail)
     }
 
     /// The bytes in which a verdict is stored.
@@ -89,6 +97,12 @@ pub struct FailureSummary {
     /// What led to it; see [`Failure::circumstances`](crate::Failure::circumstances).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub circumstances: Vec<String>,
+    /// See [`Artifact::is_follower`](crate::Artifact::is_follower).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_follower: bool,
+    /// What earlier releases called it, if that was something else.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub former: Option<Former>,
     /// The shrunk failure's message.
     pub message: String,
     /// The size of the shrunk schedule.
@@ -100,6 +114,11 @@ impl FailureSummary {
     pub fn signature(&self) -> Signature {
         let Self { check, cause, circumstances, .. } = self.clone();
         Signature { check, cause, circumstances }
+    }
+
+    /// Whether it is a failure of this check, which may have had that name only in earlier releases.
+    pub fn is_of(&self, check: &str) -> bool {
+        self.check == check || self.former.as_ref().is_some_and(|former| former.check == check)
     }
 
     /// The group that it belongs to.

@@ -22,7 +22,7 @@ const INCONCLUSIVE: &[u8] = include_bytes!("samples/inconclusive.seedbed");
 const SAMPLES: [&[u8]; 4] = [PASS, FAIL, DIVERGED, INCONCLUSIVE];
 const LONG: &[u8] = include_bytes!("samples/long.seedbed");
 
-/// The same runs in version 2, which is the one that is written today.
+/// The same runs in version 2.
 const SAMPLES_2: [&[u8]; 4] = [
     include_bytes!("samples/pass-2.seedbed"),
     include_bytes!("samples/fail-2.seedbed"),
@@ -56,9 +56,9 @@ fn each_sample_is_written_without_loss_and_supports_only_its_own_verdict() {
 }
 
 #[test]
-fn each_sample_of_the_current_version_is_written_back_byte_for_byte() {
+fn each_sample_of_version_2_is_written_back_with_only_its_version_changed() {
     for file in SAMPLES_2.into_iter().chain([LONG_2]) {
-        assert_eq!(Trace::decode(file).unwrap().encode(), file);
+        assert_eq!(Trace::decode(file).unwrap().encode(), resealed(file, |file| file[8] = 3));
     }
 }
 
@@ -133,7 +133,7 @@ fn every_flipped_bit_is_noticed() {
 
 #[test]
 fn a_newer_an_extended_and_an_oversized_file_are_told_apart() {
-    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 3)), Err(DecodeError::Version(3)));
+    assert_eq!(Trace::decode(&resealed(PASS, |file| file[8] = 4)), Err(DecodeError::Version(4)));
     assert_eq!(Trace::decode(&[PASS, b"\n"].concat()), Err(DecodeError::Damaged));
     let mut huge = vec![0; Trace::BYTES_MAX + 1];
     huge[..PASS.len()].copy_from_slice(PASS);

@@ -2,7 +2,7 @@
 //!
 //! `cargo bench -p seedbed-report >/dev/null` includes printing every JSON line and writing the files.
 
-use seedbed_format::{Coverage, Digest, FailureSummary, Run, RunOutcome, Shrunk, Strategy, Verdict};
+use seedbed_format::{Coverage, Digest, Extent, FailureSummary, Run, RunOutcome, Shrunk, Strategy, Verdict};
 use seedbed_report::{Output, Reporter, Saved, Tally};
 use std::time::{Duration, Instant};
 
@@ -23,10 +23,13 @@ fn main() -> std::io::Result<()> {
         memory: 0,
         attempts: 1,
         failures: Vec::new(),
+        extent: Extent::Whole,
         coverage,
     };
     let shrunk = Shrunk { nodes: 2, decisions: 3 };
     let failure = FailureSummary {
+        is_follower: false,
+        former: None,
         check: "check".into(),
         cause: "cause".into(),
         circumstances: Vec::new(),

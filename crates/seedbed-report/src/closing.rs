@@ -3,7 +3,6 @@
 use crate::tally::{Example, FailureGroup};
 use crate::text::{counted, grouped, printable, rounded};
 use crate::{Audits, Status, Tally};
-use seedbed_format::RunOutcome;
 use std::fmt;
 
 /// How many entries of one list a terminal gets.
@@ -18,9 +17,10 @@ impl Tally {
             0 => String::new(),
             count => format!(" ({} in audits)", grouped(count)),
         };
-        let known = match self.known_runs() {
-            0 => String::new(),
-            count => format!(" ({} known)", grouped(count)),
+        let known = match (self.known_runs(), self.cut_short_runs()) {
+            (0, 0) => String::new(),
+            (known, 0) => format!(" ({} known)", grouped(known)),
+            (known, cut) => format!(" ({} known, {} known but cut short)", grouped(known), grouped(cut)),
         };
         format!(
             "{}: {} passed, {} failed{known}, {} diverged{in_audits}, {} inconclusive, {} pending",
@@ -33,7 +33,7 @@ impl Tally {
         )
     }
 
-    /// A line for each known group, each entry of the list that matched nothing, and each `sometimes` that known
+    /// A line for each known group, each entry of the list that matched nothing, and each `sometimes` or window that known
     /// failures kept from being judged.
     pub fn known_lines(&self) -> Vec<String> {
         let groups = self.new_and_known_groups().1.into_iter().map(|group| {
@@ -43,13 +43,19 @@ impl Tally {
         let unjudged = self.unjudged().into_iter().map(|(scenario, name)| {
             format!("Not judged: sometimes \"{name}\", since every run of {scenario} had a known failure")
         });
+        let open = self.open_windows().into_iter().map(|(scenario, name, runs)| {
+            let runs = counted(runs, "run");
+            format!(
+                "Not judged in full: the window \"{name}\", since a known failure ended {runs} of {scenario}"
+            )
+        });
         let unmatched = self.unmatched_known().into_iter().map(|entry| {
             format!(
                 "warning: no run had the known failure {} ({}); remove it if it is fixed",
                 entry.group, entry.reason
             )
         });
-        groups.chain(unjudged).chain(unmatched).map(|line| printable(&line)).collect()
+        groups.chain(unjudged).chain(open).chain(unmatched).map(|line| printable(&line)).collect()
     }
 
     /// The work done, in one line.
@@ -76,10 +82,10 @@ impl Tally {
         })
     }
 
-    /// The listed runs that diverged or were inconclusive.
+    /// The listed runs that diverged, were inconclusive, or were cut short after known failures.
     pub(crate) fn undecided(&self) -> Vec<&Example> {
         let listed = self.scenarios.values().flat_map(|scenario| &scenario.listed);
-        listed.filter(|example| example.outcome != RunOutcome::Fail).collect()
+        listed.filter(|example| example.status() != Status::Failed).collect()
     }
 
     fn write_coverage(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -124,7 +130,7 @@ impl fmt::Display for Tally {
             writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n")?;
         }
         write_some(f, self.undecided().into_iter(), |f, example| {
-            writeln!(f, "{} {}", Status::from(example.outcome).word(), printable(&example.title()))?;
+            writeln!(f, "{} {}", example.status().word(), printable(&example.title()))?;
             writeln!(f, "  {}\n", printable(&example.command()))
         })?;
         write_some(f, self.mismatches.iter(), |f, (number, difference)| {
@@ -146,7 +152,7 @@ fn write_group(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result 
     writeln!(f, "  {}", printable(group.smallest.message().lines().next().unwrap_or_default()))?;
     writeln!(f, "  smallest: {}", printable(&group.smallest.title()))?;
     writeln!(f, "  {}", printable(&group.smallest.command()))?;
-    writeln!(f, "  group: {}\n", group.id)
+    writeln!(f, "  group: {}\n", group.ids())
 }
 
 /// Writes the first few items, and says so if there are more.

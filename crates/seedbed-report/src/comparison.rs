@@ -249,6 +249,7 @@ mod tests {
             "known": "later", "artifact": "0", "examples": examples,
         });
         let subject = Subject {
+            limits: Default::default(),
             date: String::new(),
             build: build.into(),
             provenance: Default::default(),
@@ -258,6 +259,9 @@ mod tests {
         SweepFolder {
             path: build.into(),
             record: SweepRecord {
+                version: 2,
+                status: None,
+                cut_short: Default::default(),
                 subject,
                 runs,
                 groups,

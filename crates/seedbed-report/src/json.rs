@@ -42,6 +42,11 @@ pub struct VerdictLine<'a> {
     first_failure: Option<FailureFields<'a>>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     failures: Vec<FailureFields<'a>>,
+    /// Why a run that failed was not judged to its end.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cut_short: Option<&'a str>,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    open_windows: &'a BTreeSet<String>,
     log_hash: Option<String>,
     checksum: String,
     nodes: u32,
@@ -58,6 +63,9 @@ pub struct VerdictLine<'a> {
 #[derive(Debug, Serialize)]
 struct FailureFields<'a> {
     group: GroupId,
+    /// Only a follower has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    wide_group: Option<GroupId>,
     check: &'a str,
     cause: &'a str,
     circumstances: &'a [String],
@@ -71,6 +79,7 @@ impl<'a> From<Saved<'a>> for VerdictLine<'a> {
     fn from(Saved { number, run, verdict, artifact }: Saved<'a>) -> Self {
         let fields = |(index, failure): (usize, &'a FailureSummary)| FailureFields {
             group: failure.group(),
+            wide_group: failure.wide_group(),
             check: &failure.check,
             cause: &failure.cause,
             circumstances: &failure.circumstances,
@@ -93,6 +102,8 @@ impl<'a> From<Saved<'a>> for VerdictLine<'a> {
             outcome: verdict.outcome,
             first_failure: verdict.failures.iter().enumerate().map(fields).next(),
             failures: verdict.failures.iter().enumerate().map(fields).collect(),
+            cut_short: verdict.shortfall(),
+            open_windows: &verdict.coverage.open_windows,
             log_hash: verdict.log_hash.map(|hash| hash.to_string()),
             checksum: verdict.checksum.to_string(),
             nodes: verdict.nodes,
@@ -140,6 +151,8 @@ impl<'a> SearchLine<'a> {
 #[serde(tag = "type", rename = "group")]
 pub struct GroupLine<'a> {
     id: GroupId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    wide_id: Option<GroupId>,
     check: &'a str,
     cause: &'a str,
     circumstances: &'a [String],
@@ -156,6 +169,7 @@ impl<'a> GroupLine<'a> {
     pub fn all(tally: &'a Tally) -> impl Iterator<Item = Self> {
         tally.groups.sorted().into_iter().map(|group| Self {
             id: group.id,
+            wide_id: group.wide_id,
             check: &group.signature.check,
             cause: &group.signature.cause,
             circumstances: &group.signature.circumstances,
@@ -178,6 +192,8 @@ pub struct SummaryLine<'a> {
     fail: u64,
     /// The failed runs that had known failures only.
     known: u64,
+    /// The further ones that had known failures only, but were not judged to their end.
+    cut_short: u64,
     diverged: u64,
     inconclusive: u64,
     pending: u64,
@@ -187,6 +203,7 @@ pub struct SummaryLine<'a> {
     audit_mismatches: u64,
     unmet: Vec<&'a str>,
     unjudged: Vec<&'a str>,
+    open_windows: Vec<&'a str>,
     unmatched_known: Vec<GroupId>,
     unexercised: Vec<&'a str>,
     unused_faults: Vec<&'a str>,
@@ -205,6 +222,7 @@ impl<'a> SummaryLine<'a> {
             pass: tally.totals.pass,
             fail: tally.totals.fail,
             known: tally.known_runs(),
+            cut_short: tally.cut_short_runs(),
             diverged: tally.totals.diverged,
             inconclusive: tally.totals.inconclusive,
             pending: tally.pending(),
@@ -214,6 +232,7 @@ impl<'a> SummaryLine<'a> {
             audit_mismatches: tally.mismatch_count,
             unmet: names(tally.unmet()),
             unjudged: names(tally.unjudged()),
+            open_windows: tally.open_windows().into_iter().map(|(_, name, _)| name).collect(),
             unmatched_known: tally.unmatched_known().into_iter().map(|entry| entry.group).collect(),
             unexercised: names(tally.unexercised()),
             unused_faults: names(tally.unused_faults()),

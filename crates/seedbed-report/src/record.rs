@@ -1,14 +1,18 @@
 //! `report.json`: what a later command needs to know about a finished sweep.
 //!
-//! Teams keep these files from night to night, so fields are only ever added.
+//! Teams keep these files from night to night, so fields are only ever added. The version is raised when a reader
+//! that skipped a field would draw a wrong conclusion.
 
 use crate::files::RECORD;
 use crate::{Distribution, Tally};
-use seedbed_format::{GroupId, KnownFailures, Plan, Provenance, Signature};
+use seedbed_format::{GroupId, KnownFailures, Plan, Provenance, RaisedLimits, Signature};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs, io};
+
+/// The version that is written. The files of 0.2.0 have none, and are read as version 1.
+const VERSION: u32 = 2;
 
 /// When a sweep began, and what it tested. It displays as a phrase.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +26,9 @@ pub struct Subject {
     pub provenance: Provenance,
     /// Its runs.
     pub plan: Plan,
+    /// The limits that the user set for them.
+    #[serde(default)]
+    pub limits: RaisedLimits,
 }
 
 impl fmt::Display for Subject {
@@ -41,6 +48,15 @@ impl fmt::Display for Subject {
 /// The contents of `report.json`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SweepRecord {
+    /// The version of this record.
+    #[serde(default = "first_version")]
+    pub version: u32,
+    /// The exit status that its verdicts gave. Version 1 does not say.
+    #[serde(default)]
+    pub status: Option<u8>,
+    /// How many runs of each scenario failed and were not judged to their end, so that they may have had more failures.
+    #[serde(default)]
+    pub cut_short: BTreeMap<String, u64>,
     /// When it began, and what it tested.
     #[serde(flatten)]
     pub subject: Subject,
@@ -55,11 +71,18 @@ pub struct SweepRecord {
     pub measurements: Vec<Distribution>,
 }
 
+fn first_version() -> u32 {
+    1
+}
+
 /// One group of failures in a [`SweepRecord`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GroupRecord {
     /// Its id.
     pub id: GroupId,
+    /// The id of its followers' wide group, if it has followers.
+    #[serde(default)]
+    pub wide_id: Option<GroupId>,
     /// What its failures share.
     #[serde(flatten)]
     pub signature: Signature,
@@ -79,6 +102,7 @@ impl SweepRecord {
         let name = |file: &Option<PathBuf>| file.as_deref().and_then(Path::file_name).map(PathBuf::from);
         let groups = tally.groups.sorted().into_iter().map(|group| GroupRecord {
             id: group.id,
+            wide_id: group.wide_id,
             signature: group.signature.clone(),
             runs: group.runs_by_scenario.clone(),
             known: group.known.clone(),
@@ -86,7 +110,11 @@ impl SweepRecord {
             examples: group.first_runs.values().filter_map(|example| name(&example.artifact)).collect(),
         });
         let runs = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.totals.pass + of.totals.fail));
+        let cut_short = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.shortfalls));
         Self {
+            version: VERSION,
+            status: Some(tally.status().code()),
+            cut_short: cut_short.filter(|&(_, runs)| runs > 0).collect(),
             subject,
             runs: runs.collect(),
             groups: groups.collect(),
@@ -98,7 +126,12 @@ impl SweepRecord {
     /// Reads the record in a folder of reports.
     pub fn read(folder: &Path) -> io::Result<Self> {
         let path = folder.join(RECORD);
-        let record = fs::read(&path).and_then(|bytes| Ok(serde_json::from_slice(&bytes)?));
+        let record = fs::read(&path).and_then(|bytes| match serde_json::from_slice::<Self>(&bytes)? {
+            Self { version, .. } if version > VERSION => {
+                Err(io::Error::other(format!("it has version {version}; use the seedbed that wrote it")))
+            }
+            record => Ok(record),
+        });
         record
             .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
     }

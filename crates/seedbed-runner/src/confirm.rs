@@ -1,100 +1,83 @@
 //! From a failed attempt to its artifact.
 //!
 //! A failure counts only after it has been replayed from its recorded decisions, shrunk, and the shrunk schedule
-//! replayed too, all in fresh processes. A replay with another event log is a divergence. The one exception
-//! is a refusal at the very start of a run, which is saved as it happened.
+//! replayed too, all in fresh processes. A replay with another event log is a divergence.
 
 use seedbed_format::log::Filter;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Divergence, Ending, Evidence, Failure, Reproduction, Run, Schedule,
-    StoredSchedule, Until, VirtualTime,
+    Artifact, Attempt, Choices, Divergence, Ending, Evidence, Reproduction, Run, Schedule, StoredSchedule,
+    Until,
 };
 
 use crate::divergence::Execution;
 use crate::ending_cache::EndingCache;
 use crate::runner::On;
-use crate::shrink::{Damage, Effort, Separation, Shrunk, first_survey, shrink};
+use crate::shrink::{Effort, Separation, Shrunk, first_survey, shrink};
 use crate::stored_events::StoredEvents;
 use crate::{Error, Runner};
+
+/// A follower that shrinking left as it was is executed again for its story only if it has no more events than this.
+const TOLD_EVENTS_MAX: u64 = 100_000;
 
 /// What came of replaying a failure.
 pub(crate) enum Confirmed {
     Failure(Box<Artifact>),
-    Damage(Box<Damage>),
     Diverged(Box<Divergence>),
 }
 
 impl Runner {
     /// Replays the failure at which `attempt` stopped, shrinks it, and replays the result. Getting rid of the failures
-    /// before it is charged to `separation`.
+    /// before it is charged to `separation`. Without one the failure is only replayed, and is a follower.
     pub(crate) fn confirm(
         &mut self,
         attempt: &Attempt,
         failed: &Ending,
-        separation: &mut Separation,
+        separation: Option<&mut Separation>,
     ) -> Result<Confirmed, Error> {
         let (Some(failure), Some(recorded)) = (failed.conclusion.failure(), &failed.schedule) else {
             return Err(Error::Unfinished("no schedule was recorded".into()));
         };
-        if is_refused_at_start(failed) {
-            let only = Reproduction::new(StoredSchedule::Whole(recorded.clone()), failed, failure);
-            return Ok(Confirmed::Failure(Artifact::of_one(only, Vec::new()).into()));
-        }
         let replay = Attempt {
-            survey: first_survey(failed, failure),
+            survey: first_survey(failed, failure).filter(|_| separation.is_some()),
             ..replay_of(&attempt.run, recorded.clone(), attempt.until.clone())
         };
         let replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
         let execution = Execution::new("the run", attempt, failed);
-        match self.compare(&execution, &Execution::new("its replay", &replay, &replayed))? {
-            Some(divergence) => Ok(Confirmed::Diverged(divergence)),
-            None => self.shrink_replayed(
-                attempt,
-                Ending { survey: replayed.survey, ..failed.clone() },
-                separation,
-            ),
+        if let Some(divergence) =
+            self.compare(&execution, &Execution::new("its replay", &replay, &replayed))?
+        {
+            return Ok(Confirmed::Diverged(divergence));
         }
-    }
-
-    /// Shrinks the failure at which `attempt` stops, and replays the result. The failure has been replayed already, and
-    /// `failed` has the survey that the replay took.
-    pub(crate) fn shrink_replayed(
-        &mut self,
-        attempt: &Attempt,
-        mut failed: Ending,
-        separation: &mut Separation,
-    ) -> Result<Confirmed, Error> {
-        let (survey, failed) = (failed.survey.take(), &failed);
-        let (Some(failure), Some(recorded)) = (failed.conclusion.failure(), &failed.schedule) else {
-            return Err(Error::Unfinished("no schedule was recorded".into()));
-        };
-        let (effort, mut cache) =
-            (Effort { budget: self.options.shrink_budget, salt: 0 }, EndingCache::default());
-        let mut try_candidate = |candidate: &Attempt| {
-            let ending = cache.get_or_execute(candidate, || self.execute(On::First, candidate, &mut drop));
-            self.unless_hopeless(ending)
-        };
-        let (schedule, until, is_out_of_budget) =
-            match shrink(&attempt.run, failed, survey, effort, separation, &mut try_candidate)? {
-                Shrunk::Schedule { schedule, until, is_out_of_budget } => (schedule, until, is_out_of_budget),
-                Shrunk::Damage(damage) => return Ok(Confirmed::Damage(damage)),
-            };
-        let replay = replay_of(&attempt.run, recorded.clone(), attempt.until.clone());
-
-        // A shrunk schedule that is too long to store gives way to the original, which the seed can regenerate.
-        let is_too_long = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
-        let shrunk_replay =
-            if is_too_long { replay.clone() } else { replay_of(&attempt.run, schedule, until) };
         let stored = match attempt.choices {
             Choices::Strategy => StoredSchedule::original(recorded),
             // The schedule came from a search, so the seed cannot regenerate it.
             _ => StoredSchedule::Whole(recorded.clone()),
         };
         let original = Reproduction::new(stored, failed, failure);
+        let Some(separation) = separation else { return Ok(unshrunk(original, true)) };
+
+        let (effort, mut cache) =
+            (Effort { budget: self.options.shrink_budget, salt: 0 }, EndingCache::default());
+        let mut try_candidate = |candidate: &Attempt| {
+            let ending = cache.get_or_execute(candidate, || self.execute(On::First, candidate, &mut drop));
+            self.unless_hopeless(ending)
+        };
+        let Shrunk { schedule, until, is_out_of_budget, is_follower } =
+            shrink(&attempt.run, failed, replayed.survey, effort, separation, &mut try_candidate)?;
+        if is_follower && schedule == *recorded && failed.events > TOLD_EVENTS_MAX {
+            return Ok(unshrunk(original, true));
+        }
+        let replay = Attempt { survey: None, ..replay };
+
+        // A shrunk schedule that is too long to store gives way to the original, which the seed can regenerate.
+        let is_too_long = schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX;
+        let shrunk_replay =
+            if is_too_long { replay.clone() } else { replay_of(&attempt.run, schedule, until) };
+        let comes_after_others = original.until != Until::FirstFailure;
         let twice = self.execute_twice(&shrunk_replay, "the shrunk schedule");
         let Some((_, evidence)) = self.unless_hopeless(twice)? else {
             // The original has been replayed, so the failure stands without a shrunk schedule.
-            return Ok(Confirmed::Failure(Artifact::of_one(original, Vec::new()).into()));
+            return Ok(unshrunk(original, comes_after_others));
         };
         match evidence {
             Evidence::Failed(artifacts)
@@ -102,10 +85,12 @@ impl Runner {
             {
                 let (artifact, _) = artifacts.split_off_first();
                 let shrunk = if is_too_long { original.clone() } else { artifact.shrunk };
-                Ok(Confirmed::Failure(Artifact { original, shrunk, is_out_of_budget, ..artifact }.into()))
+                let is_follower = is_follower || (is_too_long && comes_after_others);
+                let artifact = Artifact { original, shrunk, is_out_of_budget, is_follower, ..artifact };
+                Ok(Confirmed::Failure(artifact.into()))
             }
             Evidence::Diverged(divergence) => Ok(Confirmed::Diverged(divergence)),
-            _ => self.confirm_unshrunk(&Execution::new("the run", attempt, failed), replay),
+            _ => self.confirm_unshrunk(&execution, replay),
         }
     }
 
@@ -118,7 +103,8 @@ impl Runner {
                 Ok(Confirmed::Diverged(divergence))
             }
             (None, Evidence::Failed(artifacts)) => {
-                Ok(Confirmed::Failure(artifacts.split_off_first().0.into()))
+                let is_follower = replay.until != Until::FirstFailure;
+                Ok(Confirmed::Failure(Artifact { is_follower, ..artifacts.split_off_first().0 }.into()))
             }
             (None, _) => Err(Error::Unfinished("a replay with the failure's own event log passed".into())),
         }
@@ -132,7 +118,7 @@ impl Runner {
         description: &'static str,
     ) -> Result<(Ending, Evidence), Error> {
         let ending = self.attempt(attempt, drop)?;
-        if ending.conclusion.failure().is_some_and(|last| !attempt.until.stops_at(&last.signature())) {
+        if ending.conclusion.failure().is_some() && !ending.has_reached(&attempt.until) {
             // Only other failures happened than the one that it was to stop at. An artifact ends at its failure.
             return self
                 .execute_twice(&Attempt { until: Until::FirstFailure, ..attempt.clone() }, description);
@@ -162,12 +148,10 @@ impl Runner {
     }
 }
 
-/// Whether a node was refused something before any decision took effect, and before the nodes could affect each other.
-/// There is nothing to shrink then, and every other seed is likely to end in the same way.
-fn is_refused_at_start(failed: &Ending) -> bool {
-    failed.conclusion.failure().is_some_and(|failure| failure.check == Failure::NO_ESCAPE)
-        && failed.schedule.as_ref().is_some_and(|schedule| schedule.decisions.is_empty())
-        && (failed.datagrams == 0 || failed.time == VirtualTime::ZERO)
+/// A failure whose original schedule has been replayed, and stands for the shrunk one too.
+fn unshrunk(original: Reproduction, is_follower: bool) -> Confirmed {
+    let artifact = Artifact::of_one(original, Vec::new());
+    Confirmed::Failure(Artifact { is_follower, is_out_of_budget: is_follower, ..artifact }.into())
 }
 
 /// The attempt that replays `schedule` until that failure.

@@ -79,7 +79,7 @@ impl Runner {
     /// Repeats a trace's run from its seed, as far as its last failure. If the event log differs, this machine is the
     /// auditor.
     pub fn audit(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
-        self.check_build(trace)?;
+        self.adopt(trace)?;
         let last = trace.artifacts().last().map(|artifact| &artifact.original);
         let until = last.map(|last| last.until.clone()).unwrap_or_default();
         let log = last
@@ -103,6 +103,8 @@ impl Runner {
         let Dispute { mut divergence, until, schedule, next: Some(step) } = dispute else {
             return Ok(dispute);
         };
+        // Both machines have finished these attempts before, and now also describe their logs.
+        self.extra_cpu = self.extra_for_confirming(&run.scenario);
         let attempt = repeat(run, &schedule, &until);
         let next = match self.step(&attempt, &mut divergence, step) {
             Err(Error::LogMismatch { .. }) => {

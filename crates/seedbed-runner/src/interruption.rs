@@ -2,7 +2,7 @@
 //!
 //! Once a check has failed, the runner makes attempts that it can do without: the one that goes on past the failure,
 //! and the shrinker's candidates. If such an attempt runs out of its memory limit, dies or hangs, it would do so on every
-//! machine, and the run carries on without it. If it was only slow, or was killed, a better machine would have used its
+//! machine, and the run carries on without it, marked as cut short if it was the one that went on. If it was only slow, or was killed, a better machine would have used its
 //! result. The whole try is then unfinished, so that the machine never decides what a verdict reports.
 
 use std::time::Duration;
@@ -48,17 +48,16 @@ impl Progress {
 }
 
 impl Runner {
-    /// Raises the time limit for the attempts that follow a failure. A replay also has to load its schedule, so a run that
-    /// barely met the limit needs a longer one. And a hang takes time to recognise, however short the limit is.
-    pub(crate) fn extend_time_limit(&mut self) {
-        self.extra_cpu = 2 * self.usage.cpu + self.options.shortest_hang * 5 / 4;
-    }
-
     /// Gives `None` if the latest attempt could not have finished on any machine. An interrupted one stays an error.
     pub(crate) fn unless_hopeless<T>(&self, result: Result<T, Error>) -> Result<Option<T>, Error> {
+        self.or_why_hopeless(result).map(Result::ok)
+    }
+
+    /// The same, with the reason in place of `None`.
+    pub(crate) fn or_why_hopeless<T>(&self, result: Result<T, Error>) -> Result<Result<T, String>, Error> {
         match result {
-            Err(Error::Unfinished(_)) if !self.was_interrupted => Ok(None),
-            other => other.map(Some),
+            Err(Error::Unfinished(why)) if !self.was_interrupted => Ok(Err(why)),
+            other => other.map(Ok),
         }
     }
 }

@@ -7,12 +7,11 @@
 use std::time::Duration;
 
 use seedbed_format::protocol::Usage;
-use seedbed_format::{
-    Attempt, Choices, Coverage, Ending, Evidence, Parameter, Run, Strategy, Trace, Verdict,
-};
+use seedbed_format::{Attempt, Choices, Ending, Evidence, Extent, Run, Strategy, Trace, Verdict};
 
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
+use crate::later_failures::extent_of;
 use crate::runner::On;
 use crate::shrink::Separation;
 use crate::{Error, FailureAlarm, Runner, Tries};
@@ -78,13 +77,13 @@ impl Runner {
         on_alarm: impl FnOnce(&FailureAlarm),
     ) -> Result<JudgedRun, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
-        self.usage = Usage::default();
+        (self.usage, self.extra_cpu) = (Usage::default(), Duration::ZERO);
         if run.strategy == Strategy::Exhaustive {
             return self.try_search(run, on_alarm);
         }
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let ending = self.attempt(&attempt, drop)?;
-        let (mut cpu, mut coverage) = (self.usage.cpu, ending.coverage.clone());
+        let cpu = self.usage.cpu;
 
         let execution = Execution::new("the run", &attempt, &ending);
         let evidence = match ending.conclusion.failure() {
@@ -100,55 +99,52 @@ impl Runner {
             Some(failure) => {
                 let alarm = FailureAlarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
                 on_alarm(&alarm);
-                let confirmed = self.confirm_all(&attempt, &ending);
+                let confirmed = self.confirm_all(&attempt, ending);
                 self.extra_cpu = Duration::ZERO;
-                let evidence;
-                (evidence, cpu, coverage) = confirmed.map_err(|error| match error {
+                return confirmed.map_err(|error| match error {
                     Error::Unfinished(why) => {
                         Error::Unfinished(format!("{alarm}, but its replay did not finish: {why}"))
                     }
                     other => other,
-                })?;
-                evidence
+                });
             }
         };
+        Ok(self.judged(self.trace(run, evidence), ending, cpu))
+    }
 
-        let mut judged = JudgedRun::from(self.trace(run, evidence));
-        judged.verdict = Verdict {
+    /// The verdict of `trace`, with the counts of the attempt that went furthest. `cpu` is the share of the run itself.
+    fn judged(&self, trace: Trace, furthest: Ending, cpu: Duration) -> JudgedRun {
+        let judged = JudgedRun::from(trace);
+        let verdict = Verdict {
+            nodes: furthest.nodes,
+            datagrams: furthest.datagrams,
             cpu,
             shrink_cpu: self.usage.cpu - cpu,
             memory: self.usage.peak_memory,
-            coverage,
+            coverage: furthest.coverage,
             ..judged.verdict
         };
-        Ok(judged)
+        JudgedRun { verdict, ..judged }
     }
 
     pub(crate) fn trace(&self, run: &Run, evidence: Evidence) -> Trace {
-        let is_scenarios_own =
-            self.scenario(&run.scenario).is_ok_and(|listing| listing.declares(Parameter::SHARING));
-        let run = if is_scenarios_own { run.clone() } else { run.clone().without_sharing_setting() };
-        Trace::new(self.build.digest(), run, evidence)
+        let limits = self.raised_limits(&run.scenario);
+        Trace { limits, ..Trace::new(self.build.digest(), run.clone(), evidence) }
     }
 
-    /// Goes on past the failure at which `attempt` stopped, and confirms that one and the later ones. Also returns the
-    /// processor time and the coverage of the run itself.
-    fn confirm_all(
-        &mut self,
-        attempt: &Attempt,
-        failed: &Ending,
-    ) -> Result<(Evidence, Duration, Coverage), Error> {
-        self.extend_time_limit();
+    /// Goes on past the failure at which `attempt` stopped, and confirms that one and the later ones.
+    fn confirm_all(&mut self, attempt: &Attempt, failed: Ending) -> Result<JudgedRun, Error> {
+        self.extend_time_limit(&attempt.run.scenario);
         let continuation = failed.could_go_on.then(|| self.go_on(&attempt.run)).transpose()?;
-        let whole = continuation.as_ref().and_then(|each| each.ending.as_ref()).unwrap_or(failed);
-        let (cpu, coverage) = (self.usage.cpu, whole.coverage.clone());
-        self.extend_time_limit();
-        let evidence = match (self.confirm(attempt, failed, &mut Separation::default())?, continuation) {
-            (Confirmed::Diverged(divergence), _) => Evidence::Diverged(divergence),
-            (Confirmed::Damage(_), _) => unreachable!("no failure comes before the first"),
-            (Confirmed::Failure(first), None) => Evidence::failed(*first),
-            (Confirmed::Failure(first), Some(continuation)) => self.confirm_later(*first, &continuation)?,
+        let cpu = self.usage.cpu;
+        self.extend_time_limit(&attempt.run.scenario);
+        let first = self.confirm(attempt, &failed, Some(&mut Separation::default()))?;
+        let (evidence, extent) = match (first, &continuation) {
+            (Confirmed::Diverged(divergence), _) => (Evidence::Diverged(divergence), Extent::Unknown),
+            (Confirmed::Failure(first), None) => (Evidence::failed(*first), extent_of(&failed)),
+            (Confirmed::Failure(first), Some(continuation)) => self.confirm_later(*first, continuation)?,
         };
-        Ok((evidence, cpu, coverage))
+        let furthest = continuation.and_then(|each| each.ending.ok()).unwrap_or(failed);
+        Ok(self.judged(Trace { extent, ..self.trace(&attempt.run, evidence) }, furthest, cpu))
     }
 }

@@ -1,18 +1,20 @@
 //! Seeing behind a run's first failure, so that a common bug does not hide a rare one.
 //!
-//! A run that has failed is executed once more, and this time goes on past its failures. A few of the later ones are
-//! chosen, and each is replayed and shrunk like the first. The choice follows the run's seed, so it depends on no other
+//! A run that has failed is executed once more, and this time goes on past its failures. Every later one is replayed and
+//! reported. A few are chosen to be shrunk like the first. The choice follows the run's seed, so it depends on no other
 //! run, and over a sweep every kind of failure gets its turn.
 
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use seedbed_format::{Artifact, Attempt, Checkpoint, Choices, Ending, Evidence, Failure, Run, Until, Vec1};
+use seedbed_format::{
+    Artifact, Attempt, Checkpoint, Choices, Ending, Evidence, Extent, Failure, Run, Until, Vec1,
+};
 
-use crate::confirm::{Confirmed, replay_of};
+use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::runner::On;
-use crate::shrink::{Damage, Separation, first_survey};
+use crate::shrink::Separation;
 use crate::{Error, Runner};
 
 /// How many of a run's later failures are shrunk, at most.
@@ -27,13 +29,17 @@ const THOROUGH_EVERY: u32 = 16;
 /// What an attempt found when it went on past its failures.
 pub(crate) struct Continuation {
     attempt: Attempt,
-    /// `None` if the attempt died, hung or ran out of memory.
-    pub(crate) ending: Option<Ending>,
+    /// The error says how the attempt died, hung or ran out of memory.
+    pub(crate) ending: Result<Ending, String>,
     /// The distinct failures, in order, starting with the run's first.
     failures: Vec<Failure>,
 }
 
 impl Continuation {
+    fn extent(&self) -> Extent {
+        self.ending.as_ref().map_or_else(|why| Extent::CutShort(why.clone()), extent_of)
+    }
+
     /// The positions of the later failures, in the order in which they are to be shrunk.
     ///
     /// A failure that fills this run will be in many others too, so one that happened seldom is likelier to come first.
@@ -62,7 +68,7 @@ impl Continuation {
 
     /// The hash of the log up to one of the failures.
     fn checkpoint(&self, position: usize) -> Option<&Checkpoint> {
-        self.ending.as_ref()?.failure_checkpoints.get(position)
+        self.ending.as_ref().ok()?.failure_checkpoints.get(position)
     }
 }
 
@@ -71,83 +77,98 @@ impl Runner {
     pub(crate) fn go_on(&mut self, run: &Run) -> Result<Continuation, Error> {
         let attempt = Attempt { until: Until::End, ..Attempt::new(run.clone(), Choices::Strategy) };
         let ending = self.execute(On::First, &attempt, &mut drop);
-        let ending = self.unless_hopeless(ending)?;
+        let ending = self.or_why_hopeless(ending)?;
         Ok(Continuation { attempt, ending, failures: std::mem::take(&mut self.sent_failures) })
     }
 
-    /// Adds to the artifact of a run's first failure those of its later ones.
+    /// Adds to the artifact of a run's first failure those of all its later ones, and says how far the run was judged.
     pub(crate) fn confirm_later(
         &mut self,
         first: Artifact,
         continuation: &Continuation,
-    ) -> Result<Evidence, Error> {
-        // Each failure needs a replay of the run up to it. Together those may be as long as the run, so any one fits.
+    ) -> Result<(Evidence, Extent), Error> {
+        // The chosen failures may together be as long as the run, so any one fits.
         let mut replay_budget =
             continuation.ending.as_ref().map_or(0, |ending| ending.events).max(REPLAY_BUDGET_MIN);
         let mut separation = Separation {
             budget: self.options.shrink_budget / SEPARATION_DIVISOR,
             is_thorough: continuation.is_thorough(),
+            shrinks_followers: false,
         };
-        let mut confirmed = BTreeMap::new();
+        let (mut confirmed, mut chosen, mut extent) = (BTreeMap::new(), 0, continuation.extent());
+        if continuation.failures.first().is_none_or(|again| again.location != first.original.failure.location)
+        {
+            extent = Extent::CutShort("it did not fail in the same way when it was repeated".into());
+        }
         for position in continuation.by_priority() {
             let events = continuation.checkpoint(position).map_or(0, |checkpoint| checkpoint.events);
-            if events > replay_budget && !continuation.has_few() {
-                continue;
+            let is_chosen = continuation.has_few()
+                || (chosen < CHOSEN_MAX && events <= replay_budget && separation.budget > 0);
+            if is_chosen {
+                (chosen, replay_budget) = (chosen + 1, replay_budget.saturating_sub(events));
             }
-            replay_budget = replay_budget.saturating_sub(events);
-            let result = self.confirm_one(continuation, position, &mut separation);
-            // A failure that cannot be replayed is not reported. The run has failed all the same.
-            confirmed.insert(position, self.unless_hopeless(result)?.flatten());
-            if confirmed.len() == CHOSEN_MAX || (separation.budget == 0 && !continuation.has_few()) {
-                break;
+            let result = self.confirm_one(continuation, position, is_chosen.then_some(&mut separation));
+            match self.or_why_hopeless(result)? {
+                Ok(Confirmed::Failure(artifact)) => _ = confirmed.insert(position, *artifact),
+                Ok(Confirmed::Diverged(divergence)) => {
+                    return Ok((Evidence::Diverged(divergence), Extent::Unknown));
+                }
+                Err(why) => {
+                    let check = &continuation.failures[position].check;
+                    extent = Extent::CutShort(format!(
+                        "the check `{check}` failed too, but was not confirmed: {why}"
+                    ));
+                }
             }
         }
-
         let mut artifacts = Vec1::new(first);
-        for each in confirmed.into_values().flatten() {
-            match each {
-                Confirmed::Failure(artifact) => artifacts.push(*artifact),
-                Confirmed::Damage(damage) => file_under_culprit(*damage, &mut artifacts),
-                Confirmed::Diverged(divergence) => return Ok(Evidence::Diverged(divergence)),
-            }
-        }
-        Ok(Evidence::Failed(artifacts))
+        artifacts.extend(confirmed.into_values());
+        Ok((Evidence::Failed(artifacts), extent))
     }
 
-    /// Confirms one of the later failures.
+    /// Confirms one of the later failures, and shrinks it if it is given a `separation`.
     ///
-    /// A replay of the whole schedule that stops at the failure takes just the decisions that came before it. So one
-    /// execution both confirms the failure and gives it a schedule and a log of its own.
+    /// The run is executed again up to that failure, to record its schedule. A part of the whole run's schedule would
+    /// not do: a strategy amends decisions that it has made, so the seed could not regenerate that part.
     fn confirm_one(
         &mut self,
         continuation: &Continuation,
         position: usize,
-        separation: &mut Separation,
-    ) -> Result<Option<Confirmed>, Error> {
-        let failure = &continuation.failures[position];
-        let attempt = Attempt { until: Until::Failure(failure.signature()), ..continuation.attempt.clone() };
-        let Some((whole @ Ending { schedule: Some(schedule), .. }, checkpoint)) =
-            continuation.ending.as_ref().zip(continuation.checkpoint(position))
-        else {
-            // The attempt that went on died before it could send its schedule, so the run has to record another.
-            let ending = self.attempt(&attempt, drop)?;
-            let is_again = ending.conclusion.failure() == Some(failure);
-            return is_again.then(|| self.confirm(&attempt, &ending, separation)).transpose();
-        };
-        let replay = replay_of(&attempt.run, schedule.clone(), attempt.until.clone());
-        let replay = Attempt { survey: first_survey(whole, failure), ..replay };
-        let replayed = self.attempt_on(On::Second, &replay, &mut drop)?;
-        if replayed.failure_checkpoints.last() == Some(checkpoint) {
-            return self.shrink_replayed(&attempt, replayed, separation).map(Some);
+        separation: Option<&mut Separation>,
+    ) -> Result<Confirmed, Error> {
+        let until = Until::Failure(continuation.failures[position].signature());
+        let attempt = Attempt { until, ..continuation.attempt.clone() };
+        let ending = self.attempt(&attempt, drop)?;
+        if let Ok(whole) = &continuation.ending
+            && ending.failure_checkpoints.last() != continuation.checkpoint(position)
+            && let Some(divergence) = self.compare(
+                &Execution::new("the run", &continuation.attempt, whole),
+                &Execution::new("its repeat", &attempt, &ending),
+            )?
+        {
+            return Ok(Confirmed::Diverged(divergence));
         }
-        let first = Execution::new("the run", &continuation.attempt, whole);
-        Ok(self.compare(&first, &Execution::new("its replay", &replay, &replayed))?.map(Confirmed::Diverged))
+        if !ending.has_reached(&attempt.until) {
+            return Err(Error::Unfinished("it did not fail when it was repeated".into()));
+        }
+        self.confirm(&attempt, &ending, separation)
     }
 }
 
-/// Mentions the damage in the artifact of the failure that did it, if the run reports that one.
-pub(crate) fn file_under_culprit(Damage { failure, culprit }: Damage, artifacts: &mut [Artifact]) {
-    if let Some(artifact) = artifacts.iter_mut().find(|each| each.shrunk.failure.signature() == culprit) {
-        artifact.consequences.push(failure);
+/// How far an attempt got that failed, and was not asked to stop.
+///
+/// Builds of 0.2.0 do not say. They stopped at their 64th failure, or 500,000 entries after their first.
+pub(crate) fn extent_of(ending: &Ending) -> Extent {
+    const OLD_EVENTS_MAX: u64 = 500_000;
+    let (checkpoints, events) = (&ending.failure_checkpoints, ending.events);
+    match (&ending.extent, checkpoints.first(), checkpoints.last()) {
+        (Extent::Unknown, Some(first), Some(last))
+            if last.events < events
+                && events < first.events + OLD_EVENTS_MAX - 1
+                && checkpoints.len() < Until::FAILURES_MAX =>
+        {
+            Extent::Whole
+        }
+        (extent, ..) => extent.clone(),
     }
 }

@@ -33,7 +33,7 @@ impl Regressions {
     pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
         let evidence = Evidence::failed(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() });
-        let kept = Trace::new(trace.build, trace.run.clone(), evidence);
+        let kept = trace.with_evidence(evidence);
         if kept.digested(Which::Shrunk).is_some() || kept.encode().len() > Trace::BYTES_MAX {
             return Err(Error::Input(format!(
                 "shrinking left {} decisions, which are too many to keep; find the failure in a smaller run",

@@ -14,7 +14,7 @@ use seedbed_format::log::{Entry, Filter};
 use seedbed_format::protocol::Version;
 use seedbed_format::{
     Artifact, Attempt, Choices, Conclusion, Divergence, Ending, Evidence, Failure, Horizon, LogSummary,
-    Participant, Reproduction, Run, Schedule, StoredSchedule, Trace, VirtualTime, Which,
+    Participant, Reproduction, Run, Schedule, StoredSchedule, Trace, Until, VirtualTime, Which,
 };
 
 pub use self::diff::StoredLog;
@@ -56,7 +56,7 @@ impl Runner {
             let (attempt, log) = self.recorded(trace, which)?;
             return self.replay_and_print(&attempt, log);
         };
-        self.check_build(trace)?;
+        self.adopt(trace)?;
         let attempt = |choices| of.attempt(&trace.run, choices);
         let mut regenerated = self.replay_attempt(&attempt(Choices::Strategy), &of.log)?;
         if regenerated.divergence.is_some() {
@@ -100,7 +100,7 @@ impl Runner {
         if let Some(whole) = of.schedule.whole() {
             return Ok(whole.clone());
         }
-        self.check_build(trace)?;
+        self.adopt(trace)?;
         expect_schedule(of, &mut self.attempt(&of.attempt(&trace.run, Choices::Strategy), drop)?)
     }
 
@@ -121,7 +121,7 @@ impl Runner {
             return expect_log(log.hash, ending.log_hash).map(|()| ending);
         };
         // Regenerating the schedule regenerates its log too.
-        self.check_build(trace)?;
+        self.adopt(trace)?;
         let attempt = of.attempt(&trace.run, Choices::Strategy);
         let mut ending = self.attempt_logged(narrowed(filter, &of.log), attempt, on_entry)?;
         ending.schedule = Some(expect_schedule(of, &mut ending)?);
@@ -229,7 +229,8 @@ impl Runner {
         Ok(Trace { schedule, ..self.trace(&run, evidence) })
     }
 
-    fn changed_run(&self, trace: &Trace, changes: &BTreeMap<String, String>) -> Result<Run, Error> {
+    fn changed_run(&mut self, trace: &Trace, changes: &BTreeMap<String, String>) -> Result<Run, Error> {
+        self.adopt_limits(trace);
         let mut run = trace.run.clone();
         run.parameters.extend(changes.clone());
         self.check_names(&run.scenario, run.parameters.keys())?;
@@ -249,8 +250,8 @@ impl Runner {
 
     fn fails_within(&mut self, trace: &Trace, reach: Reach) -> Result<bool, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
-        self.check_names(&trace.run.scenario, trace.run.parameters.keys())?;
-        Ok(self.search_near(&trace.run, artifact, reach)?.is_some())
+        let run = self.changed_run(trace, &BTreeMap::new())?;
+        Ok(self.search_near(&run, artifact, reach)?.is_some())
     }
 
     /// Executes `run` under one of the schedules of `artifact`, which is the first of `trace`.
@@ -306,14 +307,9 @@ impl Runner {
 
     /// Executes the run of a diverged or inconclusive trace anew, and repeats it if it passes.
     pub fn rerun(&mut self, trace: &Trace) -> Result<JudgedRun, Error> {
-        self.check_build(trace)?;
+        self.adopt(trace)?;
         let judged = self.run(&trace.run)?;
         self.check_pass(judged, None)
-    }
-
-    pub(crate) fn check_build(&self, trace: &Trace) -> Result<(), Error> {
-        let (expected, found) = (trace.build, self.build.digest());
-        if expected == found { Ok(()) } else { Err(Error::WrongBuild { expected, found }) }
     }
 
     /// The attempt that regenerates one of a trace's logs, and that log.
@@ -322,7 +318,7 @@ impl Runner {
         trace: &'t Trace,
         which: Which,
     ) -> Result<(Attempt, &'t LogSummary), Error> {
-        self.check_build(trace)?;
+        self.adopt(trace)?;
         match (&trace.evidence, which) {
             (Evidence::Failed(artifacts), _) => {
                 let reproduction = artifacts.first().get(which);
@@ -360,10 +356,12 @@ fn narrowed(filter: Filter, log: &LogSummary) -> Filter {
 /// Takes the schedule that `regenerated` recorded, if it is the one that `of` describes.
 fn expect_schedule(of: &Reproduction, regenerated: &mut Ending) -> Result<Schedule, Error> {
     expect_log(of.log.hash, regenerated.log_hash)?;
+    // Version 2 took a later failure's digest from a part of the whole run's schedule, which no seed regenerates.
+    let has_no_true_digest = of.rules < 2 && of.until != Until::FirstFailure;
     regenerated
         .schedule
         .take()
-        .filter(|schedule| of.schedule.matches(schedule))
+        .filter(|schedule| has_no_true_digest || of.schedule.matches(schedule))
         .ok_or(Error::ScheduleMismatch)
 }
 

@@ -13,7 +13,7 @@ use seedbed_format::log::Entry;
 use seedbed_format::protocol::{
     Guard, Hello, Limits, ProtocolError, ScenarioListing, SharedFunction, Terms, Usage, Version,
 };
-use seedbed_format::{Attempt, Conclusion, Ending, Failure, Strategy, VirtualTime};
+use seedbed_format::{Attempt, Conclusion, Ending, Failure, RaisedLimits, Strategy, VirtualTime};
 
 use crate::interruption::Progress;
 use crate::server::Server;
@@ -92,6 +92,8 @@ pub struct Runner {
     servers: [Option<Server>; 2],
     /// What the attempts have used since this was last reset.
     pub(crate) usage: Usage,
+    /// The limits of the stored run that is being executed again.
+    pub(crate) stored_limits: RaisedLimits,
     /// How much longer than its limit an attempt may compute.
     pub(crate) extra_cpu: Duration,
     /// The end of what the latest attempt printed.
@@ -115,6 +117,7 @@ impl Runner {
             version,
             servers,
             usage: Usage::default(),
+            stored_limits: RaisedLimits::default(),
             extra_cpu: Duration::ZERO,
             output: String::new(),
             sent_failures: Vec::new(),
@@ -208,17 +211,6 @@ impl Runner {
         on_entry: &mut dyn FnMut(Entry),
     ) -> Result<Ending, Error> {
         self.execute_printing(None, on, attempt, on_entry)
-    }
-
-    /// The limits on an attempt of this scenario.
-    fn limits(&self, scenario: &str) -> Limits {
-        let (Options { wall_limit, memory_limit, .. }, default) = (&self.options, Limits::default());
-        let cpu = wall_limit.or_else(|| self.scenario(scenario).ok()?.wall_limit).unwrap_or(default.cpu);
-        Limits {
-            cpu: cpu.saturating_add(self.extra_cpu),
-            stuck: wall_limit.unwrap_or(default.stuck),
-            memory: *memory_limit,
-        }
     }
 
     /// Like [`execute`](Self::execute), and prints the `tracing` events that `log_filter` selects.

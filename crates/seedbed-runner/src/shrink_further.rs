@@ -27,15 +27,16 @@ impl Runner {
         mut on_gain: impl FnMut(&Artifact),
     ) -> Result<Artifact, Error> {
         let mut best = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to shrink"))?.clone();
-        self.check_build(trace)?;
+        self.adopt(trace)?;
         let (mut effort, mut fruitless) = (Effort { budget: self.options.shrink_budget, salt: 0 }, 0);
         while Instant::now() < deadline && fruitless < FRUITLESS_ROUNDS_MAX {
             effort = Effort { budget: effort.budget.saturating_mul(2), salt: effort.salt + 1 };
             let (found, is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, deadline)?;
             best.is_out_of_budget = is_out_of_budget || Instant::now() >= deadline;
             match found.filter(|found| size(&found.shrunk) < size(&best.shrunk)) {
-                Some(Artifact { shrunk, last_events, key_events, .. }) => {
-                    (best, fruitless) = (Artifact { shrunk, last_events, key_events, ..best }, 0);
+                Some(Artifact { shrunk, last_events, key_events, is_follower, .. }) => {
+                    (best, fruitless) =
+                        (Artifact { shrunk, last_events, key_events, is_follower, ..best }, 0);
                     on_gain(&best);
                 }
                 None => fruitless += u32::from(!is_out_of_budget),
@@ -62,16 +63,19 @@ impl Runner {
             let ending = self.execute(On::First, candidate, &mut drop);
             self.unless_hopeless(ending)
         };
-        let separation = &mut Separation { budget: effort.budget, is_thorough: true };
+        let separation =
+            &mut Separation { budget: effort.budget, is_thorough: true, shrinks_followers: true };
         let shrunk =
             shrink(&trace.run, &failed, failed.survey.clone(), effort, separation, &mut try_candidate)?;
-        let Shrunk::Schedule { schedule, until, is_out_of_budget } = shrunk else { return Ok((None, false)) };
+        let Shrunk { schedule, until, is_out_of_budget, is_follower } = shrunk;
         if schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX {
             return Ok((None, is_out_of_budget));
         }
         let found =
             match self.execute_twice(&replay_of(&trace.run, schedule, until), "the shrunk schedule")? {
-                (_, Evidence::Failed(artifacts)) => Some(artifacts.split_off_first().0),
+                (_, Evidence::Failed(artifacts)) => {
+                    Some(Artifact { is_follower, ..artifacts.split_off_first().0 })
+                }
                 _ => None,
             };
         Ok((found.filter(|found| found.shrunk.failure.check == start.failure.check), is_out_of_budget))

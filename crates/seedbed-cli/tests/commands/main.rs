@@ -3,6 +3,7 @@
 //! This executable is also the build under test: `planted` registers its scenarios.
 
 mod compare;
+mod cut_short;
 mod features;
 mod fixture;
 mod follow;

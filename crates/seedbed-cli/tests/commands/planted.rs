@@ -62,7 +62,7 @@ impl Node for Asker {
     }
 }
 
-fn hardware_random() -> u64 {
+pub fn hardware_random() -> u64 {
     let mut bits = 0;
     // SAFETY: every x86-64 processor made since 2015 has RDRAND.
     while unsafe { std::arch::x86_64::_rdrand64_step(&mut bits) } == 0 {}

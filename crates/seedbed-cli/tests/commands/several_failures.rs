@@ -115,15 +115,34 @@ fn a_failure_that_every_run_has_does_not_hide_a_later_one() {
 }
 
 #[test]
-fn a_failure_that_never_comes_without_an_earlier_one_is_filed_under_it() {
-    let said = run(&Project::new(), "--set damage=true").says("Later, and never without this failure: rare");
-    assert_eq!(checks(&said), ["common"]);
+fn a_failure_that_never_comes_without_an_earlier_one_is_reported_as_a_follower() {
+    let project = Project::new();
+    let said = run(&project, "--set damage=true").says("whenever they follow another failure");
+    assert_eq!(checks(&said), ["common", "rare"]);
+    let [first, follower] = &failures(&said)[..] else { unreachable!() };
+    assert!(first["wide_group"].is_null());
+    project
+        .sh(&format!("seedbed replay {} --shrunk", follower["artifact"]))
+        .exits(100)
+        .says("only their damage");
+
+    let with_known = |more: &str, ids: &[&Value]| {
+        let entries = ids.iter().map(|id| format!("[[known]]\ngroup = {id}\nreason = 'later'\n"));
+        std::fs::write(project.path("known.toml"), entries.collect::<String>()).unwrap();
+        project.run(&format!("two_checks --strategy dense --seed 1 --known known.toml {more}"))
+    };
+    with_known("--set damage=true", &[&first["group"]]).exits(100);
+    with_known("--set damage=true", &[&first["group"], &follower["group"]]).exits(0);
+    with_known("--set damage=true", &[&first["group"], &follower["wide_group"]]).exits(0);
+    // Without `damage`, the second failure stands alone.
+    let common = &failures(&run(&project, ""))[0]["group"];
+    with_known("", &[common, &follower["wide_group"]]).exits(100);
 }
 
 #[test]
 fn a_panic_behind_another_failure_is_found() {
     let said = run(&Project::new(), "--set on_duplicate=panic");
-    assert_eq!(checks(&said), ["common", "no-panic"]);
+    assert_eq!(checks(&said), ["common", "no-panic", "rare"]);
 }
 
 #[test]
@@ -157,6 +176,7 @@ fn the_failures_of_a_run_that_later_hangs_are_still_reported() {
     let verdict = judged("hang", options).verdict;
     let checks: Vec<_> = verdict.failures.iter().map(|failure| failure.check.as_str()).collect();
     assert_eq!(checks, ["common", "rare"]);
+    assert!(verdict.shortfall().is_some_and(|why| why.contains("still running")), "{:?}", verdict.extent);
 }
 
 #[test]

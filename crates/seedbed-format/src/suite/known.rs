@@ -58,13 +58,21 @@ impl KnownFailures {
         self.0.iter().find(|entry| entry.covers(scenario, group))
     }
 
-    /// Whether a run of `scenario` passed, or had known failures only.
+    /// The entry that covers a failure in `scenario`.
+    pub fn entry_for(&self, scenario: &str, failure: &FailureSummary) -> Option<&KnownFailure> {
+        failure.covering_groups().into_iter().find_map(|group| self.find(scenario, group))
+    }
+
+    /// Whether a run of `scenario` failed, and every failure that its verdict lists is known.
+    pub fn lists_all(&self, scenario: &str, verdict: &Verdict) -> bool {
+        let is_known = |failure| self.entry_for(scenario, failure).is_some();
+        !verdict.failures.is_empty() && verdict.failures.iter().all(is_known)
+    }
+
+    /// Whether a run of `scenario` passed, or had known failures only and was not cut short.
     pub fn accepts(&self, scenario: &str, verdict: &Verdict) -> bool {
-        let is_known = |failure: &FailureSummary| self.find(scenario, failure.group()).is_some();
-        match &verdict.failures[..] {
-            [] => verdict.outcome == RunOutcome::Pass,
-            failures => failures.iter().all(is_known),
-        }
+        verdict.outcome == RunOutcome::Pass
+            || (self.lists_all(scenario, verdict) && verdict.shortfall().is_none())
     }
 }
 

@@ -53,6 +53,7 @@ fn artifact(check: &str, until: Until) -> Artifact {
         horizon: Some(Horizon { declarations: 6, time: VirtualTime(90_000) }),
         rules: 1,
         until,
+        former: None,
     };
     let schedule = StoredSchedule::Digested { digest: Digest::of(b"schedule"), decisions: 20_000 };
     let mut key_events = entries::log();
@@ -111,6 +112,7 @@ fn coverage() -> Coverage {
         faults: [("drop".into(), true)].into(),
         measurements: [("hops".into(), 2.5.into()), ("wait".into(), Duration::from_millis(3).into())].into(),
         search: Some(search),
+        ..Coverage::default()
     }
 }
 

@@ -40,7 +40,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let totals = Totals { diverged: tally.diverged(), ..tally.totals };
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
     let finding = |example: &Example, title, subtitle| Finding {
-        status: example.outcome.into(),
+        status: example.status(),
         known: None,
         title,
         subtitle,
@@ -54,7 +54,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let failures = tally.groups.sorted().into_iter().map(|group| {
         let subtitle = format!(
             "Group {}, in {}. The smallest is {}.",
-            group.id,
+            group.ids(),
             counted(group.runs, "run"),
             group.smallest.title()
         );

@@ -63,6 +63,7 @@ fn known_case(group: &FailureGroup, scenario: &str) -> Option<TestCase> {
 
 fn run_case(sweep: &SweepResults<'_>, example: &Example) -> TestCase {
     let message = match &example.failure {
+        _ if example.shortfall.is_some() => example.title(),
         Some(failure) => format!("{}: {}", failure.check, failure.message),
         None => example.outcome.to_string(),
     };
@@ -70,7 +71,7 @@ fn run_case(sweep: &SweepResults<'_>, example: &Example) -> TestCase {
         .story_of(example)
         .unwrap_or_else(|| format!("{}\n{}", example.title(), example.command_in(sweep.folder)));
     let name = format!("seed {} (run {})", example.run.seed, example.number);
-    let mut case = red(&name, example.outcome.into(), &message, &description);
+    let mut case = red(&name, example.status(), &message, &description);
     case.set_time(example.cpu);
     case
 }

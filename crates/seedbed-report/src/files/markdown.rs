@@ -1,7 +1,6 @@
 //! A Markdown summary for a CI job's page. Long lists are cut short, with a note, to stay far below GitHub's 1 MiB.
 
 use super::results::SweepResults;
-use crate::Status;
 use crate::text::{clipped, grouped, printable, rounded};
 
 const ROWS_MAX: usize = 50;
@@ -25,7 +24,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
 
     let (new, known) = tally.new_and_known_groups();
     let new = new.into_iter().map(|group| {
-        let (id, example) = (code(&group.id.to_string()), &group.smallest);
+        let (id, example) = (code(&group.ids()), &group.smallest);
         [
             grouped(group.runs),
             id,
@@ -37,9 +36,10 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     text += &table("Failures", ["Runs", "Group", "Cause", "Smallest example", "Command"], new);
     let pairs = |(scenario, name)| [code(scenario), code(name)];
     text += &table("Unmet `sometimes`", ["Scenario", "Name"], tally.unmet().into_iter().map(pairs));
-    let undecided = tally.undecided().into_iter().map(|run| {
-        [Status::from(run.outcome).word().into(), code(&run.title()), code(&run.command_in(sweep.folder))]
-    });
+    let undecided = tally
+        .undecided()
+        .into_iter()
+        .map(|run| [run.status().word().into(), code(&run.title()), code(&run.command_in(sweep.folder))]);
     text += &table("Diverged and inconclusive runs", ["Verdict", "Run", "Command"], undecided);
     let mismatches = tally.mismatches.iter().map(|(number, difference)| {
         [number.to_string(), code(&difference.split_whitespace().collect::<Vec<_>>().join(" "))]
@@ -56,6 +56,11 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         ]
     });
     text += &table("Known failures", ["Runs", "Group", "Cause", "Reason", "Command"], known);
+    let open = tally
+        .open_windows()
+        .into_iter()
+        .map(|(scenario, name, runs)| [code(scenario), code(name), grouped(runs)]);
+    text += &table("Windows that known failures left open", ["Scenario", "Window", "Runs"], open);
     let unmatched = tally
         .unmatched_known()
         .into_iter()

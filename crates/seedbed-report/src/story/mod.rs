@@ -13,7 +13,7 @@ pub(crate) use divergence::{unseen_difference, where_they_differ};
 
 use crate::Status;
 use crate::text::{command, counted, printable, run_title};
-use seedbed_format::{Artifact, Evidence, Failure, FailureSummary, Location, Trace, Vec1};
+use seedbed_format::{Artifact, Evidence, Extent, Failure, FailureSummary, Location, Trace, Vec1};
 use std::path::Path;
 use std::{env, fs};
 
@@ -26,7 +26,10 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
             text += &format!("{} in {} of virtual time.\n", counted(log.events, "event"), log.time)
         }
         Evidence::Failed(artifacts) => {
-            text += &(failure(artifacts.first()) + &later_failures(artifacts, file))
+            text += &(failure(artifacts.first()) + &later_failures(artifacts, file));
+            if let Extent::CutShort(why) = &trace.extent {
+                text += &format!("\nThe run was not judged to its end: {}\n", printable(why));
+            }
         }
         Evidence::Diverged(divergence) => text += &difference(divergence),
         Evidence::Inconclusive(reasons) => {
@@ -36,20 +39,30 @@ pub fn story(trace: &Trace, file: Option<&Path>) -> String {
         }
     }
     text.push('\n');
-    if let Some(artifact @ Artifact { original, shrunk, .. }) = trace.artifact() {
+    if let Some(artifact) = trace.artifact() {
         let circumstances = FailureSummary::from(artifact).circumstances;
         let group = [artifact.group().to_string()].into_iter().chain(circumstances);
         text += &format!("  group     {}\n", printable(&group.collect::<Vec<_>>().join(", ")));
-        let (original, shrunk) = (original.log.hash, shrunk.log.hash);
-        text += &format!(
-            "  verified  original (log {original:.8}) and shrunk (log {shrunk:.8}) both fail again\n"
-        );
+        text += &format!("  {}\n", verification(artifact));
     }
     text += &format!("  build     {:.8}\n", trace.build);
     for (name, command) in file.map(|file| commands(trace, file)).unwrap_or_default() {
         text += &format!("  {name:<9} {}\n", printable(&command));
     }
     text
+}
+
+/// A line that says what was replayed before the artifact was written.
+fn verification(Artifact { original, shrunk, last_events, .. }: &Artifact) -> String {
+    let (original_hash, shrunk_hash) = (original.log.hash, shrunk.log.hash);
+    if original.rules < 2 && original.failure.check == Failure::NO_ESCAPE && last_events.is_empty() {
+        // Earlier releases saved some refusals without a replay.
+        format!("recorded  original (log {original_hash:.8}), which may never have been replayed")
+    } else {
+        format!(
+            "verified  original (log {original_hash:.8}) and shrunk (log {shrunk_hash:.8}) both fail again"
+        )
+    }
 }
 
 /// What can be done with a trace's file: a name and a command for each.
@@ -112,7 +125,9 @@ fn failure(artifact: &Artifact) -> String {
     } else {
         format!("Shrunk from {before} to {after}")
     };
-    let budget = if artifact.is_out_of_budget {
+    let budget = if artifact.is_follower {
+        "It was not shrunk free of the failures before it, so it may be only their damage.\n"
+    } else if artifact.is_out_of_budget {
         "Shrinking ran out of budget, so the failure may need less than this.\n"
     } else {
         ""

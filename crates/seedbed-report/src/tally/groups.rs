@@ -3,6 +3,7 @@
 //! The example does not depend on the order in which verdicts arrive.
 
 use super::saved::Saved;
+use crate::Status;
 use crate::text::{clipped, command, counted, shell_word, within};
 use seedbed_format::{FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
@@ -23,6 +24,8 @@ pub(crate) struct Example {
     pub number: u64,
     pub run: Run,
     pub outcome: RunOutcome,
+    /// Why it is not green, if it had known failures only.
+    pub shortfall: Option<String>,
     /// The processor time of its own attempt.
     #[cfg_attr(not(feature = "cli"), expect(dead_code))]
     pub cpu: Duration,
@@ -37,8 +40,19 @@ pub(crate) struct Example {
 impl Example {
     /// The run as an example of its first failure that is not known, if it has one.
     pub fn of_first_new(saved: Saved<'_>, known: &KnownFailures) -> Self {
-        let is_new = |failure: &FailureSummary| known.find(&saved.run.scenario, failure.group()).is_none();
-        Self::of(saved, saved.verdict.failures.iter().position(is_new).unwrap_or(0))
+        let is_new = |failure: &FailureSummary| known.entry_for(&saved.run.scenario, failure).is_none();
+        match saved.verdict.failures.iter().position(is_new) {
+            Some(index) => Self::of(saved, index),
+            None => {
+                let shortfall = saved.verdict.shortfall().map(|why| clipped(why, MESSAGE_MAX));
+                Self { shortfall, ..Self::of(saved, 0) }
+            }
+        }
+    }
+
+    /// What it makes of the exit status.
+    pub fn status(&self) -> Status {
+        if self.shortfall.is_some() { Status::Inconclusive } else { self.outcome.into() }
     }
 
     /// The run as an example of the failure at `index`, if it has one.
@@ -51,6 +65,7 @@ impl Example {
             number: saved.number,
             run: saved.run.clone(),
             outcome: saved.verdict.outcome,
+            shortfall: None,
             cpu: saved.verdict.cpu,
             failure: saved.verdict.failures.get(index).map(clip),
             index,
@@ -61,6 +76,9 @@ impl Example {
     /// Which run it is and, for a failure, how small it became.
     pub fn title(&self) -> String {
         let title = format!("run {}: {}, seed {}", self.number, self.run.scenario, self.run.seed);
+        if let Some(why) = &self.shortfall {
+            return format!("{title}, had known failures but was not judged to its end: {why}");
+        }
         match self.failure.as_ref().map(|failure| failure.shrunk) {
             Some(size) => {
                 let (nodes, decisions) = (counted(size.nodes, "node"), counted(size.decisions, "decision"));
@@ -103,6 +121,10 @@ pub(crate) struct FailureGroup {
     pub runs_by_scenario: BTreeMap<String, u64>,
     /// The reason that was given, if the list of known failures covers every one of them.
     pub known: Option<String>,
+    /// The id of its followers' [wide group](FailureSummary::wide_group), if it has followers.
+    pub wide_id: Option<GroupId>,
+    /// An id in the list of known failures that earlier releases gave it, and that no longer covers it.
+    pub refused_id: Option<GroupId>,
     pub smallest: Example,
     /// Its runs with the lowest numbers, by number.
     pub first_runs: BTreeMap<u64, Example>,
@@ -111,6 +133,19 @@ pub(crate) struct FailureGroup {
 impl FailureGroup {
     pub fn title(&self) -> String {
         self.signature.to_string()
+    }
+
+    /// The ids by which it can be listed as known, as a phrase.
+    pub fn ids(&self) -> String {
+        let mut text = self.id.to_string();
+        if let Some(wide) = self.wide_id {
+            text += &format!(", or {wide} for this check and cause whenever they follow another failure");
+        }
+        if let Some(refused) = self.refused_id {
+            text +=
+                &format!("; the listed {refused} no longer covers it, since other failures had that id too");
+        }
+        text
     }
 }
 
@@ -126,19 +161,28 @@ impl FailureGroups {
     pub fn add(&mut self, saved: Saved<'_>, known: &KnownFailures) {
         let mut counted = BTreeSet::new();
         for (index, failure) in saved.verdict.failures.iter().enumerate() {
-            let id = failure.group();
-            if counted.insert(id) {
-                let reason = known.find(&saved.run.scenario, id).map(|entry| entry.reason.as_str());
-                self.add_to(id, saved, index, reason);
+            let reason = known.entry_for(&saved.run.scenario, failure).map(|entry| entry.reason.as_str());
+            let is_counted = !counted.insert(failure.group());
+            if let Some(group) = self.add_to(saved, index, reason, is_counted) {
+                let is_listed = |&id: &GroupId| known.find(&saved.run.scenario, id).is_some();
+                group.refused_id = group.refused_id.or(failure.refused_groups().into_iter().find(is_listed));
             }
         }
     }
 
-    fn add_to(&mut self, id: GroupId, saved: Saved<'_>, index: usize, reason: Option<&str>) {
+    /// Adds a failure to its group, and the run too unless it `is_counted` there already.
+    fn add_to(
+        &mut self,
+        saved: Saved<'_>,
+        index: usize,
+        reason: Option<&str>,
+        is_counted: bool,
+    ) -> Option<&mut FailureGroup> {
         let failure = &saved.verdict.failures[index];
+        let id = failure.group();
         if self.by_id.len() >= GROUPS_MAX && !self.by_id.contains_key(&id) {
-            self.ungrouped += u64::from(reason.is_none());
-            return;
+            self.ungrouped += u64::from(reason.is_none() && !is_counted);
+            return None;
         }
         let group = self.by_id.entry(id).or_insert_with(|| FailureGroup {
             id,
@@ -146,24 +190,34 @@ impl FailureGroups {
             runs: 0,
             runs_by_scenario: BTreeMap::new(),
             known: reason.map(String::from),
+            wide_id: None,
+            refused_id: None,
             smallest: Example::of(saved, index),
             first_runs: BTreeMap::new(),
         });
-        group.runs += 1;
-        *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
         if reason.is_none() {
             group.known = None;
         }
+        group.wide_id = group.wide_id.or(failure.wide_group());
+        if is_counted {
+            return Some(group);
+        }
+        group.runs += 1;
+        *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
         if group.first_runs.keys().nth(LISTED_MAX - 1).is_none_or(|&last| saved.number < last) {
             group.first_runs.insert(saved.number, Example::of(saved, index));
         }
         if group.first_runs.len() > LISTED_MAX {
             group.first_runs.pop_last();
         }
-        let smallest = group.smallest.failure.as_ref().map(|failure| failure.shrunk);
-        if (Some(failure.shrunk), saved.number) < (smallest, group.smallest.number) {
+        // A failure that stands alone is the better example, whatever its size.
+        let size = |failure: &FailureSummary| (failure.is_follower, failure.shrunk);
+        if (Some(size(failure)), saved.number)
+            < (group.smallest.failure.as_ref().map(size), group.smallest.number)
+        {
             group.smallest = Example::of(saved, index);
         }
+        Some(group)
     }
 
     /// How many groups are not known.

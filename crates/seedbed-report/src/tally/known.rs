@@ -14,7 +14,7 @@ pub(crate) struct Known {
 
 impl Known {
     pub fn add(&mut self, Saved { run, verdict, .. }: Saved<'_>) {
-        for group in verdict.failures.iter().map(|failure| failure.group()) {
+        for group in verdict.failures.iter().flat_map(|failure| failure.covering_groups()) {
             let entries = self.list.0.iter().enumerate();
             self.matched
                 .extend(entries.filter(|(_, entry)| entry.covers(&run.scenario, group)).map(|(at, _)| at));
@@ -37,9 +37,22 @@ impl Tally {
         unmatched.map(|(_, entry)| entry).collect()
     }
 
-    /// How many runs had known failures only.
+    /// How many runs had known failures only, and were not cut short.
     pub fn known_runs(&self) -> u64 {
         self.scenarios.values().map(|scenario| scenario.known_runs).sum()
+    }
+
+    /// How many runs had known failures only, but were not judged to their end.
+    pub fn cut_short_runs(&self) -> u64 {
+        self.scenarios.values().map(|scenario| scenario.cut_short_runs).sum()
+    }
+
+    /// The scenario and name of each window that a known failure left open, and in how many runs it did.
+    pub fn open_windows(&self) -> Vec<(&str, &str, u64)> {
+        let of_scenario = self.scenarios.iter().flat_map(|(scenario, of)| {
+            of.open_windows.iter().map(move |(name, &runs)| (scenario.as_str(), name.as_str(), runs))
+        });
+        of_scenario.collect()
     }
 
     /// The groups that are not known, and those that are.

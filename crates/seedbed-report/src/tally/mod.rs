@@ -84,7 +84,13 @@ pub(crate) struct ScenarioTally {
     pub passing_cpu: Duration,
     /// The runs that had known failures only.
     pub known_runs: u64,
-    /// The first runs that did not pass, apart from those.
+    /// The further runs that had known failures only, but were not judged to their end.
+    pub cut_short_runs: u64,
+    /// The runs that failed and were not judged to their end, whether or not their failures are known.
+    pub shortfalls: u64,
+    /// How many of the known runs left each window open.
+    pub open_windows: BTreeMap<String, u64>,
+    /// The first runs that did not pass, apart from the known ones.
     pub listed: Vec<Example>,
     pub coverage: coverage::Sum,
 }
@@ -165,10 +171,17 @@ impl Tally {
         if verdict.outcome == RunOutcome::Pass {
             scenario.passing_cpu += verdict.cpu;
         }
+        scenario.shortfalls += u64::from(verdict.shortfall().is_some());
         scenario.coverage.add(&verdict.coverage);
         if self.known.list.accepts(&run.scenario, verdict) {
             scenario.known_runs += u64::from(verdict.outcome == RunOutcome::Fail);
-        } else if scenario.listed.len() < LISTED_MAX {
+            for name in &verdict.coverage.open_windows {
+                *scenario.open_windows.entry(name.clone()).or_default() += 1;
+            }
+            return true;
+        }
+        scenario.cut_short_runs += u64::from(self.known.list.lists_all(&run.scenario, verdict));
+        if scenario.listed.len() < LISTED_MAX {
             scenario.listed.push(Example::of_first_new(saved, &self.known.list));
         }
         true
@@ -236,8 +249,8 @@ impl Tally {
     }
 
     fn has_only_known_failures(&self, scenario: &str) -> bool {
-        let ScenarioTally { totals, known_runs, .. } = &self.scenarios[scenario];
-        *known_runs == totals.done()
+        let ScenarioTally { totals, known_runs, cut_short_runs, .. } = &self.scenarios[scenario];
+        known_runs + cut_short_runs == totals.done()
     }
 
     fn never_held(&self) -> Vec<(&str, &str)> {
@@ -261,9 +274,10 @@ impl Tally {
     pub fn status(&self) -> Status {
         if self.diverged() > 0 {
             Status::Diverged
-        } else if self.totals.fail > self.known_runs() || !self.unmet().is_empty() {
+        } else if self.totals.fail > self.known_runs() + self.cut_short_runs() || !self.unmet().is_empty() {
             Status::Failed
         } else if self.totals.inconclusive + self.pending() + self.audits.pending + self.audits.abandoned > 0
+            || self.cut_short_runs() > 0
         {
             Status::Inconclusive
         } else {

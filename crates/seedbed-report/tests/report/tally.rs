@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use seedbed_format::{Digest, Evidence, FailureSummary, RunOutcome, Shrunk, Verdict};
+use seedbed_format::{Digest, Evidence, Extent, FailureSummary, RunOutcome, Shrunk, Verdict};
 use seedbed_report::json::{ReplayLine, SummaryLine, VerdictLine};
 use seedbed_report::{Audits, Saved, Status, Tally};
 use serde_json::{json, to_value};
@@ -16,13 +16,15 @@ fn verdict(outcome: RunOutcome) -> Verdict {
 fn failure(cause: &str, nodes: u32) -> Verdict {
     let shrunk = Shrunk { nodes, decisions: 1 };
     let failure = FailureSummary {
+        is_follower: false,
+        former: None,
         check: "check".into(),
         cause: cause.into(),
         circumstances: Vec::new(),
         message: "so".into(),
         shrunk,
     };
-    Verdict { failures: vec![failure], ..verdict(RunOutcome::Fail) }
+    Verdict { failures: vec![failure], extent: Extent::Whole, ..verdict(RunOutcome::Fail) }
 }
 
 fn sometimes(held: bool) -> Verdict {

@@ -1,18 +1,19 @@
 //! From an exhaustive search to the one verdict of its run.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Instant;
 
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
-    Artifact, Attempt, Conclusion, Coverage, Ending, Evidence, Failure, LogSummary, Measurement, Run, Until,
-    Vec1, Verdict,
+    Artifact, Attempt, Conclusion, Coverage, Ending, Evidence, Extent, Failure, LogSummary, Measurement, Run,
+    Trace, Until, Vec1, Verdict,
 };
 
 use super::Search;
 use crate::confirm::Confirmed;
-use crate::later_failures::file_under_culprit;
+use crate::later_failures::extent_of;
 use crate::runner::On;
 use crate::shrink::Separation;
 use crate::{Error, FailureAlarm, JudgedRun, Runner};
@@ -30,6 +31,8 @@ struct Findings {
     log: Option<LogSummary>,
     examples: Vec<Example>,
     coverage: Coverage,
+    /// Why attempts that failed were not judged to their end.
+    shortfalls: BTreeSet<String>,
 }
 
 /// An attempt that has a certain failure.
@@ -46,6 +49,7 @@ impl Findings {
         self.log.get_or_insert_with(|| ending.into());
         add_coverage(&mut self.coverage, &ending.coverage);
         let Conclusion::Failed(failures) = &ending.conclusion else { return };
+        self.shortfalls.extend(extent_of(ending).shortfall().map(String::from));
         for (place, failure) in failures.iter().enumerate() {
             let example =
                 || Example { failure: failure.clone(), attempt: attempt.clone(), is_first: place == 0 };
@@ -65,6 +69,7 @@ fn add_coverage(total: &mut Coverage, more: &Coverage) {
     for (total, more) in [(&mut total.sometimes, &more.sometimes), (&mut total.faults, &more.faults)] {
         more.iter().for_each(|(name, held)| *total.entry(name.clone()).or_default() |= held);
     }
+    total.open_windows.extend(more.open_windows.iter().cloned());
     for (name, &measurement) in &more.measurements {
         if total.measurements.len() < Measurement::COUNT_MAX {
             total.measurements.entry(name.clone()).or_insert(measurement);
@@ -104,17 +109,30 @@ impl Runner {
         drop(helpers);
 
         let (mut summary, cpu) = (search.summary(), self.usage.cpu);
+        if let Some(why) = findings.shortfalls.first() {
+            summary.gaps.insert(format!("an attempt was cut short after a failure ({why})"));
+        }
         if findings.examples.len() > REPORTED_MAX {
             let count = findings.examples.len();
             summary.gaps.insert(format!("it reports only {REPORTED_MAX} of its {count} distinct failures"));
             findings.examples.truncate(REPORTED_MAX);
         }
         let evidence = match findings.log {
-            _ if !findings.examples.is_empty() => self.confirm_examples(findings.examples)?,
+            _ if !findings.examples.is_empty() => {
+                self.extend_time_limit(&run.scenario);
+                self.confirm_examples(findings.examples)?
+            }
             Some(log) if summary.is_complete() => Evidence::Passed(log),
             _ => Evidence::Inconclusive(vec![summary.to_string()]),
         };
-        let judged = JudgedRun::from(self.trace(run, evidence));
+        let extent = match (&evidence, summary.gaps.first()) {
+            (Evidence::Failed(_), Some(gap)) => {
+                Extent::CutShort(format!("its search is not complete: {gap}"))
+            }
+            (Evidence::Failed(_), None) => Extent::Whole,
+            _ => Extent::Unknown,
+        };
+        let judged = JudgedRun::from(Trace { extent, ..self.trace(run, evidence) });
         let verdict = Verdict {
             cpu,
             shrink_cpu: self.usage.cpu - cpu,
@@ -162,11 +180,14 @@ impl Runner {
     fn execute_for_search(&mut self, attempt: &Attempt) -> Result<Finished, Error> {
         match self.execute(On::First, attempt, &mut drop) {
             Ok(Ending { conclusion: Conclusion::Rejected(why), .. }) => Err(Error::Input(why)),
-            // An attempt that dies after a check has failed is made again, and stops at that failure.
-            Err(Error::Unfinished(_))
+            // An attempt that dies after checks have failed is made again, and stops at the last of those failures.
+            Err(Error::Unfinished(why))
                 if !self.was_interrupted && attempt.until == Until::End && !self.sent_failures.is_empty() =>
             {
-                self.execute_for_search(&Attempt { until: Until::FirstFailure, ..attempt.clone() })
+                let last = self.sent_failures.len() - 1;
+                let until = Until::reaching(&self.sent_failures[last], last > 0);
+                let again = self.execute_for_search(&Attempt { until, ..attempt.clone() })?;
+                Ok(again.map(|ending| Ending { extent: Extent::CutShort(why), ..ending }))
             }
             Err(Error::Unfinished(why)) if !self.was_interrupted => Ok(Err(why)),
             other => other.map(Ok),
@@ -174,25 +195,30 @@ impl Runner {
     }
 
     fn confirm_examples(&mut self, mut examples: Vec<Example>) -> Result<Evidence, Error> {
-        // A failure that only ever follows another may be its damage, and is then filed under it.
+        // A failure that only ever follows another may be its damage, so it comes last.
         examples.sort_by_key(|example| !example.is_first);
         let mut artifacts: Vec<Artifact> = Vec::new();
         for Example { failure, attempt, is_first } in examples {
             let attempt =
                 Attempt { wants_path: false, until: Until::reaching(&failure, !is_first), ..attempt };
             let ending = self.attempt(&attempt, drop)?;
-            if ending.conclusion.failure().is_none() {
+            if !ending.has_reached(&attempt.until) {
                 return Err(Error::Unfinished(format!(
                     "`{}` failed, but not when it was repeated",
                     failure.check
                 )));
             }
-            let mut separation = Separation { budget: self.options.shrink_budget, is_thorough: true };
-            match self.confirm(&attempt, &ending, &mut separation)? {
+            let mut separation = Separation {
+                budget: self.options.shrink_budget,
+                is_thorough: true,
+                shrinks_followers: false,
+            };
+            match self.confirm(&attempt, &ending, Some(&mut separation))? {
                 Confirmed::Failure(artifact)
-                    if artifacts.iter().any(|each| each.group() == artifact.group()) => {}
+                    if artifacts.iter().any(|each| {
+                        (each.group(), each.is_follower) == (artifact.group(), artifact.is_follower)
+                    }) => {}
                 Confirmed::Failure(artifact) => artifacts.push(*artifact),
-                Confirmed::Damage(damage) => file_under_culprit(*damage, &mut artifacts),
                 Confirmed::Diverged(divergence) => return Ok(Evidence::Diverged(divergence)),
             }
         }

@@ -1,18 +1,11 @@
-//! Deciding whether a failure that comes after others is only the damage that one of them did.
+//! Deciding whether a failure that comes after others is a follower, which may be only the damage that one of them did.
 
 use super::case::Case;
 use super::trials::Trials;
-use seedbed_format::{Failure, Signature};
-
-/// A failure that could not be shrunk free of an earlier one.
-pub(crate) struct Damage {
-    pub failure: Failure,
-    /// The earlier one.
-    pub culprit: Signature,
-}
+use seedbed_format::Failure;
 
 /// Blames the case's failure on an earlier one, unless that concerns other nodes.
-pub(super) fn blame_near<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<Option<Box<Damage>>, E> {
+pub(super) fn blame_near<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<bool, E> {
     let nodes = &case.failure.nodes;
     blame(trials, case, |earlier| {
         nodes.is_empty() || earlier.nodes.is_empty() || earlier.nodes.iter().any(|node| nodes.contains(node))
@@ -21,24 +14,24 @@ pub(super) fn blame_near<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<O
 
 /// Blames the failure of a large network on any earlier one. Only the first instance of each is known, and there
 /// may have been others, at any node.
-pub(super) fn blame_any<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<Option<Box<Damage>>, E> {
+pub(super) fn blame_any<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<bool, E> {
     blame(trials, case, |_| true)
 }
 
-/// Blames the first suspect that a schedule could be free of.
+/// Whether there is a suspect that a schedule could be free of.
 ///
-/// A failed check that needs no decision at all is in every schedule, and would hide every later failure for good. But
+/// A failed check that needs no decision at all is in every schedule, and would make every later failure a follower. But
 /// a panic does harm whatever brought it about.
 fn blame<E>(
     trials: &mut Trials<'_, E>,
     case: &Case,
     is_suspect: impl Fn(&Failure) -> bool,
-) -> Result<Option<Box<Damage>>, E> {
+) -> Result<bool, E> {
     for earlier in case.earlier.iter().filter(|earlier| is_suspect(earlier)) {
         let culprit = earlier.signature();
         if earlier.check == Failure::NO_PANIC || !trials.happens_without_decisions(case, &culprit)? {
-            return Ok(Some(Box::new(Damage { failure: case.failure.clone(), culprit })));
+            return Ok(true);
         }
     }
-    Ok(None)
+    Ok(false)
 }

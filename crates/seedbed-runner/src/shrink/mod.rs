@@ -27,7 +27,6 @@ mod walk;
 
 use case::Case;
 use control::AllowedChanges;
-pub(crate) use damage::Damage;
 use fastrand::Rng;
 use nodes::Suspects;
 pub(crate) use nodes::first_survey;
@@ -71,19 +70,26 @@ pub(crate) struct Separation {
     pub budget: u64,
     /// Whether a failure that this leaves in a large network gets every pass, instead of being given up.
     pub is_thorough: bool,
+    /// Whether a follower gets every pass too.
+    pub shrinks_followers: bool,
 }
 
 /// What came of shrinking a failure.
-pub(crate) enum Shrunk {
+pub(crate) struct Shrunk {
     /// The smallest schedule found that fails in the same way.
-    Schedule {
-        schedule: Schedule,
-        /// Where its replay stops.
-        until: Until,
-        /// Whether the budget ran out before the last pass had ended.
-        is_out_of_budget: bool,
-    },
-    Damage(Box<Damage>),
+    pub schedule: Schedule,
+    /// Where its replay stops.
+    pub until: Until,
+    /// Whether the budget ran out before the last pass had ended.
+    pub is_out_of_budget: bool,
+    /// Whether it still has an earlier failure that may be to blame.
+    pub is_follower: bool,
+}
+
+impl Shrunk {
+    fn new(case: Case, is_out_of_budget: bool, is_follower: bool) -> Self {
+        Self { until: case.until(), schedule: case.schedule, is_out_of_budget, is_follower }
+    }
 }
 
 /// Shrinks the failure at which `failed` ended. `survey` is of the nodes that [`first_survey`] names.
@@ -110,17 +116,17 @@ pub(crate) fn shrink<E>(
             if !case.earlier.is_empty() {
                 let small = trials
                     .charging(&mut separation.budget, |trials| separate(trials, &case, suspects, rng))?;
-                // Damage is not reported, so a smaller schedule would be of no use.
-                let damage = match small {
+                // Most followers are damage, which few will read. `seedbed shrink` can go on with one.
+                let is_follower = match small {
                     Some(small) => {
                         (case, suspects) = (small, None);
                         damage::blame_near(trials, &case)?
                     }
-                    None if separation.is_thorough => None,
+                    None if separation.is_thorough => false,
                     None => damage::blame_any(trials, &case)?,
                 };
-                if let Some(damage) = damage {
-                    return Ok(Shrunk::Damage(damage));
+                if is_follower && !separation.shrinks_followers {
+                    return Ok(Shrunk::new(case, true, true));
                 }
             }
             smallest(trials, case, suspects, &mut Search::default(), rng)?
@@ -142,9 +148,8 @@ pub(crate) fn shrink<E>(
             delete_only(trials, original)?
         }
     };
-    let (until, is_out_of_budget) = (best.until(), trials.is_spent());
-    let damage = damage::blame_near(trials, &best)?;
-    Ok(damage.map_or(Shrunk::Schedule { schedule: best.schedule, until, is_out_of_budget }, Shrunk::Damage))
+    let is_follower = damage::blame_near(trials, &best)?;
+    Ok(Shrunk::new(best, trials.is_spent(), is_follower))
 }
 
 /// Tries briefly to get rid of the failures that come before the case's own. Gives `None` if the network stays large.

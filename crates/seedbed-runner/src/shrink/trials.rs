@@ -122,7 +122,7 @@ impl<'a, E> Trials<'a, E> {
     }
 
     /// Whether the case's nodes have a failure with this signature even without any decision. This is not charged to
-    /// the budget, since the answer decides whether the case is reported.
+    /// the budget, since the answer decides whether the case is a follower.
     pub fn happens_without_decisions(&mut self, case: &Case, signature: &Signature) -> Result<bool, E> {
         let Schedule { latency, absent, .. } = &case.schedule;
         let schedule = Schedule { latency: *latency, absent: absent.clone(), ..Schedule::default() };

@@ -9,7 +9,7 @@ use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, Virtual
 use std::time::Duration;
 
 /// The revision of the simulator's rules. Raise it when a change gives old schedules another meaning.
-const RULES: u32 = 1;
+const RULES: u32 = 2;
 
 impl<L: Launch> Sim<L> {
     /// Runs on for the commands' spans, the windows and the pending alarms. Whatever the scenario left undone fails the run.
@@ -70,6 +70,7 @@ impl<L: Launch> Sim<L> {
                 coverage.reached.insert(name.into(), count);
             }
         }
+        let extent = self.world.failures.extent(self.world.conclusion.as_ref());
         let conclusion =
             self.world.failures.conclusion().or(self.world.conclusion.take()).unwrap_or(Conclusion::Passed);
         let failed = matches!(conclusion, Conclusion::Failed(_));
@@ -113,6 +114,8 @@ impl<L: Launch> Sim<L> {
             path,
             rules: RULES,
             could_go_on: world.failures.could_go_on,
+            extent,
+            former: world.failures.former(),
             instances: world.failures.instances(),
             failure_checkpoints: std::mem::take(&mut world.failures.checkpoints),
         }

@@ -7,7 +7,7 @@ use super::World;
 use super::turns::{Handled, InputKind};
 use crate::dice::{Branch, follow};
 use crate::record::{NO_NODE, RecordKind};
-use seedbed_format::{Checkpoint, Conclusion, Failure, Signature, Until, Vec1};
+use seedbed_format::{Checkpoint, Conclusion, Extent, Failure, Former, Signature, Until, Vec1};
 use std::time::Duration;
 
 /// How long a node stays down after a panic, as if a supervisor restarted it.
@@ -18,8 +18,8 @@ pub(crate) struct Failures {
     pub until: Until,
     /// The first failure with each signature, in order.
     distinct: Vec<Distinct>,
-    /// The position of the log at which the attempt gives up. There is none before the first failure.
-    give_up_position: Option<usize>,
+    /// Whether one of them was a failure that the scenario's code cannot go on from.
+    has_ended_scenario: bool,
     /// Whether the attempt stopped at a failure only because it was asked to.
     pub could_go_on: bool,
     /// The hash of the log up to each distinct failure, unless the attempt stops at its first.
@@ -29,6 +29,7 @@ pub(crate) struct Failures {
 struct Distinct {
     failure: Failure,
     signature: Signature,
+    former: Option<Former>,
     instances: u64,
 }
 
@@ -36,6 +37,29 @@ impl Failures {
     /// How often each distinct failure has happened.
     pub fn instances(&self) -> Vec<u64> {
         self.distinct.iter().map(|each| each.instances).collect()
+    }
+
+    /// What earlier releases called the last distinct failure.
+    pub fn former(&self) -> Option<Former> {
+        self.distinct.last()?.former.clone()
+    }
+
+    /// How far the attempt got, given what ended it. Nothing did if the scenario returned and every window closed.
+    pub fn extent(&self, end: Option<&Conclusion>) -> Extent {
+        match end {
+            _ if self.distinct.is_empty() => Extent::Unknown,
+            Some(Conclusion::Unfinished(why) | Conclusion::Rejected(why)) => Extent::CutShort(why.clone()),
+            _ if self.could_go_on => Extent::CutShort("it was asked to stop at a failure".into()),
+            _ if self.is_full() => {
+                Extent::CutShort(format!("it had {} distinct failures", Until::FAILURES_MAX))
+            }
+            _ if self.has_ended_scenario => Extent::EndedByFailure,
+            _ => Extent::Whole,
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.distinct.len() >= Until::FAILURES_MAX
     }
 
     /// The attempt's conclusion if any check has failed. Whatever happens afterwards cannot change that.
@@ -48,14 +72,25 @@ impl Failures {
 impl World {
     /// Ends the run with a failure that it cannot go on from, unless it has ended already.
     pub fn fail(&mut self, failure: Failure) {
+        self.fail_as(failure, None);
+    }
+
+    /// Like [`fail`](Self::fail), for a failure that earlier releases may have called something else.
+    pub fn fail_as(&mut self, failure: Failure, former: Option<Former>) {
         if self.conclusion.is_none() {
-            self.record_failure(failure);
+            self.record_failure(failure, former);
+            self.failures.has_ended_scenario = true;
             self.conclusion = self.failures.conclusion();
         }
     }
 
     /// Records a failure that the run can go on from, and ends the run if the attempt is to stop there.
-    pub fn fail_and_go_on(&mut self, mut failure: Failure) {
+    pub fn fail_and_go_on(&mut self, failure: Failure) {
+        self.fail_and_go_on_as(failure, None);
+    }
+
+    /// Like [`fail_and_go_on`](Self::fail_and_go_on), for a failure that earlier releases may have called something else.
+    pub fn fail_and_go_on_as(&mut self, mut failure: Failure, former: Option<Former>) {
         if self.conclusion.is_some() {
             return;
         }
@@ -63,9 +98,8 @@ impl World {
         if failure.location.is_some() {
             failure.circumstances.extend(self.last_input());
         }
-        let signature = self.record_failure(failure);
-        self.failures.could_go_on = self.failures.until.stops_at(&signature);
-        if self.failures.could_go_on || self.failures.distinct.len() == Until::FAILURES_MAX {
+        self.failures.could_go_on = self.record_failure(failure, former);
+        if self.failures.could_go_on || self.failures.is_full() {
             self.conclusion = self.failures.conclusion();
         }
     }
@@ -85,14 +119,6 @@ impl World {
         }
     }
 
-    /// Ends a run that has gone on for too long since its first failure.
-    #[inline]
-    pub(super) fn limit_continuation(&mut self) {
-        if self.failures.give_up_position.is_some_and(|last| self.log().end() >= last) {
-            self.conclusion = self.failures.conclusion();
-        }
-    }
-
     /// The kind of datagram that a node is handling, as a circumstance. Other inputs are not told apart, because the
     /// shrinker puts prompts in the place of timers.
     fn last_input(&self) -> Option<String> {
@@ -103,12 +129,13 @@ impl World {
         })
     }
 
-    /// Counts a failure, logs it if it is the first with its signature, and returns that signature.
-    fn record_failure(&mut self, failure: Failure) -> Signature {
+    /// Counts a failure, logs it if it is the first with its signature, and says whether the attempt is to stop at it.
+    fn record_failure(&mut self, failure: Failure, former: Option<Former>) -> bool {
         let signature = failure.signature();
+        let is_wanted = self.failures.until.stops_at_failure(&failure, former.as_ref());
         if let Some(earlier) = self.failures.distinct.iter_mut().find(|each| each.signature == signature) {
             earlier.instances += 1;
-            return signature;
+            return is_wanted;
         }
         self.host.check_fails(&failure);
         let name = self.timeline.log.bytes.store(failure.check.as_bytes());
@@ -120,8 +147,7 @@ impl World {
         if self.failures.until == Until::End {
             self.host.failed(&failure);
         }
-        self.failures.give_up_position.get_or_insert(self.timeline.log.end() + Until::EVENTS_MAX as usize);
-        self.failures.distinct.push(Distinct { failure, signature: signature.clone(), instances: 1 });
-        signature
+        self.failures.distinct.push(Distinct { failure, signature, former, instances: 1 });
+        is_wanted
     }
 }

@@ -121,7 +121,6 @@ impl World {
         if let Err(reason) = self.timeline.count_event() {
             self.conclusion.get_or_insert(Conclusion::Unfinished(reason));
         }
-        self.limit_continuation();
         true
     }
 

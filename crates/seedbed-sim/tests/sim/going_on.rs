@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use seedbed_format::log::{Entry, What};
-use seedbed_format::{Attempt, Choices, Conclusion, Ending, Strategy, Until};
+use seedbed_format::{Attempt, Choices, Conclusion, Ending, Extent, Strategy, Until};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Happening, Monitor, Outcome, Review, Seen, Sim};
 
@@ -82,28 +82,30 @@ fn a_run_that_has_failed_stays_failed_when_it_is_cut_off() {
     assert_eq!(failed_checks(&play_attempt(&attempt, three_failures).0), ["ada is calm"]);
 }
 
-fn chatters_for_ever(sim: &mut Sim<Puppet>, cause: fn(u64) -> String) -> Outcome {
+fn chatters(sim: &mut Sim<Puppet>, cause: fn(u64) -> String) -> Outcome {
     sim.monitor(Complains(cause));
     let (ada, bob) = pair(sim);
-    loop {
+    for _ in 0..100_000 {
         ask(sim, ada, bob);
         sim.run_for(secs(1))?;
     }
+    Ok(())
 }
 
 #[test]
-fn a_run_goes_on_for_a_bounded_number_of_events_and_counts_repeats_as_one_failure() {
+fn a_run_goes_on_to_its_end_however_far_that_is_and_counts_repeats_as_one_failure() {
     let attempt = Attempt { until: Until::End, log: None, ..attempt(1, Strategy::Guided, Choices::Strategy) };
-    let (ending, _) = play_attempt(&attempt, |sim| chatters_for_ever(sim, |_| "it spoke".into()));
+    let (ending, _) = play_attempt(&attempt, |sim| chatters(sim, |_| "it spoke".into()));
     // The nodes speak as they boot and as answers arrive, which are two circumstances.
     assert_eq!(failed_checks(&ending), ["silent", "silent"]);
     assert!(ending.instances.iter().all(|&count| count > 1) && ending.instances[1] > 1000);
-    assert!((Until::EVENTS_MAX..Until::EVENTS_MAX + 10).contains(&ending.events), "{}", ending.events);
+    assert!(ending.events > 500_000 && ending.time.elapsed() >= secs(100_000), "{}", ending.events);
+    assert_eq!(ending.extent, Extent::Whole);
 }
 
 #[test]
 fn causes_that_quote_the_time_end_the_run_at_the_limit_of_distinct_failures() {
-    let (ending, _) =
-        play_until(Until::End, |sim| chatters_for_ever(sim, |time| format!("it spoke at {time}")));
+    let (ending, _) = play_until(Until::End, |sim| chatters(sim, |time| format!("it spoke at {time}")));
     assert_eq!(failed_checks(&ending).len(), Until::FAILURES_MAX);
+    assert!(matches!(ending.extent, Extent::CutShort(_)));
 }

@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Artifact, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
+use seedbed_format::{Artifact, FailureSummary, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
 use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
 use seedbed_runner::{Adapted, Error, Jobs, JudgedRun, Options, Runner};
 
@@ -132,10 +132,10 @@ impl Test {
         name: &str,
     ) -> Result<(), Red> {
         if let Some(artifact) = trace.artifact() {
-            if fails == Some(&artifact.shrunk.failure.check) {
+            if fails.is_some_and(|check| FailureSummary::from(artifact).is_of(check)) {
                 return Ok(());
             }
-            if let Some(entry) = environment.kept.known.find(self.scenario, artifact.group()) {
+            if let Some(entry) = environment.kept.known.entry_for(self.scenario, &artifact.into()) {
                 warn(&format!("KNOWN {} is in the {name} too: {}", entry.group, entry.reason));
                 return Ok(());
             }
@@ -177,16 +177,21 @@ impl Test {
         // One chosen seed says nothing about the rest of the list.
         let is_shown = environment.seed.is_none() || tally.known_runs() > 0;
         tally.known_lines().iter().filter(|_| is_shown).for_each(|line| warn(line));
-        if let Some(JudgedRun { trace, .. }) = stopped_at {
+        if let Some(JudgedRun { trace, verdict, .. }) = stopped_at {
             // A story tells a trace's first failure, which must not be a known one.
-            let is_new =
-                |artifact: &Artifact| environment.kept.known.find(self.scenario, artifact.group()).is_none();
+            let is_new = |artifact: &Artifact| {
+                environment.kept.known.entry_for(self.scenario, &artifact.into()).is_none()
+            };
             let later = trace.artifacts().iter().position(is_new).filter(|&index| index > 0);
             let trace = later.and_then(|index| trace.of_failure(index)).unwrap_or(trace);
             let (story, rerun) =
                 (self.tell(environment, &trace)?, self.rerun(environment, path, trace.run.seed));
+            let shortfall = verdict.shortfall().filter(|_| tally.cut_short_runs() > 0).map(|why| {
+                format!("INCONCLUSIVE its failures are known, but it was not judged to its end: {why}\n")
+            });
+            let shortfall = shortfall.unwrap_or_default();
             return Err(Red(format!(
-                "{story}  rerun     {rerun}\n\nEarlier seeds that passed: {}",
+                "{story}  rerun     {rerun}\n\n{shortfall}Earlier seeds that passed: {}",
                 tally.totals().pass
             )));
         }
@@ -203,7 +208,7 @@ impl Test {
 
     fn expect(self, check: &str, stopped_at: Option<JudgedRun>) -> Result<(), Red> {
         let instead = match stopped_at {
-            Some(judged) if judged.verdict.failures.iter().any(|failure| failure.check == check) => {
+            Some(judged) if judged.verdict.failures.iter().any(|failure| failure.is_of(check)) => {
                 return Ok(());
             }
             Some(judged) => format!("this happened:\n\n{}", story(&judged.trace, None)),

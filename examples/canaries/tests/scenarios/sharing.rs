@@ -73,7 +73,7 @@ fn callers(sim: &mut Sim<Caller>) -> Outcome {
 }
 
 #[test]
-fn sharing_changes_no_result_address_or_stored_file() {
+fn sharing_changes_no_result_address_or_evidence() {
     for fails in ["false", "true"] {
         let [on, off] =
             [run("callers", &[("fails", fails)]), run("callers", &[("fails", fails), ("sharing", "false")])];
@@ -81,7 +81,7 @@ fn sharing_changes_no_result_address_or_stored_file() {
         let [(shared, reports), (unshared, _)] = [&on, &off].map(|run| events(&mut runner, run));
         assert!(reports[0].contains("[4, 8, 4]") && reports[2].contains("[4, 8, 4]"), "{reports:?}");
         assert_eq!(shared.log_hash, unshared.log_hash);
-        assert_eq!(runner.run(&on).unwrap().file, runner.run(&off).unwrap().file);
+        assert_eq!(runner.run(&on).unwrap().trace.evidence, runner.run(&off).unwrap().trace.evidence);
     }
 }
 
@@ -114,6 +114,17 @@ fn a_failure_is_repeated_without_sharing() {
     let judged = runner().run(&run("slow_counter", &[("fails", "true")])).unwrap();
     let Evidence::Diverged(divergence) = judged.trace.evidence else { panic!("{:?}", judged.verdict) };
     assert_eq!(divergence.second.description, "its replay without sharing");
+}
+
+#[test]
+fn a_run_without_sharing_is_replayed_and_audited_without_it() {
+    let mut runner = runner();
+    for fails in ["false", "true"] {
+        let trace =
+            runner.run(&run("slow_counter", &[("fails", fails), ("sharing", "false")])).unwrap().trace;
+        assert!(runner.replay(&trace, Which::Original).unwrap().divergence.is_none());
+        assert!(runner.audit(&trace).unwrap().is_none());
+    }
 }
 
 /// Fails only if the node is there, so that shrinking keeps it.

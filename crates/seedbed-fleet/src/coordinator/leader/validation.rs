@@ -72,9 +72,7 @@ impl InspectedReport {
             }
             (_, Inspection::Supports { build, run })
                 if build == submission.sweep.spec.build
-                    && submission.plan.run(job.run).is_some_and(|planned| {
-                        planned == *run || planned.without_sharing_setting() == *run
-                    }) =>
+                    && submission.plan.run(job.run).is_some_and(|planned| planned == *run) =>
             {
                 return result;
             }

@@ -358,6 +358,7 @@ impl Model {
                 memory: memory_of(&run),
                 attempts: 1,
                 failures: Vec::new(),
+                extent: Default::default(),
                 coverage: Coverage::default(),
             };
             self.dispatcher.finished(key, job, (!job.is_audit()).then_some(&verdict), now);

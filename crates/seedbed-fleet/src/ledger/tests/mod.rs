@@ -52,6 +52,7 @@ pub fn verdict(outcome: RunOutcome, trace: &[u8]) -> PackedVerdict {
         memory: 0,
         attempts: 1,
         failures: Vec::new(),
+        extent: Default::default(),
         coverage: Coverage::default(),
     })
 }

@@ -212,6 +212,7 @@ fn verdict(run: u64) -> Verdict {
         shrink_cpu: Duration::from_millis(1500),
         memory: 40 << 20,
         coverage: Coverage {
+            open_windows: Default::default(),
             search: None,
             measurements: Default::default(),
             faults: Default::default(),

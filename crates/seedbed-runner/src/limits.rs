@@ -1,0 +1,83 @@
+//! What an attempt may use: the user's limits, those that a stored run had, and the extra that follows a failure.
+//!
+//! Once a check has failed, the time limit grows with the time used so far. That has a bound which does not depend on the
+//! machine, so whoever executes a stored failure again can allow as much as its run did.
+
+use std::time::Duration;
+
+use seedbed_format::protocol::Limits;
+use seedbed_format::{RaisedLimits, Trace, Until};
+
+use crate::{Error, Runner};
+
+impl Runner {
+    /// The limits on an attempt of this scenario.
+    pub(crate) fn limits(&self, scenario: &str) -> Limits {
+        let RaisedLimits { time, memory } = self.raised_limits(scenario);
+        let time = self.options.wall_limit.or(time);
+        Limits {
+            cpu: self.time_limit(scenario).saturating_add(self.extra_cpu),
+            stuck: time.unwrap_or(Limits::default().stuck),
+            memory: memory.unwrap_or(self.options.memory_limit),
+        }
+    }
+
+    /// The limits that a trace of this scenario must carry.
+    pub(crate) fn raised_limits(&self, scenario: &str) -> RaisedLimits {
+        let time = self.options.wall_limit.or(self.stored_limits.time);
+        let memory = self.options.memory_limit.max(self.stored_limits.memory.unwrap_or(0));
+        RaisedLimits::new(time.filter(|&time| time > self.usual_time_limit(scenario)), memory)
+    }
+
+    /// Raises the time limit for the attempts that follow a failure. A replay also has to load its schedule, so a run that
+    /// barely met the limit needs a longer one.
+    pub(crate) fn extend_time_limit(&mut self, scenario: &str) {
+        self.extra_cpu = self.extra_after(self.usage.cpu).min(self.extra_for_confirming(scenario));
+    }
+
+    /// The extra time once attempts have used this much. A hang takes time to recognise, however short the limit is.
+    fn extra_after(&self, used: Duration) -> Duration {
+        used.saturating_mul(2).saturating_add(self.options.shortest_hang * 5 / 4)
+    }
+
+    /// The most extra time that a run gets to go on past its first failure.
+    fn extra_for_going_on(&self, scenario: &str) -> Duration {
+        self.extra_after(self.time_limit(scenario))
+    }
+
+    /// The most extra time that any attempt gets.
+    pub(crate) fn extra_for_confirming(&self, scenario: &str) -> Duration {
+        let both_limits = self.time_limit(scenario).saturating_mul(2);
+        self.extra_after(both_limits.saturating_add(self.extra_for_going_on(scenario)))
+    }
+
+    fn time_limit(&self, scenario: &str) -> Duration {
+        self.options.wall_limit.or(self.stored_limits.time).unwrap_or_else(|| self.usual_time_limit(scenario))
+    }
+
+    fn usual_time_limit(&self, scenario: &str) -> Duration {
+        self.scenario(scenario).ok().and_then(|listing| listing.wall_limit).unwrap_or(Limits::default().cpu)
+    }
+
+    /// Prepares to execute a trace again exactly. The build must be its own, and gets all that the run was allowed.
+    pub(crate) fn adopt(&mut self, trace: &Trace) -> Result<(), Error> {
+        let (expected, found) = (trace.build, self.build.digest());
+        if expected != found {
+            return Err(Error::WrongBuild { expected, found });
+        }
+        self.stored_limits = trace.limits;
+        let has_failed = trace.artifact().is_some();
+        self.extra_cpu =
+            if has_failed { self.extra_for_confirming(&trace.run.scenario) } else { Duration::ZERO };
+        Ok(())
+    }
+
+    /// Prepares to try a trace's first failure on code that may have changed. That gets what the run was allowed up to
+    /// the failure, and no more, since it may hang.
+    pub(crate) fn adopt_limits(&mut self, trace: &Trace) {
+        let is_later =
+            trace.artifact().is_some_and(|artifact| artifact.original.until != Until::FirstFailure);
+        self.stored_limits = trace.limits;
+        self.extra_cpu = if is_later { self.extra_for_going_on(&trace.run.scenario) } else { Duration::ZERO };
+    }
+}

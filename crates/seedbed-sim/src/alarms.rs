@@ -49,7 +49,13 @@ impl Alarms {
     }
 
     pub fn pop(&mut self) -> Option<Alarm> {
-        let ((alarm, _), is_awaited) = self.pending.pop_first()?;
+        self.pop_first_of(VirtualTime::NEVER, |_| true)
+    }
+
+    /// Removes the first alarm that is due by `time` and passes `test`.
+    pub fn pop_first_of(&mut self, time: VirtualTime, test: impl Fn(Alarm) -> bool) -> Option<Alarm> {
+        let due = ..=(Alarm { time, monitor: usize::MAX, token: u64::MAX }, u64::MAX);
+        let ((alarm, _), is_awaited) = self.pending.extract_if(due, |&(alarm, _), _| test(alarm)).next()?;
         self.awaited.update(|count| count - usize::from(is_awaited));
         Some(alarm)
     }

@@ -38,6 +38,7 @@ mod process;
 mod prompter;
 mod queue;
 mod record;
+mod rewind;
 mod scenario;
 mod setup;
 mod sim;

@@ -10,7 +10,7 @@ use crate::log_hash::{LogHash, fold};
 use crate::message::encode;
 use crate::occurrences::Occurrences;
 use crate::record::{LogRecord, RecordKind, TAGS};
-use seedbed_format::Exit;
+use seedbed_format::{Exit, VirtualTime};
 use std::cell::Cell;
 use std::ops::Range;
 
@@ -29,6 +29,8 @@ pub(crate) struct Log {
     /// The position just after the entry that monitors are being shown, or were shown last. It goes back while a
     /// new monitor is shown the entries from before it was added.
     pub shown: Cell<usize>,
+    /// Set while a [`View`](crate::View) shows the world as it was at that position, and at this time.
+    pub past_time: Cell<Option<VirtualTime>>,
     pub occurrences: Occurrences,
     /// How many times each node has booted.
     boots: Vec<u32>,
@@ -48,6 +50,7 @@ impl Log {
             counts: [0; TAGS],
             hash: LogHash::new(),
             shown: Cell::new(0),
+            past_time: Cell::new(None),
             occurrences: Occurrences::default(),
             boots: Vec::new(),
             kept: Vec::new(),

@@ -252,12 +252,15 @@ impl Review<'_> {
 
     /// Cancels this monitor's alarm for that time and token, if it is still pending.
     pub fn cancel_alarm(&mut self, time: VirtualTime, token: u64) {
-        self.requests.push(Request::CancelAlarm(Alarm { time, monitor: self.monitor, token }));
+        self.requests.push(Request::CancelAlarm(self.alarm(time, token)));
     }
 
     pub(crate) fn set_alarm_for(&mut self, purpose: Purpose, time: VirtualTime, token: u64) {
-        let alarm = Alarm { time: time.max(self.view.now()), monitor: self.monitor, token };
-        self.requests.push(Request::SetAlarm(alarm, purpose));
+        self.requests.push(Request::SetAlarm(self.alarm(time, token), purpose));
+    }
+
+    fn alarm(&self, time: VirtualTime, token: u64) -> Alarm {
+        Alarm { time: time.max(self.view.now()), monitor: self.monitor, token }
     }
 
     /// Fails the run. An attempt may go on afterwards to find other failures, so a monitor should then carry on as if

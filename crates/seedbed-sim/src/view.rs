@@ -1,23 +1,35 @@
 //! What checks and prompters may know about the run besides its events.
 
-use crate::world::World;
+use crate::record::RecordKind;
+use crate::world::{Status, World};
 use crate::{Datagram, Gate, Happening, Seen};
 use seedbed_format::{Exit, NodeId, VirtualTime};
 use seedbed_node::{Message, ValueType};
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 /// The present state of the run, as seen from outside the nodes.
 ///
-/// A monitor sees it as it is at the event that it is shown. Only while a new monitor reads the events from before
-/// it was added is the view ahead of them.
+/// A monitor sees it as it is at the event that it is shown. That is so even for the events from before it was added,
+/// though for those the links, the addresses, the timers and the memory are as they are now.
 #[derive(Clone, Copy)]
 pub struct View<'a>(pub(crate) &'a World);
 
 impl<'a> View<'a> {
     /// The virtual time.
     pub fn now(self) -> VirtualTime {
-        self.0.now()
+        self.0.log().past_time.get().unwrap_or(self.0.now())
+    }
+
+    /// The position of the log, if it shows the nodes as they were there and not as they are now.
+    #[inline]
+    fn past_position(self) -> Option<usize> {
+        self.0.log().past_time.get().map(|_| self.position())
+    }
+
+    #[inline]
+    fn status(self, node: NodeId) -> Option<Status> {
+        let node = self.0.nodes.get(node.index())?;
+        Some(self.past_position().and_then(|position| node.past.status(position)).unwrap_or(node.status()))
     }
 
     /// The base latency of links that have none of their own, and the time that a sync takes.
@@ -47,22 +59,22 @@ impl<'a> View<'a> {
 
     /// Whether the node has booted and not crashed since. It may be paused.
     pub fn is_up(self, node: NodeId) -> bool {
-        self.0.nodes.get(node.index()).is_some_and(|node| node.up)
+        self.status(node).is_some_and(|status| status.is_up)
     }
 
     /// How the node's process ended, if it is down because it exited or had no handler for a signal.
     pub fn exit(self, node: NodeId) -> Option<Exit> {
-        self.0.nodes.get(node.index())?.exit
+        self.status(node)?.exit
     }
 
     /// Whether the node is paused.
     pub fn is_paused(self, node: NodeId) -> bool {
-        self.0.nodes.get(node.index()).is_some_and(|node| node.pause.is_some())
+        self.status(node).is_some_and(|status| status.is_paused)
     }
 
     /// How many times the node has booted.
     pub fn boots(self, node: NodeId) -> u32 {
-        self.0.nodes.get(node.index()).map_or(0, |node| node.boots)
+        self.status(node).map_or(0, |status| status.boots)
     }
 
     /// The bytes that the node's present boot has allocated and not freed, or 0 if it is down.
@@ -98,7 +110,17 @@ impl<'a> View<'a> {
 
     /// Whether a partition stops datagrams that go this way.
     pub fn is_cut(self, from: NodeId, to: NodeId) -> bool {
-        self.0.network.cuts().block(from, to)
+        let (cuts, log) = (self.0.network.cuts(), self.0.log());
+        let Some(position) = self.past_position() else { return cuts.block(from, to) };
+        let mut blocking = cuts.count_blocking(from, to) as isize;
+        for record in log.between(position..log.end()) {
+            match record.kind {
+                RecordKind::Partition(cut) => blocking -= isize::from(cuts.get(cut).blocks(from, to)),
+                RecordKind::Heal(cut) => blocking += isize::from(cuts.get(cut).blocks(from, to)),
+                _ => {}
+            }
+        }
+        blocking > 0
     }
 
     /// The position in the event log of the event that is being shown. A failure that comes later can give it as its
@@ -114,28 +136,29 @@ impl<'a> View<'a> {
 
     /// Whether the monitor that is being added has still to be shown a crash of the node, or the start of a turn.
     pub(crate) fn has_pending_turn(self, node: NodeId) -> bool {
-        self.0.nodes[node.index()].latest_turn > self.position()
+        self.past_position().is_none() && self.0.nodes[node.index()].latest_turn > self.position()
     }
 
     /// Whether it has still to be shown a value called `name` that the node published in its latest turn.
     pub(crate) fn has_pending_value(self, node: NodeId, name: &str) -> bool {
         let node = &self.0.nodes[node.index()];
-        node.published.get(name).is_some_and(|value| value.position > self.position().max(node.latest_turn))
+        let shown = self.position().max(node.latest_turn);
+        self.past_position().is_none() && node.published.get(name).is_some_and(|value| value.position > shown)
     }
 
-    /// The last publication of each value in each node's latest turn, from this position up to the entry that is being
-    /// shown.
-    pub(crate) fn last_publications<E>(self, since: usize) -> Vec<Seen<'a, E>> {
-        let mut last = BTreeMap::new();
-        for (position, record) in (since..).zip(self.0.log().between(since..self.position())) {
-            if let Some(seen @ Seen { node, what: Happening::Published(name, _), .. }) =
-                Seen::of(record, None, self.0)
-                && position >= self.0.nodes[node.index()].latest_turn
-            {
-                last.insert((node, name), seen);
-            }
-        }
-        last.into_values().collect()
+    /// The values that stood at the entry that is being shown, and that the rest of their node's turn has replaced. Each
+    /// is given as a publication.
+    pub(crate) fn values_replaced_in_turn<E: 'a>(self) -> impl Iterator<Item = Seen<'a, E>> {
+        let nodes = self.nodes().filter(move |&node| !self.has_pending_turn(node));
+        nodes.flat_map(move |node| {
+            let state = &self.0.nodes[node.index()];
+            state.published.keys().filter_map(move |name| {
+                let value = state.past.value(name, self.position())??;
+                let what = Happening::Published(name, &value.bytes);
+                let (time, id, boot) = (self.now(), self.0.timeline.root(), state.boots);
+                Some(Seen { time, id, cause: None, node, boot, what, detail: &value.value_type })
+            })
+        })
     }
 
     /// How many datagrams the gate had caught by the entry that is being shown.
@@ -156,7 +179,9 @@ impl<'a> View<'a> {
     /// If it was published as a type that a `T` does not rightly read.
     #[track_caller]
     pub fn published<T: Message>(self, node: NodeId, name: &str) -> Option<T> {
-        let value = self.0.nodes.get(node.index())?.published.get(name)?;
+        let state = self.0.nodes.get(node.index())?;
+        let earlier = self.past_position().and_then(|position| state.past.value(name, position));
+        let value = earlier.unwrap_or_else(|| state.published.get(name))?;
         Some(self.read(node, name, &value.bytes, &value.value_type))
     }
 

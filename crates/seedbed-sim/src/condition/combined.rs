@@ -3,15 +3,18 @@
 use crate::{Condition, Flaw, Interest, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 pub(super) struct Both<E, A: Condition<E>, B: Condition<E>> {
     first: (A, Option<A::Output>),
     second: (B, Option<B::Output>),
+    /// For each, the position that it was shown when it last held, and where the log then ended.
+    held_at: [(usize, usize); 2],
 }
 
 impl<E, A: Condition<E>, B: Condition<E>> Both<E, A, B> {
     pub fn new(first: A, second: B) -> Self {
-        Self { first: (first, None), second: (second, None) }
+        Self { first: (first, None), second: (second, None), held_at: [(0, 0); 2] }
     }
 }
 
@@ -19,10 +22,19 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
     type Output = (A::Output, B::Output);
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Self::Output> {
-        let Self { first, second } = self;
-        first.1 = first.1.take().or_else(|| first.0.check(seen, view));
-        second.1 = second.1.take().or_else(|| second.0.check(seen, view));
+        let Self { first, second, held_at } = self;
+        let now = (view.position(), view.0.log().end());
+        first.1 = first.1.take().or_else(|| first.0.check(seen, view).inspect(|_| held_at[0] = now));
+        second.1 = second.1.take().or_else(|| second.0.check(seen, view).inspect(|_| held_at[1] = now));
         if first.1.is_some() && second.1.is_some() { first.1.take().zip(second.1.take()) } else { None }
+    }
+
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        let [first, second] = self.held_at;
+        let _rewind = view.rewind(first.0);
+        let since = self.first.0.held_since(view, positions.start..first.1);
+        let _rewind = view.rewind(second.0);
+        since.max(self.second.0.held_since(view, positions.start..second.1))
     }
 
     fn describe(&self) -> String {
@@ -113,6 +125,10 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
         self.missing.is_empty().then_some(())
     }
 
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        self.condition.held_since(view, positions)
+    }
+
     fn describe(&self) -> String {
         format!("{} at each node", self.condition.describe())
     }
@@ -167,6 +183,10 @@ impl<E, C: Condition<E>> Condition<E> for Unit<C> {
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
         self.0.check(seen, view).map(drop)
+    }
+
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        self.0.held_since(view, positions)
     }
 
     fn describe(&self) -> String {

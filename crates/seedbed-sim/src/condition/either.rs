@@ -2,6 +2,7 @@
 
 use crate::{Condition, Flaw, Interest, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
+use std::ops::Range;
 
 /// Which of the two conditions of an [`or`](Condition::or) held, with what it gave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,11 +17,12 @@ pub(super) struct Or<A, B> {
     first: A,
     second: B,
     has_first_held: bool,
+    has_second_held: bool,
 }
 
 impl<A, B> Or<A, B> {
     pub fn new(first: A, second: B) -> Self {
-        Self { first, second, has_first_held: false }
+        Self { first, second, has_first_held: false, has_second_held: false }
     }
 }
 
@@ -29,8 +31,14 @@ impl<E, A: Condition<E>, B: Condition<E>> Condition<E> for Or<A, B> {
 
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Self::Output> {
         let (first, second) = (self.first.check(seen, view), self.second.check(seen, view));
-        self.has_first_held = first.is_some();
+        (self.has_first_held, self.has_second_held) = (first.is_some(), second.is_some());
         first.map(Either::First).or(second.map(Either::Second))
+    }
+
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        let first = self.has_first_held.then(|| self.first.held_since(view, positions.clone()));
+        let second = self.has_second_held.then(|| self.second.held_since(view, positions));
+        first.into_iter().chain(second).min().unwrap_or(view.position())
     }
 
     fn describe(&self) -> String {

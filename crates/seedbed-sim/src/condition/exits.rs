@@ -1,9 +1,13 @@
 //! The condition that a node has exited.
 
-use crate::{Condition, Interest, Seen, View};
+use super::scope::Scope;
+use crate::{Condition, Flaw, Happening, Interest, Seen, View};
 use seedbed_format::{Exit, NodeId};
+use std::ops::Range;
 
 /// A condition: the node is down because its process ended by itself or by a signal. It gives how.
+///
+/// It also sees an exit since the previous wait ended, even if the node has booted again.
 pub fn exited(node: NodeId) -> Exited {
     Exited(node)
 }
@@ -15,8 +19,25 @@ pub struct Exited(NodeId);
 impl<E> Condition<E> for Exited {
     type Output = Exit;
 
-    fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Exit> {
-        view.exit(self.0)
+    fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Exit> {
+        let node = view.0.nodes.get(self.0.index())?;
+        if seen.is_some_and(|seen| seen.node == self.0 && matches!(seen.what, Happening::Crashed)) {
+            let exit_at = |position| node.past.status(position).map_or(node.exit, |status| status.exit);
+            if let (None, Some(exit)) = (exit_at(view.position() - 1), exit_at(view.position())) {
+                return Some(exit);
+            }
+        }
+        view.exit(self.0).filter(|_| !view.has_pending_turn(self.0))
+    }
+
+    fn held_since(&mut self, view: View<'_>, _: Range<usize>) -> usize {
+        view.position()
+    }
+
+    fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        let mut scope = Scope::default();
+        scope.add(&[self.0]);
+        scope.flaw(view)
     }
 
     fn describe(&self) -> String {

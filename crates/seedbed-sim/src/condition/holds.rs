@@ -3,6 +3,7 @@
 use super::packets::show;
 use crate::{Condition, Flaw, Gate, Seen, View};
 use seedbed_format::NodeId;
+use std::ops::Range;
 
 /// A condition on what a [`Gate`] has caught.
 #[derive(Clone, Debug)]
@@ -18,6 +19,10 @@ impl<E> Condition<E> for Holds {
     fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
         let holds_from = |sender: &NodeId| view.held(self.gate).any(|datagram| datagram.from == *sender);
         (view.caught(self.gate) >= self.count && self.senders.iter().all(holds_from)).then_some(())
+    }
+
+    fn held_since(&mut self, view: View<'_>, _: Range<usize>) -> usize {
+        view.position()
     }
 
     fn describe(&self) -> String {

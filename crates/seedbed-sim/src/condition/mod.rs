@@ -27,6 +27,7 @@ pub use times::{Momentary, Times};
 use crate::monitor::Purpose;
 use crate::{Interest, Review, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
+use std::ops::Range;
 
 /// Something that can hold at a moment of a run whose nodes emit `E`.
 ///
@@ -39,6 +40,16 @@ pub trait Condition<E>: 'static {
 
     /// Whether it holds now. `seen` is `None` on entry and at a [`deadline`](Self::deadline).
     fn check(&mut self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Option<Self::Output>;
+
+    /// When it has just held while reading old events, the position of the log at which it really came to hold. That
+    /// differs from the view's if it judged the state as it was at the end of `positions`. Their start is early enough.
+    #[doc(hidden)]
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        if positions.is_empty() || !view.passes_at(positions.end, |view| self.check(None, view).is_some()) {
+            return view.position();
+        }
+        view.unbroken_since(positions, |view| self.check(None, view).is_some())
+    }
 
     /// A short phrase that is the same in every run.
     fn describe(&self) -> String;

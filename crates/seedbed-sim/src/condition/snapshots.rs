@@ -81,7 +81,9 @@ impl<T: Message + PartialEq> Agreed<T> {
     /// The nodes that must agree now, each with its value.
     fn values<'a>(&'a self, view: View<'a>) -> impl Iterator<Item = (NodeId, Option<T>)> + 'a {
         let counted = self.scope.nodes(view).filter(move |&node| view.is_up(node) || !view.has_booted(node));
-        counted.map(move |node| (node, view.published(node, &self.name)))
+        let undeclared =
+            self.scope.listed().into_iter().flat_map(move |all| all.range(NodeId(view.declared() as u32)..));
+        counted.chain(undeclared.copied()).map(move |node| (node, view.published(node, &self.name)))
     }
 }
 

@@ -5,6 +5,7 @@ use crate::{Condition, Flaw, Happening, Interest, PerNode, Seen, View};
 use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 /// A condition: some node's published value called `name` passes `test`. It gives that node.
@@ -23,6 +24,7 @@ pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) ->
         checked: VirtualTime::ZERO,
         standings: BTreeMap::new(),
         candidates: BTreeSet::new(),
+        published_at: BTreeMap::new(),
         latest: None,
     }
 }
@@ -43,6 +45,8 @@ pub struct State<T> {
     standings: BTreeMap<NodeId, Standing>,
     /// The nodes that are [`Standing::Due`], in the order of their times.
     candidates: BTreeSet<(VirtualTime, NodeId)>,
+    /// For each node, the position of the log after the publication that last made it a candidate.
+    published_at: BTreeMap<NodeId, usize>,
     latest: Option<(NodeId, T)>,
 }
 
@@ -89,12 +93,13 @@ impl<T: Message> State<T> {
             if !view.has_pending_value(node, &self.name)
                 && let Some(value) = view.published(node, &self.name)
             {
-                self.update(node, value);
+                let present = view.0.nodes[node.index()].published.get(&self.name);
+                self.update(node, value, present.map_or(view.position(), |value| value.position));
             }
         }
     }
 
-    fn update(&mut self, node: NodeId, value: T) {
+    fn update(&mut self, node: NodeId, value: T, position: usize) {
         let standing = *self.standings.entry(node).or_insert(Standing::Unmet);
         if (self.test)(&value) != self.wanted {
             self.withdraw(node, Standing::Unmet);
@@ -102,6 +107,7 @@ impl<T: Message> State<T> {
             let due = self.checked + self.lasting;
             self.standings.insert(node, Standing::Due(due));
             self.candidates.insert((due, node));
+            self.published_at.insert(node, position);
         }
         self.latest = Some((node, value));
     }
@@ -152,7 +158,7 @@ impl<E, T: Message> Condition<E> for State<T> {
                 Happening::Published(name, value)
                     if name == self.name && !view.has_pending_turn(seen.node) =>
                 {
-                    self.update(seen.node, view.read(seen.node, name, value, seen.detail));
+                    self.update(seen.node, view.read(seen.node, name, value, seen.detail), view.position());
                 }
                 Happening::Crashed if !view.has_pending_turn(seen.node) => {
                     self.withdraw(seen.node, Standing::Unmet)
@@ -161,6 +167,22 @@ impl<E, T: Message> Condition<E> for State<T> {
             }
         }
         self.holders().next()
+    }
+
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        if !self.lasting.is_zero() {
+            return view.position();
+        }
+        let since = |node: NodeId| {
+            let holds = |view: View<'_>| {
+                view.published(node, &self.name).is_some_and(|value| (self.test)(&value) == self.wanted)
+            };
+            view.unbroken_since(positions.start..self.published_at[&node], holds)
+        };
+        // A group needs every node that it has counted, and otherwise any one will do.
+        let counted = self.standings.iter().filter(|(_, standing)| **standing == Standing::Counted);
+        let all = counted.map(|(&node, _)| since(node)).max();
+        all.or_else(|| self.holders().map(since).min()).unwrap_or(view.position())
     }
 
     fn describe(&self) -> String {

@@ -9,11 +9,30 @@ use crate::record::{LogRecord, RecordKind};
 use crate::survey::Surveyor;
 use crate::world::World;
 use crate::{Happening, Launch, Monitor, Seen, StandIn, View, Wording};
+use seedbed_format::VirtualTime;
 use seedbed_node::Message;
+use std::ops::{ControlFlow, Range};
 
 #[inline]
 fn event_of<E: Message>(record: &LogRecord, world: &World) -> Option<E> {
     if let RecordKind::Event(bytes) = record.kind { Some(decode(world.log().bytes.get(bytes))) } else { None }
+}
+
+/// Gives `read` the events between two positions, and moves the view to each. The caller must have rewound it.
+pub(super) fn read_log<E: Message>(
+    view: View<'_>,
+    positions: Range<usize>,
+    mut read: impl FnMut(&Seen<'_, E>) -> ControlFlow<()>,
+) {
+    let log = view.0.log();
+    for (position, record) in (positions.start + 1..).zip(log.between(positions)) {
+        log.shown.set(position);
+        if Seen::of(record, event_of(record, view.0).as_ref(), view.0)
+            .is_some_and(|seen| read(&seen).is_break())
+        {
+            return;
+        }
+    }
 }
 
 /// Everything that watches a run.
@@ -72,23 +91,47 @@ impl<L: Launch> Observers<'_, L> {
 }
 
 impl<L: Launch> Sim<L> {
-    /// Adds a monitor for the rest of the run. It first sees the events since the previous wait ended.
+    /// Adds a monitor for the rest of the run. It first sees the events since the previous wait ended, each with the run
+    /// as it then was, and any alarm that it sets for that time sounds in its place among them.
     pub fn monitor(&mut self, monitor: impl Monitor<L::Event>) {
-        self.add_monitor(monitor, || false);
+        let (view, monitors) = (View(&self.world), &mut self.monitors);
+        let (unread, now) = (self.used_up..view.position(), view.now());
+        let rewind = view.rewind(unread.start);
+        monitors.add(Box::new(monitor), view);
+        let mut time = None;
+        read_log(view, unread, |seen| {
+            if time.replace(seen.time) < Some(seen.time) {
+                let before = view.rewind(view.position() - 1);
+                monitors.sound_past_alarms(seen.time, view, &before);
+            }
+            rewind.show_past(seen.time);
+            monitors.catch_up(seen, view);
+            ControlFlow::Continue(())
+        });
+        if time.is_some_and(|time| time < now) {
+            monitors.sound_past_alarms(VirtualTime(now.0 - 1), view, &rewind);
+        }
+        drop(rewind);
+        self.apply_requests();
+        self.dispatch();
     }
 
-    /// Adds a monitor, and shows it the events since the previous wait ended until it is `done`.
-    pub(super) fn add_monitor(&mut self, monitor: impl Monitor<L::Event>, done: impl Fn() -> bool) {
-        let (view, log) = (View(&self.world), self.world.log());
-        let shown = log.shown.replace(self.used_up);
+    /// Adds the monitor of a watch or a window, and shows it the events after position `start` until it is `done`. Its
+    /// conditions start from the present state, so that is what it sees meanwhile.
+    pub(super) fn add_check(
+        &mut self,
+        monitor: impl Monitor<L::Event>,
+        start: usize,
+        done: impl Fn() -> bool,
+    ) {
+        let view = View(&self.world);
+        let (unread, rewind) = (start..view.position(), view.rewind(start));
         self.monitors.add(Box::new(monitor), view);
-        for record in log.between(self.used_up..shown).iter().take_while(|_| !done()) {
-            log.shown.update(|position| position + 1);
-            if let Some(seen) = Seen::of(record, event_of(record, &self.world).as_ref(), &self.world) {
-                self.monitors.catch_up(&seen, view);
-            }
-        }
-        log.shown.set(shown);
+        read_log(view, if done() { start..start } else { unread }, |seen| {
+            self.monitors.catch_up(seen, view);
+            if done() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        drop(rewind);
         self.apply_requests();
         self.dispatch();
     }

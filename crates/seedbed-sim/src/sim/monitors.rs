@@ -6,6 +6,7 @@
 use crate::alarms::Alarms;
 use crate::interest::Subscribers;
 use crate::monitor::Request;
+use crate::rewind::Rewind;
 use crate::world::World;
 use crate::{Happening, Interest, Monitor, Review, Seen, View};
 use seedbed_format::search::Footprint;
@@ -53,6 +54,25 @@ impl<E: 'static> Monitors<E> {
     /// Shows the monitor that was added last an event from before it was added.
     pub fn catch_up(&mut self, seen: &Seen<'_, E>, view: View<'_>) {
         self.call(self.all.len() - 1, view, |monitor, review| monitor.observe(seen, review));
+    }
+
+    /// Sounds the alarms that the monitor which was added last has set for `time` or earlier, each at its own time.
+    pub fn sound_past_alarms(&mut self, time: VirtualTime, view: View<'_>, rewind: &Rewind<'_>) {
+        let number = self.all.len() - 1;
+        loop {
+            let alarms = &mut self.alarms;
+            self.requests.retain(|request| {
+                match *request {
+                    Request::SetAlarm(alarm, purpose) => alarms.set(alarm, purpose),
+                    Request::CancelAlarm(alarm) => alarms.cancel(alarm),
+                    _ => return true,
+                }
+                false
+            });
+            let Some(alarm) = alarms.pop_first_of(time, |alarm| alarm.monitor == number) else { return };
+            rewind.show_past(alarm.time);
+            self.call(number, view, |monitor, review| monitor.on_alarm(alarm.token, review));
+        }
     }
 
     /// Shows an event that has just happened to the monitors that have an interest in it.

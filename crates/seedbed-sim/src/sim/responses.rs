@@ -2,12 +2,15 @@
 
 use super::Sim;
 use crate::condition::Alarmed;
+use crate::interest::Subscribers;
 use crate::{Condition, Flaw, Interest, Launch, Momentary, Monitor, Review, Seen};
+use rustc_hash::FxHashSet;
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// The token of a deadline's alarm. Every trigger has its own, above those that conditions use.
-const FIRST_TOKEN: u64 = 1;
+const FIRST_TOKEN: usize = 1;
 
 /// A check that still needs its deadline. Dropping it fails the run.
 #[must_use = "`after_each` needs a deadline: call `.within(…)`"]
@@ -43,7 +46,7 @@ where
     R: Condition<L::Event>,
 {
     /// Fails the run unless each response comes by the end of `limit`, counted from its trigger. The run goes on for
-    /// the responses that are owed when the scenario returns.
+    /// the responses that are owed when the scenario returns. With [`Duration::MAX`] each must come before the run ends.
     pub fn within(self, limit: Duration) {
         let Self { sim, name, location, trigger, response } = self;
         sim.incomplete.pop();
@@ -54,8 +57,11 @@ where
                 limit,
                 trigger,
                 response,
-                owed: Vec::new(),
+                owed: BTreeMap::new(),
+                subscribers: Subscribers::default(),
+                interests: FxHashSet::default(),
                 triggers: 0,
+                unjudged: 0,
             });
         }
     }
@@ -68,9 +74,15 @@ struct Responses<T, F, R> {
     limit: Duration,
     trigger: T,
     response: F,
-    /// Oldest first.
-    owed: Vec<Owed<R>>,
-    triggers: u64,
+    /// By the token of the alarm at which each is too late.
+    owed: BTreeMap<usize, Owed<R>>,
+    /// Finds the responses that an event may be, so that it costs the others nothing.
+    subscribers: Subscribers,
+    /// Every interest that a response has had.
+    interests: FxHashSet<Interest>,
+    triggers: usize,
+    /// How many triggers still had time for their responses when the run ended.
+    unjudged: usize,
 }
 
 /// A response that has not come yet.
@@ -80,30 +92,48 @@ struct Owed<R> {
     time: VirtualTime,
     node: NodeId,
     position: u64,
-    /// The time and token of the alarm at which it is too late.
-    alarm: (VirtualTime, u64),
+    too_late: VirtualTime,
+    interests: Vec<Interest>,
 }
 
 impl<T, F, R> Responses<T, F, R> {
-    /// Forgets the responses that have come.
-    fn settle<E>(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>)
+    /// Forgets those of these responses that have come.
+    fn settle<E>(&mut self, tokens: Vec<usize>, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>)
     where
         R: Condition<E>,
     {
-        let count = self.owed.len();
-        self.owed.retain_mut(|Owed { condition, alarm: (alarm, token), .. }| {
-            let is_in_time = seen.map_or(review.view.now(), |seen| seen.time) < *alarm;
-            let has_come = is_in_time && condition.check(seen, review).is_some();
-            if has_come {
-                review.cancel_alarm(*alarm, *token);
+        for token in tokens {
+            let Owed { condition, too_late, .. } = self.owed.get_mut(&token).expect("it is owed");
+            if review.view.now() < *too_late && condition.check(seen, review).is_some() {
+                review.cancel_alarm(*too_late, token as u64);
+                self.forget(token);
             } else if let Some(seen) = seen {
                 condition.inner.note_miss(seen);
             }
-            !has_come
-        });
-        if self.owed.len() < count {
-            review.change_interests();
         }
+    }
+
+    fn forget(&mut self, token: usize) -> Option<Owed<R>> {
+        let owed = self.owed.remove(&token)?;
+        owed.interests.iter().for_each(|&interest| self.subscribers.remove(token, interest));
+        Some(owed)
+    }
+
+    /// Fails the check for a response that has not come. `when` says by when it was due.
+    fn fail_for_lack<E>(&self, owed: &Owed<R>, when: &str, review: &mut Review<'_>)
+    where
+        T: Condition<E>,
+        R: Condition<E>,
+    {
+        let message = format!(
+            "{} on {} at {} was not followed by {} {when}; {}",
+            self.trigger.describe(),
+            review.view.name(owed.node),
+            owed.time,
+            owed.condition.inner.describe(),
+            owed.condition.inner.nearest_miss(review.view),
+        );
+        self.fail(owed, "the deadline passed", message, review);
     }
 
     fn fail(&self, owed: &Owed<R>, cause: &str, message: String, review: &mut Review<'_>) {
@@ -126,50 +156,55 @@ where
     R: Condition<E>,
 {
     fn observe(&mut self, seen: &Seen<'_, E>, review: &mut Review<'_>) {
-        self.settle(Some(seen), review);
+        let mut concerned = Vec::new();
+        self.subscribers.find(seen, &mut concerned);
+        self.settle(concerned, Some(seen), review);
         let Some(output) = self.trigger.check(Some(seen), review.view) else { return };
         // An alarm sounds before the events of its instant, and a response at the very deadline is in time.
-        let alarm = (seen.time + self.limit + Duration::from_nanos(1), FIRST_TOKEN + self.triggers);
+        let (too_late, token) =
+            (seen.time + self.limit + Duration::from_nanos(1), FIRST_TOKEN + self.triggers);
         self.triggers += 1;
         let condition = Alarmed::new(Box::new((self.response)(output)));
-        let position = review.view.event_position();
-        let mut owed = Owed { condition, time: seen.time, node: seen.node, position, alarm };
+        let (position, interests) = (review.view.event_position(), condition.inner.interests());
+        let mut owed = Owed { condition, time: seen.time, node: seen.node, position, too_late, interests };
         if let Some(flaw @ Flaw::Empty(_)) = owed.condition.inner.flaw(review.view) {
             if !flaw.is_excused(review.view) {
                 let message = format!("{}: {}", owed.condition.inner.describe(), flaw.into_message());
                 self.fail(&owed, Flaw::CAUSE, message, review);
             }
         } else if owed.condition.check(None, review).is_none() {
-            review.set_alarm(alarm.0, alarm.1);
-            review.change_interests();
-            self.owed.push(owed);
+            review.set_alarm(too_late, token as u64);
+            owed.interests.iter().for_each(|&interest| self.subscribers.add(token, interest));
+            let known = self.interests.len();
+            self.interests.extend(&owed.interests);
+            if self.interests.len() > known {
+                review.change_interests();
+            }
+            self.owed.insert(token, owed);
         }
     }
 
     fn interests(&self) -> Vec<Interest> {
-        let responses = self.owed.iter().flat_map(|owed| owed.condition.inner.interests());
-        responses.chain(self.trigger.interests()).collect()
+        self.interests.iter().copied().chain(self.trigger.interests()).collect()
     }
 
     fn on_alarm(&mut self, token: u64, review: &mut Review<'_>) {
-        self.settle(None, review);
-        let Some(index) = self.owed.iter().position(|owed| owed.alarm.1 == token) else { return };
-        let (owed, view) = (self.owed.remove(index), review.view);
-        let message = format!(
-            "{} on {} at {} was not followed by {} within {:?}; {}",
-            self.trigger.describe(),
-            view.name(owed.node),
-            owed.time,
-            owed.condition.inner.describe(),
-            self.limit,
-            owed.condition.inner.nearest_miss(view),
-        );
-        self.fail(&owed, "the deadline passed", message, review);
+        match self.forget(token as usize) {
+            Some(owed) => self.fail_for_lack(&owed, &format!("within {:?}", self.limit), review),
+            None => self.settle(self.owed.keys().copied().collect(), None, review),
+        }
+    }
+
+    fn finish(&mut self, review: &mut Review<'_>) {
+        match self.owed.values().find(|owed| owed.too_late == VirtualTime::NEVER) {
+            Some(owed) => self.fail_for_lack(owed, "before the run ended", review),
+            None => self.unjudged = self.owed.len(),
+        }
     }
 
     fn report(&self, coverage: &mut Coverage) {
-        *coverage.exercised.entry(self.name.clone()).or_default() += self.triggers;
-        *coverage.sometimes.entry(format!("the trigger of `{}`", self.name)).or_default() |=
-            self.triggers > 0;
+        let judged = (self.triggers - self.unjudged) as u64;
+        *coverage.exercised.entry(self.name.clone()).or_default() += judged;
+        *coverage.sometimes.entry(format!("the trigger of `{}`", self.name)).or_default() |= judged > 0;
     }
 }

@@ -4,6 +4,7 @@ use super::Sim;
 use crate::condition::Alarmed;
 use crate::{Condition, Flaw, Interest, Launch, Monitor, Review, Seen, View};
 use std::cell::RefCell;
+use std::ops::Range;
 use std::rc::Rc;
 
 /// A condition that is being watched from an earlier moment. Waiting for it succeeds even if it
@@ -15,6 +16,8 @@ pub(super) struct Watched<E, T> {
     pub condition: Alarmed<dyn Condition<E, Output = T>>,
     /// What the condition gave, and the position of the log at which it did.
     pub result: Option<(T, usize)>,
+    /// Where the log ended at that moment.
+    judged_at: usize,
     /// A wait is shown more than its condition needs, so that it can report the nearest miss.
     is_wait: bool,
 }
@@ -33,6 +36,7 @@ impl<E: 'static, T: 'static> Watch<E, T> {
         }
         if let Some(output) = watched.condition.check(seen, review) {
             watched.result = Some((output, review.view.position()));
+            watched.judged_at = review.view.0.log().end();
             review.retire();
         } else if let Some(seen) = seen {
             watched.condition.inner.note_miss(seen);
@@ -71,6 +75,12 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
         let watched = self.0.borrow();
         let (output, position) = watched.result.as_ref()?;
         (*position <= view.position()).then(|| output.clone())
+    }
+
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        let Watched { condition, result, judged_at, .. } = &mut *self.0.borrow_mut();
+        let _rewind = view.rewind(result.as_ref().map_or(view.position(), |&(_, position)| position));
+        condition.inner.held_since(view, positions.start..*judged_at)
     }
 
     fn describe(&self) -> String {
@@ -117,10 +127,11 @@ impl<L: Launch> Sim<L> {
         let watch = Watch(Rc::new(RefCell::new(Watched {
             condition: Alarmed::new(condition),
             result: None,
+            judged_at: 0,
             // A search must know which events can really matter to a wait.
             is_wait: is_wait && self.world.recorder.is_none(),
         })));
-        self.add_monitor(watch.clone(), || watch.0.borrow().result.is_some());
+        self.add_check(watch.clone(), self.used_up, || watch.0.borrow().result.is_some());
         watch
     }
 }

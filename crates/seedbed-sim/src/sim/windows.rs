@@ -1,5 +1,6 @@
 //! `never` and `always`: monitors over a window `[start, end)` of virtual time.
 
+use super::dispatch::read_log;
 use super::{Outcome, Sim};
 use crate::condition::{Alarmed, Unit};
 use crate::monitor::Purpose;
@@ -7,7 +8,7 @@ use crate::record::RecordKind;
 use crate::{Condition, Flaw, Happening, Interest, Launch, Monitor, Review, Seen, State, View};
 use seedbed_format::{Coverage, Failure, Location, NodeId, VirtualTime};
 use seedbed_node::Message;
-use std::ops::{Bound, Range, RangeBounds};
+use std::ops::{Bound, ControlFlow, RangeBounds};
 use std::time::Duration;
 
 const NEVER_OPENED: &str = "its window never opened";
@@ -43,6 +44,27 @@ impl<L: Launch> Sim<L> {
     #[track_caller]
     pub fn always<T: Message>(&mut self, name: &str, state: State<T>) -> Window<'_, L> {
         self.never(name, state.negated())
+    }
+
+    /// The position of the log at which an opener came to hold, if that has happened. It is no earlier than the end of the
+    /// previous wait.
+    fn find_opening(&self, opener: &mut dyn Condition<L::Event, Output = ()>) -> Option<usize> {
+        let (view, unread) = (self.view(), self.used_up..self.view().position());
+        let _rewind = view.rewind(unread.start);
+        let mut opening = None;
+        // A value can hold on entry although it was published later, so an earlier opening may still turn up.
+        let mut look = |seen: Option<&Seen<'_, L::Event>>| {
+            if opener.check(seen, view).is_some() {
+                let since = opener.held_since(view, unread.clone()).max(unread.start);
+                opening = Some(since.min(opening.unwrap_or(since)));
+            }
+            let is_final = opening.is_some_and(|opening| opening <= view.position());
+            if is_final { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        if look(None).is_continue() {
+            read_log(view, unread.clone(), |seen| look(Some(seen)));
+        }
+        opening
     }
 
     /// Whether the condition is about no node or no datagram. That fails the check, unless shrinking emptied it.
@@ -100,7 +122,7 @@ impl<L: Launch> Window<'_, L> {
         self.install(Phase::Awaiting(test(opener)), length);
     }
 
-    fn install(self, phase: Phase<L::Event>, length: Duration) {
+    fn install(self, mut phase: Phase<L::Event>, length: Duration) {
         let Self { sim, name, location, violation, witnesses } = self;
         sim.incomplete.pop();
         if length.is_zero() {
@@ -109,10 +131,19 @@ impl<L: Launch> Window<'_, L> {
         }
         let mut is_empty = |condition: &Test<_>| sim.refuse_if_empty(&name, &*condition.inner, &location);
         let is_void = is_empty(&violation) || matches!(&phase, Phase::Awaiting(opener) if is_empty(opener));
-        if !is_void {
-            let past = sim.used_up..sim.view().position();
-            sim.monitor(Guard { name, location, violation, witnesses, length, phase, past });
+        if is_void {
+            return;
         }
+        let (mut start, mut has_old_opener) = (sim.used_up, false);
+        if let Phase::Awaiting(opener) = &mut phase {
+            let opening = sim.find_opening(&mut *opener.inner);
+            (start, has_old_opener) = (opening.unwrap_or(sim.view().position()), opening.is_some());
+        }
+        if has_old_opener {
+            phase = Phase::Scheduled(sim.now());
+        }
+        let guard = Guard { name, location, violation, witnesses, length, phase, has_old_opener };
+        sim.add_check(guard, start, || false);
     }
 }
 
@@ -125,8 +156,8 @@ struct Guard<E> {
     witnesses: Vec<Test<E>>,
     length: Duration,
     phase: Phase<E>,
-    /// The positions of the events that it is shown from before it was added.
-    past: Range<usize>,
+    /// Whether its opener had held before it was added.
+    has_old_opener: bool,
 }
 
 enum Phase<E> {
@@ -148,7 +179,6 @@ impl<E: Message> Guard<E> {
             Phase::Awaiting(opener) => {
                 if opener.check(seen, review).is_some() {
                     self.open(review);
-                    self.recall_values(review);
                 }
             }
             Phase::Open(start) if now < *start + self.length => self.check(seen, review),
@@ -164,14 +194,9 @@ impl<E: Message> Guard<E> {
         review.change_interests();
         review.log(&self.name, RecordKind::WindowOpen);
         self.check(None, review);
-    }
-
-    /// If the opener held before the window was added, reads the values that stood at the opener.
-    /// The node may have replaced them later in the same turn.
-    fn recall_values(&mut self, review: &mut Review<'_>) {
-        if self.past.contains(&review.view.position()) {
-            for publication in review.view.last_publications(self.past.start) {
-                self.check(Some(&publication), review);
+        if self.has_old_opener {
+            for value in review.view.values_replaced_in_turn() {
+                self.check(Some(&value), review);
             }
         }
     }

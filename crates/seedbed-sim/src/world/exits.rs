@@ -30,7 +30,7 @@ impl World {
     pub(super) fn exit(&mut self, node: NodeId, cause: EventId, exit: Exit) {
         let id = follow(cause, Branch::Exit, 0);
         self.timeline.record(id, Some(cause), node, false, RecordKind::Exit(exit));
-        self.nodes.note_exit(node, exit);
+        self.nodes.note_exit(node, exit, &self.timeline.log);
         self.kill(node, id, false);
         if let Some(downtime) = self.exits.downtime {
             self.nodes.boot_at(self.now() + downtime, node, follow(id, Branch::End, 0), &mut self.timeline);

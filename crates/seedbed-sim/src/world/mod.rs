@@ -28,6 +28,7 @@ mod turns;
 pub(crate) use actions::Prompts;
 pub(crate) use impairments::Lasts;
 pub(crate) use network::Treatment;
+pub(crate) use nodes::Status;
 pub(crate) use search::Source;
 
 pub use bounds::Bounds;

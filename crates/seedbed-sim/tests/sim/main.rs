@@ -7,6 +7,7 @@ mod fixture;
 mod gates;
 mod going_on;
 mod hazards;
+mod late_checks;
 mod lives;
 mod monitors;
 mod network;

@@ -140,3 +140,13 @@ fn a_wait_for_a_node_that_is_never_declared_misses_its_deadline() {
     let failure = fails(|sim| sim.wait(event!(Event::Synced).on(NodeId(3))).within(secs(1)).map(drop));
     assert_eq!(failure.cause, "the deadline passed");
 }
+
+#[test]
+fn a_window_over_the_exit_of_a_node_that_never_boots_could_not_fail() {
+    let failure = fails(|sim| {
+        sim.start("ada", ());
+        let bob = sim.background("bob", || (), sim.now() + secs(60)).unwrap();
+        sim.never("an exit", seedbed_sim::exited(bob)).during(secs(1))
+    });
+    assert_eq!(failure.cause, "it could not fail");
+}

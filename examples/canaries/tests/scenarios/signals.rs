@@ -167,3 +167,22 @@ fn a_signal_fails_no_call_of_a_busy_node(sim: &mut Sim<Blocking<Spinner>>) -> Ou
     sim.wait(event!(())).within(millis(1))?;
     Ok(())
 }
+
+#[seedbed::test(seeds = 1)]
+fn one_wait_sees_an_exit_that_a_boot_has_followed(sim: &mut Sim<Tokio<Graceful>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.allow_exits(None);
+    sim.command(ada, 3);
+    sim.restart(ada);
+    assert_eq!(sim.wait(exited(ada)).within(secs(1))?, Exit::Status(3));
+    sim.never("a second exit", exited(ada)).during(secs(1))
+}
+
+#[seedbed::test(seeds = 1, fails = "it stays")]
+fn a_window_sees_an_exit_that_a_boot_has_followed(sim: &mut Sim<Tokio<Graceful>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.allow_exits(None);
+    sim.command(ada, 3);
+    sim.restart(ada);
+    sim.never("it stays", exited(ada)).during(secs(1))
+}

@@ -12,6 +12,7 @@ pub(super) const WRITERS: &[(u32, Writer)] = &[
     (3, Author::after_each),
     (3, Author::forbid_property),
     (6, Author::long_stretch),
+    (8, Author::late_check),
 ];
 
 impl Author {
@@ -70,6 +71,53 @@ impl Author {
         self.pick::<Writer>(&[Self::wait, Self::named_wait, Self::window, |author| author.push(Line::Calm)])(
             self,
         );
+    }
+
+    /// Writes a check after the commands and the release that it is about.
+    fn late_check(&mut self) {
+        let (node, trigger, response, within) = (self.node(), self.value(), self.value(), self.time());
+        let name = self.rng.usize(..NAMES.len());
+        for _ in 0..self.rng.u32(1..5) {
+            let (low, high) = (Act::Publish { name, value: 0 }, Act::Publish { name, value: 3 });
+            let acts = [Act::Emit(trigger), Act::Emit(response), low, high];
+            let mut draw =
+                |count| Vec::from_iter((0..count).map(|_| self.rng.choice(&acts).unwrap().clone()));
+            let (mut now, then) = (draw(2), draw(1));
+            if self.chance(40) {
+                now.push(Act::SetTimer { after: self.time(), peer: None, then });
+            }
+            self.push(Line::Command(node, now));
+        }
+        if self.chance(50) {
+            let (gate, latency, message) = (self.name(), self.time(), self.message(Vec::new()));
+            let pattern = Pattern { first: Some(1), from: vec![node], ..Pattern::default() };
+            self.push(Line::Gate { name: gate, treatment: Treatment::Hold, pattern: pattern.clone() });
+            self.push(Line::Gate { name: self.name(), treatment: Treatment::Delay(latency), pattern });
+            self.push(Line::Command(node, vec![Act::Send(Address::of(node), message)]));
+            self.push(Line::Release(gate));
+        }
+        let (high, name) = (State { name, least: 1, scope: None, lasting: None }, self.name());
+        let window = |rule, opener| {
+            Line::Window(Box::new(Window {
+                name,
+                rule,
+                witness: None,
+                span: Span::After(opener, within + 1),
+            }))
+        };
+        let line = match self.rng.u32(..4) {
+            0 => window(Rule::Never(Condition::Event(trigger, None)), Condition::Published(high)),
+            1 => window(Rule::AlwaysLow(high), Condition::Event(trigger, None)),
+            2 => Line::AfterEach(AfterEach { name, trigger, response, within }),
+            _ => Line::Monitor(Monitor {
+                name,
+                question: trigger,
+                answer: response,
+                patience: within,
+                cancels: self.chance(50),
+            }),
+        };
+        self.push(line);
     }
 
     fn after_each(&mut self) {

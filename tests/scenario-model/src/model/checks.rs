@@ -217,13 +217,18 @@ impl Model<'_> {
     fn update_monitor(&mut self, mut answers: Answers, end: usize, alarm: bool) -> Outcome<Answers> {
         for position in answers.position..end {
             let noted = self.checks.facts[position].clone();
+            // An alarm of the past sounds before the first fact of its instant.
+            let is_first = position > answers.start && self.checks.facts[position - 1].time < noted.time;
+            while is_first && answers.questions.first().is_some_and(|question| question.alarm <= noted.time) {
+                self.sound_monitor(&mut answers)?;
+            }
             let Fact::Emitted(Event::Value(value)) = noted.fact else { continue };
             if value == answers.rule.answer {
                 answers.questions.iter_mut().for_each(|question| question.answered = true);
                 answers.questions.retain(|_| !answers.rule.cancels);
             }
             if value == answers.rule.question {
-                let alarm = (noted.time + answers.rule.patience).max(self.now);
+                let alarm = noted.time + answers.rule.patience;
                 answers.questions.push(Question {
                     alarm,
                     answered: false,
@@ -232,11 +237,21 @@ impl Model<'_> {
             }
         }
         answers.position = end;
-        if alarm && !answers.questions.remove(0).answered {
-            let check = Some(check_name(answers.rule.name));
-            self.fail_and_go_on(Failure { line: answers.line, check, cause: Some("unanswered") })?;
+        if alarm {
+            self.sound_monitor(&mut answers)?;
+        }
+        while answers.questions.first().is_some_and(|question| question.alarm < self.now) {
+            self.sound_monitor(&mut answers)?;
         }
         Ok(answers)
+    }
+
+    fn sound_monitor(&mut self, answers: &mut Answers) -> Outcome {
+        if answers.questions.remove(0).answered {
+            return Ok(());
+        }
+        let check = Some(check_name(answers.rule.name));
+        self.fail_and_go_on(Failure { line: answers.line, check, cause: Some("unanswered") })
     }
 
     /// The section "The end of a run" of `docs/testing.md`.

@@ -59,6 +59,8 @@ impl Model<'_> {
 pub struct Met {
     /// How many facts had been read.
     pub position: usize,
+    /// How many there were when it really came to hold. A value can have stood for longer, or have been published later.
+    pub since: usize,
     pub sight: Sight,
 }
 
@@ -101,6 +103,12 @@ struct Part {
     to_pass_over: u64,
     /// The nodes whose published value is high, and since when.
     high_since: BTreeMap<Node, Nanos>,
+    /// For each of them, how many facts there were when it became high.
+    high_from: BTreeMap<Node, usize>,
+    /// Whether it has yet to look at the present: on entry, and after each fact that it reads.
+    must_look: bool,
+    /// Set with `sight`. See [`Met::since`].
+    since: usize,
     /// For each node, the position from which its publications count.
     counts_from: Vec<usize>,
     /// Whether any node in scope has had the value at all.
@@ -141,14 +149,14 @@ impl Tracker {
             if let ([one, other], true) = (&self.parts[..], self.are_alternatives) {
                 let first = one.sight.clone().map(Box::new).map(Sight::First);
                 if let Some(sight) = first.or(other.sight.clone().map(Box::new).map(Sight::Second)) {
-                    return Some(Met { position: self.position, sight });
+                    return Some(self.met(sight));
                 }
             }
             let sights: Option<Vec<_>> = self.parts.iter().map(|part| part.sight.clone()).collect();
             if let Some(sights) = sights {
                 let both = |one, other| Sight::Both(Box::new(one), Box::new(other));
                 let sight = sights.into_iter().reduce(both).filter(|_| self.has_output);
-                return Some(Met { position: self.position, sight: sight.unwrap_or(Sight::Nothing) });
+                return Some(self.met(sight.unwrap_or(Sight::Nothing)));
             }
             if self.position >= end {
                 return None;
@@ -156,6 +164,26 @@ impl Tracker {
             self.parts.iter_mut().for_each(|part| part.read(model, self.position));
             self.position += 1;
         }
+    }
+
+    fn met(&self, sight: Sight) -> Met {
+        let since = self.parts.iter().filter(|part| part.sight.is_some()).map(|part| part.since);
+        let since = if self.are_alternatives { since.min() } else { since.max() };
+        Met { position: self.position, since: since.unwrap_or(self.position), sight }
+    }
+
+    /// As [`follow`](Self::follow), for the opener of a window. It gives the position at which the window opens.
+    pub fn find_opening(&mut self, model: &Model, end: usize) -> Option<usize> {
+        let mut opening = self.follow(model, end)?.since;
+        while self.position < opening {
+            for part in &mut self.parts {
+                part.sight = None;
+                part.read(model, self.position);
+            }
+            self.position += 1;
+            opening = self.follow(model, self.position).map_or(opening, |met| opening.min(met.since));
+        }
+        Some(opening.max(model.checks.used_up))
     }
 
     /// When a `lasting` rule next fires, if nothing happens first.
@@ -167,7 +195,7 @@ impl Tracker {
     pub fn sound_alarm(&mut self, now: Nanos) {
         for part in &mut self.parts {
             if let Some((_, node)) = part.deadline().filter(|(deadline, _)| *deadline <= now) {
-                part.sight = Some(Sight::Node(node));
+                (part.sight, part.since) = (Some(Sight::Node(node)), self.position);
             }
         }
     }
@@ -196,6 +224,9 @@ impl Part {
             only,
             sight: None,
             high_since: BTreeMap::new(),
+            high_from: BTreeMap::new(),
+            must_look: true,
+            since: 0,
             counts_from: Vec::new(),
             had_value: false,
         };
@@ -206,7 +237,7 @@ impl Part {
             let unread = start.position(model).max(turn);
             let publishes = |noted: &Noted| noted.sets(node, state.name).flatten().is_some();
             let (counts_from, value) = match start {
-                Start::Opener(_) if facts[turn..unread].iter().any(publishes) => {
+                Start::Opener(opener) if turn <= opener => {
                     (unread, model.published(node, state.name, unread))
                 }
                 // The unread publications of a node's latest turn take the place of its present value.
@@ -214,13 +245,14 @@ impl Part {
                 _ => (facts.len(), model.published(node, state.name, facts.len())),
             };
             part.counts_from.push(counts_from);
-            part.set_value(state, node, value, model.now);
+            part.set_value(model, state, node, value, counts_from);
         }
         part
     }
 
     /// Checks what does not depend on the latest fact, once `position` facts have been read.
     fn check_state(&mut self, model: &Model, position: usize) {
+        let must_look = std::mem::take(&mut self.must_look);
         let sight = match &self.condition {
             Condition::Published(state) if state.lasting.unwrap_or(0) == 0 => {
                 self.high_since.keys().next().map(|node| Sight::Node(*node))
@@ -236,11 +268,11 @@ impl Part {
                 senders.iter().all(holds_from).then_some(Sight::Nothing)
             }
             // These two read the present, even while the others are still reading earlier facts.
-            Condition::AllHigh(name, least) => {
+            Condition::AllHigh(name, least) if must_look => {
                 let is_high = |node| model.published(node, *name, model.checks.facts.len()) >= Some(*least);
                 model.present_nodes().all(is_high).then_some(Sight::Nothing)
             }
-            Condition::Agreed(name, scope) => {
+            Condition::Agreed(name, scope) if must_look => {
                 let counts = |node: &Node| {
                     in_scope(scope, *node) && (model.node(*node).is_up() || model.node(*node).boots == 0)
                 };
@@ -253,7 +285,14 @@ impl Part {
             }
             _ => None,
         };
-        self.sight = self.sight.take().or(sight);
+        if self.sight.is_none() && sight.is_some() {
+            self.sight = sight;
+            self.since = match &self.condition {
+                Condition::Published(_) => *self.high_from.values().min().expect("a value is high"),
+                Condition::Watch(watch) => model.watch_result(*watch).expect("it has been met").since,
+                _ => position,
+            };
+        }
     }
 
     fn read(&mut self, model: &Model, position: usize) {
@@ -261,6 +300,7 @@ impl Part {
         if self.sight.is_some() || self.only.is_some_and(|only| only != node) {
             return;
         }
+        (self.since, self.must_look) = (position + 1, true);
         let counts = self.counts_from.get(node as usize).is_none_or(|first| position >= *first);
         match (&self.condition.clone(), fact) {
             (Condition::Event(value, scope), Fact::Emitted(event))
@@ -276,7 +316,7 @@ impl Part {
             }
             (Condition::Published(state), _) if counts => {
                 if let Some(value) = noted.sets(node, state.name) {
-                    self.set_value(state, node, value, model.now);
+                    self.set_value(model, state, node, value, position + 1);
                 }
             }
             _ => {}
@@ -286,14 +326,21 @@ impl Part {
         }
     }
 
-    fn set_value(&mut self, state: &State, node: Node, value: Option<u8>, now: Nanos) {
+    /// Notes the value that a node has after `position` facts.
+    fn set_value(&mut self, model: &Model, state: &State, node: Node, value: Option<u8>, position: usize) {
         if !in_scope(&state.scope, node) || self.only.is_some_and(|only| only != node) {
             return;
         }
         self.had_value |= value.is_some();
         if value.is_some_and(|value| value >= state.least) {
-            self.high_since.entry(node).or_insert(now);
+            self.high_since.entry(node).or_insert(model.now);
+            let is_high =
+                |position: &usize| model.published(node, state.name, *position) >= Some(state.least);
+            self.high_from
+                .entry(node)
+                .or_insert_with(|| (0..=position).rev().take_while(is_high).last().unwrap());
         } else {
+            self.high_from.remove(&node);
             self.high_since.remove(&node);
         }
     }

@@ -17,8 +17,7 @@ pub struct Responses {
 
 struct Owed {
     node: Node,
-    /// The last instant at which the response is in time.
-    deadline: Nanos,
+    /// The first instant at which the response is too late.
     alarm: Nanos,
     /// Whether its trigger came before the scenario returned.
     prolongs_run: bool,
@@ -46,24 +45,33 @@ impl Model<'_> {
         end: usize,
         alarm: bool,
     ) -> Outcome<Responses> {
-        let Responses { line, rule, position, owed } = &mut responses;
-        for index in std::mem::replace(position, end)..end {
+        for index in std::mem::replace(&mut responses.position, end)..end {
             let noted = self.checks.facts[index].clone();
+            while responses.alarm().is_some_and(|alarm| alarm <= noted.time) {
+                self.miss_response(&mut responses)?;
+            }
+            let Responses { rule, owed, .. } = &mut responses;
             let Fact::Emitted(Event::Value(value)) = noted.fact else { continue };
             if value == rule.response {
-                owed.retain(|owed| owed.node != noted.node || owed.deadline < noted.time);
+                owed.retain(|owed| owed.node != noted.node);
             }
             if value == rule.trigger {
-                let deadline = noted.time + rule.within;
-                let (alarm, prolongs_run) = (self.now.max(deadline + 1), !self.checks.has_returned);
-                owed.push(Owed { node: noted.node, deadline, alarm, prolongs_run });
+                let (alarm, prolongs_run) = (noted.time + rule.within + 1, !self.checks.has_returned);
+                owed.push(Owed { node: noted.node, alarm, prolongs_run });
             }
         }
         if alarm {
-            owed.remove(0);
-            let check = Some(check_name(rule.name));
-            self.fail_and_go_on(Failure { line: *line, check, cause: Some("the deadline passed") })?;
+            self.miss_response(&mut responses)?;
+        }
+        while responses.alarm().is_some_and(|alarm| alarm < self.now) {
+            self.miss_response(&mut responses)?;
         }
         Ok(responses)
+    }
+
+    fn miss_response(&mut self, responses: &mut Responses) -> Outcome {
+        responses.owed.remove(0);
+        let check = Some(check_name(responses.rule.name));
+        self.fail_and_go_on(Failure { line: responses.line, check, cause: Some("the deadline passed") })
     }
 }

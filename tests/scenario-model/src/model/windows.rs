@@ -132,7 +132,7 @@ impl Model<'_> {
                 if alarm {
                     opener.sound_alarm(self.now);
                 }
-                opener.follow(self, end).map(|met| met.position)
+                opener.find_opening(self, end)
             }
             Phase::Open { violation, witness, .. } => {
                 if alarm {

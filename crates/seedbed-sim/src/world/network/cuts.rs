@@ -14,7 +14,7 @@ pub(crate) struct Cut {
 }
 
 impl Cut {
-    fn blocks(&self, from: NodeId, to: NodeId) -> bool {
+    pub fn blocks(&self, from: NodeId, to: NodeId) -> bool {
         let crosses = |from, to| self.from.binary_search(&from).is_ok() && self.to.binary_search(&to).is_ok();
         crosses(from, to) || !self.one_way && crosses(to, from)
     }
@@ -71,6 +71,10 @@ impl Cuts {
 
     pub fn oldest_open(&self) -> Option<EventId> {
         self.open.first().map(|&cut| self.all[cut].id)
+    }
+
+    pub fn count_blocking(&self, from: NodeId, to: NodeId) -> usize {
+        self.open.iter().filter(|&&cut| self.all[cut].blocks(from, to)).count()
     }
 
     /// Whether one of the scenario's own cuts blocks the link.

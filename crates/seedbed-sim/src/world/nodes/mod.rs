@@ -1,9 +1,11 @@
 //! What the world knows of each node: whether it is up or paused, its timers, its unsynced writes and its published
 //! values. The nodes' code is behind [`Turns`](super::turns::Turns).
 
+mod past;
 mod pauses;
 mod timers;
 
+pub(crate) use past::Status;
 pub(super) use pauses::Waiting;
 pub(super) use timers::Timer;
 
@@ -12,6 +14,7 @@ use super::timeline::Timeline;
 use crate::address::NODES_MAX;
 use crate::dice::{Branch, follow};
 use crate::disk::DiskLog;
+use crate::log::Log;
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
 use seedbed_format::{EventId, Exit, NodeId, VirtualTime};
@@ -53,6 +56,19 @@ pub(crate) struct NodeState {
     waiting: VecDeque<Waiting>,
     /// Its threads whose stalls have not ended.
     pub stalled: Vec<StalledThread>,
+    pub past: past::Past,
+}
+
+impl NodeState {
+    #[inline]
+    pub fn status(&self) -> Status {
+        Status { is_up: self.up, is_paused: self.pause.is_some(), boots: self.boots, exit: self.exit }
+    }
+
+    /// Call this before the status changes, and before that is logged.
+    fn keep_status(&mut self, log: &Log) {
+        self.past.keep_status(self.status(), log);
+    }
 }
 
 /// The value that a node last published under some name.
@@ -106,6 +122,7 @@ impl NodeTable {
             next_boot: None,
             waiting: VecDeque::new(),
             stalled: Vec::new(),
+            past: past::Past::default(),
         });
         node
     }
@@ -120,7 +137,8 @@ impl NodeTable {
         self.states[node.index()].is_signalled = true;
     }
 
-    pub fn note_exit(&mut self, node: NodeId, exit: Exit) {
+    pub fn note_exit(&mut self, node: NodeId, exit: Exit, log: &Log) {
+        self.states[node.index()].keep_status(log);
         self.states[node.index()].exit = Some(exit);
     }
 
@@ -141,6 +159,7 @@ impl NodeTable {
 
     pub(super) fn boot(&mut self, node: NodeId, id: EventId, address: SocketAddr, timeline: &mut Timeline) {
         let state = &mut self.states[node.index()];
+        state.keep_status(&timeline.log);
         state.up = true;
         state.boots += 1;
         (state.is_signalled, state.exit) = (false, None);
@@ -159,6 +178,7 @@ impl NodeTable {
         timeline: &mut Timeline,
     ) -> Option<VecDeque<Waiting>> {
         let state = &mut self.states[node.index()];
+        state.keep_status(&timeline.log);
         state.next_boot = None;
         state.pause = None;
         state.paused_by_script = false;
@@ -166,7 +186,9 @@ impl NodeTable {
             return None;
         }
         timeline.record(id, None, node, decided, RecordKind::Crash);
-        state.published.clear();
+        for (name, value) in std::mem::take(&mut state.published) {
+            state.past.keep_value(name, Some(value), &timeline.log);
+        }
         state.stalled.clear();
         state.earliest_boot = timeline.now() + RESTART_TIME;
         state.latest_turn = timeline.log.end();
@@ -203,7 +225,9 @@ impl NodeTable {
         timeline.record(cause, Some(cause), node, false, RecordKind::Publish(spans[0], spans[1], spans[2]));
         let published =
             Published { bytes: value.into(), value_type: value_type.into(), position: timeline.log.end() };
-        self.states[node.index()].published.insert(name.into(), published);
+        let state = &mut self.states[node.index()];
+        let replaced = state.published.insert(name.into(), published);
+        state.past.keep_value(name.into(), replaced, &timeline.log);
     }
 
     #[inline]

@@ -24,6 +24,7 @@ impl NodeTable {
     /// Pauses a running node until `end`, as a fault.
     pub fn pause(&mut self, node: NodeId, id: EventId, end: VirtualTime, timeline: &mut Timeline) {
         let resumption = follow(id, Branch::End, 0);
+        self.states[node.index()].keep_status(&timeline.log);
         self.states[node.index()].pause = Some(resumption);
         timeline.record(id, None, node, true, RecordKind::Pause);
         timeline.schedule(end, resumption, Task::Resume(node));
@@ -42,6 +43,7 @@ impl NodeTable {
         if let Some(turn) = turn {
             state.waiting.push_front(Waiting::RestOfTurn(turn));
         }
+        state.keep_status(&timeline.log);
         state.paused_by_script = true;
         // Replacing the resumption's id cancels the one that a fault has queued.
         if state.up && state.pause.replace(follow(id, Branch::End, 0)).is_none() {
@@ -60,7 +62,10 @@ impl NodeTable {
 
     /// Resumes the node, if `id` is the event that its present pause waits for.
     pub fn end_pause(&mut self, node: NodeId, id: EventId, timeline: &mut Timeline) {
-        if self.states[node.index()].pause.take_if(|resumption| *resumption == id).is_some() {
+        let state = &mut self.states[node.index()];
+        if state.pause == Some(id) {
+            state.keep_status(&timeline.log);
+            state.pause = None;
             self.resumed = Some(node);
             timeline.record(id, None, node, false, RecordKind::Resume);
         }

@@ -8,7 +8,7 @@ use anyhow::ensure;
 use seedbed_format::{Ending, Evidence, RunOutcome, Trace};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
-use seedbed_runner::{Adapted, Build, Package, Runner, Target};
+use seedbed_runner::{Adapted, Build, FailureAlarm, Package, Runner, Target};
 
 use crate::args::{SetArgs, TraceArgs, origin};
 use crate::exit::BadInput;
@@ -111,11 +111,16 @@ impl Args {
         } else {
             say(&format!("Not reproduced. This time:\n\n{}", story(&again.trace, None)));
         }
-        // One quiet execution does not undo a divergence.
-        let outcome = if matches!(trace.evidence, Evidence::Diverged(_)) {
-            RunOutcome::Diverged
-        } else {
-            again.verdict.outcome
+        // One quiet execution undoes neither a divergence nor a failed check.
+        let outcome = match (&trace.evidence, again.verdict.outcome) {
+            (Evidence::Diverged(_), _) => RunOutcome::Diverged,
+            (Evidence::Inconclusive(reasons), RunOutcome::Pass)
+                if reasons.iter().any(|reason| FailureAlarm::is_named_in(reason)) =>
+            {
+                say("INCONCLUSIVE the file says that this run could not pass, so it is not deterministic.");
+                RunOutcome::Inconclusive
+            }
+            (_, outcome) => outcome,
         };
         if json {
             let check = again.verdict.failure().map(|failure| failure.check.as_str());

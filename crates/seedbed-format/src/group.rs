@@ -162,6 +162,12 @@ pub struct GroupId(u64);
 impl GroupId {
     const BYTES: usize = 5;
     const DIGITS: usize = 2 * Self::BYTES;
+
+    /// The id by which a `sometimes` that never holds can be listed as known.
+    pub fn of_sometimes(name: &str) -> Self {
+        let circumstances = vec!["it held in no run".into()];
+        Signature { check: "sometimes".into(), cause: name.into(), circumstances }.group()
+    }
 }
 
 /// A text that is not a group's id.

@@ -174,10 +174,11 @@ impl Trace {
     /// The file of the failure at `index`, for the run whose file is `path`. The first failure's is the run's own, and
     /// the second failure of `a.seedbed` is in `a.failure2.seedbed`.
     pub fn failure_path(path: &Path, index: usize) -> PathBuf {
-        if index == 0 {
-            path.into()
-        } else {
-            path.with_extension(format!("failure{}.{}", index + 1, Self::EXTENSION))
+        let extension = format!("failure{}.{}", index + 1, Self::EXTENSION);
+        match path.extension() {
+            _ if index == 0 => path.into(),
+            Some(usual) if usual == Self::EXTENSION => path.with_extension(extension),
+            _ => path.with_added_extension(extension),
         }
     }
 
@@ -207,7 +208,7 @@ impl Trace {
         let scenario = self.run.scenario.replace("::", ".");
         let safe = |c: char| if c.is_ascii_alphanumeric() || c == '.' { c } else { '_' };
         let scenario: String = scenario.chars().map(safe).take(SCENARIO_CHARS_MAX).collect();
-        format!("{scenario}-{}-{checksum:.8}.{}", self.run.seed, Self::EXTENSION)
+        format!("{scenario}-{}-{checksum:.16}.{}", self.run.seed, Self::EXTENSION)
     }
 
     /// The verdict that this trace supports, and its file. What a trace leaves out (costs and

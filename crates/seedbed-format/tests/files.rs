@@ -172,3 +172,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn runs_whose_checksums_begin_alike_have_files_of_their_own() {
+    let (trace, mut other) = (Trace::decode(PASS).unwrap(), Digest::default());
+    other.0[7] = 1;
+    assert_ne!(trace.file_name(Digest::default()), trace.file_name(other));
+}
+
+#[test]
+fn a_later_failure_keeps_all_of_the_name_that_the_user_chose() {
+    let second = |name: &str| Trace::failure_path(name.as_ref(), 1).into_os_string();
+    assert_eq!(
+        ["run.0", "run.1", "run.seedbed"].map(second),
+        ["run.0.failure2.seedbed", "run.1.failure2.seedbed", "run.failure2.seedbed"]
+    );
+}

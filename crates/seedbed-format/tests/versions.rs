@@ -71,6 +71,18 @@ fn a_version_1_build_is_asked_in_the_bytes_that_it_expects() {
 }
 
 #[test]
+fn a_version_1_build_gets_numbers_as_its_own_release_wrote_them() {
+    let sent = |value: &str| {
+        let (mut attempt, mut sent) = (attempt(Choices::Strategy), Vec::new());
+        attempt.run.parameters.insert("size".into(), value.into());
+        protocol::send_attempt(&mut sent, Version::First, &Terms::default(), &attempt).unwrap();
+        sent
+    };
+    assert_eq!(sent(" 1_000"), sent("1000"));
+    assert_ne!(sent("a_b"), sent("ab"));
+}
+
+#[test]
 fn what_version_1_cannot_express_is_refused_before_anything_is_sent() {
     let order = Decision::Order { oldest: EventId(1), first: Vec::new() };
     let new_decision =

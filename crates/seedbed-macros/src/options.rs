@@ -45,6 +45,10 @@ impl Options {
             if given.contains(&key) {
                 return Err(meta.error(format!("`{key}` is given twice")));
             }
+            let is_strategy = |key: &String| key == "strategy" || key == "exhaustive";
+            if is_strategy(&key) && given.iter().any(is_strategy) {
+                return Err(meta.error("`exhaustive` is a strategy, so give only one of it and `strategy`"));
+            }
             options.set(&key, &meta)?;
             given.push(key);
             Ok(())
@@ -143,4 +147,12 @@ mod tests {
         assert_eq!(error(quote!(seeds = 3, seeds = 4)), "`seeds` is given twice");
         assert_eq!(error(quote!(params(nodes = 1, nodes = 2))), "`nodes` is declared twice");
     }
+}
+
+#[cfg(test)]
+#[::core::prelude::v1::test]
+fn a_test_has_one_strategy() {
+    let parse = |options| Options::parse(options, &Ident::new("test", Span::call_site())).is_ok();
+    assert!(parse(quote!(exhaustive, seeds = 2)));
+    assert!(!parse(quote!(exhaustive, strategy = pct)) && !parse(quote!(strategy = pct, exhaustive)));
 }

@@ -3,6 +3,7 @@
 use crate::tally::{Example, FailureGroup};
 use crate::text::{counted, grouped, printable, rounded};
 use crate::{Audits, Status, Tally};
+use seedbed_format::{GroupId, KnownFailure};
 use std::fmt;
 
 /// How many entries of one list a terminal gets.
@@ -33,15 +34,16 @@ impl Tally {
         )
     }
 
-    /// A line for each known group, each entry of the list that matched nothing, and each `sometimes` or window that known
-    /// failures kept from being judged.
+    /// A line for each known group and `sometimes`, each window that known failures kept from being judged, and each
+    /// entry of the list that matched nothing.
     pub fn known_lines(&self) -> Vec<String> {
         let groups = self.new_and_known_groups().1.into_iter().map(|group| {
             let (runs, reason) = (counted(group.runs, "run"), group.known.as_deref().unwrap_or_default());
             format!("KNOWN {} {} ({runs}): {reason}", group.id, group.title())
         });
-        let unjudged = self.unjudged().into_iter().map(|(scenario, name)| {
-            format!("Not judged: sometimes \"{name}\", since every run of {scenario} had a known failure")
+        let unjudged = self.unjudged().into_iter().filter_map(|(scenario, name)| {
+            let KnownFailure { group, reason, .. } = self.known_sometimes(scenario, name)?;
+            Some(format!("KNOWN {group} sometimes \"{name}\" held in no run of {scenario}: {reason}"))
         });
         let open = self.open_windows().into_iter().map(|(scenario, name, runs)| {
             let runs = counted(runs, "run");
@@ -126,8 +128,8 @@ impl fmt::Display for Tally {
             writeln!(f, "FAIL {} with yet other causes\n", counted(self.groups.ungrouped, "run"))?;
         }
         for (scenario, name) in self.unmet() {
-            let (name, scenario) = (printable(name), printable(scenario));
-            writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n")?;
+            let (id, name, scenario) = (GroupId::of_sometimes(name), printable(name), printable(scenario));
+            writeln!(f, "FAIL sometimes \"{name}\" held in no run of {scenario}\n  id: {id}\n")?;
         }
         write_some(f, self.undecided().into_iter(), |f, example| {
             writeln!(f, "{} {}", example.status().word(), printable(&example.title()))?;
@@ -148,7 +150,7 @@ impl fmt::Display for Tally {
 }
 
 fn write_group(f: &mut fmt::Formatter<'_>, group: &FailureGroup) -> fmt::Result {
-    writeln!(f, "FAIL {} ({})", printable(&group.title()), counted(group.runs, "run"))?;
+    writeln!(f, "FAIL {} ({})", printable(&group.title()), group.size())?;
     writeln!(f, "  {}", printable(group.smallest.message().lines().next().unwrap_or_default()))?;
     writeln!(f, "  smallest: {}", printable(&group.smallest.title()))?;
     writeln!(f, "  {}", printable(&group.smallest.command()))?;

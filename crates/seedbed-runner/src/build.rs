@@ -4,18 +4,19 @@
 //! is kept in `builds/`, beside the files that need it.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use seedbed_format::{Digest, Provenance, Trace, write_whole};
+use seedbed_format::{DecodeError, Digest, Provenance, ReadError, Trace, write_whole};
 
 use crate::Error;
 
 const KEPT: &str = "builds";
 
-/// How many builds [`Build::prune`] leaves. Every failing edit adds one, and a debug build has 50 MB or more.
+/// How many builds [`Build::prune`] leaves although no artifact needs them. Every failing edit adds one, and a debug build has 50 MB or more.
 const KEPT_MAX: usize = 20;
 
 /// An executable that holds scenarios.
@@ -96,24 +97,50 @@ impl Build {
 
     /// Saves `trace` in `directory`, with this build beside it, and returns the file's path.
     pub fn save_with(&self, trace: &Trace, directory: &Path) -> Result<PathBuf, Error> {
+        // This keeps `prune` from removing the build after it has looked for artifacts, and before this one appears.
+        fs::create_dir_all(directory.join(KEPT)).map_err(|error| Error::Io(directory.into(), error))?;
+        let _saving = File::open(directory.join(KEPT)).inspect(|builds| _ = builds.lock_shared());
         // The trace goes first: it is the smaller, and the one that cannot be compiled again.
         let path = trace.save_in(directory).map_err(|error| Error::Io(directory.into(), error))?;
         self.keep_in(directory)?;
         Ok(path)
     }
 
-    /// Removes the oldest of the builds kept for `directory`, but never this one. Their artifacts stay, and can
-    /// still be adapted and kept. This is for cargo's target directory, and not for one that the user chose.
+    /// Removes the oldest of the builds kept for `directory`, if this one has been added. It never removes this one, or
+    /// one that a file in `directory` needs. This is for cargo's target directory, and not for one that the user chose.
     pub fn prune(&self, directory: &Path) {
-        let own = Self::kept_path(directory, self.digest);
-        // Another test may be pruning too, and a file left behind costs only space, so errors are ignored.
-        let files = fs::read_dir(directory.join(KEPT)).into_iter().flatten().flatten();
+        // A file left behind costs only space, so any error or doubt ends the pruning.
+        _ = self.try_prune(directory);
+    }
+
+    fn try_prune(&self, directory: &Path) -> Option<()> {
+        let own = Some(Self::kept_path(directory, self.digest)).filter(|own| own.exists())?;
+        let builds = File::open(directory.join(KEPT)).ok()?;
+        builds.try_lock().ok()?;
+        // A name with a dot is a copy that is still being written.
+        let files = fs::read_dir(directory.join(KEPT)).ok()?.flatten().map(|file| file.path());
         let mut others: Vec<_> = files
-            .filter(|file| file.path() != own)
-            .filter_map(|file| Some((Reverse(file.metadata().ok()?.modified().ok()?), file.path())))
+            .filter(|path| {
+                *path != own
+                    && !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+            })
+            .filter_map(|path| Some((Reverse(path.metadata().ok()?.modified().ok()?), path)))
             .collect();
         others.sort();
-        others.iter().skip(KEPT_MAX - 1).for_each(|(_, path)| _ = fs::remove_file(path));
+        let mut unneeded: BTreeSet<_> = others.into_iter().skip(KEPT_MAX - 1).map(|(_, path)| path).collect();
+        for file in fs::read_dir(directory).ok()? {
+            let path = file.ok()?.path();
+            if unneeded.is_empty() {
+                break;
+            }
+            match path.is_file().then(|| Trace::read(&path)) {
+                Some(Ok(trace)) => _ = unneeded.remove(&Self::kept_path(directory, trace.build)),
+                None | Some(Err(ReadError::Decode(_, DecodeError::NotATrace))) => {}
+                Some(Err(_)) => return None,
+            }
+        }
+        unneeded.iter().for_each(|path| _ = fs::remove_file(path));
+        Some(())
     }
 
     /// Guards against a rebuild in mid-run, which would otherwise look like a divergence.

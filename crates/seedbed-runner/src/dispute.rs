@@ -77,7 +77,7 @@ fn repeat(run: &Run, schedule: &Option<Schedule>, until: &Until) -> Attempt {
 
 impl Runner {
     /// Repeats a trace's run from its seed, as far as its last failure. If the event log differs, this machine is the
-    /// auditor.
+    /// auditor. A short pass is also repeated with sharing off.
     pub fn audit(&mut self, trace: &Trace) -> Result<Option<Dispute>, Error> {
         self.adopt(trace)?;
         let last = trace.artifacts().last().map(|artifact| &artifact.original);
@@ -88,14 +88,17 @@ impl Runner {
             .ok_or_else(|| Error::Input("an inconclusive run has no log to audit".into()))?;
         let schedule = last.and_then(|last| trace.searched_schedule(last)).cloned();
         let attempt = repeat(&trace.run, &schedule, &until);
+        let (run, cpu) = (Execution::new("the run", &attempt, log.clone()), self.usage.cpu);
         let audit = Execution::new("its audit", &attempt, &self.attempt(&attempt, drop)?);
-        let divergence = Execution::new("the run", &attempt, log.clone()).divergence_from(&audit);
-        Ok(divergence.map(|divergence| Dispute {
-            divergence,
-            until,
-            schedule,
-            next: Some(DisputeStep::HashBlocks),
-        }))
+        let (divergence, next) = match run.divergence_from(&audit) {
+            Some(divergence) => (Some(divergence), Some(DisputeStep::HashBlocks)),
+            // A failure was repeated without sharing before it was saved. This machine can find such a difference alone.
+            None if last.is_none() => {
+                (self.differs_unshared(&run, self.usage.cpu - cpu)?.map(|found| *found), None)
+            }
+            None => (None, None),
+        };
+        Ok(divergence.map(|divergence| Dispute { divergence, until, schedule, next }))
     }
 
     /// Takes the next step in a dispute about `run`. It ends after three at most, whoever takes them.

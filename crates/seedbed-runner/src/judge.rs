@@ -42,11 +42,11 @@ impl Runner {
         let mut tries = Tries::default();
         let mut cpu = Duration::ZERO;
         while !tries.exhausted() {
-            let tried = self.try_run_with_alarm(run, |alarm| {
-                tries.alarm.get_or_insert_with(|| alarm.clone());
-            });
+            let mut raised = None;
+            let tried = self.try_run_with_alarm(run, |alarm| raised = Some(alarm.clone()));
+            tries.alarm = tries.alarm.or_else(|| raised.clone());
             let admitted = tried.and_then(|judged| {
-                tries.admit(judged.verdict.outcome).map_err(Error::Unfinished)?;
+                tries.admit_with_alarm(judged.verdict.outcome, raised.as_ref()).map_err(Error::Unfinished)?;
                 Ok(judged)
             });
             match admitted {

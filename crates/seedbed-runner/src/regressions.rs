@@ -13,6 +13,7 @@ use crate::Error;
 use crate::replay::only_failures;
 
 const DIRECTORY: &str = "seedbed-regressions";
+const KNOWN: &str = "known.toml";
 
 /// One test target's directory in a package's `seedbed-regressions`. Each target has its own, so that a test can
 /// tell a file whose scenario is gone from one that another target will try.
@@ -54,7 +55,16 @@ impl Regressions {
 
     /// Where the target's known failures are listed.
     pub fn known_path(&self) -> PathBuf {
-        self.directory.join("known.toml")
+        // A target called `my-nights` has the crate `my_nights`, and its folder may have either name.
+        let is_ours = |folder: &PathBuf| {
+            let crate_name = |path: &Path| Some(path.file_name()?.to_string_lossy().replace('-', "_"));
+            crate_name(folder) == crate_name(&self.directory)
+        };
+        let siblings = self.directory.parent().and_then(|root| fs::read_dir(root).ok());
+        let mut folders = Vec::from_iter(siblings.into_iter().flatten().flatten().map(|entry| entry.path()));
+        folders.sort();
+        let mut lists = folders.into_iter().rev().filter(is_ours).map(|folder| folder.join(KNOWN));
+        lists.find(|list| list.exists()).unwrap_or_else(|| self.directory.join(KNOWN))
     }
 
     /// The target's known failures. There are none if it has no such file.

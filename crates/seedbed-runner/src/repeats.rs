@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use seedbed_format::{Attempt, Choices, Ending, Evidence, Run, RunOutcome, Verdict};
+use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, LogSummary, Run, RunOutcome, Verdict};
 
 use crate::divergence::Execution;
 use crate::runner::On;
@@ -21,6 +21,13 @@ const REPEAT_ALL_FOR: Duration = Duration::from_millis(500);
 
 /// A pass that took no more processor time than this is repeated with sharing off, which can be ten times slower.
 const SHORT: Duration = Duration::from_millis(300);
+
+/// So is one with no more events than this, however long it took.
+const SHORT_EVENTS: u64 = 50_000;
+
+fn is_short(cpu: Duration, log: &LogSummary) -> bool {
+    cpu <= SHORT || log.events <= SHORT_EVENTS
+}
 
 /// Chooses which of a plan's passes to repeat. The threads that execute the plan share it.
 pub(crate) struct Repeats {
@@ -66,20 +73,29 @@ impl Runner {
         })
     }
 
+    /// Repeats with sharing off a pass that took `cpu`, if it is short, and says how that differs.
+    pub(crate) fn differs_unshared(
+        &mut self,
+        pass: &Execution,
+        cpu: Duration,
+    ) -> Result<Option<Box<Divergence>>, Error> {
+        if !is_short(cpu, &pass.log) {
+            return Ok(None);
+        }
+        let ending = self.attempt_on(On::SecondUnshared, &pass.attempt, &mut drop)?;
+        self.compare(pass, &self.unshared(Execution::new("its audit", &pass.attempt, &ending)))
+    }
+
     /// Compares a pass with a repeat of its run, which is executed now unless it is given. The verdict becomes
     /// `diverged` if their logs differ, and `inconclusive` if no repeat finishes. Any other verdict is left as it is.
-    pub(crate) fn check_pass(
-        &mut self,
-        judged: JudgedRun,
-        mut repeat: Option<Ending>,
-    ) -> Result<JudgedRun, Error> {
+    pub fn check_pass(&mut self, judged: JudgedRun, mut repeat: Option<Ending>) -> Result<JudgedRun, Error> {
         let Some(log) = judged.trace.log().filter(|_| judged.verdict.outcome == RunOutcome::Pass) else {
             return Ok(judged);
         };
         let attempt = Attempt::new(judged.trace.run.clone(), Choices::Strategy);
         // A repeat that is given had sharing on, which is enough for a build without hooks.
         let is_unshared =
-            judged.verdict.cpu <= SHORT && (repeat.is_none() || !self.shared_functions().is_empty());
+            is_short(judged.verdict.cpu, log) && (repeat.is_none() || !self.shared_functions().is_empty());
         let on = if is_unshared { On::SecondUnshared } else { On::Second };
         repeat = repeat.filter(|_| !is_unshared);
         let mut tries = Tries::default();

@@ -19,11 +19,21 @@ pub struct FailureAlarm {
     pub log_hash: Digest,
 }
 
+impl FailureAlarm {
+    /// Whether a try that did not finish, for this reason, had raised an alarm. Only the text of a reason is stored.
+    pub fn is_named_in(reason: &str) -> bool {
+        reason.split_once("the check `").is_some_and(|(_, rest)| rest.contains("` failed"))
+            || reason.contains(DIFFERED)
+    }
+}
+
+const DIFFERED: &str = "two attempts had different event logs";
+
 impl fmt::Display for FailureAlarm {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match &self.check {
             Some(check) => write!(f, "the check `{check}` failed"),
-            None => f.write_str("two attempts had different event logs"),
+            None => f.write_str(DIFFERED),
         }
     }
 }
@@ -59,6 +69,21 @@ impl Tries {
         }
     }
 
+    /// Like [`admit`](Self::admit), given the alarm that the later try `raised` itself. Another failure than the first
+    /// alarm's may not be the verdict either, since it may be a known one.
+    pub(crate) fn admit_with_alarm(
+        &self,
+        outcome: RunOutcome,
+        raised: Option<&FailureAlarm>,
+    ) -> Result<(), String> {
+        match &self.alarm {
+            Some(alarm) if outcome == RunOutcome::Fail && raised != Some(alarm) => Err(format!(
+                "it had another event log than an earlier try, in which {alarm}, so the run is not deterministic"
+            )),
+            _ => self.admit(outcome),
+        }
+    }
+
     /// The evidence of a run whose tries are exhausted. It names the check that failed, if one did.
     pub fn evidence(mut self) -> Evidence {
         if let Some(alarm) = self.alarm.map(|alarm| alarm.to_string())
@@ -86,6 +111,16 @@ mod tests {
         assert_eq!(alarmed.admit(RunOutcome::Fail), Ok(()));
         assert_eq!(alarmed.admit(RunOutcome::Diverged), Ok(()));
         assert!(alarmed.admit(RunOutcome::Pass).unwrap_err().contains("`answered-once`"));
+    }
+
+    #[test]
+    fn another_failure_than_that_of_the_first_alarm_is_refused() {
+        let alarmed = Tries::new(Vec::new(), alarm());
+        let other = FailureAlarm { check: Some("known".into()), log_hash: Digest::of(b"other") };
+        assert_eq!(alarmed.admit_with_alarm(RunOutcome::Fail, alarm().as_ref()), Ok(()));
+        assert!(FailureAlarm::is_named_in(
+            &alarmed.admit_with_alarm(RunOutcome::Fail, Some(&other)).unwrap_err()
+        ));
     }
 
     #[test]

@@ -145,6 +145,24 @@ fn old_builds_are_pruned_unless_the_user_chose_the_directory() {
 }
 
 #[test]
+fn no_build_is_pruned_while_an_artifact_needs_it_or_while_it_is_being_copied() {
+    let project = Project::new();
+    let (said, _) = project.catch("");
+    let litter = "touch -d @1 * && for n in $(seq 30); do touch -d @9$n $n .partial-$n; done";
+    project.sh(&format!("cp build next && echo >>next && cd target/seedbed/builds && {litter}")).exits(0);
+    project.sh("seedbed run duplicate --build ./next --strategy dense --seeds 0..300 --fail-fast").exits(100);
+    assert_eq!(fs::read_dir(project.path("target/seedbed/builds")).unwrap().count(), 20 + 1 + 30);
+    project.sh(said.offered("replay")).exits(100);
+}
+
+#[test]
+fn fails_is_not_met_by_a_check_that_judged_nothing_and_another_failure_is_saved() {
+    let project = Project::new();
+    let said = project.test("", "misspelt").exits(RED).says("does not show that it can catch");
+    project.sh(said.offered("replay")).exits(100);
+}
+
+#[test]
 fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
     let project = Project::new();
     let caught = Trace::read(&project.path(project.catch("").1)).unwrap();

@@ -60,12 +60,21 @@ fn a_known_failure_neither_stops_a_run_early_nor_hides_another() {
 }
 
 #[test]
-fn a_sometimes_is_not_unmet_because_every_run_has_a_known_failure() {
+fn a_sometimes_that_never_held_is_excused_only_by_its_own_id() {
     let project = Project::new();
     let red = project.run("cut_short --seeds 0..3").exits(100);
     assert_eq!(red.last("summary")["unmet"][0], "the end is reached");
     fs::write(project.path("known.toml"), listing(&red, "")).unwrap();
-    let green = project.run("cut_short --seeds 0..3 --known known.toml").exits(0).says("Not judged");
+    let still_red = project.run("cut_short --seeds 0..3 --known known.toml").exits(100);
+    let id = &still_red.last("summary")["unmet_ids"][0];
+    still_red.says(id.as_str().unwrap());
+    fs::write(
+        project.path("known.toml"),
+        listing(&red, "") + &format!("[[known]]\ngroup = {id}\nreason = 'x'"),
+    )
+    .unwrap();
+    let green = project.run("cut_short --seeds 0..3 --known known.toml").exits(0).says("KNOWN");
+    assert_eq!(green.last("summary")["unmatched_known"], serde_json::json!([]));
     assert_eq!(green.last("summary")["unjudged"][0], "the end is reached");
 }
 
@@ -95,6 +104,7 @@ fn a_bad_entry_is_shown_on_its_line() {
         ("group = 'reply-whole'\nreason = 'x'", "ten hexadecimal digits"),
         ("group = '0123456789'", "`reason` is missing"),
         ("group = '0123456789'\nreason = ' '", "the reason is empty"),
+        ("group = '0123456789'\nreason = 'x'\nscenario = 'pols'", "did you mean `polls`"),
         ("group = '0123456789'\nreasons = 'x'", "did you mean `reason`"),
     ] {
         fs::write(project.path("suite.toml"), format!("{RUNS}[[known]]\n{entry}")).unwrap();
@@ -107,4 +117,29 @@ fn cut_short(sim: &mut seedbed::Sim<crate::pollers::Poller>) -> seedbed::Outcome
     sim.check("starts", false)?;
     sim.sometimes("the end is reached", true);
     Ok(())
+}
+
+#[test]
+fn a_list_is_found_under_the_name_of_a_target_that_has_a_hyphen() {
+    let project = Project::new();
+    fs::create_dir_all(project.path("seedbed-regressions/my-nights")).unwrap();
+    let list = format!("[[known]]\ngroup = '{UNSEEN}'\nreason = 'later'");
+    fs::write(project.path("seedbed-regressions/my-nights/known.toml"), list).unwrap();
+    assert_eq!(seedbed_runner::Regressions::of(&project.path(""), "my_nights").known().unwrap().0.len(), 1);
+}
+
+#[test]
+fn a_group_that_is_known_in_another_scenario_is_shown_by_a_run_that_is_not_excused() {
+    let project = Project::new();
+    let table = |scenario, seeds| format!("[[runs]]\nscenario = '{scenario}'\nseeds = {seeds}\n");
+    let known = listing(&project.run("cut_short --seed 0"), "scenario = 'cut_short'");
+    let suite = table("cut_short", 30) + &table("cut_short_too", 1) + &known;
+    fs::write(project.path("suite.toml"), suite).unwrap();
+    let said = project.sh("seedbed sweep suite.toml --build ./build --json --out out").exits(100);
+    assert_eq!(said.says("31 runs, 30 of them known").last("group")["run"], 30);
+}
+
+#[seedbed::scenario]
+fn cut_short_too(sim: &mut seedbed::Sim<crate::pollers::Poller>) -> seedbed::Outcome {
+    cut_short(sim)
 }

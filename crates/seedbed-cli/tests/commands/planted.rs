@@ -185,6 +185,13 @@ fn never_caught(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::None, true, 1)
 }
 
+#[seedbed::test(seeds = 3, fails = "few answers")]
+#[ignore = "red on purpose; `harness` runs it"]
+fn misspelt(sim: &mut Sim<Asker>) -> Outcome {
+    sim.start("ada", Flaw::None);
+    sim.never("few answers", published("anwsers", |&answers: &u32| answers < 2)).during(secs(1))
+}
+
 #[seedbed::test(seeds = 3)]
 #[ignore = "red on purpose; `harness` runs it"]
 fn dies(sim: &mut Sim<Asker>) -> Outcome {

@@ -65,3 +65,20 @@ fn a_damaged_file_or_the_wrong_build_says_so() {
     project.sh(&other).exits(2).says("wrong build");
     project.sh(&format!("cp {artifact} alone && seedbed replay alone")).exits(2).says("is not in `builds/`");
 }
+
+#[test]
+fn a_quiet_replay_does_not_clear_a_run_that_was_seen_to_fail() {
+    use seedbed_format::{Evidence, Trace};
+
+    let project = Project::new();
+    let passed = project.run("duplicate --seed 7 --set fixed=true --traces").exits(0).last("verdict");
+    let file = project.path(passed["artifact"].as_str().unwrap());
+    let trace = Trace::read(&file).unwrap();
+    for (reason, status) in
+        [("it hung", 0), ("the check `answered-once` failed, but this was never confirmed", 106)]
+    {
+        std::fs::write(&file, trace.with_evidence(Evidence::Inconclusive(vec![reason.into()])).encode())
+            .unwrap();
+        project.sh(&format!("seedbed replay {}", passed["artifact"])).exits(status);
+    }
+}

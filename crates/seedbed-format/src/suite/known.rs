@@ -6,6 +6,7 @@
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use toml::Spanned;
 use toml::de::DeTable;
 
 use super::{KEYS, Source, SuiteError, Value};
@@ -83,6 +84,14 @@ impl Source {
             self.error(known.span(), "`known` must be a list of tables", "write [[known]], with two brackets")
         })?;
         tables.iter().map(|table| self.known_failure(table)).collect::<Result<_, _>>().map(KnownFailures)
+    }
+
+    /// The scenarios that the `[[known]]` tables name, which have been read without error.
+    pub(super) fn known_scenarios(&self, root: &DeTable<'_>) -> Result<Vec<Spanned<String>>, SuiteError> {
+        let tables = root.get("known").and_then(|known| known.get_ref().as_array());
+        let names =
+            tables.into_iter().flatten().filter_map(|table| table.get_ref().as_table()?.get("scenario"));
+        names.map(|name| Ok(Spanned::new(name.span(), self.name_of(name)?))).collect()
     }
 
     fn known_failure(&self, value: &Value<'_>) -> Result<KnownFailure, SuiteError> {

@@ -61,6 +61,7 @@ pub struct Suite {
     source: Source,
     /// Where each table's names are written.
     names: Vec<Names>,
+    known_scenarios: Vec<Spanned<String>>,
 }
 
 #[derive(Clone, Debug)]
@@ -107,7 +108,19 @@ impl Suite {
         }
         let plan = Plan::new(series).map_err(|error| SuiteError(format!("{name}: {error}")))?;
         let known = source.known_failures(&root)?;
-        Ok(Self { package, test, features, all_features, no_default_features, known, plan, names, source })
+        let known_scenarios = source.known_scenarios(&root)?;
+        Ok(Self {
+            package,
+            test,
+            features,
+            all_features,
+            no_default_features,
+            known,
+            plan,
+            names,
+            known_scenarios,
+            source,
+        })
     }
 
     /// The runs that it lists.
@@ -118,13 +131,16 @@ impl Suite {
     /// Checks its names against a build's `scenarios`.
     pub fn check(&self, scenarios: &[ScenarioListing]) -> Result<(), SuiteError> {
         let by_name: BTreeMap<_, _> = scenarios.iter().map(|one| (one.name.as_str(), one)).collect();
-        for names in &self.names {
-            let scenario = names.scenario.get_ref();
-            let Some(listing) = by_name.get(scenario.as_str()) else {
+        let find = |written: &Spanned<String>| {
+            let scenario = written.get_ref();
+            by_name.get(scenario.as_str()).copied().ok_or_else(|| {
                 let title = format!("the build has no scenario `{scenario}`");
-                let hint = crate::suggest_scenario(scenario, scenarios);
-                return Err(self.source.error(names.scenario.span(), &title, &hint));
-            };
+                self.source.error(written.span(), &title, &crate::suggest_scenario(scenario, scenarios))
+            })
+        };
+        self.known_scenarios.iter().try_for_each(|written| find(written).map(drop))?;
+        for names in &self.names {
+            let (scenario, listing) = (names.scenario.get_ref(), find(&names.scenario)?);
             if let Some(strategy) = &names.strategy
                 && let Err(hint) = listing.check_strategy(*strategy.get_ref())
             {

@@ -20,7 +20,16 @@ pub(crate) fn hello(body: &[u8]) -> Result<protocol::Hello, Malformed> {
 
 /// Writes the two messages that ask for an attempt. This fails if version 1 cannot express them.
 pub(crate) fn request(terms: &protocol::Terms, attempt: &crate::Attempt) -> Result<[Vec<u8>; 2], Malformed> {
-    Ok([compact::encode(&convert::<Terms>(terms)?), compact::encode(&convert::<Attempt>(attempt)?)])
+    let mut attempt = convert::<Attempt>(attempt)?;
+    attempt.run.parameters.values_mut().for_each(|value| *value = as_version_1_read_it(value));
+    Ok([compact::encode(&convert::<Terms>(terms)?), compact::encode(&attempt)])
+}
+
+/// A version 1 build expects the command to have trimmed a parameter's value, and to have ungrouped its digits.
+fn as_version_1_read_it(value: &str) -> String {
+    let value = value.trim();
+    let grouped = value.contains('_').then(|| crate::setting::whole_number(value)).flatten();
+    grouped.map_or_else(|| value.to_owned(), |number| number.to_string())
 }
 
 /// Reads one message of a build's answer.

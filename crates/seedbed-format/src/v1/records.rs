@@ -41,7 +41,7 @@ pub(super) struct LogSummary {
 #[serde(deny_unknown_fields)]
 pub(super) struct Run {
     scenario: String,
-    parameters: BTreeMap<String, String>,
+    pub(super) parameters: BTreeMap<String, String>,
     strategy: Strategy,
     seed: u64,
 }

@@ -4,7 +4,7 @@ use super::plots::Plot;
 use super::results::SweepResults;
 use crate::tally::Example;
 use crate::text::{counted, grouped, rounded};
-use crate::{Distribution, Status, Tally, Totals};
+use crate::{Distribution, Status, Tally};
 use askama::Template;
 
 #[derive(Template)]
@@ -37,7 +37,7 @@ struct Finding {
 
 pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let tally = sweep.tally;
-    let totals = Totals { diverged: tally.diverged(), ..tally.totals };
+    let totals = tally.totals_after_audits();
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
     let finding = |example: &Example, title, subtitle| Finding {
         status: example.status(),

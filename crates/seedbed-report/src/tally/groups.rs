@@ -4,7 +4,7 @@
 
 use super::saved::Saved;
 use crate::Status;
-use crate::text::{clipped, command, counted, shell_word, within};
+use crate::text::{clipped, command, counted, grouped, shell_word, within};
 use seedbed_format::{FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -118,6 +118,8 @@ pub(crate) struct FailureGroup {
     pub id: GroupId,
     pub signature: Signature,
     pub runs: u64,
+    /// How many of those runs had it as a known failure, in a group that is not known as a whole.
+    known_runs: u64,
     pub runs_by_scenario: BTreeMap<String, u64>,
     /// The reason that was given, if the list of known failures covers every one of them.
     pub known: Option<String>,
@@ -133,6 +135,14 @@ pub(crate) struct FailureGroup {
 impl FailureGroup {
     pub fn title(&self) -> String {
         self.signature.to_string()
+    }
+
+    /// How many runs have it, as a phrase.
+    pub fn size(&self) -> String {
+        match self.known_runs {
+            0 => counted(self.runs, "run"),
+            known => format!("{}, {} of them known", counted(self.runs, "run"), grouped(known)),
+        }
     }
 
     /// The ids by which it can be listed as known, as a phrase.
@@ -188,6 +198,7 @@ impl FailureGroups {
             id,
             signature: failure.signature(),
             runs: 0,
+            known_runs: 0,
             runs_by_scenario: BTreeMap::new(),
             known: reason.map(String::from),
             wide_id: None,
@@ -195,8 +206,11 @@ impl FailureGroups {
             smallest: Example::of(saved, index),
             first_runs: BTreeMap::new(),
         });
-        if reason.is_none() {
-            group.known = None;
+        // A group that is red shows only the runs that make it so.
+        if reason.is_none() && group.known.take().is_some() {
+            group.known_runs = group.runs - u64::from(is_counted);
+            group.smallest = Example::of(saved, index);
+            group.first_runs = [(saved.number, group.smallest.clone())].into();
         }
         group.wide_id = group.wide_id.or(failure.wide_group());
         if is_counted {
@@ -204,6 +218,10 @@ impl FailureGroups {
         }
         group.runs += 1;
         *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
+        if reason.is_some() && group.known.is_none() {
+            group.known_runs += 1;
+            return Some(group);
+        }
         if group.first_runs.keys().nth(LISTED_MAX - 1).is_none_or(|&last| saved.number < last) {
             group.first_runs.insert(saved.number, Example::of(saved, index));
         }

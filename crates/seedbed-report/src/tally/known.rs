@@ -1,7 +1,7 @@
 //! What a list of known failures changes in a tally.
 
 use super::{FailureGroup, Saved, Tally};
-use seedbed_format::{KnownFailure, KnownFailures};
+use seedbed_format::{GroupId, KnownFailure, KnownFailures};
 use std::collections::BTreeSet;
 
 /// A list of known failures, and which of its entries the runs have matched.
@@ -34,7 +34,16 @@ impl Tally {
         let Known { list, matched } = &self.known;
         let unmatched =
             list.0.iter().enumerate().filter(|(at, _)| self.pending() == 0 && !matched.contains(at));
-        unmatched.map(|(_, entry)| entry).collect()
+        let unjudged = self.unjudged();
+        let is_of_sometimes = |entry: &KnownFailure| {
+            unjudged.iter().any(|(scenario, name)| entry.covers(scenario, GroupId::of_sometimes(name)))
+        };
+        unmatched.map(|(_, entry)| entry).filter(|entry| !is_of_sometimes(entry)).collect()
+    }
+
+    /// The entry that excuses a `sometimes` that never held.
+    pub(crate) fn known_sometimes(&self, scenario: &str, name: &str) -> Option<&KnownFailure> {
+        self.known.list.find(scenario, GroupId::of_sometimes(name))
     }
 
     /// How many runs had known failures only, and were not cut short.

@@ -1,6 +1,6 @@
 //! What is known about a sweep, built up one verdict at a time.
 //!
-//! A tally keeps one bit for each run. Beyond that its size follows the number of scenarios and
+//! A tally keeps two bits for each run. Beyond that its size follows the number of scenarios and
 //! checks, not the number of runs: lists of examples stop at a limit and count what they left out.
 //! No limit affects the totals or the [`Status`]. It does no I/O and reads no clock.
 
@@ -120,6 +120,8 @@ pub struct Tally {
     pub(crate) shrink_cpu: Duration,
     /// Which runs have been counted, 64 to a word.
     counted: BTreeMap<u64, u64>,
+    /// The same for the runs that failed.
+    failed: BTreeMap<u64, u64>,
     sometimes_excused: bool,
     is_open_ended: bool,
 }
@@ -157,6 +159,9 @@ impl Tally {
             return false;
         }
         *word |= bit;
+        if verdict.outcome == RunOutcome::Fail {
+            *self.failed.entry(number / 64).or_default() |= bit;
+        }
 
         self.totals.add(verdict.outcome);
         self.planned += u64::from(self.is_open_ended);
@@ -228,29 +233,43 @@ impl Tally {
         self.totals.diverged + self.mismatch_count
     }
 
+    /// The totals, with each run whose audit gave another hash under `diverged` and not under its verdict. Of many
+    /// mismatches only the first are at hand, and the others are taken for passes while there are any.
+    #[cfg(feature = "cli")]
+    pub(crate) fn totals_after_audits(&self) -> Totals {
+        let has_failed =
+            |number: u64| self.failed.get(&(number / 64)).is_some_and(|word| word >> (number % 64) & 1 == 1);
+        let seen_to_fail = self.mismatches.iter().filter(|(number, _)| has_failed(*number)).count() as u64;
+        let Totals { pass, fail, diverged, inconclusive } = self.totals;
+        let passes = (self.mismatch_count - seen_to_fail).min(pass);
+        let failures = (self.mismatch_count - passes).min(fail);
+        Totals {
+            pass: pass - passes,
+            fail: fail - failures,
+            diverged: diverged + passes + failures,
+            inconclusive,
+        }
+    }
+
     /// Runs that have no verdict yet.
     pub fn pending(&self) -> u64 {
         self.planned - self.totals.done()
     }
 
     /// The scenario and name of each `sometimes` that held in none of that scenario's runs.
-    /// It is empty while a run is pending, since that run may yet meet them.
+    /// It is empty while a run is pending, since that run may yet meet them, and leaves out those that are known.
     pub fn unmet(&self) -> Vec<(&str, &str)> {
-        self.never_held()
-            .into_iter()
-            .filter(|(scenario, _)| !self.has_only_known_failures(scenario))
-            .collect()
+        // A run that was cut short might have met them. It keeps the status from being green by itself.
+        let is_unmet = |&(scenario, name): &(&str, &str)| {
+            self.known_sometimes(scenario, name).is_none() && self.scenarios[scenario].cut_short_runs == 0
+        };
+        self.never_held().into_iter().filter(is_unmet).collect()
     }
 
-    /// Like [`unmet`](Self::unmet), for scenarios in which every run had a known failure. That failure may be what
-    /// kept them from holding, so they do not count.
+    /// Like [`unmet`](Self::unmet), for those that the list of known failures has.
     pub fn unjudged(&self) -> Vec<(&str, &str)> {
-        self.never_held().into_iter().filter(|(scenario, _)| self.has_only_known_failures(scenario)).collect()
-    }
-
-    fn has_only_known_failures(&self, scenario: &str) -> bool {
-        let ScenarioTally { totals, known_runs, cut_short_runs, .. } = &self.scenarios[scenario];
-        known_runs + cut_short_runs == totals.done()
+        let is_known = |&(scenario, name): &(&str, &str)| self.known_sometimes(scenario, name).is_some();
+        self.never_held().into_iter().filter(is_known).collect()
     }
 
     fn never_held(&self) -> Vec<(&str, &str)> {

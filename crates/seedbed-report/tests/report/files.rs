@@ -75,3 +75,9 @@ fn a_report_that_cannot_be_written_is_an_error_that_names_the_file() {
     let error = Reporter::start(Tally::new(1), output).finish().unwrap_err();
     assert!(error.to_string().contains("junit.xml"), "{error}");
 }
+
+#[test]
+fn the_totals_of_the_page_add_up_although_audits_differ() {
+    let page = written("report.html", "plain");
+    assert!(page.contains("<dt>pass</dt><dd>91</dd>") && page.contains("<dt>diverged</dt><dd>4</dd>"));
+}

@@ -12,7 +12,9 @@ use std::io::{self, Write};
 use std::ops::Range;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Artifact, FailureSummary, Parameter, Plan, Seeds, Series, Strategy, Trace, Which};
+use seedbed_format::{
+    Artifact, FailureSummary, GroupId, Parameter, Plan, Seeds, Series, Strategy, Trace, Which,
+};
 use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
 use seedbed_runner::{Adapted, Error, Jobs, JudgedRun, Options, Runner};
 
@@ -23,6 +25,9 @@ pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
 
 /// The seeds of a test that names none.
 pub const SEEDS_DEFAULT: Range<u64> = 0..100;
+
+/// The causes with which a check fails because it saw nothing, as when a name in it is misspelt.
+const JUDGED_NOTHING: [&str; 3] = ["it could not fail", "it had no witness", "its window never opened"];
 
 /// The strategy that a test's attribute names.
 pub fn strategy_named(name: &str) -> Strategy {
@@ -71,7 +76,9 @@ impl Test {
             let jobs = Jobs { fail_fast: true, ..Jobs::new(environment.jobs) };
             match fails {
                 // The declared seeds are the claim being tested, so the environment cannot change them.
-                Some(check) => self.expect(check, self.explore(environment, declared, strategy, &jobs)?.1),
+                Some(check) => {
+                    self.expect(environment, check, self.explore(environment, declared, strategy, &jobs)?.1)
+                }
                 None => {
                     let known = environment.kept.known.of_scenario(self.scenario);
                     // Only a shrunk failure can be recognised as a known one.
@@ -197,8 +204,11 @@ impl Test {
         }
         // A `sometimes` is a claim about many seeds, which one chosen seed cannot refute.
         let unmet = tally.unmet().into_iter().filter(|_| environment.seed.is_none());
-        let unmet: Vec<_> =
-            unmet.map(|(_, name)| format!("FAIL sometimes {name:?} held in no run")).collect();
+        let unmet: Vec<_> = unmet
+            .map(|(_, name)| {
+                format!("FAIL sometimes {name:?} held in no run (id {})", GroupId::of_sometimes(name))
+            })
+            .collect();
         if unmet.is_empty() {
             Ok(())
         } else {
@@ -206,12 +216,26 @@ impl Test {
         }
     }
 
-    fn expect(self, check: &str, stopped_at: Option<JudgedRun>) -> Result<(), Red> {
+    fn expect(
+        self,
+        environment: &Environment,
+        check: &str,
+        stopped_at: Option<JudgedRun>,
+    ) -> Result<(), Red> {
         let instead = match stopped_at {
-            Some(judged) if judged.verdict.failures.iter().any(|failure| failure.is_of(check)) => {
-                return Ok(());
+            Some(JudgedRun { verdict, trace, .. }) => {
+                let of_check = || verdict.failures.iter().filter(|failure| failure.is_of(check));
+                if of_check().any(|failure| !JUDGED_NOTHING.contains(&failure.cause.as_str())) {
+                    return Ok(());
+                }
+                let what = match of_check().next() {
+                    Some(_) => {
+                        "it failed for want of anything to judge, which does not show that it can catch a bug"
+                    }
+                    None => "this happened",
+                };
+                format!("{what}:\n\n{}", self.tell(environment, &trace)?)
             }
-            Some(judged) => format!("this happened:\n\n{}", story(&judged.trace, None)),
             None => "every seed passed".into(),
         };
         Err(Red(format!("FAIL `{}` should fail the check `{check}`, but {instead}", self.scenario)))
@@ -219,8 +243,9 @@ impl Test {
 
     /// Saves a trace with this build, and returns its story.
     fn tell(self, environment: &Environment, trace: &Trace) -> Result<String, Red> {
+        let saved = environment.build.save_with(trace, &environment.out);
         environment.build.prune(&environment.out);
-        match environment.build.save_with(trace, &environment.out) {
+        match saved {
             Ok(file) => Ok(story(trace, Some(&file))),
             Err(error) => {
                 Err(Red(format!("{}\nerror: the artifact was not saved: {error}", story(trace, None))))

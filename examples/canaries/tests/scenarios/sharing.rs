@@ -150,6 +150,20 @@ fn a_short_pass_is_repeated_without_sharing() {
 }
 
 #[test]
+fn an_audit_repeats_a_short_pass_without_sharing() {
+    let mut runner = runner();
+    for (scenario, differs) in [("callers", false), ("slow_counter", true)] {
+        let trace = runner.run(&run(scenario, &[])).unwrap().trace;
+        assert_eq!(trace.outcome(), Pass);
+        let dispute = runner.audit(&trace).unwrap();
+        assert_eq!(
+            dispute.is_some_and(|found| found.turn().is_none() && found.divergence.at.is_some()),
+            differs
+        );
+    }
+}
+
+#[test]
 fn a_hook_that_no_run_calls_is_named() {
     let uncalled = seedbed_runner::Uncalled::default();
     let mut runner = runner_with(|options| options.uncalled = uncalled.clone());

@@ -1,0 +1,16 @@
+# K38. A sweep never repeated a pass without sharing
+
+Status: fixed
+
+**Found by** a reading of the project's own journal and manual.
+
+**How it showed.** The canary `slow_counter`, whose shared function is not pure, was `diverged` under `run` and green in a sweep with every run
+audited.
+
+**Cause.** Audits had sharing on.
+
+**Fix.** An audit that matches a short pass repeats it with sharing off, by the rule that `run` uses. A pass is now also short if it has at most
+50,000 events, so the speed of a machine decides less. Longer passes are still repeated only with sharing on, since without it they take about ten
+times as long; the hooks' own sampled comparisons cover them. It costs one more attempt for each audit of a short pass.
+
+**Test.** `an_audit_repeats_a_short_pass_without_sharing`.

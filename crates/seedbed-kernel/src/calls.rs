@@ -44,6 +44,15 @@ pub(crate) fn handler(number: Sysno) -> Option<Handler> {
     TABLE[number.id() as usize]
 }
 
+/// Whether the call can wait on the descriptor in its first argument. It then keeps that descriptor's object open.
+pub(crate) fn takes_one_descriptor(number: Sysno) -> bool {
+    use Sysno::*;
+    matches!(
+        number,
+        read | readv | recvfrom | recvmsg | recvmmsg | write | writev | sendto | sendmsg | sendmmsg
+    ) || matches!(number, accept | accept4 | flock | epoll_wait | epoll_pwait | epoll_pwait2)
+}
+
 /// What the kernel needs from whoever runs the node.
 pub trait Host {
     /// The node's connection to the simulator. The scenario's own code has none.

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP};
+use seedbed_sim::disk::InodeId;
 use syscalls::{Errno, Sysno};
 
 use crate::Kernel;
@@ -37,6 +38,8 @@ pub(crate) struct UnixSocket {
     pub options: Options,
     /// The name that it is bound to.
     pub path: Option<Vec<u8>>,
+    /// The file that binding made, unless the name is abstract.
+    pub file: Option<InodeId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -54,7 +57,7 @@ impl Channel {
             return Err(Errno::ESOCKTNOSUPPORT);
         }
         Ok(Self {
-            socket: Some(UnixSocket { options: Options::new(libc::AF_UNIX, kind), path: None }),
+            socket: Some(UnixSocket { options: Options::new(libc::AF_UNIX, kind), path: None, file: None }),
             ..Self::default()
         })
     }
@@ -240,7 +243,7 @@ pub(crate) fn write(
     let peer = match end.peer {
         _ if length == 0 && end.socket.is_none() => return Ok(0),
         _ if end.writing_shut && before > 0 => return Ok(before),
-        _ if end.writing_shut => return Err(Errno::EPIPE.into()),
+        _ if end.writing_shut => return Err(broken_pipe(kernel, id, flags)),
         Peer::None => return Err(Errno::ENOTCONN.into()),
         Peer::Closed => {
             (end.peer, end.unread_memory) = (Peer::None, 0);
@@ -254,7 +257,7 @@ pub(crate) fn write(
         return Err(Errno::EMSGSIZE.into());
     }
     if receiver.reading_shut {
-        return Err(Errno::EPIPE.into());
+        return Err(broken_pipe(kernel, id, flags));
     }
     if length == 0 && !end.keeps_boundaries() {
         return Ok(0);
@@ -286,6 +289,14 @@ pub(crate) fn write(
         Stop::Failed(_) if written > 0 => Ok(written),
         stop => Err(stop),
     }
+}
+
+/// The error of a write that nobody can read. Pipes and streams also raise `SIGPIPE`.
+fn broken_pipe(kernel: &mut Kernel, id: ObjectId, flags: i32) -> Stop {
+    if flags & libc::MSG_NOSIGNAL == 0 && !kernel.channel(id).keeps_boundaries() {
+        kernel.raise(libc::SIGPIPE, Some(kernel.running_thread()));
+    }
+    Errno::EPIPE.into()
 }
 
 pub(crate) fn shutdown(kernel: &mut Kernel, id: ObjectId, reading: bool, writing: bool) {

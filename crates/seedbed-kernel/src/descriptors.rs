@@ -43,7 +43,7 @@ pub(crate) struct Description {
     pub object: Object,
     /// The access mode, and status flags such as `O_NONBLOCK` and `O_APPEND`.
     pub flags: i32,
-    /// How many descriptors refer to it.
+    /// How many descriptors, mappings and waiting calls refer to it.
     references: usize,
 }
 
@@ -78,6 +78,10 @@ pub(crate) struct Descriptors {
     /// The standard streams, and then the descriptors from [`FIRST`] up.
     table: Vec<Option<Descriptor>>,
     descriptions: Slab<Description>,
+    /// A descriptor that has been closed while the present call waited on it, and its object.
+    pub kept: Option<(u64, ObjectId)>,
+    /// How many may be open, which is `RLIMIT_NOFILE`. Linux limits their numbers, but those start higher here.
+    pub limit: usize,
 }
 
 /// The place of a descriptor in the table. Only the low half of the argument counts, as for any `int`.
@@ -109,12 +113,17 @@ impl Descriptors {
             let id = ObjectId(descriptions.insert(Description { object, flags, references: 1 }));
             Some(Descriptor { id, close_on_exec: false })
         });
-        Self { table: table.into(), descriptions }
+        Self { table: table.into(), descriptions, kept: None, limit: OPEN_MAX }
     }
 
     /// Gives an object the lowest free descriptor. `flags` are as for `open`.
     pub fn open(&mut self, object: Object, flags: i32) -> Result<u64, Errno> {
-        let place = self.free_place(STANDARD_STREAMS)?;
+        // The link is not one of the node's own.
+        let place = if matches!(object, Object::Link) {
+            self.free_place(STANDARD_STREAMS)?
+        } else {
+            self.allowed_place(STANDARD_STREAMS)?
+        };
         let description = Description { object, flags: flags & !libc::O_CLOEXEC, references: 1 };
         let id = ObjectId(self.descriptions.insert(description));
         self.table[place] = Some(Descriptor { id, close_on_exec: flags & libc::O_CLOEXEC != 0 });
@@ -128,8 +137,15 @@ impl Descriptors {
         Ok(place)
     }
 
+    fn allowed_place(&mut self, lowest: usize) -> Result<usize, Errno> {
+        Some(self.free_place(lowest)?).filter(|&place| place < self.limit).ok_or(Errno::EMFILE)
+    }
+
     /// What a descriptor refers to.
     pub fn id(&self, descriptor: u64) -> Result<ObjectId, Errno> {
+        if let Some((_, id)) = self.kept.filter(|&(kept, _)| kept == u64::from(descriptor as u32)) {
+            return Ok(id);
+        }
         let found = place(descriptor).and_then(|place| *self.table.get(place)?);
         found.map(|descriptor| descriptor.id).ok_or(Errno::EBADF)
     }
@@ -156,7 +172,7 @@ impl Descriptors {
 
     /// Gives a descriptor's object another, which is the first free one from `lowest` up.
     pub fn duplicate(&mut self, descriptor: u64, lowest: u64, close_on_exec: bool) -> Result<u64, Errno> {
-        let place = self.free_place(place(lowest.max(FIRST)).ok_or(Errno::EINVAL)?)?;
+        let place = self.allowed_place(place(lowest.max(FIRST)).ok_or(Errno::EINVAL)?)?;
         self.duplicate_onto(descriptor, number(place), close_on_exec).ok_or(Errno::EBADF)
     }
 
@@ -168,11 +184,20 @@ impl Descriptors {
         Some(number(place))
     }
 
-    /// Frees a descriptor, and returns its object if no other refers to that.
-    pub fn close(&mut self, descriptor: u64) -> Result<Option<(ObjectId, Object)>, Errno> {
-        let id = self.entry(descriptor)?.take().ok_or(Errno::EBADF)?.id;
+    /// Frees a descriptor. Its reference to the object that is returned must then be released.
+    pub fn close(&mut self, descriptor: u64) -> Result<ObjectId, Errno> {
+        Ok(self.entry(descriptor)?.take().ok_or(Errno::EBADF)?.id)
+    }
+
+    /// Keeps an object open for this many more references.
+    pub fn retain(&mut self, id: ObjectId, count: usize) {
+        self[id].references += count;
+    }
+
+    /// Gives up a reference, and returns the object if that was its last.
+    pub fn release(&mut self, id: ObjectId) -> Option<Object> {
         self[id].references -= 1;
-        Ok((self[id].references == 0).then(|| (id, self.descriptions.remove(id.0).object)))
+        (self[id].references == 0).then(|| self.descriptions.remove(id.0).object)
     }
 }
 

@@ -150,6 +150,9 @@ fn wait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         Sysno::epoll_pwait2 => call.memory.get_if_given(timeout)?.map(Timespec::duration).transpose()?,
         _ => milliseconds(timeout as i32),
     };
+    if call.number != Sysno::epoll_wait {
+        kernel.mask_during_call(call.memory, call.arguments[4])?;
+    }
     let epoll = kernel.epoll(epoll)?;
     let room = usize::try_from(room as i32).ok().filter(|&room| room > 0).ok_or(Errno::EINVAL)?;
 

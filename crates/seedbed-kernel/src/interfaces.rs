@@ -7,7 +7,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use bytemuck::{Pod, Zeroable, bytes_of};
 use syscalls::Errno;
 
-use crate::calls::Outcome;
+use crate::calls::{Outcome, refuse};
 use crate::{Memory, Setup};
 
 struct Interface {
@@ -59,9 +59,9 @@ struct Header {
     port_id: u32,
 }
 
-/// The datagrams that answer a request on a `NETLINK_ROUTE` socket. Only lists of links, addresses and routes are known.
-pub(crate) fn answer(setup: &Setup, request: &[u8], port_id: u32) -> Vec<Vec<u8>> {
-    let Some((header, body)) = request.split_at_checked(size_of::<Header>()) else { return Vec::new() };
+/// The datagrams that answer a request on a `NETLINK_ROUTE` socket.
+pub(crate) fn answer(setup: &Setup, request: &[u8], port_id: u32) -> Outcome<Vec<Vec<u8>>> {
+    let Some((header, body)) = request.split_at_checked(size_of::<Header>()) else { return Ok(Vec::new()) };
     let header: Header = bytemuck::pod_read_unaligned(header);
     let message = |kind, flags: i32, body: &[u8]| {
         let length = (size_of::<Header>() + body.len()) as u32;
@@ -78,14 +78,79 @@ pub(crate) fn answer(setup: &Setup, request: &[u8], port_id: u32) -> Vec<Vec<u8>
         libc::RTM_GETROUTE if is_list => {
             (libc::RTM_NEWROUTE, Vec::from_iter(Some(default_route(setup)).filter(|body| is_wanted(body[0]))))
         }
+        libc::RTM_GETNEIGH if is_list => (libc::RTM_NEWNEIGH, Vec::new()),
         _ => {
-            let error = [bytes_of(&-libc::EOPNOTSUPP), bytes_of(&header)].concat();
-            return vec![message(libc::NLMSG_ERROR as u16, 0, &error)];
+            let status = |errno: i32| {
+                message(libc::NLMSG_ERROR as u16, 0, &[bytes_of(&-errno), bytes_of(&header)].concat())
+            };
+            let wants_receipt = i32::from(header.flags) & libc::NLM_F_ACK != 0;
+            return Ok(match look_up(setup, header.kind, body)? {
+                Ok((kind, body)) => {
+                    [message(kind, 0, &body)].into_iter().chain(wants_receipt.then(|| status(0))).collect()
+                }
+                Err(errno) => vec![status(errno.into_raw())],
+            });
         }
     };
     let list = Vec::from_iter(bodies.iter().flat_map(|body| message(kind, libc::NLM_F_MULTI, body)));
     let end = message(libc::NLMSG_DONE as u16, libc::NLM_F_MULTI, &[0; 4]);
-    [list, end].into_iter().filter(|datagram| !datagram.is_empty()).collect()
+    Ok([list, end].into_iter().filter(|datagram| !datagram.is_empty()).collect())
+}
+
+/// The kind and the body of the answer to a request that is not for a list, or its error.
+fn look_up(setup: &Setup, kind: u16, body: &[u8]) -> Outcome<Result<(u16, Vec<u8>), Errno>> {
+    /// The kinds come in fours: new, delete, get and set.
+    const GET: u16 = 2;
+    Ok(match kind {
+        libc::RTM_GETROUTE => route_to(setup, body).map(|route| (libc::RTM_NEWROUTE, route)),
+        libc::RTM_GETLINK => {
+            let name = find_attribute(
+                body.get(size_of::<libc::ifinfomsg>()..).unwrap_or_default(),
+                libc::IFLA_IFNAME,
+            );
+            let is_meant = |interface: &Interface| match name {
+                Some(name) => name.split(|&byte| byte == 0).next() == Some(interface.name.as_bytes()),
+                None => body.get(4..8) == Some(bytes_of(&interface.index)),
+            };
+            interfaces(setup)
+                .into_iter()
+                .find(is_meant)
+                .map(|it| (libc::RTM_NEWLINK, link(&it)))
+                .ok_or(Errno::ENODEV)
+        }
+        _ if kind % 4 != GET => Err(Errno::EPERM),
+        _ => {
+            return Err(refuse(
+                "asked a routing socket a question that is not simulated",
+                format!("kind {kind}"),
+            ));
+        }
+    })
+}
+
+/// The value of the first `struct rtattr` of this kind.
+fn find_attribute(mut attributes: &[u8], wanted: u16) -> Option<&[u8]> {
+    loop {
+        let [length, kind]: [u16; 2] = bytemuck::pod_read_unaligned(attributes.get(..4)?);
+        let value = attributes.get(4..length.into())?;
+        if kind == wanted {
+            return Some(value);
+        }
+        attributes = attributes.get(usize::from(length).next_multiple_of(4)..)?;
+    }
+}
+
+/// The route that a `struct rtmsg` asks for. Only IPv4 leaves the machine.
+fn route_to(setup: &Setup, request: &[u8]) -> Result<Vec<u8>, Errno> {
+    let destination = find_attribute(request.get(ROUTE_HEADER..).ok_or(Errno::EINVAL)?, libc::RTA_DST);
+    let destination = destination.unwrap_or(&[0; 4]);
+    let (kind, index, source) = match (i32::from(request[0]), destination) {
+        (libc::AF_INET, [127, 0, _, _] | [0, 0, 0, 0]) => (libc::RTN_LOCAL, 1, Ipv4Addr::LOCALHOST.into()),
+        (libc::AF_INET, _) => (libc::RTN_UNICAST, ETHERNET_INDEX, setup.address.ip().to_canonical()),
+        _ if destination == Ipv6Addr::LOCALHOST.octets() => (libc::RTN_LOCAL, 1, Ipv6Addr::LOCALHOST.into()),
+        _ => return Err(Errno::ENETUNREACH),
+    };
+    Ok(route(destination, [libc::RTPROT_UNSPEC, libc::RT_SCOPE_UNIVERSE, kind], index, source))
 }
 
 /// A `struct rtattr` and its value, padded to a multiple of four bytes.
@@ -137,28 +202,31 @@ fn addresses(interface: &Interface) -> Vec<Vec<u8>> {
     interface.addresses.iter().map(describe).collect()
 }
 
+/// The size of a `struct rtmsg`.
+const ROUTE_HEADER: usize = 12;
+
 /// A `struct rtmsg` and its attributes. The route has no gateway, so no node tries to map ports on one.
-fn default_route(setup: &Setup) -> Vec<u8> {
-    let (family, source) = family_and_octets(setup.address.ip());
+fn route(destination: &[u8], [protocol, scope, kind]: [u8; 3], interface: u32, source: IpAddr) -> Vec<u8> {
+    let ((family, source), prefix) = (family_and_octets(source), 8 * destination.len() as u8);
+    let header: [u8; ROUTE_HEADER] =
+        [family, prefix, 0, 0, libc::RT_TABLE_MAIN, protocol, scope, kind, 0, 0, 0, 0];
+    let destination = if destination.is_empty() { Vec::new() } else { attribute(libc::RTA_DST, destination) };
     [
-        &[
-            family,
-            0,
-            0,
-            0,
-            libc::RT_TABLE_MAIN,
-            libc::RTPROT_BOOT,
-            libc::RT_SCOPE_LINK,
-            libc::RTN_UNICAST,
-            0,
-            0,
-            0,
-            0,
-        ][..],
-        &attribute(libc::RTA_OIF, bytes_of(&ETHERNET_INDEX)),
+        &header[..],
+        &destination,
+        &attribute(libc::RTA_OIF, bytes_of(&interface)),
         &attribute(libc::RTA_PREFSRC, &source),
     ]
     .concat()
+}
+
+fn default_route(setup: &Setup) -> Vec<u8> {
+    route(
+        &[],
+        [libc::RTPROT_BOOT, libc::RT_SCOPE_LINK, libc::RTN_UNICAST],
+        ETHERNET_INDEX,
+        setup.address.ip(),
+    )
 }
 
 /// Answers an `ioctl` about an interface, whose `struct ifreq` is at `at`. Returns `None` for any other request.

@@ -97,7 +97,15 @@ impl Kernel {
     /// Closes a descriptor, and its object if no other refers to that.
     fn close(&mut self, descriptor: u64) -> Result<(), Errno> {
         self.release_process_locks(descriptor);
-        let Some((id, object)) = self.descriptors.close(descriptor)? else { return Ok(()) };
+        let id = self.descriptors.close(descriptor)?;
+        self.descriptors.retain(id, self.threads.keep_for_waiters((descriptor as u32).into(), id));
+        self.release(id);
+        Ok(())
+    }
+
+    /// Gives up a reference to an object, and closes that if it was the last.
+    pub(crate) fn release(&mut self, id: ObjectId) {
+        let Some(object) = self.descriptors.release(id) else { return };
         self.forget_interests(id);
         match object {
             Object::File(file) => files::closed(self, id, file),
@@ -106,7 +114,6 @@ impl Kernel {
             Object::Timer(_) => self.alarms.cancel(id),
             _ => {}
         }
-        Ok(())
     }
 
     /// What `FIONREAD` gives.

@@ -137,6 +137,11 @@ impl Kernel {
         true
     }
 
+    /// The time that its clocks show, which is ahead of the run after a busy wait that could not be suspended.
+    pub fn now(&self) -> VirtualTime {
+        self.now
+    }
+
     /// Tells the time to a kernel whose turns do not [begin](Self::begin) here.
     pub fn advance(&mut self, now: VirtualTime) {
         if now > self.now {
@@ -156,15 +161,20 @@ impl Kernel {
     ) -> Answer {
         let handler = calls::handler(number).unwrap_or(process::unknown);
         let call = &mut Call { number, arguments, memory, host };
+        self.descriptors.kept = self.threads.kept_object();
         let outcome =
             self.count_call(call.host, self.setup.role == Role::Main).and_then(|()| handler(self, call));
+        self.descriptors.kept = None;
+        if matches!(outcome, Err(Stop::Blocked)) && calls::takes_one_descriptor(number) {
+            self.threads.wait_on((arguments[0] as u32).into());
+        }
         let answer = match outcome {
             Ok(result) => Answer::Done(result.cast_signed()),
             Err(Stop::Failed(errno)) => Answer::Done(-i64::from(errno.into_raw())),
             Err(Stop::Refused(refusal)) => Answer::Refused(refusal),
             Err(Stop::Blocked) => return self.block_unless_interrupted(call),
         };
-        self.threads.end_call();
+        self.end_call();
         answer
     }
 }

@@ -90,6 +90,9 @@ fn poll(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         Sysno::poll => milliseconds(timeout as i32),
         _ => call.memory.get_if_given(timeout)?.map(Timespec::duration).transpose()?,
     };
+    if call.number == Sysno::ppoll {
+        kernel.mask_during_call(call.memory, call.arguments[3])?;
+    }
     if count as u32 as usize > OPEN_MAX {
         return Err(Errno::EINVAL.into());
     }
@@ -115,6 +118,10 @@ fn select(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         _ => call.memory.get_if_given(timeout_at)?.map(Timespec::duration),
     };
     let timeout = timeout.transpose()?;
+    // Its last argument points to the mask's address.
+    if call.number == Sysno::pselect6 {
+        kernel.mask_during_call(call.memory, call.memory.get_if_given(call.arguments[5])?.unwrap_or(0))?;
+    }
     let limit = usize::try_from(limit as i32).or(Err(Errno::EINVAL))?.min(OPEN_MAX);
 
     let mut results = Vec::new();

@@ -5,7 +5,9 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::fmt;
 
-const KIND_LENGTH_MAX: usize = 16;
+const KIND_LENGTH_MAX: usize = 32;
+/// What stands between the kinds of the packets in one datagram.
+const JOINT: char = '+';
 
 /// The name of a kind of packet, stored inline. Declare kinds with [`kinds!`](crate::kinds).
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -15,12 +17,32 @@ impl Kind {
     /// A kind with this name.
     ///
     /// # Panics
-    /// If the name is longer than 16 bytes; in a constant, that is a compile error.
+    /// If the name is longer than 32 bytes; in a constant, that is a compile error.
     pub const fn new(name: &str) -> Self {
-        assert!(name.len() <= KIND_LENGTH_MAX, "a kind's name has at most 16 bytes");
+        assert!(name.len() <= KIND_LENGTH_MAX, "a kind's name has at most 32 bytes");
         let mut bytes = [0; KIND_LENGTH_MAX];
         bytes.split_at_mut(name.len()).0.copy_from_slice(name.as_bytes());
         Self(bytes)
+    }
+
+    /// The kind of a datagram that holds a packet of this kind and then one of `other`, such as `Initial+Handshake`.
+    /// Patterns for either match it. It is `None` if the name would be too long.
+    pub fn and(self, other: Self) -> Option<Self> {
+        if self.parts().any(|part| part == other) {
+            return Some(self);
+        }
+        let name = format!("{}{JOINT}{}", self.name(), other.name());
+        (name.len() <= KIND_LENGTH_MAX).then(|| Self::new(&name))
+    }
+
+    /// The kinds that [`and`](Self::and) has joined, or else this one.
+    pub fn parts(&self) -> impl Iterator<Item = Self> {
+        self.name().split(JOINT).map(Self::new)
+    }
+
+    /// Whether a pattern for `wanted` matches a datagram of this kind.
+    pub fn includes(&self, wanted: Self) -> bool {
+        *self == wanted || self.0.contains(&(JOINT as u8)) && self.parts().any(|part| part == wanted)
     }
 
     /// The name. It is empty for an unlabelled datagram.
@@ -45,7 +67,7 @@ impl<'de> Deserialize<'de> for Kind {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let name = String::deserialize(deserializer)?;
         if name.len() > KIND_LENGTH_MAX {
-            return Err(serde::de::Error::invalid_length(name.len(), &"at most 16 bytes"));
+            return Err(serde::de::Error::invalid_length(name.len(), &"at most 32 bytes"));
         }
         Ok(Self::new(&name))
     }

@@ -30,9 +30,31 @@ const NO_VERSION: u32 = 0;
 /// QUIC version 2, which numbers the packet types differently (RFC 9369, section 3.2).
 const VERSION_2: u32 = 0x6b33_43cf;
 
-/// The type of the datagram's first packet. A datagram that is too short to have a type gets no label.
+/// The types of the datagram's packets, as in `Initial+ZeroRtt`. A datagram that is too short to have one gets no label.
 pub fn classify(_to: SocketAddr, payload: &[u8]) -> Label {
-    kind(payload).map_or(Label::NONE, Label::new)
+    let packets = std::iter::successors(Some(payload), |packet| after_first_packet(packet));
+    packets.map_while(kind).reduce(|all, next| all.and(next).unwrap_or(all)).map_or(Label::NONE, Label::new)
+}
+
+/// What follows a packet that states its length (RFC 9000, section 12.2), unless that is only padding.
+fn after_first_packet(packet: &[u8]) -> Option<&[u8]> {
+    let kind = kind(packet).filter(|kind| [Initial, ZeroRtt, Handshake].contains(kind))?;
+    let mut rest = packet.get(5..)?;
+    // The ids of the destination and of the source each follow their length.
+    for _ in 0..2 {
+        rest = rest.get(1 + usize::from(*rest.first()?)..)?;
+    }
+    if kind == Initial {
+        rest = after_counted(rest)?;
+    }
+    after_counted(rest).filter(|rest| rest.iter().any(|&byte| byte != 0))
+}
+
+/// What follows a variable-length integer (RFC 9000, section 16) and that many bytes.
+fn after_counted(bytes: &[u8]) -> Option<&[u8]> {
+    let (&first, rest) = bytes.split_first()?;
+    let (more, rest) = rest.split_at_checked((1 << (first >> 6)) - 1)?;
+    rest.get(more.iter().fold(usize::from(first & 0x3f), |count, &byte| count << 8 | usize::from(byte))..)
 }
 
 fn kind(payload: &[u8]) -> Option<Kind> {
@@ -60,6 +82,17 @@ mod tests {
         assert_eq!(kind(&[0x4c, 0xfe, 0x41, 0x89]), Some(OneRtt));
         assert_eq!(kind(&[0xd7, 0x6b, 0x33, 0x43, 0xcf, 8]), Some(Initial));
         assert_eq!(kind(&[0xcf, 0x6b, 0x33, 0x43, 0xcf, 0]), Some(Retry));
+    }
+
+    #[test]
+    fn every_packet_of_a_datagram_is_in_its_label() {
+        let initial = [0xc0, 0, 0, 0, 1, 1, 9, 0, 1, 9, 0x40, 2, 9, 9];
+        let (early, handshake) = ([0xd0, 0, 0, 0, 1, 1, 9, 0, 1, 9], [0xe0, 0, 0, 0, 1, 0, 0, 0]);
+        let label = |packets: &[&[u8]]| classify(([127, 0, 0, 1], 1).into(), &packets.concat()).kind;
+        assert_eq!(label(&[&initial, &[0; 9]]), Initial);
+        assert_eq!(label(&[&initial, &handshake, &handshake, &[0x40]]).name(), "Initial+Handshake+OneRtt");
+        let resumed = label(&[&initial, &early]);
+        assert!(resumed.includes(Initial) && resumed.includes(ZeroRtt) && !resumed.includes(OneRtt));
     }
 
     #[test]

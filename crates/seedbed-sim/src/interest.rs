@@ -127,7 +127,9 @@ impl Subscribers {
         }
         if let Some(datagram) = seen.what.datagram().filter(|_| self.datagram_interests > 0) {
             let receiver = address::receiver(datagram);
-            for kind in [None, Some(datagram.label.kind)] {
+            let whole = datagram.label.kind;
+            let parts = whole.parts().filter(|&part| part != whole);
+            for kind in [None, Some(whole)].into_iter().chain(parts.map(Some)) {
                 look_up(Topic::Datagrams(kind), &[datagram.from, receiver.unwrap_or(datagram.from)]);
             }
         }

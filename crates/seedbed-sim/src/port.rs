@@ -34,6 +34,9 @@ pub trait Port: Driver {
     /// The process must do nothing else in this turn.
     fn refuse_datagram(&mut self);
 
+    /// Whether the scenario lets the process end.
+    fn may_exit(&self) -> bool;
+
     /// Ends the process, which must then do nothing more. Returns false, and does nothing, if it may not end.
     fn exit(&mut self, exit: Exit) -> bool;
 
@@ -104,6 +107,10 @@ impl Port for TurnPort<'_> {
 
     fn refuse_datagram(&mut self) {
         self.effects.refused = true;
+    }
+
+    fn may_exit(&self) -> bool {
+        self.may_exit
     }
 
     fn exit(&mut self, exit: Exit) -> bool {

@@ -24,10 +24,11 @@ use crate::seal::thread_record::Record;
 use crate::seal::{Region, current, map_keys};
 use frames::Frames;
 
-/// Sizes of stacks are rounded up to a multiple of this, since the least size differs between releases of the C library.
-const STACK_STEP: usize = 256 << 10;
+/// What a stack has beyond the size that was asked for, since seedbed answers the thread's calls on it.
+const STACK_SLACK: usize = 32 << 10;
 /// The tops of stacks are spread over this range, or all would compete for the same few lines of the processor's cache.
 const STACK_SHIFT_MAX: usize = 64 << 10;
+const PAGE: usize = 4096;
 
 seal_state! {
     static LENT: Cell<Option<NonNull<Coroutines>>> = Cell::new(None);
@@ -169,13 +170,20 @@ impl Coroutines {
         })
     }
 
-    /// An unused stack of at least this size, and the address below which to use it.
+    /// An unused stack that overflows soon after this size, and the address below which to use it.
     fn new_stack(&mut self, size: usize) -> (Range<usize>, usize) {
-        let size = size.saturating_add(STACK_SHIFT_MAX).next_multiple_of(STACK_STEP);
-        let spare = self.spare_stacks.iter().position(|stack| stack.len() == size);
-        let stack =
-            spare.map_or_else(|| private::reserve_stack(size), |place| self.spare_stacks.swap_remove(place));
-        let end = stack.end - current::random() as usize % STACK_SHIFT_MAX / 16 * 16;
+        // The least size that a thread can ask for differs between releases of the C library, and is below this.
+        let size = size.max(Record::room() + (32 << 10));
+        let size = size.saturating_add(STACK_SLACK + Record::room() + PAGE) / PAGE * PAGE;
+        let shift = current::random() as usize % STACK_SHIFT_MAX / 16 * 16;
+        let stack = match self.spare_stacks.iter().position(|stack| stack.len() == size) {
+            Some(place) => self.spare_stacks.swap_remove(place),
+            None => {
+                let Range { start, .. } = private::reserve_stack(size.saturating_add(shift / PAGE * PAGE));
+                start..start + size
+            }
+        };
+        let end = stack.end - shift % PAGE;
         (stack, end)
     }
 
@@ -224,6 +232,29 @@ impl Coroutines {
         {
             // SAFETY: the caller's promise.
             unsafe { frames.save(main.stack_pointer()) };
+        }
+    }
+
+    /// Whether the address lies on the stack of any thread, even one that has ended.
+    pub(crate) fn is_on_a_stack(&self, address: usize) -> bool {
+        let threads = self.live.iter().flatten().chain(self.ended.iter().map(|(thread, _)| thread));
+        threads.map(|thread| &thread.stack).chain(&self.spare_stacks).any(|stack| stack.contains(&address))
+    }
+
+    /// Whether any word in the frames of a suspended thread, or among the registers saved there, meets a condition.
+    ///
+    /// # Safety
+    /// As for [`restore_frames`](Self::restore_frames).
+    pub(crate) unsafe fn any_word_of(&mut self, thread: ThreadId, condition: impl Fn(usize) -> bool) -> bool {
+        // SAFETY: the caller's promise. The frames lie between the stack pointer and the top.
+        unsafe {
+            self.restore_frames();
+            let Coroutine { continuation: Some(continuation), top, .. } = self.get(thread) else {
+                return false;
+            };
+            (continuation.stack_pointer()..*top)
+                .step_by(8)
+                .any(|at| condition((at as *const usize).read_volatile()))
         }
     }
 

@@ -1,15 +1,69 @@
 //! Ending a node's process at its own wish, or for a signal that it has no handler for.
 
-use seedbed_format::Exit;
-use seedbed_kernel::Host;
+use std::ffi::{c_int, c_void};
+use std::sync::Mutex;
 
-use super::with_kernel;
+use seedbed_format::Exit;
+
+use super::points::uninterrupted;
+use super::with_port;
+use crate::hosted::locals;
+use crate::seal::current::NODE;
+use crate::seal::executable;
 use crate::seal::fault::{abandon, refuse};
+use crate::seal::interpose::interpose;
+use crate::seal::outside::is_outside;
+
+/// A function that must run at an exit, and the address that it is given.
+type Handler = (unsafe extern "C" fn(*mut c_void), usize);
+
+/// Those of the running boot, last first.
+static HANDLERS: Mutex<Vec<Handler>> = Mutex::new(Vec::new());
+
+fn with_handlers<R>(code: impl FnOnce(&mut Vec<Handler>) -> R) -> R {
+    uninterrupted(|| code(&mut HANDLERS.lock().expect("nothing panics with the handlers")))
+}
+
+/// Whether the running code is a node's, which the scenario lets exit. No panic hook may.
+pub(crate) fn is_allowed() -> bool {
+    NODE.get().is_some() && !std::thread::panicking() && with_port(|_, port| port.may_exit())
+}
+
+/// Does what the C library's `exit` does before the process ends, if it may end.
+pub(crate) fn prepare() {
+    if !is_allowed() {
+        return;
+    }
+    locals::destroy_thread_locals();
+    // SAFETY: the node registered each handler for its argument. A null pointer stands for all of the node's streams.
+    unsafe {
+        while let Some((handler, argument)) = with_handlers(Vec::pop) {
+            handler(argument as _);
+        }
+        libc::fflush(std::ptr::null_mut());
+    }
+}
+
+interpose! {
+    fn exit(status: c_int) -> () {
+        prepare();
+        end_process(Exit::Status(status as u8))
+    }
+
+    // What a shared library registers would destroy statics that all nodes use.
+    fn __cxa_atexit(handler: unsafe extern "C" fn(*mut c_void), argument: usize, library: usize) -> c_int {
+        if NODE.get().is_some() && !is_outside() && (library == 0 || executable::contains(library)) {
+            with_handlers(|handlers| handlers.push((handler, argument)));
+        }
+        0
+    }
+}
 
 /// Runs no more of the node. Unless the scenario lets it end, that is a failure. So is an exit from a panic hook.
 #[cold]
 pub(super) fn end_process(exit: Exit) -> ! {
-    if !std::thread::panicking() && with_kernel(|_, seal| seal.port().is_some_and(|port| port.exit(exit))) {
+    if is_allowed() {
+        with_port(|_, port| port.exit(exit));
         abandon()
     }
     match exit {

@@ -7,10 +7,10 @@
 //! Invariant: [`KERNEL`] and [`PORT`] point to a boot's kernel and port only during [`as_node`]. No code of the node's
 //! runs while either is lent out.
 
-mod exit;
+pub(crate) mod exit;
 mod memory;
 pub(crate) mod points;
-mod signals;
+pub(crate) mod signals;
 mod symbols;
 
 use std::cell::{Cell, RefCell};
@@ -27,15 +27,17 @@ use seedbed_sim::Port;
 use crate::coroutines::{self, with_coroutines};
 use crate::hosted::classifier;
 use crate::seal::fault::refuse;
-use crate::seal::heap::Heap;
+use crate::seal::heap::{Heap, Lent};
 use crate::seal::state::seal_state;
-use crate::seal::{anonymous_memory, current, output, outside, startup, traps};
+use crate::seal::{anonymous_memory, current, mmap, output, outside, startup, traps};
 use memory::OwnMemory;
 use points::Interruptibility;
 
 seal_state! {
     /// The kernel of whoever is running.
     static KERNEL: Cell<Option<NonNull<RefCell<Kernel>>>> = Cell::new(None);
+    /// How many times any thread has waited for a lock, or has woken another.
+    pub(crate) static FUTEX_CALLS: Cell<u64> = Cell::new(0);
     /// The port of the turn that is under way.
     static PORT: Cell<Option<NonNull<&'static mut dyn Port>>> = Cell::new(None);
 }
@@ -104,8 +106,8 @@ pub(crate) fn with_kernel<R>(code: impl FnOnce(&mut Kernel, &mut Seal) -> R) -> 
 /// [`with_kernel`], for code that only a node can reach. The node's stores into mapped files come before its effects.
 pub(crate) fn with_port<R>(code: impl FnOnce(&mut Kernel, &mut dyn Port) -> R) -> R {
     with_kernel(|kernel, seal| {
-        // SAFETY: the kernel reads only its own caches.
-        kernel.collect_stores(&unsafe { OwnMemory::new() }, seal);
+        // SAFETY: the kernel uses only its own caches.
+        kernel.collect_stores(&mut unsafe { OwnMemory::new() }, seal);
         code(kernel, seal.port().expect("only a node can use a link"))
     })
 }
@@ -131,12 +133,15 @@ pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
 /// # Safety
 /// As for [`call`].
 unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
+    FUTEX_CALLS.set(FUTEX_CALLS.get() + u64::from(number == Sysno::futex));
     if number == Sysno::exit_group {
         exit::end_process(Exit::Status(arguments[0] as u8));
     }
     // SAFETY: the caller's promise.
-    if let Some(result) = unsafe { anonymous_memory::call(number, arguments) } {
-        return result.map_or_else(|errno| -i64::from(errno.into_raw()), |result| result as i64);
+    let mapped =
+        unsafe { mmap::call(number, arguments).or_else(|| anonymous_memory::call(number, arguments)) };
+    if let Some(result) = mapped {
+        return as_register(result);
     }
     loop {
         let (answer, has_traffic, signal) = with_kernel(|kernel, seal| {
@@ -208,6 +213,23 @@ pub(crate) unsafe fn call_numbered(number: c_long, arguments: [u64; 6]) -> i64 {
         .map_or(-i64::from(Errno::ENOSYS.into_raw()), |number| unsafe { call(number, arguments) })
 }
 
+/// [`call_numbered`] from a shared library, whose anonymous memory must outlive the node.
+///
+/// # Safety
+/// As for [`call`].
+pub(crate) unsafe fn call_for_library(number: c_long, arguments: [u64; 6]) -> i64 {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let mapped =
+            (number == libc::SYS_mmap).then(|| anonymous_memory::call(Sysno::mmap, arguments)).flatten();
+        mapped.map_or_else(|| call_numbered(number, arguments), as_register)
+    }
+}
+
+fn as_register(result: Result<usize, Errno>) -> i64 {
+    result.map_or_else(|errno| -i64::from(errno.into_raw()), |result| result as i64)
+}
+
 /// The reading of the monotonic clock, for the processor's cycle counter. It never waits, because the handler of
 /// that trap runs on a stack that all nodes share.
 pub(crate) fn monotonic() -> Duration {
@@ -221,13 +243,13 @@ pub(crate) fn monotonic() -> Duration {
 /// Shows the node's classifier what the last call sent or received, and sends the former. The kernel is not borrowed
 /// meanwhile, because a classifier is the node's own code. Its calls, and other threads', find none of this traffic.
 fn pass_on_traffic() {
-    for traffic in with_kernel(|kernel, _| kernel.take_traffic()) {
-        match traffic {
-            Traffic::Sent { source, destination, payload, wants_errors } => {
-                let label = classifier::sent(destination, &payload);
-                with_port(|_, port| port.send_from(source, destination, &payload, label, wants_errors));
+    for traffic in Lent::new(with_kernel(|kernel, _| kernel.take_traffic())).iter() {
+        match *traffic {
+            Traffic::Sent { source, destination, ref payload, wants_errors } => {
+                let label = classifier::sent(destination, payload);
+                with_port(|_, port| port.send_from(source, destination, payload, label, wants_errors));
             }
-            Traffic::Received { source, payload } => classifier::received(source, &payload),
+            Traffic::Received { source, ref payload } => classifier::received(source, payload),
         }
     }
 }

@@ -12,6 +12,13 @@ use super::with_kernel;
 /// A handler that takes only the signal's number ignores the other arguments.
 type Handler = unsafe extern "C" fn(c_int, *mut libc::siginfo_t, *mut libc::ucontext_t);
 
+/// Deals with the signals that are pending for the running thread, in a wait that is no system call.
+pub(crate) fn deliver_pending() {
+    if let Some(first) = with_kernel(|kernel, _| kernel.take_signal()) {
+        deliver(first);
+    }
+}
+
 /// Deals with a signal, and then with every other that is pending for the running thread.
 #[cold]
 pub(super) fn deliver(first: Delivery) {

@@ -45,13 +45,14 @@ system_calls! {
     truncate, truncate64 = truncate, ftruncate, ftruncate64 = ftruncate,
     mkdir, mkdirat, rmdir, unlink, unlinkat, rename, renameat, renameat2, link, linkat, symlink, symlinkat,
     readlink, readlinkat, chdir, chmod, chown, lchown, access, faccessat = faccessat2, fchownat, __open_2 = open, __open64_2 = open,
+    mmap, mmap64 = mmap, munmap, mprotect, mremap,
     statx, statfs, statfs64 = statfs, utimensat,
     read, readv, write, writev, close, dup, dup2, dup3, fcntl, fcntl64 = fcntl, ioctl, pipe, pipe2,
     poll, select, epoll_create, epoll_create1, epoll_ctl, epoll_wait, epoll_pwait,
     eventfd = eventfd2, timerfd_create, timerfd_settime, timerfd_gettime,
     socket, socketpair, bind, connect, listen, accept, accept4, shutdown,
     getsockname, getpeername, getsockopt, setsockopt, sendto, sendmsg, sendmmsg, recvfrom, recvmsg, recvmmsg,
-    fork, posix_spawn = fork, posix_spawnp = fork, exit = exit_group,
+    fork, posix_spawn = fork, posix_spawnp = fork,
 }
 
 /// Defines functions that the C library has exported only since release 2.33. Outside the seal there may be no other

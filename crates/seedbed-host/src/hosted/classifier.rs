@@ -14,7 +14,13 @@ use crate::seal::fault::refuse;
 ///
 /// It runs as part of the node, so it may keep state, read clocks, log and use a [`Link`](crate::Link). Sending or
 /// reading a datagram in it fails the run. It is called on whichever thread sends or reads, one call at a time, and is never preempted.
-pub trait Classifier: 'static {
+///
+/// ```compile_fail,E0277
+/// fn install(_: impl seedbed_host::Classifier) {}
+/// let shared = std::rc::Rc::new(seedbed_node::Label::NONE);
+/// install(move |_: std::net::SocketAddr, _: &[u8]| *shared);
+/// ```
+pub trait Classifier: Send + 'static {
     /// The label for a datagram that the node is sending.
     fn sent(&mut self, to: SocketAddr, payload: &[u8]) -> Label;
 
@@ -22,22 +28,14 @@ pub trait Classifier: 'static {
     fn received(&mut self, _from: SocketAddr, _payload: &[u8]) {}
 }
 
-impl<F: FnMut(SocketAddr, &[u8]) -> Label + 'static> Classifier for F {
+impl<F: FnMut(SocketAddr, &[u8]) -> Label + Send + 'static> Classifier for F {
     fn sent(&mut self, to: SocketAddr, payload: &[u8]) -> Label {
         self(to, payload)
     }
 }
 
-/// A node's classifier, which its threads share.
-struct Installed(Mutex<Box<dyn Classifier>>);
-
-// SAFETY: all of a node's threads are coroutines on one real thread, and the lock keeps their calls apart.
-unsafe impl Send for Installed {}
-// SAFETY: as above.
-unsafe impl Sync for Installed {}
-
-/// Every boot has its own copy, as of any static.
-static INSTALLED: OnceLock<Installed> = OnceLock::new();
+/// A node's classifier, which its threads share. Every boot has its own copy, as of any static.
+static INSTALLED: OnceLock<Mutex<Box<dyn Classifier>>> = OnceLock::new();
 
 thread_local! {
     static IS_CLASSIFYING: Cell<bool> = const { Cell::new(false) };
@@ -45,8 +43,8 @@ thread_local! {
 
 pub(super) fn install(classifier: impl Classifier) {
     with_kernel(|kernel, _| kernel.report_reads());
-    let installed = INSTALLED.get_or_init(|| Installed(Mutex::new(Box::new(|_, _: &[u8]| Label::NONE))));
-    *installed.0.lock().expect("a panic ends the boot") = Box::new(classifier);
+    let installed = INSTALLED.get_or_init(|| Mutex::new(Box::new(|_, _: &[u8]| Label::NONE)));
+    *installed.lock().expect("a panic ends the boot") = Box::new(classifier);
 }
 
 fn with_installed<R>(code: impl FnOnce(&mut dyn Classifier) -> R) -> Option<R> {
@@ -54,7 +52,7 @@ fn with_installed<R>(code: impl FnOnce(&mut dyn Classifier) -> R) -> Option<R> {
     if IS_CLASSIFYING.replace(true) {
         refuse("used a socket in its classifier", String::new);
     }
-    let result = uninterrupted(|| code(&mut **installed.0.lock().expect("a panic ends the boot")));
+    let result = uninterrupted(|| code(&mut **installed.lock().expect("a panic ends the boot")));
     IS_CLASSIFYING.set(false);
     Some(result)
 }

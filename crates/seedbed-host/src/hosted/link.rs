@@ -1,10 +1,8 @@
 //! What a node cannot get from its operating system: commands, events, the disk, and labels for its datagrams.
 
-use std::cell::RefCell;
 use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::sync::Arc;
 
 use seedbed_format::schedule::Point;
 use seedbed_node::{Message, ValueType, VirtualTime};
@@ -14,7 +12,8 @@ use tokio::io::unix::AsyncFd;
 
 use super::classifier::{self, Classifier};
 use super::{decode, encode};
-use crate::entry::{self, points, with_kernel, with_port};
+use crate::entry::{self, FUTEX_CALLS, points, with_kernel, with_port};
+use crate::seal::heap::Lent;
 use crate::seal::log_text;
 use crate::seal::logging;
 
@@ -56,30 +55,27 @@ impl<T: Linked> Link<T> {
 
     /// The next command from the scenario. It is safe to use in `select!`.
     pub async fn command(self) -> T::Command {
-        let take = || with_kernel(|kernel, _| kernel.take_command());
-        loop {
-            if let Some(command) = take() {
-                return decode(&command);
-            }
-            let link = COMMANDS
-                .with_borrow_mut(|link| link.get_or_insert_with(|| watch(Interest::READABLE).into()).clone());
-            match link.readable().await {
-                Ok(mut readiness) => match take() {
-                    Some(command) => return decode(&command),
-                    None => readiness.clear_ready(),
-                },
-                // The runtime that watched it has been shut down.
-                Err(_) => COMMANDS.set(None),
+        if let Some(command) = take_command() {
+            return command;
+        }
+        // A thread may have several runtimes, so each wait has the present one watch the link.
+        let link = watch(Interest::READABLE);
+        while let Ok(mut readiness) = link.readable().await {
+            match take_command() {
+                Some(command) => return command,
+                None => readiness.clear_ready(),
             }
         }
+        // The runtime has been shut down.
+        std::future::pending().await
     }
 
     /// The next command, for a thread that can block.
     pub fn blocking_command(self) -> T::Command {
         let link = open();
         loop {
-            if let Some(command) = with_kernel(|kernel, _| kernel.take_command()) {
-                return decode(&command);
+            if let Some(command) = take_command() {
+                return command;
             }
             // SAFETY: the list has one entry.
             unsafe {
@@ -101,15 +97,24 @@ impl<T: Linked> Link<T> {
 
     /// Shows a piece of state to checks, until it is published again or the node goes down.
     pub fn publish(self, name: &str, value: &impl Serialize) {
-        let text = log_text::of_value(&serde_fmt::to_debug(value));
-        let (value_type, value) = (ValueType::of(value), encode(value));
+        let (value_type, bytes, text) = points::uninterrupted(|| {
+            // The value may lie behind locks. Once it has been read without a wait or a wake, no other thread has run
+            // or wants those locks, so every reading is the same, and the one for the log leaves no trace.
+            loop {
+                let calls = FUTEX_CALLS.get();
+                let (value_type, bytes) = (ValueType::of(value), encode(value));
+                if FUTEX_CALLS.get() == calls {
+                    return (value_type, bytes, log_text::of_value(&serde_fmt::to_debug(value)));
+                }
+            }
+        });
         points::pass(Point::Emit);
-        with_port(|_, port| port.publish_typed(name, &value, value_type, &{ text }));
+        with_port(|_, port| port.publish_typed(name, &bytes, value_type, &{ text }));
     }
 
     /// The value last written to the simulated disk under `name`.
     pub fn read(self, name: &str) -> Option<Vec<u8>> {
-        with_port(|_, port| port.read(name).map(<[u8]>::to_vec)).map(|value| copy_in(&value))
+        with_port(|_, port| port.read(name).map(<[u8]>::to_vec)).map(|value| Lent::new(value).to_vec())
     }
 
     /// Replaces a value on the disk. A crash undoes it until a [`sync`](Self::sync) has finished.
@@ -129,11 +134,13 @@ impl<T: Linked> Link<T> {
 
     /// The same, for a thread that can block.
     pub fn blocking_sync(self) {
-        let token = with_port(|kernel, port| kernel.start_sync(port));
-        while !with_kernel(|kernel, _| kernel.has_synced(token)) {
-            with_kernel(|kernel, _| kernel.wait_for_sync());
-            entry::suspend();
-        }
+        points::uninterrupted(|| {
+            let token = with_port(|kernel, port| kernel.start_sync(port));
+            while !with_kernel(|kernel, _| kernel.has_synced(token)) {
+                with_kernel(|kernel, _| kernel.wait_for_sync());
+                entry::suspend();
+            }
+        });
     }
 
     /// Runs `code` with no point in it at which the thread could be preempted. An adapter needs this where it changes
@@ -154,15 +161,8 @@ impl<T: Linked> Link<T> {
     }
 }
 
-/// Copies bytes from the simulator's heap to the node's, where a crash frees them.
-fn copy_in(bytes: &[u8]) -> Vec<u8> {
-    bytes.to_vec()
-}
-
-thread_local! {
-    /// The link on which this thread's tasks wait for commands. Opening one for each wait would slow a loop that
-    /// selects between commands and datagrams.
-    static COMMANDS: RefCell<Option<Arc<AsyncFd<OwnedFd>>>> = const { RefCell::new(None) };
+fn take_command<C: Message>() -> Option<C> {
+    with_kernel(|kernel, _| kernel.take_command()).map(|command| decode(&Lent::new(command)))
 }
 
 /// Opens the link's descriptor.

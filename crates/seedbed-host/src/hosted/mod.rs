@@ -5,8 +5,9 @@
 
 mod blocking_node;
 pub(crate) mod classifier;
+mod holders;
 mod link;
-mod locals;
+pub(crate) mod locals;
 pub(crate) mod pthread;
 mod scheduler;
 mod tokio_node;

@@ -7,16 +7,17 @@ use std::{mem, ptr};
 
 use libc::pthread_attr_t;
 use seedbed_format::schedule::Point;
-use seedbed_kernel::ThreadId;
+use seedbed_kernel::{Sysno, ThreadId};
 
 use super::locals;
 use super::scheduler::with_threads;
 use crate::coroutines::{self, with_coroutines};
 use crate::entry::points::{self, Interruptibility};
-use crate::entry::{self, with_kernel};
+use crate::entry::{self, signals, with_kernel};
 use crate::seal::fault::refuse;
 use crate::seal::interpose::interpose;
 use crate::seal::state::is_sealed;
+use crate::seal::thread_record::Record;
 use crate::seal::{logging, map_keys};
 
 /// The size of a stack unless another is asked for, as under Linux's default limit.
@@ -57,7 +58,10 @@ pub(super) fn first_frame() -> ! {
 /// Ends the running thread. The main thread only stops, since the boot needs it.
 fn exit(result: *mut c_void) -> ! {
     let thread = with_kernel(|kernel, _| kernel.running_thread());
-    with_threads(|all| all.has_returned |= all.heir == Some(thread));
+    if with_threads(|all| all.heir.take_if(|heir| *heir == thread)).is_some() {
+        with_threads(|all| all.has_returned = true);
+        entry::exit::prepare();
+    }
     if thread == ThreadId::MAIN {
         with_threads(|all| all.has_main_thread_ended = true);
         loop {
@@ -66,6 +70,8 @@ fn exit(result: *mut c_void) -> ! {
     }
     locals::destroy();
     Interruptibility::take();
+    // SAFETY: this thread is running.
+    unsafe { Record::selected().abandon_robust_mutexes() };
     with_kernel(|kernel, _| kernel.end_thread());
     with_threads(|all| all.end_running(result));
     entry::suspend();
@@ -100,12 +106,14 @@ unsafe fn read_attributes(attributes: *const pthread_attr_t) -> (usize, bool) {
 /// Waits for a thread to end, and returns its result or an error's number.
 fn join(handle: usize) -> Result<*mut c_void, c_int> {
     points::pass(Point::Call);
+    signals::deliver_pending();
     while let Some(thread) = id_of(handle) {
         if thread == with_kernel(|kernel, _| kernel.running_thread()) {
             return Err(libc::EDEADLK);
         }
         with_kernel(|kernel, _| kernel.wait_for_end(thread));
         entry::suspend();
+        signals::deliver_pending();
     }
     with_threads(|all| all.reap(handle)).ok_or(libc::ESRCH)
 }
@@ -151,6 +159,13 @@ interpose! {
 
     fn pthread_timedjoin_np(handle: usize, result: usize, deadline: usize) -> c_int {
         refuse("joined a thread with a timeout", String::new)
+    }
+
+    // The id in a thread's record is not the one that the kernel knows.
+    fn pthread_kill(handle: usize, signal: c_int) -> c_int where true = is_thread() => {
+        let Some(thread) = id_of(handle) else { return 0 };
+        let number = with_kernel(|kernel, _| kernel.thread_number(thread));
+        -entry::call(Sysno::tgkill, [0, number, signal as u64, 0, 0, 0]) as c_int
     }
 
     fn pthread_cancel(handle: usize) -> c_int {

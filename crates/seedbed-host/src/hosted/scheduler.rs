@@ -7,7 +7,7 @@ use seedbed_sim::{Input, Port, Process};
 
 use super::{pthread, waits};
 use crate::coroutines::{self, Coroutines, with_coroutines};
-use crate::entry::{points, with_kernel, with_port};
+use crate::entry::{self, points, with_kernel, with_port};
 use crate::seal::fault;
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
@@ -29,12 +29,13 @@ pub(super) fn boot(Main { function, stack_size, processors }: Main, config: &[u8
         let (function, config) = *unsafe { Box::from_raw(argument.cast::<Argument>()) };
         function(&config);
         with_threads(|all| all.has_returned = true);
+        entry::exit::prepare();
         std::ptr::null_mut()
     }
     let argument = Box::<Argument>::into_raw(Box::new((function, config.into())));
     with_threads(|all| all.add_main((routine, argument.cast()), stack_size));
     with_kernel(|kernel, _| kernel.set_processors(processors));
-    let mut scheduler = Scheduler { is_stuck: false };
+    let mut scheduler = Scheduler;
     scheduler.take(&Input::Boot);
     Box::new(scheduler)
 }
@@ -45,10 +46,7 @@ pub(super) fn with_threads<R>(code: impl FnOnce(&mut Coroutines) -> R) -> R {
     with_coroutines(code).expect("a node is running")
 }
 
-struct Scheduler {
-    /// Whether the threads have been found to wait for good. That is examined once.
-    is_stuck: bool,
-}
+struct Scheduler;
 
 impl Scheduler {
     fn take(&mut self, input: &Input<'_>) {
@@ -56,10 +54,12 @@ impl Scheduler {
             return with_port(|_, port| port.refuse_datagram());
         }
         let had_returned = with_threads(|all| all.has_returned);
+        let mut has_run = false;
         // SAFETY: this is the scheduler of the one turn that is under way, and the frames are in place while threads run.
         points::during_turn(|| unsafe {
             with_threads(|all| all.restore_frames());
             while let Some(thread) = with_kernel(|kernel, seal| kernel.next_thread(seal)) {
+                has_run = true;
                 coroutines::resume(thread, pthread::first_frame);
             }
             with_threads(|all| all.save_frames());
@@ -71,7 +71,7 @@ impl Scheduler {
         if with_threads(|all| all.has_returned) && end_after_return(had_returned) {
             return;
         }
-        if is_stuck && !std::mem::replace(&mut self.is_stuck, true) {
+        if is_stuck && has_run {
             check_for_deadlock();
         }
     }

@@ -11,7 +11,7 @@ use tokio::runtime::Runtime;
 
 use super::scheduler::{self, Main, with_threads};
 use super::{Link, Linked, PROCESSORS, decode};
-use crate::entry::with_kernel;
+use crate::entry::{exit, with_kernel};
 
 /// A node written against tokio. Start it as `Sim<Tokio<T>>`.
 ///
@@ -92,11 +92,16 @@ fn main<T: TokioNode>(config: &[u8]) {
     fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = ()> + '_>> {
         Box::pin(async move {
             T::run(decode(config), Link::new()).await;
+            let exit_is_allowed = exit::is_allowed();
             let heir = with_kernel(|kernel, _| kernel.latest_thread().filter(|_| !kernel.has_socket()));
             with_threads(|all| {
-                (all.has_run_returned, all.heir, all.has_returned) = (true, heir, heir.is_none())
+                (all.has_run_returned, all.heir, all.has_returned) =
+                    (true, heir, heir.is_none() && !exit_is_allowed)
             });
-            std::future::pending().await
+            // An exit drops the runtime's tasks.
+            if heir.is_some() || !exit_is_allowed {
+                std::future::pending().await
+            }
         })
     }
     runtime().block_on(task::<T>(config))

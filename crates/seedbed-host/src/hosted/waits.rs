@@ -1,14 +1,15 @@
 //! Telling where a node's threads wait, and whether that is a deadlock.
 //!
 //! A lock and an empty channel look alike to the kernel, since both are futexes. The function that a thread waits in
-//! tells them apart. Who holds a lock cannot be seen at all, so a deadlock is reported only once nothing can wake any of
-//! the node's threads, and only if the threads that are merely idle are too few to hold the locks that others want.
+//! tells them apart. Who holds a lock cannot be seen, so a deadlock is reported only once nothing can wake any of the
+//! node's threads, and only if the idle threads that [may hold](holders) a wanted lock are too few to hold them all.
 
 use std::collections::BTreeSet;
 
 use seedbed_format::Failure;
 use seedbed_kernel::{Kernel, ThreadId, ThreadState, Wait};
 
+use super::holders;
 use crate::coroutines::Coroutines;
 use crate::seal::source::{Backtrace, Source};
 use crate::seal::state::unsealed;
@@ -43,28 +44,33 @@ const SCOPE: &str = "std::thread::scoped::scope";
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Meaning {
     /// It wants the lock with this address.
-    FutexLock(u64),
-    /// It wants a lock whose address is unknown. Threads that have the same backtrace count as wanting the same lock.
-    ParkingLock(Vec<u8>),
+    Lock(u64),
     /// It waits for other threads to end.
     End,
     /// It waits for anything else, perhaps holding a lock.
     Idle,
-    /// It has none of the node's code left to run, so it holds no lock.
+    /// It holds no wanted lock, as when it has none of the node's code left to run.
     Finished,
 }
 
 impl Meaning {
-    fn is_lock(&self) -> bool {
-        matches!(self, Self::FutexLock(_) | Self::ParkingLock(_))
+    fn lock(&self) -> Option<u64> {
+        if let Self::Lock(address) = *self { Some(address) } else { None }
     }
 }
 
 /// Whether threads that can never be woken are in a deadlock, rather than done with their work. In a pool whose workers
 /// share a receiver, for instance, one idles with the lock while the rest wait for it.
 fn is_deadlock(meanings: &[Meaning]) -> bool {
-    let wanted_locks = BTreeSet::from_iter(meanings.iter().filter(|meaning| meaning.is_lock())).len();
+    let wanted_locks = BTreeSet::from_iter(meanings.iter().filter_map(Meaning::lock)).len();
     wanted_locks > meanings.iter().filter(|meaning| **meaning == Meaning::Idle).count()
+}
+
+/// The address of the lock for which a thread is parked on this futex. `parking_lot` keeps it four words before that, and
+/// adds one for a writer that waits for readers.
+fn parked_on(futex: u64) -> u64 {
+    // SAFETY: the word lies among the thread's thread-locals, or its frames.
+    unsafe { *(((futex & !7) - 32) as *const u64) & !1 }
 }
 
 /// Whether some threads wait for each other's ends in a circle.
@@ -108,10 +114,15 @@ impl<'a> Waiter<'a> {
     fn meaning_of_futex(address: u64, backtrace: &Backtrace) -> Meaning {
         let functions = backtrace.functions_within(&LOCK_LIBRARIES);
         let is_in = |ends: &[&str]| functions.iter().any(|name| ends.iter().any(|end| name.ends_with(end)));
-        if is_in(&FUTEX_LOCKS) {
-            Meaning::FutexLock(address)
+        // A lock for readers and writers has two futexes side by side.
+        if is_in(&["::write_contended"]) {
+            Meaning::Lock(address - 4)
+        } else if is_in(&["pthread_rwlock_rdlock", "pthread_rwlock_wrlock"]) {
+            Meaning::Lock(address & !7)
+        } else if is_in(&FUTEX_LOCKS) {
+            Meaning::Lock(address)
         } else if is_in(&PARKING_LOCKS) {
-            Meaning::ParkingLock(backtrace.to_bytes())
+            Meaning::Lock(parked_on(address))
         } else if is_in(&[SCOPE]) {
             Meaning::End
         } else {
@@ -124,7 +135,7 @@ impl<'a> Waiter<'a> {
         let name_of = |id| all.iter().find(|other| other.state.id == id).map_or("", |other| other.state.name);
         let doing = match (self.state.wait, &self.meaning) {
             (_, Meaning::Finished) => return "has returned".into(),
-            (_, Meaning::FutexLock(_) | Meaning::ParkingLock(_)) => "waits for a lock".into(),
+            (_, Meaning::Lock(_)) => "waits for a lock".into(),
             (Some(Wait::End(other)), _) => format!("waits for the end of {}", name_of(other)),
             (_, Meaning::End) => "waits for the end of its scoped threads".into(),
             (Some(Wait::Futex { .. }), _) => "waits to be woken by another thread".into(),
@@ -179,12 +190,20 @@ pub(crate) unsafe fn describe(kernel: &Kernel, coroutines: &mut Coroutines) -> V
 pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines) -> Option<Failure> {
     // SAFETY: the caller's promise.
     let threads = unsafe { Waiter::all(kernel, coroutines) };
-    let wants_lock = threads.iter().find(|thread| thread.meaning.is_lock());
+    let wants_lock = threads.iter().find(|thread| thread.meaning.lock().is_some());
     // Reading the debug information is slow, so it waits until there is a suspicion.
+    let locks = Vec::from_iter(threads.iter().filter_map(|thread| thread.meaning.lock()));
+    let mut may_hold_any = |Waiter { state, backtrace, .. }: &Waiter<'_>| {
+        // A runtime's tasks keep their guards on the heap.
+        state.wait == Some(Wait::Descriptors)
+            // SAFETY: the caller's promise.
+            || locks.iter().any(|&lock| unsafe { holders::may_hold(coroutines, state.id, backtrace, lock as usize) })
+    };
     let refined = |thread: &Waiter<'_>| match thread.meaning {
         Meaning::Idle if thread.state.id != ThreadId::MAIN && thread.backtrace.source().is_none() => {
             Meaning::Finished
         }
+        Meaning::Idle if !may_hold_any(thread) => Meaning::Finished,
         _ => thread.meaning.clone(),
     };
     let first = match wants_lock {
@@ -205,10 +224,10 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
 
 #[test]
 fn waiting_for_locks_is_a_deadlock_unless_idle_threads_could_hold_them() {
-    use Meaning::{End, Finished, FutexLock, Idle};
-    assert!(is_deadlock(&[FutexLock(8)]));
-    assert!(is_deadlock(&[End, FutexLock(8), Finished]));
-    assert!(is_deadlock(&[Idle, FutexLock(8), FutexLock(16)]));
-    assert!(!is_deadlock(&[Finished, Idle, FutexLock(8), FutexLock(8), FutexLock(8)]));
+    use Meaning::{End, Finished, Idle, Lock};
+    assert!(is_deadlock(&[Lock(8)]));
+    assert!(is_deadlock(&[End, Lock(8), Finished]));
+    assert!(is_deadlock(&[Idle, Lock(8), Lock(16)]));
+    assert!(!is_deadlock(&[Finished, Idle, Lock(8), Lock(8), Lock(8)]));
     assert!(!is_deadlock(&[End, Idle, Finished]));
 }

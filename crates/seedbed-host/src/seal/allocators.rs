@@ -3,7 +3,7 @@
 //! The seal must know whose heap each allocation belongs to, so everything has to go through [`malloc`](super::malloc).
 //! Each entry point of these allocators is therefore overwritten with a jump to its equivalent there.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 
 use super::patch;
@@ -56,6 +56,8 @@ redirections! {
     _rjem_malloc_usable_size => usable_size, _rjem_sallocx => usable_size, mi_usable_size => usable_size,
     _rjem_free => free, _rjem_dallocx => free, _rjem_sdallocx => free,
     mi_free => free, mi_free_small => free, mi_free_small_nonnull => free, mi_free_size => free,
+    _rjem_nallocx => same_size, _rjem_xallocx => usable_size, _rjem_malloc_stats_print => same_size,
+    _rjem_mallctl => control, _rjem_mallctlnametomib => control_key, _rjem_mallctlbymib => control_by_key,
 }
 
 /// Redirects the allocators that the executable contains. One in a shared library is out of a jump's reach.
@@ -151,4 +153,53 @@ unsafe extern "C" fn usable_size(block: *mut c_void) -> usize {
 unsafe extern "C" fn free(block: *mut c_void) {
     // SAFETY: the caller's promise.
     unsafe { libc::free(block) }
+}
+
+extern "C" fn same_size(size: usize) -> usize {
+    size
+}
+
+/// The endings of the names of jemalloc's controls whose values are pointers, to a string or to a count.
+const POINTER_CONTROLS: [&str; 8] =
+    ["version", "conf", "allocatedp", "dss", "thp", "junk", "percpu_arena", "_opts"];
+
+/// jemalloc's `mallctl`. Every setting is accepted, and every statistic is zero or empty.
+///
+/// # Safety
+/// For this and the following functions, the arguments must be what jemalloc requires.
+unsafe extern "C" fn control(name: *const c_char, value: *mut u8, size: *const usize) -> c_int {
+    let mut key = 0;
+    // SAFETY: the caller's promise.
+    unsafe {
+        control_key(name, &mut key, &1);
+        control_by_key(&key, 1, value, size)
+    }
+}
+
+/// The first word of a key says whether its value is a pointer.
+unsafe extern "C" fn control_key(name: *const c_char, key: *mut usize, words: *const usize) -> c_int {
+    // SAFETY: the caller's promise.
+    unsafe {
+        let name = CStr::from_ptr(name).to_bytes();
+        key.write_bytes(0, *words);
+        *key = POINTER_CONTROLS.iter().any(|ending| name.ends_with(ending.as_bytes())).into();
+    }
+    0
+}
+
+unsafe extern "C" fn control_by_key(
+    key: *const usize,
+    _: usize,
+    value: *mut u8,
+    size: *const usize,
+) -> c_int {
+    // SAFETY: the caller's promise.
+    unsafe {
+        match size.as_ref().filter(|_| !value.is_null()) {
+            Some(_) if *key == 1 => value.cast::<&u64>().write_unaligned(&0),
+            Some(&size) => value.write_bytes(0, size),
+            None => {}
+        }
+    }
+    0
 }

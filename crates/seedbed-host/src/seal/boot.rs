@@ -4,9 +4,10 @@
 //! bytes, its process is reached only here, and the [`Boundary`] lets only bytes out.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 
-use seedbed_format::Failure;
+use seedbed_format::{Failure, NodeId, VirtualTime};
 use seedbed_kernel::{Kernel, Role, Setup};
 use seedbed_sim::prefetch::{Depth, prefetch};
 use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program};
@@ -14,13 +15,20 @@ use seedbed_sim::{Activation, HostedBoot, Input, Port, Process, Program};
 use super::boundary::Boundary;
 use super::outside::outside;
 use super::private::PrivateMemory;
+use super::state::seal_state;
 use super::{current, fault, map_keys, startup};
 use crate::coroutines::Coroutines;
 use crate::entry;
 use crate::hosted::waits;
 
+seal_state! {
+    /// The time on each node's clocks when its latest boot ended. A busy wait can take them ahead of the run.
+    static LAST_READINGS: RefCell<BTreeMap<NodeId, VirtualTime>> = RefCell::new(BTreeMap::new());
+}
+
 /// A process, its kernel, its threads and the memory that it lives in. Dropping it is a crash.
 pub(crate) struct SealedBoot {
+    node: NodeId,
     memory: PrivateMemory,
     /// It is made in the first turn, which tells the address.
     kernel: Option<Box<RefCell<Kernel>>>,
@@ -34,11 +42,20 @@ impl SealedBoot {
     /// The memory for a boot that starts with this activation.
     pub(crate) fn new(first: Activation) -> Self {
         Self {
+            node: first.node,
             memory: PrivateMemory::new(first.node, first.entropy),
             kernel: None,
             coroutines: Coroutines::default(),
             is_abandoned: false,
             process: ManuallyDrop::new(None),
+        }
+    }
+}
+
+impl Drop for SealedBoot {
+    fn drop(&mut self) {
+        if let Some(kernel) = &mut self.kernel {
+            LAST_READINGS.borrow_mut().insert(self.node, kernel.get_mut().now());
         }
     }
 }
@@ -53,9 +70,10 @@ impl HostedBoot for SealedBoot {
     ) -> Result<(), Box<Failure>> {
         let kernel = self.kernel.get_or_insert_with(|| {
             let (seed, node, boot) = (current::SEED.get(), Some(activation.node), activation.boot);
-            Box::new(
-                Kernel::new(Setup { seed, node, boot, address: port.address(), role: Role::Handlers }).into(),
-            )
+            let mut kernel =
+                Kernel::new(Setup { seed, node, boot, address: port.address(), role: Role::Handlers });
+            kernel.advance(LAST_READINGS.borrow().get(&activation.node).copied().unwrap_or_default());
+            Box::new(kernel.into())
         });
         entry::as_node(kernel, port, |port| {
             let mut turn = || {

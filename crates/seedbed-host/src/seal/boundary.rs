@@ -37,6 +37,10 @@ impl Port for Boundary<'_> {
         self.0.conditions()
     }
 
+    fn may_exit(&self) -> bool {
+        self.0.may_exit()
+    }
+
     fn has_had_effect(&self) -> bool {
         self.0.has_had_effect()
     }

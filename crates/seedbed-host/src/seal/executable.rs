@@ -1,6 +1,5 @@
 //! Finding the executable's statics and thread-locals in memory.
 
-use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::ops::Range;
 
@@ -35,15 +34,7 @@ pub(crate) struct Executable(libc::dl_phdr_info);
 impl Executable {
     /// Asks the loader.
     pub(crate) fn locate() -> Self {
-        unsafe extern "C" fn first(info: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
-            // SAFETY: the loader passes a valid `info`, and `locate` its `Option`.
-            unsafe { *found.cast() = Some(*info) };
-            1
-        }
-        let mut found = None::<libc::dl_phdr_info>;
-        // SAFETY: `first` treats the pointer as what it is.
-        unsafe { libc::dl_iterate_phdr(Some(first), (&raw mut found).cast()) };
-        Self(found.expect("the loader lists the executable first"))
+        Self(super::loader::object(0).expect("the loader lists the executable first"))
     }
 
     /// What was added to the file's addresses. It is zero for a build linked without PIE.
@@ -72,7 +63,7 @@ impl Executable {
     }
 
     /// The parts of those that the loader made read-only.
-    pub(super) fn frozen(&self) -> impl Iterator<Item = Range<usize>> {
+    pub(crate) fn frozen(&self) -> impl Iterator<Item = Range<usize>> {
         self.segments(libc::PT_GNU_RELRO).map(|(_, range)| range)
     }
 
@@ -98,6 +89,15 @@ impl Executable {
         }
         Some(found)
     }
+}
+
+/// Whether the address lies in the executable's code or statics.
+pub(crate) fn contains(address: usize) -> bool {
+    unsafe extern "C" {
+        static __executable_start: u8;
+        static _end: u8;
+    }
+    ((&raw const __executable_start).addr()..(&raw const _end).addr()).contains(&address)
 }
 
 /// The bytes of the executable's file.

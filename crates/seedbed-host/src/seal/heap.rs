@@ -6,14 +6,14 @@
 //! Invariants: one thread uses all heaps, and no reference to a [`Heap`]'s state outlives a call.
 
 use std::cell::Cell;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::ptr;
 
 use seedbed_sim::prefetch::prefetch;
 
 use super::layout::{self, Region, Stripes};
 use super::state::seal_state;
-use super::stop;
+use super::{allocator_counters, stop};
 
 const HEADER: usize = size_of::<usize>();
 const ALIGNMENT: usize = 16;
@@ -102,7 +102,7 @@ impl Heap {
     #[inline]
     pub(crate) fn during<R>(self, code: impl FnOnce() -> R) -> R {
         let before = CURRENT.replace(Some(self));
-        let result = code();
+        let result = if self == Self::SIMULATOR { allocator_counters::unchanged_by(code) } else { code() };
         CURRENT.set(before);
         result
     }
@@ -185,6 +185,22 @@ impl Heap {
         state.reserve.end..state.reserve.end + size
     }
 
+    /// The addresses of the block that contains this one.
+    ///
+    /// # Safety
+    /// It must lie in a block of this heap.
+    pub(super) unsafe fn block_around(self, address: usize) -> Range<usize> {
+        let block_at = |start: usize| {
+            // SAFETY: the search ends at the block's header, so the word lies in the block or is that header.
+            let word = unsafe { ((start - HEADER) as *const usize).read_volatile() };
+            let (heap, class) = (word & ((1 << ADDRESS_BITS) - 1), word >> ADDRESS_BITS);
+            (heap == self.0.addr().get() && class < CLASSES)
+                .then(|| start..start + size_of_class(class) - HEADER)
+        };
+        let mut blocks = (0..=address / ALIGNMENT).rev().filter_map(|step| block_at(step * ALIGNMENT));
+        blocks.find(|block| block.contains(&address)).expect("a header precedes each block")
+    }
+
     /// A block of at least `size` bytes at a multiple of `alignment`, which is a power of two.
     pub(super) fn allocate_aligned(self, size: usize, alignment: usize) -> *mut u8 {
         if alignment <= ALIGNMENT {
@@ -195,6 +211,29 @@ impl Heap {
         // SAFETY: `block` is between `ALIGNMENT` and `alignment` bytes into the outer block.
         unsafe { *((block - HEADER) as *mut usize) = outer | INTERIOR << ADDRESS_BITS };
         block as _
+    }
+}
+
+/// A value from the simulator's heap, which a node's code may look at. Freeing it does not count as the node's doing.
+pub(crate) struct Lent<T>(Option<T>);
+
+impl<T> Lent<T> {
+    pub(crate) fn new(value: T) -> Self {
+        Self(Some(value))
+    }
+}
+
+impl<T> Deref for Lent<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        self.0.as_ref().expect("it has not been dropped")
+    }
+}
+
+impl<T> Drop for Lent<T> {
+    fn drop(&mut self) {
+        Heap::SIMULATOR.during(|| self.0 = None);
     }
 }
 

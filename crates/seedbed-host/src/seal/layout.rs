@@ -43,6 +43,7 @@ const SMALL_SPAN: usize = 512 << 20;
 /// that, between where the legacy layout puts libraries and where executables are.
 const FILE_ROOMS: usize = 0x3000_0000_0000;
 const FILE_ROOM: usize = 64 << 30;
+pub(super) const ALL_FILE_ROOMS: Range<usize> = FILE_ROOMS..FILE_ROOMS + LARGE_NODES * FILE_ROOM;
 
 /// How far a boot's key can shift its stacks, its first chunk and stripes, and the rest of its memory. The first two
 /// are small because a larger range would not stay in the cache.
@@ -146,7 +147,7 @@ impl AddressSpace {
         [start..start + 6 * eighth, start + 6 * eighth..start + 7 * eighth, start + 7 * eighth..end]
     }
 
-    /// The room for mappings of files that do not fit among its other mappings.
+    /// The room for the mappings that do not fit in its span.
     pub(super) fn file_room(self) -> Range<usize> {
         let start = FILE_ROOMS + self.node.index() * FILE_ROOM;
         if self.node.index() < LARGE_NODES { start..start + FILE_ROOM } else { 0..0 }

@@ -1,5 +1,5 @@
 //! The C library's variables that a process would have to itself: the environment, `errno`, the time zone, the
-//! list of open streams, and the state of its random number generators and of `strtok`.
+//! list of open streams, and the state of its random number generators, of `strtok` and of `getopt`.
 //!
 //! The library is loaded once, so its statics are the same for every node. The variables that it exports are
 //! swapped with a boot's statics. The functions here keep the rest in statics of the executable.
@@ -9,10 +9,14 @@ use std::ops::Range;
 use std::ptr;
 
 use super::interpose::interpose;
+use super::state::is_sealed;
 
 unsafe extern "C" {
     static mut environ: *mut *mut c_char;
     static mut _IO_list_all: *mut libc::FILE;
+    static mut optind: c_int;
+    static mut opterr: c_int;
+    fn seed48_r(seed: *const u16, state: *mut Rand48) -> c_int;
     fn initstate_r(seed: c_uint, table: *mut Table, size: usize, state: *mut Random) -> c_int;
     fn srandom_r(seed: c_uint, state: *mut Random) -> c_int;
     fn random_r(state: *mut Random, result: *mut i32) -> c_int;
@@ -31,17 +35,29 @@ type Rand48 = [u64; 3];
 static mut RANDOM: *mut Random = ptr::null_mut();
 static mut RAND48: Rand48 = [0; _];
 static mut NEXT_TOKEN: *mut c_char = ptr::null_mut();
+static mut HAS_PARSED_OPTIONS: bool = false;
 
-/// The addresses of `environ`, of the list of streams that `fflush(NULL)` flushes, and of this thread's `errno`.
-pub(super) fn variables() -> [Range<usize>; 3] {
+/// The addresses of `environ`, of the list of streams that `fflush(NULL)` flushes, of `getopt`'s settings, and of this
+/// thread's `errno`.
+pub(super) fn variables() -> [Range<usize>; 5] {
+    fn addresses<T>(variable: *const T) -> Range<usize> {
+        variable.addr()..variable.addr() + size_of::<T>()
+    }
     // SAFETY: no preconditions.
-    let (list, errno) = ((&raw const environ).addr(), unsafe { libc::__errno_location() }.addr());
-    let streams = (&raw const _IO_list_all).addr();
-    [
-        list..list + size_of::<usize>(),
-        streams..streams + size_of::<usize>(),
-        errno..errno + size_of::<c_int>(),
-    ]
+    let errno = unsafe { libc::__errno_location() };
+    let (options, errors) = (addresses(&raw const optind), addresses(&raw const opterr));
+    [addresses(&raw const environ), addresses(&raw const _IO_list_all), options, errors, addresses(errno)]
+}
+
+/// Has `getopt` forget where another process left off, if this is the caller's first use of it. It has no result.
+fn before_options() -> Option<c_int> {
+    // SAFETY: one thread runs at a time.
+    unsafe {
+        if is_sealed() && !ptr::replace(&raw mut HAS_PARSED_OPTIONS, true) && optind == 1 {
+            optind = 0;
+        }
+    }
+    None
 }
 
 /// Gives the running process this list of variables.
@@ -142,6 +158,12 @@ interpose! {
         srand48_r(seed, &raw mut RAND48);
     }
 
+    // The library keeps the previous seed after the present one.
+    fn seed48(seed: *const u16) -> *mut u16 {
+        seed48_r(seed, &raw mut RAND48);
+        (&raw mut RAND48).cast::<u16>().add(3)
+    }
+
     fn drand48() -> f64 {
         draw(|result| drand48_r(&raw mut RAND48, result))
     }
@@ -152,6 +174,16 @@ interpose! {
 
     fn mrand48() -> c_long {
         draw(|result| mrand48_r(&raw mut RAND48, result))
+    }
+
+    // The condition never holds, so the library's function follows.
+    fn getopt(count: c_int, arguments: usize, letters: usize) -> c_int where Some(result) = before_options() => {
+        result
+    }
+
+    fn getopt_long(count: c_int, arguments: usize, letters: usize, names: usize, index: usize) -> c_int
+    where Some(result) = before_options() => {
+        result
     }
 
     fn strtok(text: *mut c_char, delimiters: *const c_char) -> *mut c_char {

@@ -11,9 +11,9 @@ use std::hint::black_box;
 use std::ops::Range;
 use std::ptr;
 
-use super::current;
 use super::state::seal_state;
 use super::thread_record::Record;
+use super::{allocator_counters, current};
 
 const HASHERS: usize = 3;
 
@@ -47,7 +47,7 @@ impl ahash::random_state::RandomSource for FromEntropy {
 /// The ranges must be mapped, and only this thread may use them.
 pub(super) unsafe fn locate(statics: &[Range<usize>]) {
     let words = statics.iter().flat_map(|range| (range.start / 8 * 8..range.end).step_by(8));
-    let words = words.map(|address| address as *mut u64);
+    let words = words.filter(|&address| !allocator_counters::has(address)).map(|address| address as *mut u64);
     // SAFETY: the caller's promise.
     let read = || Vec::from_iter(words.clone().map(|word| unsafe { word.read_volatile() }));
     let changes_since = |before: Vec<u64>| {

@@ -7,7 +7,6 @@
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, PROT_READ, PROT_WRITE};
 use seedbed_kernel::{Errno, MemoryChange, Sysno};
 
-use super::interpose::interpose;
 use super::mappings::Mappings;
 use super::private::with_running;
 use super::state::unsealed;
@@ -46,7 +45,7 @@ unsafe fn change_in(mappings: &mut Mappings, change: MemoryChange) -> Result<usi
                 Some(at) => {
                     (Some(at as usize).filter(|&at| mappings.has_room_at(&range(at, length))), MAP_FIXED)
                 }
-                None => (mappings.find_gap_for_file(length as usize), libc::MAP_FIXED_NOREPLACE),
+                None => (mappings.find_gap(length as usize), libc::MAP_FIXED_NOREPLACE),
             };
             map_zeros(start.ok_or(Errno::ENOMEM)? as u64, length, MAP_PRIVATE | flags)
                 .inspect(|&start| mappings.insert_file(range(start, length)))
@@ -65,22 +64,13 @@ unsafe fn change_in(mappings: &mut Mappings, change: MemoryChange) -> Result<usi
     }
 }
 
-/// Unmaps the mappings and caches of a boot's files.
+/// Unmaps all that a boot has mapped, and the caches of its files.
 ///
 /// # Safety
 /// The boot must have ended.
 pub(super) unsafe fn release(mappings: &Mappings) {
-    for pages in mappings.files() {
+    for pages in mappings.all() {
         // SAFETY: the caller's promise.
         _ = unsealed(|| unsafe { syscalls::syscall2(Sysno::munmap, pages.start, pages.len()) });
-    }
-}
-
-interpose! {
-    // Stores keep robust mutexes in mapped files, to outlive a process. The C library would link one that is held into
-    // its record of the thread, which outlives a crash here, and later write through that link into the next boot's
-    // memory. No other process can share a node's mutex, so an ordinary one serves.
-    fn pthread_mutexattr_setrobust(attributes: usize, robustness: std::ffi::c_int) -> std::ffi::c_int {
-        0
     }
 }

@@ -11,13 +11,15 @@ pub(super) struct Mappings {
     file_room: Range<usize>,
     /// In order of address. The list itself is on the simulator's heap.
     mapped: Vec<Range<usize>>,
+    /// Anonymous memory that has never been accessible. It is only address space, and counts for nothing.
+    reserved: Vec<Range<usize>>,
     /// The mappings of files, and their caches, which lie outside both rooms.
     files: Vec<Range<usize>>,
 }
 
 impl Mappings {
     pub(super) fn new(room: Range<usize>, file_room: Range<usize>) -> Self {
-        Self { room, file_room, mapped: Vec::new(), files: Vec::new() }
+        Self { room, file_room, mapped: Vec::new(), reserved: Vec::new(), files: Vec::new() }
     }
 
     /// How much anonymous memory is mapped.
@@ -27,29 +29,25 @@ impl Mappings {
 
     /// The start of the first gap of at least `length` bytes.
     pub(super) fn find_gap(&self, length: usize) -> Option<usize> {
-        self.find_gap_in(&self.room, length)
-    }
-
-    /// The same, for a mapping of a file.
-    pub(super) fn find_gap_for_file(&self, length: usize) -> Option<usize> {
-        self.find_gap(length).or_else(|| self.find_gap_in(&self.file_room, length))
+        self.find_gap_in(&self.room, length).or_else(|| self.find_gap_in(&self.file_room, length))
     }
 
     fn find_gap_in(&self, room: &Range<usize>, length: usize) -> Option<usize> {
-        let taken = self.mapped.iter().chain(&self.files).filter(|range| room.contains(&range.start));
-        let mut taken: Vec<_> = Heap::SIMULATOR.during(|| taken.collect());
-        taken.sort_unstable_by_key(|range| range.start);
-        let starts = [room.start].into_iter().chain(taken.iter().map(|range| range.end));
-        let ends = taken.iter().map(|range| range.start).chain([room.end]);
-        starts.zip(ends).find(|(start, end)| end - start >= length).map(|(start, _)| start)
+        Heap::SIMULATOR.during(|| {
+            let mut taken: Vec<_> = self.all().filter(|range| room.contains(&range.start)).collect();
+            taken.sort_unstable_by_key(|range| range.start);
+            let starts = [room.start].into_iter().chain(taken.iter().map(|range| range.end));
+            let ends = taken.iter().map(|range| range.start).chain([room.end]);
+            starts.zip(ends).find(|(start, end)| end - start >= length).map(|(start, _)| start)
+        })
     }
 
     pub(super) fn has_room_at(&self, range: &Range<usize>) -> bool {
-        self.room.start <= range.start && range.end <= self.room.end
+        [&self.room, &self.file_room].iter().any(|room| room.start <= range.start && range.end <= room.end)
     }
 
-    pub(super) fn files(&self) -> &[Range<usize>] {
-        &self.files
+    pub(super) fn all(&self) -> impl Iterator<Item = &Range<usize>> {
+        self.mapped.iter().chain(&self.reserved).chain(&self.files)
     }
 
     pub(super) fn holds_file(&self, range: &Range<usize>) -> bool {
@@ -61,18 +59,24 @@ impl Mappings {
         Heap::SIMULATOR.during(|| self.files.push(range));
     }
 
-    pub(super) fn insert(&mut self, range: Range<usize>) {
+    pub(super) fn insert(&mut self, range: Range<usize>, is_accessible: bool) {
         self.remove(&range);
+        if !is_accessible {
+            return Heap::SIMULATOR.during(|| self.reserved.push(range));
+        }
         heap::charge(range.len());
         let place = self.mapped.partition_point(|other| other.start < range.start);
         Heap::SIMULATOR.during(|| self.mapped.insert(place, range));
     }
 
     pub(super) fn remove(&mut self, hole: &Range<usize>) {
+        if hole.is_empty() {
+            return;
+        }
         let before = self.bytes();
-        for list in [&mut self.mapped, &mut self.files] {
-            let rest = list.iter().flat_map(|range| without(range.clone(), hole));
-            *list = Heap::SIMULATOR.during(|| rest.collect());
+        for list in [&mut self.mapped, &mut self.reserved, &mut self.files] {
+            Heap::SIMULATOR
+                .during(|| *list = list.iter().flat_map(|range| without(range.clone(), hole)).collect());
         }
         heap::refund(before - self.bytes());
     }

@@ -2,7 +2,7 @@
 //!
 //! | Source | Module |
 //! | --- | --- |
-//! | Heap and stack addresses | [`layout`], [`heap`], [`malloc`], [`allocators`] |
+//! | Heap and stack addresses | [`layout`], [`heap`], [`malloc`], [`operator_new`], [`allocators`], [`allocator_counters`] |
 //! | Clocks, entropy, map order | [`current`], [`vdso`], [`map_keys`] |
 //! | The processor's entropy and cycle counter | [`processor`] |
 //! | Code that runs before `main` | [`startup`] |
@@ -12,13 +12,14 @@
 //! | Sockets, files, processes | [`hooks`], [`traps`], [`anonymous_memory`], [`fault`], [`source`] |
 //! | Results that differ between releases of the C library | [`math`], [`sorting`] |
 //! | Log level and printing | [`logging`], [`output`] |
-//! | State that would outlive a crash, or pass between nodes | [`boot`], [`private`], [`statics`], [`snapshot`], [`mmap`], [`libc_state`], [`boundary`] |
+//! | State that would outlive a crash, or pass between nodes | [`boot`], [`private`], [`statics`], [`snapshot`], [`mmap`], [`libc_state`], [`loader`], [`boundary`] |
 //! | Code that runs in only some attempts | [`outside`] |
 //!
 //! Until [`close`] is called every hook passes its call to the C library, so the same executable
 //! runs ordinary tests too.
 
 mod advice;
+mod allocator_counters;
 mod allocators;
 pub(crate) mod anonymous_memory;
 mod boot;
@@ -33,6 +34,7 @@ pub(crate) mod hooks;
 pub(crate) mod interpose;
 mod layout;
 mod libc_state;
+mod loader;
 pub(crate) mod log_text;
 pub(crate) mod logging;
 mod malloc;
@@ -40,8 +42,9 @@ pub(crate) mod map_keys;
 pub(crate) mod mapped_files;
 mod mappings;
 mod math;
-mod mmap;
+pub(crate) mod mmap;
 mod names;
+mod operator_new;
 pub(crate) mod output;
 pub(crate) mod outside;
 mod panics;
@@ -54,7 +57,7 @@ pub(crate) mod source;
 pub(crate) mod stack;
 pub(crate) mod startup;
 pub(crate) mod state;
-mod statics;
+pub(crate) mod statics;
 mod stderr;
 pub(crate) mod stop;
 pub(crate) mod thread_record;
@@ -91,9 +94,11 @@ pub(crate) fn prepare() -> Vec<Guard> {
     let large = executable.large_statics().unwrap_or_default();
     let mut private = statics::ranges(&executable, &large);
     private.extend(libc_state::variables());
+    private.push(thread_record::robust_list());
     libc_state::clear_errno();
     // SAFETY: statics and this thread's thread-locals stay mapped, and the only other thread is waiting.
     unsafe {
+        allocator_counters::locate(&private);
         map_keys::locate(&private);
         statics::snapshot(&private, &large);
     }
@@ -105,6 +110,7 @@ pub(crate) fn prepare() -> Vec<Guard> {
 /// # Safety
 /// It must be a fresh fork of a server that has called [`map_memory`] and [`prepare`].
 pub(crate) unsafe fn close(terms: &Terms) {
+    thread_record::hide_id();
     heap::allow(terms.limits.memory as usize);
     // SAFETY: the server mapped the region and never touches its heap.
     unsafe { Heap::create(Region::SIMULATOR.heap(), None, 0..0) }.select();

@@ -4,8 +4,9 @@ use std::cell::Cell;
 
 use super::current::ENTROPY;
 use super::heap::Heap;
-use super::map_keys;
 use super::state::seal_state;
+use super::{allocator_counters, map_keys};
+use crate::entry::points::uninterrupted;
 
 seal_state! {
     /// A fault that abandons the code must clear it.
@@ -27,11 +28,14 @@ pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
 
 /// [`outside`], with another heap.
 pub(super) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
-    let (entropy, keys) = (ENTROPY.get(), map_keys::get());
-    let was_outside = IS_OUTSIDE.replace(true);
-    let result = heap.during(code);
-    IS_OUTSIDE.set(was_outside);
-    ENTROPY.set(entropy);
-    map_keys::set(keys);
-    result
+    // This is generic, so it can be compiled in a package that has a point at every block.
+    uninterrupted(|| {
+        let (entropy, keys) = (ENTROPY.get(), map_keys::get());
+        let was_outside = IS_OUTSIDE.replace(true);
+        let result = allocator_counters::unchanged_by(|| heap.during(code));
+        IS_OUTSIDE.set(was_outside);
+        ENTROPY.set(entropy);
+        map_keys::set(keys);
+        result
+    })
 }

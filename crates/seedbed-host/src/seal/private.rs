@@ -115,15 +115,26 @@ pub(super) fn with_running<R>(code: impl FnOnce(&Allocations) -> R) -> Option<R>
     RUNNING.get().map(|allocations| code(unsafe { allocations.as_ref() }))
 }
 
-/// Runs code of the running node's as [`outside`](super::outside::outside) does, except that what it allocates
-/// goes with the node's crash.
-pub(crate) fn on_side_heap(code: impl FnOnce()) {
+/// Runs code as [`outside`](super::outside::outside) does, except that what it allocates goes with the crash of the
+/// running node, if there is one.
+pub(crate) fn on_side_heap<R>(code: impl FnOnce() -> R) -> R {
     let side_heap = with_running(|running| {
         let [_, memory, _] = running.space.parts();
         // SAFETY: nothing else uses that part, and it stays mapped as long as the heap.
         *running.side_heap.get_or_init(|| unsafe { Heap::create(memory, None, 0..0) })
     });
-    outside_on(side_heap.expect("a node is running"), code);
+    outside_on(side_heap.unwrap_or(Heap::SIMULATOR), code)
+}
+
+/// The block of the running node's heap that contains this address, if it lies in that heap.
+///
+/// # Safety
+/// The address must be in use, and not on a stack.
+pub(crate) unsafe fn block_around(address: usize) -> Option<Range<usize>> {
+    let (space, heap) = with_running(|running| (running.space, running.heap))?;
+    let is_in_heap = Region::NODES.heap().contains(&address) || space.parts()[0].contains(&address);
+    // SAFETY: the caller's promise. Only stacks and blocks lie there.
+    is_in_heap.then(|| unsafe { heap.block_around(address) })
 }
 
 /// Where the running node's frames begin on the stack of [`Region::RUNTIMES`].

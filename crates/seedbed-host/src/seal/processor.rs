@@ -81,7 +81,10 @@ pub(super) fn cpuid(leaf: u32, subleaf: u32) -> [u32; 4] {
         (1, _) => [eax, ebx & !CORE_ID, ecx & !RDRAND, edx],
         (7, 0) => [eax, ebx & !RDSEED, ecx, edx],
         // These describe the topology, and `edx` is the id of the core.
-        (0xb | 0x1f, _) => [eax, ebx, ecx, 0],
+        (0xb | 0x1f | 0x8000_0026, _) => [eax, ebx, ecx, 0],
+        // The ids of the core and of its memory node, and on a hybrid processor the kind of core.
+        (0x8000_001e, _) => [0, ebx & !0xff, ecx & !0xff, edx],
+        (0x1a, _) => [0; 4],
         (0x8000_0007, _) => [eax, ebx, ecx, edx & !STEADY_COUNTER],
         _ => [eax, ebx, ecx, edx],
     }

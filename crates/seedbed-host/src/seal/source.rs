@@ -96,6 +96,10 @@ impl Backtrace {
         Self(addresses)
     }
 
+    pub(crate) fn addresses(&self) -> impl Iterator<Item = usize> {
+        self.0.iter().copied()
+    }
+
     /// The addresses as bytes.
     pub(crate) fn to_bytes(&self) -> Vec<u8> {
         self.0.iter().flat_map(|address| address.to_ne_bytes()).collect()
@@ -177,6 +181,14 @@ impl Backtrace {
         }
         Some(Blame { source: function.or(in_dependency), dependencies })
     }
+}
+
+/// The addresses of the executable's function or static that holds `address`.
+pub(crate) fn symbol_at(address: usize) -> Option<Range<usize>> {
+    let (bias, info) = (Executable::locate().bias(), DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?);
+    let (_, range) =
+        executable::symbols(&info.file, |range| range.contains(&address.wrapping_sub(bias)))?.next()?;
+    Some(bias + range.start..bias + range.end)
 }
 
 /// The name of the function of a shared library that holds `address`, if the library exports it.

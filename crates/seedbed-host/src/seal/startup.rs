@@ -86,9 +86,4 @@ interpose! {
     where true = is_sealed() && !matches!(key, libc::AT_PHDR | libc::AT_PHENT | libc::AT_PHNUM) => {
         auxiliary_vector().into_iter().find(|[known, _]| *known == key).map_or(0, |[_, value]| value)
     }
-
-    // No sealed process exits in order, so what constructors register for that is never due.
-    fn __cxa_atexit(destructor: usize, object: usize, library: usize) -> c_int {
-        0
-    }
 }

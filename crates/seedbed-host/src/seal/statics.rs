@@ -8,14 +8,14 @@
 //! its pristine value in every image; and while a node's image is live, the caller holds no
 //! reference into a static or thread-local that it got while another was.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::ops::Range;
 
 use seedbed_sim::prefetch::prefetch;
 
 use super::executable::{Executable, LargeStatics};
 use super::heap::Heap;
-use super::layout::without;
+use super::layout::{self, without};
 use super::snapshot::{Line, Snapshot, Words};
 use super::state::{self, seal_state};
 
@@ -36,6 +36,7 @@ struct Statics {
 }
 
 seal_state! {
+    static RANGES: OnceCell<Vec<Range<usize>>> = OnceCell::new();
     static STATICS: RefCell<Statics> = RefCell::new(Statics {
         untracked: Snapshot::empty(),
         tracked: Vec::new(),
@@ -72,6 +73,17 @@ pub(super) unsafe fn snapshot(ranges: &[Range<usize>], large: &LargeStatics) {
         unsafe { untracked.watch_only_tag(cache) };
     }
     STATICS.borrow_mut().untracked = untracked;
+    _ = RANGES.set(ranges.into());
+}
+
+/// Whether what lies at this address can differ between nodes, or end with one.
+pub(crate) fn is_private(address: usize) -> bool {
+    RANGES
+        .get()
+        .into_iter()
+        .flatten()
+        .chain([&layout::ALL, &layout::ALL_FILE_ROOMS])
+        .any(|range| range.contains(&address))
 }
 
 /// Makes a node's statics the live ones.

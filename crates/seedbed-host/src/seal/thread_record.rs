@@ -16,6 +16,7 @@
 use std::arch::asm;
 use std::cell::OnceCell;
 use std::ffi::{c_int, c_void};
+use std::ops::Range;
 use std::{mem, ptr, slice};
 
 use super::state::{seal_state, unsealed};
@@ -25,8 +26,10 @@ const RECORD_ROOM: usize = 4096;
 const LIBRARIES_ROOM: usize = 4096;
 /// The C library aligns a record at least this well.
 const ALIGNMENT_MIN: usize = 64;
-/// Locks note their owner by the id in its record. Home has a real id, and Linux's are all below this.
+/// Locks note their owner by the id in its record. In an attempt, home has this one. Linux's are all below it.
 const FIRST_LOCK_ID: u32 = 1 << 22;
+/// From the link in a `pthread_mutex_t` to its futex, which the x86-64 ABI fixes.
+const LINK_TO_FUTEX: isize = -32;
 /// The bit of `AT_HWCAP2` by which Linux lets programs write `fs` themselves, and the call that does it otherwise.
 const HWCAP2_FSGSBASE: u64 = 2;
 const ARCH_SET_FS: usize = 0x1002;
@@ -37,6 +40,8 @@ struct Home {
     size: usize,
     /// Where the record holds the thread's id.
     id_offset: usize,
+    /// Where it holds the list of the robust mutexes that the thread has locked: a pointer to the last, and one to the first.
+    robust_offset: usize,
     alignment: usize,
     /// How far below the record the executable's thread-locals begin, and how far those of the libraries do.
     own_depth: usize,
@@ -104,6 +109,13 @@ pub(super) fn prepare() {
     // The record begins with a header that the x86-64 ABI fixes. It holds random guards, which could look like the id.
     const HEADER_WORDS: usize = 16;
     let id_index = (HEADER_WORDS..words.len()).find(|&index| words[index] == id);
+    // An empty list points to its own head, and the way from a mutex's link to its futex follows.
+    let is_robust_list = |&offset: &usize| {
+        let word = |at: usize| (words[at / 4] as u32 as usize) | (words[at / 4 + 1] as usize) << 32;
+        [word(offset), word(offset + 8), word(offset + 16)]
+            == [address + offset + 8, address + offset + 8, LINK_TO_FUTEX.cast_unsigned()]
+    };
+    let robust_offset = (0..size_of_val(words) - 24).step_by(8).find(is_robust_list);
     let blocks = thread_local_blocks();
     let [own, ..] = blocks[..] else { unreachable!("the standard library has thread-locals") };
     let lowest =
@@ -112,12 +124,25 @@ pub(super) fn prepare() {
         address,
         size: size_of_val(words),
         id_offset: 4 * id_index.expect("the C library keeps a thread's id in its record"),
+        robust_offset: robust_offset.expect("the C library keeps a thread's robust mutexes in its record"),
         alignment: own.alignment.max(ALIGNMENT_MIN),
         own_depth: address - own.start,
         libraries_depth: address - lowest.unwrap_or(own.start),
         initial: own.initial,
         can_write_fs: features & HWCAP2_FSGSBASE != 0,
     });
+}
+
+/// The addresses of home's list of robust mutexes, of which each boot needs its own.
+pub(super) fn robust_list() -> Range<usize> {
+    let start = home().address + home().robust_offset;
+    start..start + 2 * size_of::<usize>()
+}
+
+/// Takes the real thread's id out of its record, from where it would reach a node.
+pub(super) fn hide_id() {
+    // SAFETY: the id is there, and this is the only thread.
+    unsafe { *((home().address + home().id_offset) as *mut u32) = FIRST_LOCK_ID };
 }
 
 /// The address of a thread's record, which is also its `pthread_t`.
@@ -128,6 +153,11 @@ impl Record {
     /// The record of the real thread, and of every node's main thread.
     pub(crate) fn home() -> Self {
         Self(home().address)
+    }
+
+    /// How much of a thread's stack its record and thread-locals take.
+    pub(crate) fn room() -> usize {
+        RECORD_ROOM + home().own_depth + LIBRARIES_ROOM
     }
 
     pub(crate) fn address(self) -> usize {
@@ -179,8 +209,29 @@ impl Record {
                 }
             }
             *((new + id_offset) as *mut u32) = FIRST_LOCK_ID + number;
+            let list = new + home().robust_offset;
+            *(list as *mut [usize; 2]) = [list + size_of::<usize>(); 2];
         }
         (Self(new), (new - own_depth - LIBRARIES_ROOM) / 16 * 16)
+    }
+
+    /// Marks the robust mutexes that the thread holds as Linux does when it ends, and wakes a waiter of each.
+    ///
+    /// # Safety
+    /// It must be the running thread's record.
+    pub(crate) unsafe fn abandon_robust_mutexes(self) {
+        let head = self.0 + home().robust_offset + size_of::<usize>();
+        // SAFETY: the C library has linked the mutexes, which stay in place while they are locked.
+        unsafe {
+            let next = |link: usize| *(link as *const usize) & !1;
+            let mut link = next(head);
+            while link != head {
+                let futex = link.wrapping_add_signed(LINK_TO_FUTEX) as *mut u32;
+                link = next(link);
+                *futex = *futex & libc::FUTEX_WAITERS | libc::FUTEX_OWNER_DIED;
+                libc::syscall(libc::SYS_futex, futex, libc::FUTEX_WAKE, 1);
+            }
+        }
     }
 
     /// Makes this the record of the code that runs next.

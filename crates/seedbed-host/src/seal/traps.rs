@@ -11,8 +11,8 @@ use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RBX, REG_RCX, REG_RDI, REG_RDX,
 use seedbed_format::protocol::Guard;
 
 use super::fault::refuse;
-use super::processor;
 use super::state::{SEALED, seal_state};
+use super::{executable, processor};
 use crate::entry::{self, points::uninterrupted};
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
@@ -86,18 +86,12 @@ unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: 
     unsafe { ptr::write_volatile(&mut registers[REG_RIP as usize], resumption - 2) };
     // SAFETY: the interrupted code prepared these arguments for this call.
     let call = || unsafe { entry::call_numbered(registers[REG_RAX as usize], arguments) };
+    // SAFETY: as above.
+    let call_for_library = || unsafe { entry::call_for_library(registers[REG_RAX as usize], arguments) };
     // A shared library may hold a lock that all nodes use, so only the executable's own calls are points.
     registers[REG_RAX as usize] =
-        if is_in_executable(resumption as usize) { call() } else { uninterrupted(call) };
+        if executable::contains(resumption as usize) { call() } else { uninterrupted(call_for_library) };
     registers[REG_RIP as usize] = resumption;
-}
-
-fn is_in_executable(code: usize) -> bool {
-    unsafe extern "C" {
-        static __executable_start: u8;
-        static etext: u8;
-    }
-    ((&raw const __executable_start).addr()..(&raw const etext).addr()).contains(&code)
 }
 
 /// Carries out an instruction that was made to fault, and returns its length. Any other gives `None`.

@@ -1,6 +1,6 @@
 //! Taking over a build before its `main`, and putting it in the same state on every machine.
 
-use std::ffi::{CString, c_int, c_void};
+use std::ffi::{CStr, CString, c_int, c_void};
 use std::ops::Range;
 use std::{io, mem, ptr};
 
@@ -44,6 +44,7 @@ fn serve() -> ! {
     }
 
     restart_with_usual_layout();
+    reset_signals();
     if let Err(error) = seal::map_memory() {
         exit(Err(format!("cannot reserve address space for its heaps: {error}").into()));
     }
@@ -58,6 +59,15 @@ fn serve() -> ! {
         run_thread(stack.start..stack.end - (record - round_down(record)), server_thread);
     }
     unreachable!("the server's thread ends the process")
+}
+
+/// Undoes the signal settings that outlast `exec`, and that would take away the attempts' exit statuses or their traps.
+fn reset_signals() {
+    // SAFETY: a zeroed set is empty.
+    unsafe {
+        libc::signal(libc::SIGCHLD, libc::SIG_DFL);
+        libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut());
+    }
 }
 
 /// More than the frames of `server_thread` and the switch of stacks need.
@@ -109,14 +119,20 @@ fn is_randomised() -> bool {
 
 /// Executes the build again if that gives it the same address space as on any other machine. Where the kernel
 /// puts libraries depends on randomisation, on the personality's layout and on the limit of the stack.
+///
+/// It does so once. A kernel may reset the personality at every start, as it does for a set-user-ID program.
 fn restart_with_usual_layout() {
+    const HAS_RESTARTED: &CStr = c"SEEDBED_HAS_RESTARTED";
     let was_randomised = is_randomised();
-    if !(set_usual_personality() | set_usual_stack_limit()) {
+    // SAFETY: the name is a C string, and there is no other thread.
+    let has_restarted = !unsafe { libc::getenv(HAS_RESTARTED.as_ptr()) }.is_null();
+    if has_restarted || !(set_usual_personality() | set_usual_stack_limit()) {
         return;
     }
     let path = CString::new(executable::PATH).expect("the path has no zero byte");
     // SAFETY: the path and the argument list are terminated.
     unsafe {
+        libc::setenv(HAS_RESTARTED.as_ptr(), c"1".as_ptr(), 1);
         libc::execv(path.as_ptr(), [PROGRAM.as_ptr(), ptr::null()].as_ptr());
         // The addresses are still those that the process started with, which `is_randomised` must go on saying.
         if was_randomised {

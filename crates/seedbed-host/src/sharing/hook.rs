@@ -1,5 +1,6 @@
 //! What happens when a node calls a function that has been replaced.
 
+use std::arch::asm;
 use std::cell::{Cell, RefCell};
 
 use super::detour::Detour;
@@ -7,7 +8,7 @@ use super::{IS_ON, Input, Table};
 use crate::seal::outside::outside;
 use crate::seal::private::on_side_heap;
 use crate::seal::state::{is_sealed, seal_state};
-use crate::seal::{current, stop};
+use crate::seal::{statics, stop};
 
 /// A hook compares its first shortcut with the real function, and then those whose number is a power of this.
 const CHECK_BASE: u64 = 8;
@@ -69,8 +70,8 @@ impl Hook {
         // Nothing may depend on sharing until the node has been left, or it would pass other preemption points.
         outside(|| {
             self.is_called.set(true);
-            let Some(result) = IS_ON.get().then(shortcut).flatten() else { return on_private_heap(real) };
-            if self.is_check_due() && on_private_heap(real) != result {
+            let Some(result) = IS_ON.get().then(shortcut).flatten() else { return on_side_heap(real) };
+            if self.is_check_due() && differ(on_side_heap(real), result) {
                 stop::die(&format!(
                     "sharing gave a result that `{}` itself does not; it must depend on nothing but its inputs",
                     self.name
@@ -80,7 +81,8 @@ impl Hook {
         })
     }
 
-    /// Like [`answer`](Self::answer), where the shortcut is to find the result for the same `inputs` in `table`.
+    /// Like [`answer`](Self::answer), where the shortcut is to find the result for the same `inputs` in `table`. A result
+    /// that may refer to a node's memory is not kept there.
     pub fn remember<I: Input, R: Copy + PartialEq>(
         &self,
         table: &Table<R>,
@@ -89,7 +91,9 @@ impl Hook {
     ) -> R {
         let compute = || {
             let result = real();
-            table.insert(&inputs(), result);
+            if !may_point_into_a_node(&result) {
+                table.insert(&inputs(), result);
+            }
             result
         };
         self.answer(|| table.get(&inputs()), compute)
@@ -129,12 +133,21 @@ impl Hook {
     }
 }
 
-/// Runs a real function so that whatever it leaves allocated goes with the crash of the node that called it.
-fn on_private_heap<R>(real: impl FnOnce() -> R) -> R {
-    if current::NODE.get().is_none() {
-        return real();
-    }
-    let mut result = None;
-    on_side_heap(|| result = Some(real()));
-    result.expect("the function has run")
+/// Two results that each hold a NaN differ even from themselves, and say nothing.
+#[expect(clippy::eq_op)]
+fn differ<R: PartialEq>(one: R, other: R) -> bool {
+    one != other && (one == one || other == other)
+}
+
+/// Whether any eight bytes of the value could be an address in a node's heap, stacks or statics.
+fn may_point_into_a_node<R>(value: &R) -> bool {
+    (0..size_of::<R>().saturating_sub(size_of::<usize>() - 1)).any(|offset| {
+        let word: usize;
+        // SAFETY: the bytes lie within the value. Only assembly may read its padding.
+        unsafe {
+            let at = std::ptr::from_ref(value).byte_add(offset);
+            asm!("mov {}, [{}]", out(reg) word, in(reg) at, options(nostack, readonly, preserves_flags));
+        }
+        statics::is_private(word)
+    })
 }

@@ -20,12 +20,21 @@ fn unsigned(argument: u64) -> Result<u64, Errno> {
     if argument.cast_signed() < 0 { Err(Errno::EINVAL) } else { Ok(argument) }
 }
 
+/// With `O_DIRECT`, a transfer must be of whole sectors, in the file and in memory.
+fn check_alignment(flags: i32, offset: u64, buffers: &[Buffer]) -> Result<(), Errno> {
+    const SECTOR: u64 = 512;
+    let mut bounds =
+        buffers.iter().filter(|buffer| buffer.length > 0).flat_map(|it| [offset, it.start, it.length]);
+    let is_misaligned = flags & libc::O_DIRECT != 0 && !bounds.all(|bound| bound.is_multiple_of(SECTOR));
+    if is_misaligned { Err(Errno::EINVAL) } else { Ok(()) }
+}
+
 /// The bytes of an inode that must be a regular file.
 fn pages<'a>(disk: &'a Disk<'_>, inode: InodeId) -> Result<&'a Pages, Errno> {
     match &disk[inode].content {
         Content::File(pages) => Ok(pages),
         Content::Directory(_) => Err(Errno::EISDIR),
-        Content::Symlink(_) | Content::Device(_) => Err(Errno::EINVAL),
+        Content::Symlink(_) | Content::Device(_) | Content::Socket => Err(Errno::EINVAL),
     }
 }
 
@@ -75,6 +84,9 @@ fn read_from(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer], offse
     if let Content::Device(_) = disk[inode].content {
         return Ok(call.memory.scatter(buffers, &vec![0; room])? as u64);
     }
+    if start < pages(&disk, inode)?.length() {
+        check_alignment(kernel.descriptors[id].flags, start, buffers)?;
+    }
     let range = start..start.saturating_add(room as u64);
     kernel.files.mappings.collect(&mut disk, call.memory, inode, range.clone())?;
     let length = call.memory.scatter(buffers, &pages(&disk, inode)?.read(range))? as u64;
@@ -106,6 +118,7 @@ fn write_to(
     // Linux appends even if the call names an offset.
     let start =
         if flags & libc::O_APPEND == 0 { offset.unwrap_or(kernel.file(id).offset) } else { file.length() };
+    check_alignment(flags, start, buffers)?;
     let length = kernel.write_bytes(&mut disk, call.memory, inode, start, &bytes)?;
     if offset.is_none() {
         kernel.file(id).offset = start + length;
@@ -126,6 +139,7 @@ impl Kernel {
         let room = LENGTH_MAX.checked_sub(offset).filter(|&room| room > 0).ok_or(Errno::EFBIG)?;
         let length = disk.write(inode, offset, &bytes[..bytes.len().min(room as usize)]);
         self.files.mappings.show(memory, inode, offset, &bytes[..length as usize])?;
+        self.files.mappings.follow_length(disk, memory, inode)?;
         if length == 0 { Err(Errno::ENOSPC.into()) } else { Ok(length) }
     }
 
@@ -155,7 +169,8 @@ impl Kernel {
         if let Attribute::Length(length) = attribute {
             self.files.mappings.clear_from(disk, memory, inode, length)?;
         }
-        disk.set(inode, attribute).map_err(|DiskFull| Errno::ENOSPC)
+        disk.set(inode, attribute).map_err(|DiskFull| Errno::ENOSPC)?;
+        self.files.mappings.follow_length(disk, memory, inode)
     }
 }
 

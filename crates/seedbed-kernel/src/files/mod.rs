@@ -118,7 +118,7 @@ pub(crate) struct Files {
     working_directory: InodeId,
     /// The permission bits that new files do not get.
     umask: u32,
-    /// How many open files and mappings use each inode. The working directory counts too. An inode without a name lives
+    /// How many open files use each inode. The working directory counts too. An inode without a name lives
     /// as long as it is held.
     holds: BTreeMap<InodeId, usize>,
     /// The inodes whose last hold has gone since the disk was last used.

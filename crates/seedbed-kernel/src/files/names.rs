@@ -7,7 +7,7 @@ use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, Path, Place, WRITE, check_permission, is_directory};
 use crate::Kernel;
-use crate::calls::{Call, Outcome};
+use crate::calls::{Call, Host, Outcome};
 
 /// What `/proc/self/exe` points to.
 const EXECUTABLE: &[u8] = b"/usr/bin/seedbed-build";
@@ -35,6 +35,23 @@ pub(super) fn make_directory(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcom
     let inode = disk.create(Content::Directory(BTreeMap::new()), mode, place.entry.directory);
     disk.link(place.entry, inode);
     Ok(0)
+}
+
+impl Kernel {
+    /// Makes the file that names a Unix socket. It outlives the socket.
+    pub(crate) fn make_socket_file(&mut self, host: &mut dyn Host, path: &[u8]) -> Outcome<InodeId> {
+        let (mut disk, place) = self.locate(host, &Path::from_here(path), LastLink::Keep)?;
+        check_free(&disk, &place, false)
+            .map_err(|errno| if errno == Errno::EEXIST { Errno::EADDRINUSE } else { errno })?;
+        let inode = disk.create(Content::Socket, 0o777 & !self.files.umask, place.entry.directory);
+        disk.link(place.entry, inode);
+        Ok(inode)
+    }
+
+    /// The file at the path of a Unix socket.
+    pub(crate) fn find_socket_file(&mut self, host: &mut dyn Host, path: &[u8]) -> Outcome<InodeId> {
+        Ok(self.find(host, &Path::from_here(path), LastLink::Follow)?.1)
+    }
 }
 
 /// `symlink` and `symlinkat`.

@@ -83,7 +83,7 @@ fn open_on_disk(
     if has(O_TMPFILE) {
         check_permission(&disk, inode, WRITE)?;
         let file = disk.create(Content::File(Pages::default()), mode, inode);
-        // The disk frees a closed file only after the operations before that, and it takes new ones to age those.
+        // The disk looks for files to free only as operations are made.
         kernel.set_attribute(&mut disk, call.memory, file, Attribute::Mode(mode))?;
         return Ok(as_file(file));
     }
@@ -106,6 +106,7 @@ fn check_access(disk: &Disk<'_>, inode: InodeId, flags: i32) -> Result<(), Errno
     let writes = flags & libc::O_ACCMODE != O_RDONLY || flags & O_TRUNC != 0;
     match disk[inode].content {
         Content::Symlink(_) => Err(Errno::ELOOP),
+        Content::Socket => Err(Errno::ENXIO),
         Content::Directory(_) if writes || flags & O_CREAT != 0 => Err(Errno::EISDIR),
         _ => check_permission(disk, inode, if reads { READ } else { 0 } | if writes { WRITE } else { 0 }),
     }

@@ -28,6 +28,13 @@ pub(super) struct Path {
     pub text: Vec<u8>,
 }
 
+impl Path {
+    /// A path that starts from the working directory.
+    pub fn from_here(text: impl Into<Vec<u8>>) -> Self {
+        Self { start: libc::AT_FDCWD as u64, text: text.into() }
+    }
+}
+
 /// What to do with a symbolic link at the end of a path.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum LastLink {
@@ -88,7 +95,7 @@ pub(super) fn check_permission(tree: &Tree, inode: InodeId, bits: u32) -> Result
 impl Call<'_> {
     /// The path in this argument, which starts from the working directory.
     pub(super) fn path(&self, argument: usize) -> Result<Path, Errno> {
-        Ok(Path { start: libc::AT_FDCWD as u64, text: self.memory.c_string(self.arguments[argument])? })
+        Ok(Path::from_here(self.memory.c_string(self.arguments[argument])?))
     }
 
     /// The path that a descriptor in this argument and a string in the next give together.

@@ -103,6 +103,7 @@ pub(super) fn kind(content: &Content) -> u32 {
         Content::Directory(_) => libc::S_IFDIR,
         Content::Symlink(_) => libc::S_IFLNK,
         Content::Device(_) => libc::S_IFCHR,
+        Content::Socket => libc::S_IFSOCK,
     }
 }
 
@@ -123,6 +124,7 @@ impl Status {
             Content::File(pages) => (status.length, status.space) = (pages.length(), pages.space()),
             Content::Symlink(target) => status.length = target.len() as u64,
             Content::Device(minor) => status.device = [MEMORY_DEVICES, *minor],
+            Content::Socket => {}
             Content::Directory(entries) => {
                 // Its own `.` and the `..` of each directory in it are links too.
                 let subdirectories = entries.values().filter(|&&entry| is_directory(tree, entry)).count();

@@ -1,4 +1,5 @@
-//! Resource limits. A node can read and change them, as servers do when they start, but none is enforced.
+//! Resource limits. A node can read and change them, as servers do when they start, but only that on descriptors is
+//! enforced.
 
 use std::collections::BTreeMap;
 
@@ -50,14 +51,20 @@ impl Limits {
     }
 }
 
+fn exchange(kernel: &mut Kernel, call: &mut Call<'_>, resource: u64, new_at: u64, old_at: u64) -> Outcome {
+    let outcome = kernel.limits.exchange(call, resource, new_at, old_at);
+    kernel.descriptors.limit = kernel.limits.get(libc::RLIMIT_NOFILE).soft as usize;
+    outcome
+}
+
 pub(super) fn getrlimit(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [resource, old, ..] = call.arguments;
-    kernel.limits.exchange(call, resource, 0, old)
+    exchange(kernel, call, resource, 0, old)
 }
 
 pub(super) fn setrlimit(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [resource, new, ..] = call.arguments;
-    kernel.limits.exchange(call, resource, new, 0)
+    exchange(kernel, call, resource, new, 0)
 }
 
 pub(super) fn prlimit(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
@@ -65,5 +72,5 @@ pub(super) fn prlimit(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     if ![0, kernel.process_id()].contains(&u64::from(process as u32)) {
         return Err(Errno::ESRCH.into());
     }
-    kernel.limits.exchange(call, resource, new, old)
+    exchange(kernel, call, resource, new, old)
 }

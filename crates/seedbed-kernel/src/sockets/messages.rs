@@ -68,7 +68,7 @@ pub(crate) fn send(
         }
         (Family::Inet(Protocol::Udp), _) => udp::send(kernel, call, id, buffers, envelope)?,
         (Family::Netlink, _) => netlink::send(kernel, call, id, buffers)?,
-        (Family::Unix, Some(name)) => return Err(unix::reach(kernel, name)),
+        (Family::Unix, Some(name)) => return unix::reach(kernel, call.host, name),
         (Family::Unix, None) if !envelope.control.is_empty() => {
             return Err(refuse(
                 "sent descriptors or credentials over a Unix socket, which is not simulated",

@@ -121,7 +121,7 @@ fn bind(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let ((id, family), name) = (kernel.socket(descriptor)?, Name::read(call.memory, start, length)?);
     match family {
         Family::Inet(_) => kernel.bind(id, &name)?,
-        Family::Unix => unix::bind(kernel, id, &name)?,
+        Family::Unix => unix::bind(kernel, call.host, id, &name)?,
         Family::Netlink => netlink::bind(kernel, id, &name)?,
     }
     Ok(0)
@@ -133,7 +133,7 @@ fn connect(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     match family {
         Family::Inet(Protocol::Udp) => udp::connect(kernel, id, &name)?,
         Family::Inet(Protocol::Tcp) => tcp::connect(kernel, id, &name)?,
-        Family::Unix => return Err(unix::reach(kernel, &name)),
+        Family::Unix => return unix::reach(kernel, call.host, &name),
         Family::Netlink => {}
     }
     Ok(0)

@@ -79,7 +79,7 @@ pub(super) fn send(
     let mut request = Vec::new();
     call.memory.gather(buffers, usize::MAX, &mut request)?;
     let port = bound(kernel, id).port;
-    let answers = interfaces::answer(&kernel.setup, &request, port);
+    let answers = interfaces::answer(&kernel.setup, &request, port)?;
     socket(kernel, id).unread.extend(answers);
     kernel.notify(id, libc::EPOLLIN);
     Ok(request.len())

@@ -111,10 +111,14 @@ pub(crate) fn memory_for(length: usize) -> usize {
 
 impl InetSocket {
     /// Decodes the name of a peer. An IPv6 socket also takes a name of IPv4, unless it is for IPv6 only.
-    fn destination(&self, name: &Name) -> Result<Endpoint, Errno> {
+    ///
+    /// Nodes have no other IPv6 addresses than mapped ones. Those count as IPv6 only if the socket is bound to one, or the
+    /// node's `own` address has that form. Both are impossible on Linux.
+    fn destination(&self, name: &Name, own: SocketAddr) -> Result<Endpoint, Errno> {
         let is_v6 = self.is_v6 && name.family() != libc::AF_INET;
         let to = name.endpoint(is_v6)?;
-        if self.options.only_v6 && to.ip.is_v4() && !(is_v6 && to.ip.is_of_a_node()) {
+        let stands_for_v6 = is_v6 && to.ip.is_of_a_node() && (own.is_ipv6() || self.asked.ip.is_of_a_node());
+        if self.options.only_v6 && to.ip.is_v4() && !stands_for_v6 {
             return Err(Errno::ENETUNREACH);
         }
         Ok(to)
@@ -155,7 +159,7 @@ pub(super) fn connect(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<
     if socket.options.only_v6 && name.family() == libc::AF_INET {
         return Err(Errno::EAFNOSUPPORT);
     }
-    let peer = socket.destination(name)?;
+    let peer = socket.destination(name, kernel.setup.address)?;
     let (source, ip) = kernel.route(socket.bound_for(peer.ip), peer.ip)?;
     socket.check_broadcast(ip)?;
     let socket = kernel.inet_mut(id);
@@ -198,7 +202,9 @@ pub(super) fn send(
         return Err(Errno::EMSGSIZE.into());
     }
     let to = match &envelope.name {
-        Some(name) => Some(socket.destination(name)?).filter(|to| to.port != 0).ok_or(Errno::EINVAL)?,
+        Some(name) => Some(socket.destination(name, kernel.setup.address)?)
+            .filter(|to| to.port != 0)
+            .ok_or(Errno::EINVAL)?,
         None => socket.peer.ok_or(Errno::EDESTADDRREQ)?,
     };
     let (source, ip) = kernel.route(socket.bound_for(to.ip), to.ip)?;

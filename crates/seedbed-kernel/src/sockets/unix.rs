@@ -4,7 +4,7 @@ use syscalls::Errno;
 
 use super::address::Name;
 use crate::Kernel;
-use crate::calls::{Stop, refuse};
+use crate::calls::{Host, Outcome, refuse};
 use crate::channels::{Channel, UnixSocket};
 use crate::descriptors::{Object, ObjectId};
 
@@ -23,19 +23,24 @@ fn socket(kernel: &mut Kernel, id: ObjectId) -> &mut UnixSocket {
     kernel.channel_mut(id).socket.as_mut().expect("it is a Unix socket")
 }
 
-fn is_bound(kernel: &Kernel, path: &[u8]) -> bool {
-    kernel.descriptors.objects().any(|(_, object)| {
-        matches!(object, Object::Channel(Channel { socket: Some(socket), .. }) if socket.path.as_deref() == Some(path))
-    })
+fn is_bound(kernel: &Kernel, is_meant: impl Fn(&UnixSocket) -> bool) -> bool {
+    let mut objects = kernel.descriptors.objects();
+    objects.any(|(_, object)| matches!(object, Object::Channel(Channel { socket: Some(socket), .. }) if is_meant(socket)))
 }
 
-pub(super) fn bind(kernel: &mut Kernel, id: ObjectId, name: &Name) -> Result<(), Errno> {
+fn is_abstract(path: &[u8]) -> bool {
+    matches!(path, [] | [0, ..])
+}
+
+pub(super) fn bind(kernel: &mut Kernel, host: &mut dyn Host, id: ObjectId, name: &Name) -> Outcome<()> {
     let path = path(name)?;
     if socket(kernel, id).path.is_some() {
-        return Err(Errno::EINVAL);
+        return Err(Errno::EINVAL.into());
     }
-    if is_bound(kernel, path) {
-        return Err(Errno::EADDRINUSE);
+    if !is_abstract(path) {
+        socket(kernel, id).file = Some(kernel.make_socket_file(host, path)?);
+    } else if is_bound(kernel, |socket| socket.path.as_deref() == Some(path)) {
+        return Err(Errno::EADDRINUSE.into());
     }
     socket(kernel, id).path = Some(path.into());
     Ok(())
@@ -51,16 +56,16 @@ pub(super) fn listen(kernel: &mut Kernel, id: ObjectId) -> Result<(), Errno> {
 }
 
 /// What comes of connecting or sending to a name.
-pub(super) fn reach(kernel: &Kernel, name: &Name) -> Stop {
-    match path(name) {
-        Err(errno) => errno.into(),
-        Ok(path) if is_bound(kernel, path) => refuse(
-            "connected to a Unix socket of its own, which is not simulated",
-            String::from_utf8_lossy(path),
-        ),
-        Ok([0, ..]) => Errno::ECONNREFUSED.into(),
-        Ok(_) => Errno::ENOENT.into(),
+pub(super) fn reach(kernel: &mut Kernel, host: &mut dyn Host, name: &Name) -> Outcome {
+    let path = path(name)?;
+    let file = (!is_abstract(path)).then(|| kernel.find_socket_file(host, path)).transpose()?;
+    if is_bound(kernel, |socket| {
+        socket.file == file && (file.is_some() || socket.path.as_deref() == Some(path))
+    }) {
+        let action = "connected to a Unix socket of its own, which is not simulated";
+        return Err(refuse(action, String::from_utf8_lossy(path)));
     }
+    Err(Errno::ECONNREFUSED.into())
 }
 
 pub(super) fn name(kernel: &mut Kernel, id: ObjectId) -> Name {

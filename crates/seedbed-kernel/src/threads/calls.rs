@@ -15,7 +15,7 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::nanosleep, nanosleep),
     (Sysno::clock_nanosleep, clock_nanosleep),
     (Sysno::sched_yield, sched_yield),
-    (Sysno::gettid, gettid),
+    (Sysno::gettid, |kernel, _| Ok(kernel.thread_number(kernel.running_thread()))),
     (Sysno::getcpu, getcpu),
     (Sysno::sched_getaffinity, sched_getaffinity),
     (Sysno::sched_setaffinity, sched_setaffinity),
@@ -38,19 +38,12 @@ fn clock_nanosleep(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let [clock, flags, time, ..] = call.arguments;
     let time = call.memory.get::<Timespec>(time)?.duration()?;
     let reached = kernel.time_of(clock as libc::clockid_t, time)?;
-    if flags as i32 & libc::TIMER_ABSTIME == 0 {
-        sleep_for(kernel, time)
-    } else {
-        sleep_until(kernel, reached)
-    }
+    let is_absolute = flags as i32 & libc::TIMER_ABSTIME != 0;
+    sleep_for(kernel, if is_absolute { reached.max(kernel.now) - kernel.now } else { time })
 }
 
 fn sleep_for(kernel: &mut Kernel, duration: Duration) -> Outcome {
-    let deadline = kernel.threads.deadline(kernel.now, Some(duration));
-    sleep_until(kernel, deadline.expect("a sleep has a deadline"))
-}
-
-fn sleep_until(kernel: &mut Kernel, deadline: VirtualTime) -> Outcome {
+    let deadline = kernel.threads.deadline(kernel.now, Some(duration)).expect("a sleep has a deadline");
     if deadline <= kernel.now { Ok(0) } else { Err(kernel.threads.block(Wait::Sleep, Some(deadline))) }
 }
 
@@ -74,11 +67,6 @@ impl Threads {
         }
         self.running().yields = yields;
     }
-}
-
-/// As on Linux, the main thread's id is that of the process.
-fn gettid(kernel: &mut Kernel, _: &mut Call<'_>) -> Outcome {
-    Ok(kernel.process_id() + kernel.threads.running().serial)
 }
 
 /// The threads are dealt out to the processors in the order in which they start.

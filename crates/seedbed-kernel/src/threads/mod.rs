@@ -23,10 +23,14 @@ pub(crate) use calls::CALLS;
 pub use states::ThreadState;
 
 use crate::calls::Stop;
+use crate::descriptors::ObjectId;
 use crate::{Host, Kernel};
 
 /// The most threads that a node may have at once. Each costs the host two of Linux's 65,530 mappings.
 const THREADS_MAX: usize = 4096;
+
+/// Linux's timer slack. Without it a thread that polls with the shortest of sleeps would seem to run away.
+const WAIT_MIN: Duration = Duration::from_micros(50);
 
 /// A thread of one boot. Its number may be reused once it has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,6 +79,8 @@ struct Thread {
     name: String,
     /// The signals that it has blocked.
     signal_mask: u64,
+    /// Its usual mask, while a call such as `ppoll` has replaced that.
+    mask_before_call: Option<u64>,
     /// `None` if it can run.
     wait: Option<Wait>,
     /// When it can run again, whatever it waits for.
@@ -84,6 +90,8 @@ struct Thread {
     /// The deadline of the call that it is making.
     call_deadline: Option<VirtualTime>,
     call_progress: Option<u64>,
+    /// The descriptor on which that call has blocked, and its object if another thread has closed it since.
+    call_descriptor: Option<(u64, Option<ObjectId>)>,
     /// The latest call in which it blocked.
     blocked_in: Option<Sysno>,
 }
@@ -131,7 +139,8 @@ impl Threads {
 
     /// The deadline of the call being made. It stays the same when a blocked call is repeated.
     pub fn deadline(&mut self, now: VirtualTime, timeout: Option<Duration>) -> Option<VirtualTime> {
-        timeout.map(|timeout| *self.running().call_deadline.get_or_insert(now + timeout))
+        let lengthen = |timeout: Duration| if timeout.is_zero() { timeout } else { timeout.max(WAIT_MIN) };
+        timeout.map(|timeout| *self.running().call_deadline.get_or_insert(now + lengthen(timeout)))
     }
 
     /// A word that a blocked call keeps until it is done.
@@ -139,9 +148,20 @@ impl Threads {
         &mut self.running().call_progress
     }
 
-    pub fn end_call(&mut self) {
-        let thread = self.running();
-        (thread.call_deadline, thread.call_progress) = (None, None);
+    /// The object that the running thread's call keeps open, with the descriptor that it had.
+    pub fn kept_object(&mut self) -> Option<(u64, ObjectId)> {
+        self.running().call_descriptor.and_then(|(descriptor, id)| Some((descriptor, id?)))
+    }
+
+    /// Notes that the running thread's call waits on this descriptor.
+    pub fn wait_on(&mut self, descriptor: u64) {
+        self.running().call_descriptor.get_or_insert((descriptor, None));
+    }
+
+    /// Has the calls that wait on a descriptor keep its object, and returns how many those are.
+    pub fn keep_for_waiters(&mut self, descriptor: u64, id: ObjectId) -> usize {
+        let calls = self.all.iter_mut().filter_map(|(_, thread)| thread.call_descriptor.as_mut());
+        calls.filter(|call| **call == (descriptor, None)).map(|call| call.1 = Some(id)).count()
     }
 
     /// Suspends the running thread. The handler must return the result.
@@ -185,6 +205,21 @@ impl Kernel {
         threads.running = other.or(yielding)?;
         threads.running().wait = None;
         Some(threads.running)
+    }
+
+    /// Forgets what the running thread's call has kept between its repeats.
+    pub(crate) fn end_call(&mut self) {
+        let thread = self.threads.running();
+        (thread.call_deadline, thread.call_progress) = (None, None);
+        thread.signal_mask = thread.mask_before_call.take().unwrap_or(thread.signal_mask);
+        if let Some((_, Some(id))) = thread.call_descriptor.take() {
+            self.release(id);
+        }
+    }
+
+    /// The id that `gettid` gives a thread. As on Linux, the main thread's is that of the process.
+    pub fn thread_number(&self, thread: ThreadId) -> u64 {
+        self.process_id() + self.threads.all[thread.index()].serial
     }
 
     /// The thread that was chosen last.

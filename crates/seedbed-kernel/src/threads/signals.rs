@@ -51,11 +51,18 @@ impl Action {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Signals {
     actions: BTreeMap<i32, Action>,
     /// Each pending signal, and the thread that it was sent to, unless it was sent to the whole process.
     pending: BTreeMap<i32, Option<ThreadId>>,
+}
+
+/// Rust's runtime ignores `SIGPIPE` before it calls `main`.
+impl Default for Signals {
+    fn default() -> Self {
+        let ignore = Action { handler: libc::SIG_IGN as u64, ..Action::default() };
+        Self { actions: [(libc::SIGPIPE, ignore)].into(), pending: BTreeMap::new() }
+    }
 }
 
 impl Signals {
@@ -90,15 +97,15 @@ impl Kernel {
         self.signals.pending.insert(signal, thread);
         self.threads.wake_all(Wait::Signal);
         if let Some(receiver) = self.receiver(signal, thread) {
-            self.threads.all[receiver.index()].wait.take_if(|wait| wait.is_interruptible());
+            self.threads.all[receiver.index()]
+                .wait
+                .take_if(|wait| wait.is_interruptible() || matches!(wait, Wait::End(_)));
         }
     }
 
     /// The thread that gets a signal. As on Linux, the main thread comes first if it has not blocked the signal.
     fn receiver(&self, signal: i32, sent_to: Option<ThreadId>) -> Option<ThreadId> {
-        let open = self.threads.all.iter().filter(|(_, thread)| {
-            thread.signal_mask & bit(signal) == 0 && !matches!(thread.wait, Some(Wait::End(_)))
-        });
+        let open = self.threads.all.iter().filter(|(_, thread)| thread.signal_mask & bit(signal) == 0);
         open.map(|(index, _)| ThreadId(index as u32)).find(|&id| sent_to.is_none_or(|wanted| wanted == id))
     }
 
@@ -118,9 +125,9 @@ impl Kernel {
         }
         let signal = self.next_signal()?;
         self.signals.pending.remove(&signal);
-        let (action, mask) = (self.signals.action(signal), &mut self.threads.running().signal_mask);
-        let mask_before = *mask;
-        *mask |= action.mask | if action.has(libc::SA_NODEFER) { 0 } else { bit(signal) };
+        let (action, thread) = (self.signals.action(signal), self.threads.running());
+        let mask_before = thread.mask_before_call.take().unwrap_or(thread.signal_mask);
+        thread.signal_mask |= action.mask | if action.has(libc::SA_NODEFER) { 0 } else { bit(signal) };
         if action.has(libc::SA_RESETHAND) {
             self.signals.actions.remove(&signal);
         }
@@ -136,6 +143,17 @@ impl Kernel {
         self.threads.running().signal_mask = delivery.mask_before;
     }
 
+    /// Gives the running thread the mask at this address, if there is one, until its call ends.
+    pub(crate) fn mask_during_call(&mut self, memory: &dyn Memory, at: u64) -> Result<(), Errno> {
+        if let Some(mask) = memory.get_if_given::<u64>(at)? {
+            let thread = self.threads.running();
+            thread
+                .mask_before_call
+                .get_or_insert(std::mem::replace(&mut thread.signal_mask, mask & !UNCATCHABLE));
+        }
+        Ok(())
+    }
+
     /// The answer to a call that has just blocked. If a signal is pending for its thread, it does not wait after all.
     pub(crate) fn block_unless_interrupted(&mut self, call: &mut Call<'_>) -> Answer {
         use Sysno::*;
@@ -148,8 +166,15 @@ impl Kernel {
         let Some(signal) = self.next_signal().filter(|_| can_interrupt) else { return Answer::Blocked };
         let thread = self.threads.running();
         let (deadline, remainder_at) = (thread.call_deadline, remainder_address(call));
+        // The handler runs with the call's mask.
+        let masks = (thread.signal_mask, thread.mask_before_call);
+        let moved = thread.call_progress.filter(|&count| count > 0 && thread.wait == Some(Wait::Descriptors));
         thread.wait = None;
-        self.threads.end_call();
+        self.end_call();
+        (self.threads.running().signal_mask, self.threads.running().mask_before_call) = masks;
+        if let Some(count) = moved {
+            return Answer::Done(count.cast_signed());
+        }
         let is_plain_wait = matches!(
             call.number,
             epoll_wait

@@ -5,6 +5,7 @@
 use std::ffi::CString;
 
 use libc::*;
+use seedbed_kernel::Errno;
 use seedbed_kernel::Sysno;
 
 use crate::differential::{Side, Step, compare};
@@ -139,9 +140,10 @@ fn remove(side: &mut Side, (): &()) -> String {
 fn rename(side: &mut Side, (): &()) -> String {
     let (from, to, flags) = (path(side), path(side), side.pick(&[0, 0, RENAME_NOREPLACE, RENAME_EXCHANGE]));
     let renamed = call!(side.machine, renameat2, AT_FDCWD, from.as_ptr(), AT_FDCWD, to.as_ptr(), flags);
-    // POSIX leaves open which error comes first, and with a final slash the model's is not always Linux's.
+    // POSIX leaves open whether a file's final slash, or one path lying within the other, is reported first.
     let has_slash = [from, to].iter().any(|path| path.as_bytes().ends_with(b"/"));
-    format!("rename {:?}", renamed.map_err(|errno| (!has_slash).then_some(errno)))
+    let is_either = |errno| has_slash && [Errno::ENOTDIR, Errno::EINVAL, Errno::ENOTEMPTY].contains(&errno);
+    format!("rename {:?}", renamed.map_err(|errno| (!is_either(errno)).then_some(errno)))
 }
 
 fn inspect(side: &mut Side, (): &()) -> String {

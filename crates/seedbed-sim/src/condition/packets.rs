@@ -132,7 +132,7 @@ impl Packets {
     }
 
     fn has_kind_of(&self, datagram: &Datagram) -> bool {
-        self.kind.is_none_or(|kind| kind == datagram.label.kind)
+        self.kind.is_none_or(|kind| datagram.label.kind.includes(kind))
     }
 
     fn has_ends_of(&self, datagram: &Datagram) -> bool {

@@ -69,6 +69,9 @@ impl Disk {
         let file = existing.filter(|&inode| self.visible[inode].pages().is_some()).unwrap_or_else(|| {
             self.install(Entry { directory, name: name.into() }, Content::File(Default::default()), 0o600)
         });
+        for tree in [&mut self.visible, &mut self.durable] {
+            tree.inodes.entry(file).and_modify(|inode| inode.installs += 1);
+        }
         self.apply_durably(&Change::Attribute(file, Attribute::Length(0)));
         for (offset, part) in pages::split(0, bytes) {
             self.apply_durably(&Change::Data(file, offset, part.into()));

@@ -28,6 +28,8 @@ pub struct Inode {
     pub parent: InodeId,
     /// That name.
     pub name: Vec<u8>,
+    /// How often the scenario has replaced its bytes.
+    pub installs: u32,
     /// When it was created.
     pub created: Duration,
     /// The time of its last access. Reading does not change it, as on a file system mounted with `noatime`.
@@ -49,6 +51,8 @@ pub enum Content {
     Symlink(Vec<u8>),
     /// A character device of Linux's memory driver, by its minor number.
     Device(u32),
+    /// The name of a Unix socket.
+    Socket,
 }
 
 impl Inode {
@@ -60,6 +64,7 @@ impl Inode {
             links: 0,
             parent,
             name,
+            installs: 0,
             created: now,
             accessed: now,
             modified: now,

@@ -5,10 +5,12 @@ use std::os::fd::AsRawFd;
 use std::time::Instant;
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Label, Link};
+use seedbed::{Blocking, BlockingNode, Link};
 use seedbed_format::Conclusion;
 
 use crate::fixture::{attempt, run, runner};
+
+seedbed::kinds! { Greeting, Data }
 
 /// Sends three datagrams with one call. Its classifier does what the configuration names.
 struct Batcher;
@@ -28,7 +30,7 @@ impl BlockingNode for Batcher {
                 "print" => println!("to {to}"),
                 _ => _ = second.send(b"x"),
             }
-            Label::NONE
+            Greeting.and(Data).unwrap().into()
         });
         // SAFETY: zeroed headers are valid, and describe empty datagrams.
         unsafe {
@@ -58,4 +60,11 @@ fn a_classifier_may_read_the_clock_and_print_amid_a_batch() {
 fn a_classifier_that_uses_a_socket_is_refused() {
     let ending = attempt(&mut runner(), &run("classified_batch", &[("deed", "send")]));
     assert_eq!(ending.conclusion.failure().unwrap().cause, "a node used a socket in its classifier");
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_pattern_matches_each_packet_of_a_datagram(sim: &mut Sim<Blocking<Batcher>>) -> Outcome {
+    let watches = [Greeting, Data].map(|kind| sim.watch(Packets::of_kind(kind).sent()));
+    sim.start("ada", "clock".into());
+    watches.into_iter().try_for_each(|watch| sim.wait(watch).within(secs(1)).map(drop))
 }

@@ -11,6 +11,7 @@ mod memory;
 mod on_linux;
 mod outside;
 mod panics;
+mod processes;
 mod processor;
 mod refusals;
 mod returns;

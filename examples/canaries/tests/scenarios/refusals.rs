@@ -26,14 +26,14 @@ fn refused_at_boot(sim: &mut Sim<Tokio<Refused>>) -> Outcome {
 }
 
 #[test]
-fn a_refusal_at_boot_names_the_dependency_and_is_not_shrunk() {
+fn a_refusal_at_boot_names_the_dependency_and_is_shrunk() {
     let mut runner = runner();
     let judged = runner.run(&run("refused_at_boot", &[])).unwrap();
     let failure = &judged.trace.artifact().unwrap().shrunk.failure;
     assert!(failure.message.contains("(setpgid) in the dependency rustix-1."), "{}", failure.message);
     assert!(failure.message.contains("\nTurn off the feature"), "{}", failure.message);
     assert!(failure.location.as_ref().unwrap().file.ends_with("refusals.rs"));
-    assert!(judged.verdict.shrink_cpu.is_zero());
+    assert_eq!(judged.verdict.failures[0].shrunk.nodes, 1);
 }
 
 #[test]

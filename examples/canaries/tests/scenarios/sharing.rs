@@ -36,6 +36,18 @@ fn count_slowly() -> u64 {
     CALLS.fetch_add(1, Ordering::Relaxed) / 2
 }
 
+#[inline(never)]
+fn label(number: u32) -> &'static str {
+    format!("peer-{number}").leak()
+}
+
+#[inline(never)]
+fn ratio(part: u32, whole: u32) -> f64 {
+    f64::from(part) / f64::from(whole)
+}
+
+seedbed::share!(label => fn(number: u32) -> &'static str);
+seedbed::share!(ratio => fn(part: u32, whole: u32) -> f64);
 seedbed::share!(weigh => fn(text: &str, factor: u64) -> u64);
 seedbed::share!(count => fn() -> u64);
 seedbed::share!(count_slowly => fn() -> u64);
@@ -57,6 +69,7 @@ impl Node for Caller {
         };
         cx.emit(&vec![format!("{:?}", [1, 2, 1].map(call))]);
         cx.emit(&seeds());
+        assert!(ratio(black_box(0), black_box(0)).is_nan() && label(black_box(7)) == "peer-7");
         Self
     }
 
@@ -171,4 +184,16 @@ fn a_hook_that_no_run_calls_is_named() {
     events(&mut runner, &run("slow_counter", &[]));
     let warnings = uncalled.warnings();
     assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
+}
+
+/// Each node also gets a NaN, and a reference to memory that an earlier call has leaked.
+#[seedbed::test(seeds = 1)]
+fn a_shared_result_outlives_the_node_that_computed_it(sim: &mut Sim<Caller>) -> Outcome {
+    for name in ["ada", "bob", "cy", "dee"] {
+        let node = sim.start(name, "weigh".into());
+        sim.wait(event!(_)).within(millis(1))?;
+        sim.run_for(millis(1))?;
+        sim.crash(node);
+    }
+    Ok(())
 }

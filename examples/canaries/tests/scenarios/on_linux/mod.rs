@@ -1,5 +1,8 @@
 //! Programs that must give a node the answer that they give on the real kernel. Each is run in both places.
 
+mod descriptors;
+mod library;
+mod memory;
 mod signals;
 
 use std::process::Command;
@@ -14,7 +17,7 @@ use crate::fixture::{events, run, runner};
 type Program = (&'static str, fn() -> String, &'static str);
 
 fn programs() -> impl Iterator<Item = &'static Program> {
-    [signals::PROGRAMS].into_iter().flatten()
+    [descriptors::PROGRAMS, library::PROGRAMS, memory::PROGRAMS, signals::PROGRAMS].into_iter().flatten()
 }
 
 fn answer_of(name: &str) -> String {

@@ -1,12 +1,15 @@
 //! What a signal does to threads that wait.
 
 use std::ffi::c_int;
+use std::io::{Read, Write};
+use std::net::UdpSocket;
+use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::{Condvar, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{io, mem, ptr, thread};
 
-use seedbed::millis;
+use seedbed::{millis, secs};
 
 use super::Program;
 
@@ -14,20 +17,30 @@ pub const PROGRAMS: &[Program] = &[
     ("timed-condition", timed_condition, "lasted"),
     ("endless-futex", endless_futex, "never timed out"),
     ("timed-futex", timed_futex, "Interrupted"),
+    ("joiner", joiner, "handled"),
+    ("sent-to-a-thread", sent_to_a_thread, "Interrupted"),
+    ("long-write", long_write, "100000"),
+    ("mask-of-a-call", mask_of_a_call, "[(-1, 1), (-1, 2), (-1, 3)], and blocked again"),
+    ("broken-pipe", broken_pipe, "BrokenPipe [0, 1]"),
+    ("short-sleeps", short_sleeps, "true"),
 ];
 
 static HANDLED: AtomicU32 = AtomicU32::new(0);
 
 /// Counts each SIGUSR1, and restarts what it interrupts, as the handlers of tokio and signal-hook do.
 fn install_handler() {
-    extern "C" fn handle(_: c_int) {
+    handle(libc::SIGUSR1);
+}
+
+fn handle(signal: c_int) {
+    extern "C" fn count(_: c_int) {
         HANDLED.fetch_add(1, SeqCst);
     }
     // SAFETY: a zeroed action is valid, and the handler only counts.
     unsafe {
-        let sa_sigaction = (handle as *const ()).addr();
+        let sa_sigaction = (count as *const ()).addr();
         let action = libc::sigaction { sa_sigaction, sa_flags: libc::SA_RESTART, ..mem::zeroed() };
-        libc::sigaction(libc::SIGUSR1, &action, ptr::null_mut());
+        libc::sigaction(signal, &action, ptr::null_mut());
     }
 }
 
@@ -73,4 +86,95 @@ fn endless_futex() -> String {
 fn timed_futex() -> String {
     let timeout = libc::timespec { tv_sec: 50, tv_nsec: 0 };
     format!("{:?}", amid_signals(|| wait_while_zero(&AtomicU32::new(0), Some(&timeout))).unwrap_err().kind())
+}
+
+/// Blocks SIGUSR1 in this thread, and says whether it was blocked before.
+fn block() -> bool {
+    // SAFETY: zeroed sets are empty.
+    unsafe {
+        let (mut set, mut before) = mem::zeroed();
+        libc::sigaddset(&mut set, libc::SIGUSR1);
+        libc::pthread_sigmask(libc::SIG_BLOCK, &set, &mut before);
+        libc::sigismember(&before, libc::SIGUSR1) == 1
+    }
+}
+
+/// Only the main thread can take the signal, and it is waiting for the other's end.
+fn joiner() -> String {
+    install_handler();
+    let worker = thread::spawn(|| {
+        block();
+        thread::sleep(millis(2));
+        // SAFETY: no preconditions.
+        unsafe { libc::kill(libc::getpid(), libc::SIGUSR1) };
+        while HANDLED.load(SeqCst) == 0 {
+            thread::sleep(millis(2));
+        }
+    });
+    worker.join().unwrap();
+    "handled".into()
+}
+
+fn sent_to_a_thread() -> String {
+    install_handler();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    socket.set_read_timeout(Some(secs(50))).unwrap();
+    let worker = thread::spawn(move || socket.recv(&mut [0]).unwrap_err().kind());
+    while !worker.is_finished() {
+        // SAFETY: the thread has not been joined.
+        unsafe { libc::pthread_kill(worker.as_pthread_t(), libc::SIGUSR1) };
+        thread::sleep(millis(2));
+    }
+    format!("{:?}", worker.join().unwrap())
+}
+
+/// A write that is interrupted halfway returns its count, so each byte is sent once.
+fn long_write() -> String {
+    let (mut reader, mut writer) = io::pipe().unwrap();
+    let reading = thread::spawn(move || {
+        thread::sleep(millis(20));
+        reader.read_to_end(&mut Vec::new()).unwrap()
+    });
+    amid_signals(move || writer.write_all(&[7; 100_000]).unwrap());
+    reading.join().unwrap().to_string()
+}
+
+/// Each of the three calls unblocks a pending signal while it waits.
+fn mask_of_a_call() -> String {
+    install_handler();
+    block();
+    // SAFETY: zeros are an empty set and a valid event, and each call may be given null where it is.
+    let results = unsafe {
+        let (none, limit) = (mem::zeroed(), libc::timespec { tv_sec: 5, tv_nsec: 0 });
+        let (epoll, no_set) = (libc::epoll_create1(0), ptr::null_mut());
+        [0, 1, 2].map(|call| {
+            libc::raise(libc::SIGUSR1);
+            let result = match call {
+                0 => libc::ppoll(ptr::null_mut(), 0, &limit, &none),
+                1 => libc::pselect(0, no_set, no_set, no_set, &limit, &none),
+                _ => libc::epoll_pwait(epoll, &mut mem::zeroed(), 1, 5000, &none),
+            };
+            (result, HANDLED.load(SeqCst))
+        })
+    };
+    format!("{results:?}, and {}", if block() { "blocked again" } else { "left open" })
+}
+
+/// A Rust program ignores `SIGPIPE` until it installs a handler.
+fn broken_pipe() -> String {
+    let mut writer = io::pipe().unwrap().1;
+    let mut write = || (writer.write(b"x").unwrap_err().kind(), HANDLED.load(SeqCst));
+    let (error, before) = write();
+    handle(libc::SIGPIPE);
+    format!("{error:?} {:?}", [before, write().1])
+}
+
+/// Linux lengthens each sleep, so such a loop wakes at most 20,000 times a second.
+fn short_sleeps() -> String {
+    let (start, mut wakes) = (Instant::now(), 0);
+    while start.elapsed() < millis(100) {
+        thread::sleep(Duration::from_micros(1));
+        wakes += 1;
+    }
+    (wakes < 50_000).to_string()
 }

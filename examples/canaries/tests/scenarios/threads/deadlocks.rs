@@ -5,14 +5,21 @@ use std::iter::repeat_n;
 use std::sync::{Arc, Barrier, Mutex, RwLock, mpsc};
 use std::thread;
 
-use seedbed::{Link, Outcome, Sim, Tokio, TokioNode};
+use seedbed::{Blocking, BlockingNode, Link, Outcome, Signal, Sim, Tokio, TokioNode};
 use seedbed_format::Conclusion;
 
 use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 6] = [
+const DEADLOCKS: [(&str, Main, &str); 9] = [
+    ("statics-beside-idlers", |link| (idle(), idle(), crossed_locks(link)).2, "waits for a lock"),
+    ("boxed-beside-idlers", |_| (idle(), idle(), boxed_lock_twice()).2, "thread main waits for a lock"),
+    (
+        "parking-beside-an-idler",
+        |link| (idle(), crossed_parking_locks(link)).1,
+        "thread main waits for a lock",
+    ),
     ("crossed", crossed_locks, "each of 2 threads called <unnamed> waits for a lock, at "),
     ("crossed-parking", crossed_parking_locks, "thread main waits for a lock"),
     ("twice", locked_twice, "thread main waits for a lock"),
@@ -21,7 +28,12 @@ const DEADLOCKS: [(&str, Main, &str); 6] = [
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
 
-const IDLERS: [(&str, Main); 2] = [("pool", idle_pool), ("parking-pool", idle_parking_pool)];
+const IDLERS: [(&str, Main); 4] = [
+    ("pool", idle_pool),
+    ("parking-pool", idle_parking_pool),
+    ("main-in-pool", main_in_pool),
+    ("gate", closed_gate),
+];
 
 pub fn programs() -> impl Iterator<Item = (&'static str, Main)> {
     let failing: [(_, Main); 2] = [
@@ -109,6 +121,77 @@ fn idle_parking_pool(link: ProgramLink) -> String {
     thread::sleep(seedbed::millis(2));
     link.emit(&"idle".into());
     format!("{:?}", Vec::from_iter(workers.into_iter().map(|worker| worker.join())))
+}
+
+/// Starts a thread that waits for good on a channel, and holds no lock.
+fn idle() {
+    let (jobs, queue) = mpsc::channel::<()>();
+    std::mem::forget(jobs);
+    thread::spawn(move || queue.recv());
+}
+
+fn boxed_lock_twice() -> String {
+    let lock = black_box(Arc::new(Mutex::new(())));
+    format!("{:?}", (lock.lock(), lock.lock()))
+}
+
+/// The threads want one lock from different places.
+fn main_in_pool(link: ProgramLink) -> String {
+    let (_jobs, queue) = mpsc::channel::<()>();
+    let queue = Arc::new(parking_lot::Mutex::new(queue));
+    for queue in repeat_n(queue.clone(), 2) {
+        thread::spawn(move || while queue.lock().recv().is_ok() {});
+    }
+    thread::sleep(seedbed::millis(2));
+    link.emit(&"idle".into());
+    format!("{:?}", queue.lock().recv())
+}
+
+/// An idle thread holds a lock, for which a reader and a writer wait.
+fn closed_gate(link: ProgramLink) -> String {
+    static GATE: RwLock<()> = RwLock::new(());
+    let _closed = GATE.write();
+    thread::spawn(|| drop(GATE.read()));
+    thread::spawn(|| drop(GATE.write()));
+    thread::sleep(seedbed::millis(2));
+    link.emit(&"idle".into());
+    loop {
+        thread::park();
+    }
+}
+
+/// Idles until a signal comes, and then takes a lock twice.
+struct Sleeper;
+
+impl BlockingNode for Sleeper {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), _: Link<Blocking<Self>>) {
+        extern "C" fn ignore(_: i32) {}
+        let worker = thread::spawn(|| {
+            // SAFETY: the handler does nothing.
+            unsafe { (libc::signal(libc::SIGUSR1, (ignore as *const ()).addr()), libc::pause()) };
+            let lock = Mutex::new(());
+            drop((lock.lock(), lock.lock()));
+        });
+        // SAFETY: a zeroed set is valid.
+        unsafe {
+            let mut all = std::mem::zeroed();
+            libc::sigfillset(&mut all);
+            libc::pthread_sigmask(libc::SIG_BLOCK, &all, std::ptr::null_mut());
+        }
+        worker.join().unwrap();
+    }
+}
+
+#[seedbed::test(seeds = 1, fails = "no-deadlock")]
+fn a_node_that_idled_for_good_can_deadlock_after_a_signal(sim: &mut Sim<Blocking<Sleeper>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.run_for(seedbed::secs(1))?;
+    sim.signal(ada, Signal::User1);
+    sim.run_for(seedbed::secs(1))
 }
 
 #[test]

@@ -7,15 +7,20 @@
 //!
 //! The host sends a call here only if it concerns a file. It handles anonymous memory itself.
 
+mod calls;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use libc::{MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_PRIVATE, PROT_WRITE};
-use seedbed_sim::disk::{Files as Disk, InodeId, PAGE, SyncScope};
+use libc::{PROT_NONE, PROT_WRITE};
+use seedbed_sim::disk::{Files as Disk, Inode, InodeId, PAGE};
 use syscalls::Errno;
 
-use crate::calls::{Call, Host, Outcome, refuse};
+use crate::calls::{Host, Outcome, refuse};
+use crate::descriptors::ObjectId;
 use crate::{Kernel, Memory, Role};
+
+pub(super) use calls::{map, protect, remap, sync, unmap};
 
 /// A change to a node's address space, which only its host can make.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +52,8 @@ pub enum MemoryChange {
 #[derive(Clone)]
 struct Mapping {
     addresses: Range<u64>,
+    /// The open file, which it keeps open.
+    file: ObjectId,
     inode: InodeId,
     /// Where in the file it starts.
     offset: u64,
@@ -64,15 +71,27 @@ enum Sharing {
     Copy,
 }
 
-#[derive(Default)]
 struct Cache {
     /// Ranges of the file that do not overlap, in order, each with its address.
     chunks: Vec<(Range<u64>, u64)>,
     /// Whether it has had a writable mapping.
     may_have_stores: bool,
+    /// Where the file's last page ends. No mapping can be touched from there on.
+    end: u64,
+    /// The file's [`installs`](Inode::installs) when it was last filled.
+    installs: u32,
+}
+
+/// Where the last page of a file ends.
+fn end_of(inode: &Inode) -> u64 {
+    inode.pages().map_or(0, |pages| pages.length().next_multiple_of(PAGE))
 }
 
 impl Cache {
+    fn new(inode: &Inode) -> Self {
+        Self { chunks: Vec::new(), may_have_stores: false, end: end_of(inode), installs: inode.installs }
+    }
+
     /// The cached parts of a range of the file, each with its address.
     fn parts(&self, range: Range<u64>) -> impl Iterator<Item = (Range<u64>, u64)> {
         self.chunks.iter().filter_map(move |(chunk, at)| {
@@ -186,6 +205,48 @@ impl Mappings {
         })
     }
 
+    /// Lets the file's mappings be touched as far as its pages now reach, and no further. Linux would raise `SIGBUS`.
+    pub fn follow_length(
+        &mut self,
+        disk: &Disk<'_>,
+        memory: &mut dyn Memory,
+        inode: InodeId,
+    ) -> Result<(), Errno> {
+        let Some(cache) = self.caches.get_mut(&inode) else { return Ok(()) };
+        let (old, new) = (std::mem::replace(&mut cache.end, end_of(&disk[inode])), cache.end);
+        let mut mappings = self.list.iter().filter(|mapping| mapping.inode == inode);
+        mappings.try_for_each(|it| {
+            it.protect(memory, old..new, it.access).and(it.protect(memory, new..old, PROT_NONE))
+        })
+    }
+
+    /// Gives the mappings at these addresses their access, as far as their files reach.
+    fn protect(&self, memory: &mut dyn Memory, addresses: Range<u64>) -> Result<(), Errno> {
+        self.within(addresses).try_for_each(|it| {
+            let end = self.caches[&it.inode].end;
+            it.protect(memory, 0..end, it.access).and(it.protect(memory, end..u64::MAX, PROT_NONE))
+        })
+    }
+
+    /// Fills the caches of the files that the scenario has replaced since the node's last turn.
+    fn refill(&mut self, disk: &Disk<'_>, memory: &mut dyn Memory) -> Result<(), Errno> {
+        let is_stale =
+            |(&inode, cache): (&InodeId, &Cache)| (cache.installs != disk[inode].installs).then_some(inode);
+        for inode in Vec::from_iter(self.caches.iter().filter_map(is_stale)) {
+            let old_pages = (0..self.caches[&inode].end).step_by(PAGE as usize);
+            old_pages
+                .into_iter()
+                .try_for_each(|offset| self.show(memory, inode, offset, &[0; PAGE as usize]))?;
+            self.caches[&inode]
+                .chunks
+                .iter()
+                .try_for_each(|(part, at)| fill(disk, memory, inode, part.clone(), *at))?;
+            self.caches.entry(inode).and_modify(|cache| cache.installs = disk[inode].installs);
+            self.follow_length(disk, memory, inode)?;
+        }
+        Ok(())
+    }
+
     /// The mappings that have any of these addresses.
     fn within(&self, addresses: Range<u64>) -> impl Iterator<Item = &Mapping> {
         self.list.iter().filter(move |mapping| mapping.overlaps(&addresses))
@@ -195,6 +256,20 @@ impl Mappings {
 impl Mapping {
     fn overlaps(&self, addresses: &Range<u64>) -> bool {
         self.addresses.start < addresses.end && addresses.start < self.addresses.end
+    }
+
+    /// Sets the access to the pages that map this range of the file, if any do.
+    fn protect(&self, memory: &mut dyn Memory, range: Range<u64>, access: i32) -> Result<(), Errno> {
+        let own_end = self.offset + (self.addresses.end - self.addresses.start);
+        let Range { start, end } = range.start.max(self.offset)..range.end.min(own_end);
+        if start < end {
+            memory.change(MemoryChange::Protect(
+                self.addresses.start + (start - self.offset),
+                end - start,
+                access,
+            ))?;
+        }
+        Ok(())
     }
 
     /// The part of the mapping that has these addresses.
@@ -207,25 +282,26 @@ impl Kernel {
     /// Turns the node's stores into mapped files into writes. The host calls this before the node's events and sends, and
     /// at the end of its turn, so that a crash keeps or loses stores as it does writes.
     #[inline]
-    pub fn collect_stores(&mut self, memory: &dyn Memory, host: &mut dyn Host) {
+    pub fn collect_stores(&mut self, memory: &mut dyn Memory, host: &mut dyn Host) {
         if !self.files.mappings.caches.is_empty() {
             self.collect_from_caches(memory, host);
         }
     }
 
-    fn collect_from_caches(&mut self, memory: &dyn Memory, host: &mut dyn Host) {
-        if self.files.mappings.caches.values().any(|cache| cache.may_have_stores)
-            && let Ok(mut disk) = self.disk(host, b"")
-        {
-            self.files.mappings.collect_all(&mut disk, memory).expect("a cache is always readable");
+    fn collect_from_caches(&mut self, memory: &mut dyn Memory, host: &mut dyn Host) {
+        if let Ok(mut disk) = self.disk(host, b"") {
+            let mappings = &mut self.files.mappings;
+            let collected =
+                mappings.refill(&disk, memory).and_then(|()| mappings.collect_all(&mut disk, memory));
+            collected.expect("a cache can always be read and written");
         }
     }
 
     /// Maps a file as `mapping` says, whose addresses have been placed.
     fn add_mapping(&mut self, disk: &Disk<'_>, memory: &mut dyn Memory, mapping: Mapping) -> Outcome {
-        let Mapping { addresses: Range { start, end }, inode, offset, sharing, access } = mapping;
-        let (range, cache) =
-            (offset..offset + (end - start), self.files.mappings.caches.entry(inode).or_default());
+        let Mapping { addresses: Range { start, end }, file, inode, offset, sharing, access } = mapping;
+        let range = offset..offset + (end - start);
+        let cache = self.files.mappings.caches.entry(inode).or_insert_with(|| Cache::new(&disk[inode]));
         if sharing == Sharing::Copy {
             fill(disk, memory, inode, range, start)?;
         } else {
@@ -235,15 +311,31 @@ impl Kernel {
                 memory.change(MemoryChange::Alias { from, to, length })?;
             }
         }
-        memory.change(MemoryChange::Protect(start, end - start, access))?;
-        self.files.hold(inode);
+        self.descriptors.retain(file, 1);
         self.files.mappings.list.push(mapping);
         self.note_access(start..end, access)?;
+        self.files.mappings.protect(memory, start..end)?;
         Ok(start)
+    }
+
+    /// Divides the mappings that reach past either end of these addresses.
+    fn split_mappings(&mut self, addresses: &Range<u64>) {
+        for cut in [addresses.start, addresses.end] {
+            let list = &mut self.files.mappings.list;
+            if let Some(mapping) =
+                list.iter_mut().find(|it| it.addresses.start < cut && cut < it.addresses.end)
+            {
+                let rest = mapping.part(cut..mapping.addresses.end);
+                mapping.addresses.end = cut;
+                self.descriptors.retain(rest.file, 1);
+                list.push(rest);
+            }
+        }
     }
 
     /// Records the access that the mappings at these addresses are given.
     fn note_access(&mut self, addresses: Range<u64>, access: i32) -> Outcome<()> {
+        self.split_mappings(&addresses);
         let Mappings { list, caches } = &mut self.files.mappings;
         for mapping in list.iter_mut().filter(|mapping| mapping.overlaps(&addresses)) {
             match mapping.sharing {
@@ -256,7 +348,9 @@ impl Kernel {
                         "Write to the file instead",
                     ));
                 }
-                Sharing::Shared { .. } => caches.entry(mapping.inode).or_default().may_have_stores = true,
+                Sharing::Shared { .. } => {
+                    _ = caches.entry(mapping.inode).and_modify(|cache| cache.may_have_stores = true)
+                }
                 Sharing::PrivateView => {
                     return Err(refuse(
                         "made a private mapping of a file writable",
@@ -276,140 +370,19 @@ impl Kernel {
         memory: &mut dyn Memory,
         hole: Range<u64>,
     ) -> Result<(), Errno> {
+        self.split_mappings(&hole);
         let removed: Vec<_> =
             self.files.mappings.list.extract_if(.., |mapping| mapping.overlaps(&hole)).collect();
-        for mapping in &removed {
-            let rests = [mapping.addresses.start..hole.start, hole.end..mapping.addresses.end];
-            for rest in rests.into_iter().filter(|rest| !rest.is_empty()) {
-                self.files.hold(mapping.inode);
-                self.files.mappings.list.push(mapping.part(rest));
-            }
-        }
-        for Mapping { inode, .. } in removed {
+        for Mapping { file, inode, .. } in removed {
             let mappings = &mut self.files.mappings;
             if !mappings.list.iter().any(|mapping| mapping.inode == inode) {
                 mappings.collect(disk, memory, inode, 0..u64::MAX)?;
-                for (chunk, at) in mappings.caches.remove(&inode).unwrap_or_default().chunks {
+                for (chunk, at) in mappings.caches.remove(&inode).into_iter().flat_map(|cache| cache.chunks) {
                     memory.change(MemoryChange::Unmap(at, chunk.end - chunk.start))?;
                 }
             }
-            self.files.let_go(inode);
+            self.release(file);
         }
         Ok(())
     }
-}
-
-/// The whole pages that an address and a length name.
-fn pages(start: u64, length: u64) -> Result<Range<u64>, Errno> {
-    let end = start.checked_add(length).and_then(|end| end.checked_next_multiple_of(PAGE));
-    end.filter(|_| start.is_multiple_of(PAGE) && length > 0).map(|end| start..end).ok_or(Errno::EINVAL)
-}
-
-/// `mmap`.
-pub(super) fn map(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    let ([wanted, length, _, _, descriptor, offset], [_, _, access, flags, ..]) =
-        (call.arguments, call.integers());
-    let (id, inode) = kernel.open_file(descriptor, Errno::ENODEV)?;
-    let length = pages(offset, length)?.end - offset;
-    let (may_read, may_write) = (kernel.descriptors[id].can_read(), kernel.descriptors[id].can_write());
-    let sharing = match (flags & libc::MAP_TYPE, access & PROT_WRITE != 0) {
-        _ if !may_read => return Err(Errno::EACCES.into()),
-        (MAP_PRIVATE, true) => Sharing::Copy,
-        (MAP_PRIVATE, false) => Sharing::PrivateView,
-        (libc::MAP_SHARED | libc::MAP_SHARED_VALIDATE, true) if !may_write => {
-            return Err(Errno::EACCES.into());
-        }
-        (libc::MAP_SHARED | libc::MAP_SHARED_VALIDATE, _) => Sharing::Shared { may_write },
-        _ => return Err(Errno::EINVAL.into()),
-    };
-    let mut disk = kernel.disk(call.host, b"")?;
-    disk[inode].pages().ok_or(Errno::ENODEV)?;
-    kernel.files.mappings.collect(&mut disk, call.memory, inode, offset..offset + length)?;
-    if flags & MAP_FIXED_NOREPLACE != 0 {
-        return Err(refuse("mapped a file with `MAP_FIXED_NOREPLACE`", ""));
-    }
-    if flags & MAP_FIXED != 0 {
-        kernel.remove_mappings(&mut disk, call.memory, pages(wanted, length)?)?;
-    }
-    let start =
-        call.memory.change(MemoryChange::Place { at: (flags & MAP_FIXED != 0).then_some(wanted), length })?;
-    kernel.add_mapping(
-        &disk,
-        call.memory,
-        Mapping { addresses: start..start + length, inode, offset, sharing, access },
-    )
-}
-
-/// `munmap`.
-pub(super) fn unmap(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    let hole = pages(call.arguments[0], call.arguments[1])?;
-    let mut disk = kernel.disk(call.host, b"")?;
-    kernel.remove_mappings(&mut disk, call.memory, hole.clone())?;
-    Ok(call.memory.change(MemoryChange::Unmap(hole.start, hole.end - hole.start))?)
-}
-
-/// `mremap`. A mapping that grows always moves.
-pub(super) fn remap(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    let [start, old_length, new_length, flags, ..] = call.arguments;
-    let (old, new) = (pages(start, old_length)?, pages(start, new_length)?);
-    let whole = kernel
-        .files
-        .mappings
-        .within(old.clone())
-        .find(|it| it.addresses.start <= start && old.end <= it.addresses.end);
-    let mapping = whole.ok_or(Errno::EFAULT)?.part(old.clone());
-    let mut disk = kernel.disk(call.host, b"")?;
-    let (result, hole) = match flags as i32 {
-        0 | libc::MREMAP_MAYMOVE if new.end <= old.end => (start, new.end..old.end),
-        0 => return Err(Errno::ENOMEM.into()),
-        libc::MREMAP_MAYMOVE if mapping.sharing != Sharing::Copy => {
-            let length = new.end - start;
-            let moved = call.memory.change(MemoryChange::Place { at: None, length })?;
-            (
-                kernel.add_mapping(
-                    &disk,
-                    call.memory,
-                    Mapping { addresses: moved..moved + length, ..mapping },
-                )?,
-                old,
-            )
-        }
-        _ => return Err(refuse("moved a mapping of a file in a way that is not simulated", "")),
-    };
-    if !hole.is_empty() {
-        kernel.remove_mappings(&mut disk, call.memory, hole.clone())?;
-        call.memory.change(MemoryChange::Unmap(hole.start, hole.end - hole.start))?;
-    }
-    Ok(result)
-}
-
-/// `mprotect`.
-pub(super) fn protect(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    let ([start, length, ..], access) = (call.arguments, call.integers()[2]);
-    kernel.note_access(pages(start, length)?, access)?;
-    Ok(call.memory.change(MemoryChange::Protect(start, length, access))?)
-}
-
-/// `msync`.
-pub(super) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    if let Some(outcome) = kernel.resume_sync() {
-        return outcome;
-    }
-    let addresses = pages(call.arguments[0], call.arguments[1].max(1))?;
-    let is_shared = |mapping: &&Mapping| matches!(mapping.sharing, Sharing::Shared { .. });
-    let scope = |mapping: &Mapping| {
-        let offset = |address: u64| {
-            mapping.offset
-                + (address.clamp(mapping.addresses.start, mapping.addresses.end) - mapping.addresses.start)
-        };
-        SyncScope::Bytes { file: mapping.inode, start: offset(addresses.start), end: offset(addresses.end) }
-    };
-    let scopes: Vec<_> =
-        kernel.files.mappings.within(addresses.clone()).filter(is_shared).map(scope).collect();
-    if scopes.is_empty() || call.arguments[1] == 0 || call.integers()[2] & libc::MS_SYNC == 0 {
-        return Ok(0);
-    }
-    let mut disk = kernel.disk(call.host, b"")?;
-    kernel.files.mappings.collect_all(&mut disk, call.memory)?;
-    kernel.start_file_sync(&mut disk, &scopes, 0)
 }

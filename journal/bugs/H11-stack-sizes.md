@@ -1,0 +1,15 @@
+# H11. A thread could overflow the stack that it had asked for
+
+Status: fixed
+
+**Found by** a tester of hosted nodes.
+
+**How it showed.** A thread with 64 KiB used 150, and one with 2,048 KiB used 2,100. Both passed, and Linux kills both.
+
+**Cause.** 64 KiB were added for shifting the stack's top, and the sum was rounded up to 256 KiB, all above the guard page.
+
+**Fix.** The shift now lies above the stack, and the guard page follows the size that was asked for, with 32 KiB to spare for seedbed's own
+frames. An overflow of less than that still passes. The least size is fixed, since the C library's differs between releases. It costs
+nothing.
+
+**Test.** `processes::a_node_dies_where_linux_would_kill_it_and_only_there`.

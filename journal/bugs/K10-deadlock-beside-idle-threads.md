@@ -1,0 +1,22 @@
+# K10. A deadlock passed when other threads were idle
+
+Status: fixed
+
+**Found by** a reading of the project's own journal and manual.
+
+**How it showed.** Two threads held each other's locks. With two more that waited on empty channels, 5 of 5 runs passed.
+
+**Cause.** A lock does not name its holder, so each idle thread was assumed to hold one wanted lock.
+
+**Fix.** An idle thread counts only if it could release a wanted lock: its frames point into the heap block or the static that contains the
+lock, or the code of one of its frames names that static. A thread that runs an async runtime always counts, since its tasks keep guards on
+the heap.
+
+The stack alone is not enough, because the compiler folds a static's address into the code that unlocks it. Unwinding the idle threads in a
+fork, to see which locks come free, was rejected: their waits are compiled as calls that cannot unwind.
+
+Two limits remain. An idle thread that refers to the locks' block without holding any still hides the deadlock, which then shows only as a
+missed wait. And a thread that idles for good with a guard in a box, while another waits for that lock and nothing can wake either, is now
+reported. Nothing is examined until a node is stuck with a lock wanted.
+
+**Test.** `statics-beside-idlers` and `boxed-beside-idlers` in `threads::deadlocks`. `gate` is the control, with a static lock.

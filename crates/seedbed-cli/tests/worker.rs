@@ -2,15 +2,18 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, kill_process_group, pidfd_open};
 use seedbed_fleet::builds::{BuildSource, Pack, serve_pack};
 use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{AuditFinding, SweepId};
-use seedbed_fleet::protocol::work::{AuditStage, FromWorker, Job, JobReport, JobResult, Lease, ToWorker};
+use seedbed_fleet::protocol::work::{
+    Alarm, AuditStage, FromWorker, Job, JobReport, JobResult, Lease, ToWorker,
+};
 use seedbed_fleet::wire::{Connection, LeaderStatus, Service};
 use seedbed_format::{Digest, Evidence, RunOutcome, Seeds, Series, Trace};
 use seedbed_runner::{Build, Options, Runner, Target};
@@ -84,14 +87,37 @@ impl Fleet {
             });
         }
         fs::write(files.worker(), worker_config).unwrap();
+        let worker = Self::start_worker(&files.worker());
+        Self { directory, calls, term: 0, worker }
+    }
+
+    fn start_worker(file: &Path) -> Child {
         let mut worker = Command::new(env!("CARGO_BIN_EXE_seedbed"));
-        worker
-            .arg("worker")
-            .arg(files.worker())
-            .arg("--slots=1")
-            .env("SEEDBED_LOG", "off")
-            .kill_on_drop(true);
-        Self { directory, calls, term: 0, worker: worker.spawn().unwrap() }
+        worker.arg("worker").arg(file).arg("--slots=1").env("SEEDBED_LOG", "off");
+        worker.process_group(0).kill_on_drop(true).spawn().unwrap()
+    }
+
+    /// Kills the worker, and starts another on its disk.
+    async fn restart_worker(&mut self) {
+        self.worker.kill().await.unwrap();
+        self.worker = Self::start_worker(&self.directory.path().join("worker.toml"));
+    }
+
+    fn pid(&self) -> Pid {
+        Pid::from_raw(self.worker.id().unwrap() as i32).unwrap()
+    }
+
+    /// The builds that the worker has started.
+    fn builds(&self) -> Vec<Pid> {
+        let stats = fs::read_dir("/proc")
+            .unwrap()
+            .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("stat")).ok());
+        let parent = self.worker.id().unwrap().to_string();
+        let is_child = |stat: &String| stat.rsplit(") ").next().unwrap().split(' ').nth(1) == Some(&parent);
+        stats
+            .filter(is_child)
+            .map(|stat| Pid::from_raw(stat.split(' ').next().unwrap().parse().unwrap()).unwrap())
+            .collect()
     }
 
     /// Lets the next coordinator win an election.
@@ -127,7 +153,7 @@ struct Leader {
     /// What the worker said that it held when it joined.
     held: Vec<Job>,
     reports: Vec<JobReport>,
-    alarms: Vec<Job>,
+    alarms: Vec<Alarm>,
     /// What the worker said that it kept, if it is draining.
     kept: Option<Vec<Job>>,
     downloads: u32,
@@ -154,7 +180,7 @@ impl Leader {
                     let (manifest, source) = (CANARIES.manifest().clone(), BuildSource::Coordinator(1));
                     self.tell(ToWorker::BuildSource { build_file, manifest, source }).await;
                 }
-                Ok(FromWorker::Alarm(job, _)) => self.alarms.push(job),
+                Ok(FromWorker::Alarm(alarm)) => self.alarms.push(alarm),
                 Ok(FromWorker::Drain(kept)) => self.kept = Some(kept),
                 Ok(FromWorker::Join(_)) => panic!("the worker joined twice"),
                 Err(_) => self.connection.sender.beat().await.unwrap(),
@@ -212,8 +238,8 @@ async fn sigterm_lets_the_running_job_finish_and_gives_back_the_queued_one() {
     leader.tell(ToWorker::Leases(vec![canary(0, "map-order"), running, canary(2, "spin")])).await;
     passed(leader.report().await.result);
 
-    let worker = Pid::from_raw(fleet.worker.id().unwrap() as i32).unwrap();
-    kill_process(worker, Signal::TERM).unwrap();
+    // As `kill %1` or a service manager would send it.
+    kill_process_group(fleet.pid(), Signal::TERM).unwrap();
 
     assert!(unfinished(leader.report().await.result).0.contains("still running"));
     assert_eq!(leader.kept, Some(vec![job(0), job(1)]));
@@ -287,7 +313,7 @@ async fn a_failure_raises_the_alarm_and_a_pass_does_not() {
     let mut leader = fleet.elect().await;
     leader.have_done(canary(0, "abort")).await;
     passed(leader.have_done(canary(1, "map-order")).await);
-    assert_eq!(leader.alarms, [job(0)]);
+    assert_eq!(Vec::from_iter(leader.alarms.iter().map(|alarm| alarm.job)), [job(0)]);
 }
 
 #[tokio::test]
@@ -304,7 +330,8 @@ async fn a_worker_that_cannot_store_the_build_uses_no_try() {
 async fn the_sandbox_changes_no_byte_of_a_trace_or_an_artifact() {
     let mut fleet = Fleet::new();
     let mut leader = fleet.elect().await;
-    let mut unconfined = Runner::start(&BUILD, Options::default()).unwrap();
+    let mut unconfined =
+        Runner::start(&BUILD, Options { wall_limit: Some(10 * PATIENCE), ..Options::default() }).unwrap();
     let cases = ["heap-address", "os-random", "wall-clock", "thread", "real-socket", "real-file", "abort"];
     for (run, case) in (0..).zip(cases) {
         let lease = canary(run, case);
@@ -316,4 +343,53 @@ async fn the_sandbox_changes_no_byte_of_a_trace_or_an_artifact() {
             other => panic!("{case}: {other:?}"),
         }
     }
+}
+
+#[tokio::test]
+async fn an_alarm_outlives_its_worker_until_it_is_confirmed() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    leader.have_done(canary(0, "abort")).await;
+    fleet.restart_worker().await;
+
+    let mut successor = fleet.elect().await;
+    passed(successor.have_done(canary(1, "map-order")).await);
+    assert_eq!(successor.alarms, leader.alarms);
+
+    successor.tell(ToWorker::AlarmSaved(leader.alarms[0].id)).await;
+    passed(successor.have_done(canary(2, "map-order")).await);
+    let mut last = fleet.elect().await;
+    passed(last.have_done(canary(3, "map-order")).await);
+    assert_eq!(last.alarms, []);
+}
+
+#[tokio::test]
+async fn a_build_that_was_killed_while_idle_costs_the_next_run_nothing() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    leader.have_done(canary(0, "abort")).await;
+    let builds = fleet.builds();
+    assert!(!builds.is_empty());
+    for build in builds {
+        let process = pidfd_open(build, PidfdFlags::empty()).unwrap();
+        kill_process(build, Signal::KILL).unwrap();
+        poll(&mut [PollFd::new(&process, PollFlags::IN)], None).unwrap();
+    }
+    assert!(matches!(leader.have_done(canary(1, "abort")).await, JobResult::Verdict { .. }));
+}
+
+#[tokio::test]
+async fn a_cached_build_that_cannot_be_executed_costs_a_download_and_no_try() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    passed(leader.have_done(canary(0, "map-order")).await);
+    for build in fs::read_dir(fleet.cache()).unwrap() {
+        fs::set_permissions(build.unwrap().path(), fs::Permissions::from_mode(0o444)).unwrap();
+    }
+
+    // Other limits make the slot start the build again.
+    let lease = Lease { wall_limit: Some(PATIENCE), ..canary(1, "map-order") };
+    let (reason, uses_try) = unfinished(leader.have_done(lease.clone()).await);
+    assert!(!uses_try, "{reason}");
+    passed(leader.have_done(lease).await);
 }

@@ -7,7 +7,8 @@ use std::process::ExitCode;
 use seedbed_fleet::config::CoordinatorConfig;
 use seedbed_fleet::coordinator::Allocator;
 
-use super::process::{start_logging, stop_signal};
+use super::logging::Logging;
+use super::process::stop_signal;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
@@ -31,15 +32,10 @@ impl Args {
         let (mut config, endpoint) = CoordinatorConfig::load(&self.file)?;
         config.data = self.data.unwrap_or(config.data);
         config.metrics = self.metrics.or(config.metrics);
-        start_logging();
+        // A task that panicked would leave a leader that leads nothing. A dead one is replaced.
+        let _logging = Logging::start(|| std::process::abort());
         // Each worker holds a connection, and the usual soft limit is 1,024 files.
         rlimit::increase_nofile_limit(u64::MAX)?;
-        // A task that panicked would leave a leader that leads nothing. A dead one is replaced.
-        let describe = std::panic::take_hook();
-        std::panic::set_hook(Box::new(move |panic| {
-            describe(panic);
-            std::process::abort();
-        }));
         seedbed_fleet::coordinator::run(config, endpoint, stop_signal()?).await?;
         Ok(ExitCode::SUCCESS)
     }

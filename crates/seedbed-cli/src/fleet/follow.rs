@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use seedbed_fleet::client::{Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::ledger::{AuditFinding, SavedVerdict, Sweep, SweepId, SweepSpec, SweepState};
-use seedbed_format::{Plan, RunOutcome, Trace};
-use seedbed_report::{Audits, Output, Reporter, Saved, Tally, say};
+use seedbed_format::{Plan, RaisedLimits, RunOutcome, Trace};
+use seedbed_report::{Audits, Output, Reporter, Saved, Subject, Tally, say};
 use seedbed_runner::Build;
 
 use super::fetch::{keep_build, save_traces};
@@ -93,7 +93,9 @@ impl<'a> Following<'a> {
         let folder = self.files.as_ref().and_then(|files| files.folder.for_reports());
         let output = Output { sweep: Some(self.id.to_string()), json: self.json, folder };
         self.reporter.get_or_insert_with(|| {
-            let subject = subject(spec.submission_time(), spec.build, &spec.provenance, plan);
+            let limits = RaisedLimits::new(spec.wall_limit, spec.memory_limit);
+            let subject =
+                Subject { limits, ..subject(spec.submission_time(), spec.build, &spec.provenance, plan) };
             Reporter::start(Tally::new(plan.len()).with_known(*spec.known.clone()), output).about(subject)
         });
     }
@@ -118,7 +120,7 @@ impl<'a> Following<'a> {
             };
             let update = self.last.insert(update);
             report_update(reporter, &plan, update, &artifacts)?;
-            if update.load.workers > update.load.workers_benched {
+            if update.load.workers > update.load.workers_benched || !update.verdicts.is_empty() {
                 had_workers_at = Some(Instant::now());
             } else if had_workers_at.take_if(|time| time.elapsed() > IDLE_WARNING_DELAY).is_some() {
                 reporter.say(match update.load.workers {
@@ -156,7 +158,10 @@ fn report_update(
         pending: totals.audits_pending,
         abandoned: totals.audits_abandoned,
     });
-    update.unfinished.iter().for_each(|attempt| reporter.unfinished(attempt.run, &attempt.reason));
+    for attempt in &update.unfinished {
+        let whose = if attempt.by_audit { "its audit: " } else { "" };
+        reporter.unfinished(attempt.run, &format!("{whose}{}", attempt.reason));
+    }
     for saved in &update.verdicts {
         let mut verdict = saved.verdict.unpack()?;
         // An inconclusive verdict counts its attempts itself.

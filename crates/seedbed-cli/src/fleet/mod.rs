@@ -6,6 +6,7 @@ mod coordinator;
 mod fetch;
 mod follow;
 mod keys;
+mod logging;
 mod process;
 mod sweep;
 mod sweeps;

@@ -10,7 +10,7 @@ use seedbed_fleet::worker;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::Notify;
 
-use super::process::start_logging;
+use super::logging::Logging;
 
 /// Execute a cluster's runs on this machine
 ///
@@ -22,7 +22,7 @@ pub struct Args {
     /// The worker.toml that `seedbed cluster init` wrote
     #[arg(value_name = "FILE")]
     config: PathBuf,
-    /// Where to cache builds; it may be emptied at any time [default: as in FILE]
+    /// Where to cache builds and keep unconfirmed alarms [default: as in FILE]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// How many attempts to execute at once [default: as in FILE, or one for each core]
@@ -41,7 +41,9 @@ impl Args {
         config.memory_mib = self.memory_mib.or(config.memory_mib);
         // Unlike this program's path, the link still works after an upgrade has replaced the file.
         let sandbox = Sandbox::new("/proc/self/exe".as_ref(), &self.config)?;
-        start_logging();
+        let _logging = Logging::start(|| {});
+        // Each slot holds a few pipes, and the usual soft limit is 1,024 files.
+        rlimit::increase_nofile_limit(u64::MAX)?;
         // The first SIGTERM drains the worker. A second one, or Ctrl-C, ends its attempts at once.
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;

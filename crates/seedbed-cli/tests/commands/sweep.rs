@@ -203,3 +203,36 @@ fn a_sweep_stops_at_its_limit_on_failures() {
     let said = sweep_locally(&Project::new(), &runs, "--stop-after 2").exits(100).says("limit on failures");
     assert_eq!(said.last("summary")["fail"], 2);
 }
+
+#[test]
+fn a_log_that_cannot_be_written_stops_neither_a_coordinator_nor_a_worker() {
+    // A pipe that is full and has a reader, as behind a log collector that has stalled.
+    let (_reader, stalled) = std::io::pipe().unwrap();
+    let capacity = rustix::pipe::fcntl_getpipe_size(&stalled).unwrap();
+    std::io::Write::write_all(&mut &stalled, &vec![0; capacity]).unwrap();
+    let full = fs::File::create("/dev/full").unwrap();
+    for log in [std::os::fd::OwnedFd::from(stalled), full.into()] {
+        let project = Project::new();
+        let host = format!("127.{}.{}.1", fastrand::u8(1..), fastrand::u8(..));
+        project.sh(&format!("seedbed cluster init c --coordinators {host}:17411")).exits(0);
+        let servers =
+            [["coordinator", "c/coordinator-1.toml"], ["worker", "c/worker.toml"]].map(|arguments| {
+                let mut server = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+                server
+                    .args(arguments)
+                    .current_dir(project.path(""))
+                    .stderr(log.try_clone().unwrap())
+                    .spawn()
+                    .unwrap()
+            });
+        write_suite(&project, FIXED);
+
+        let sweep = "timeout 120 seedbed sweep suite.toml --build ./build --cluster c/client.toml --key one";
+        let swept = project.sh(&format!("{sweep} --detach && {sweep}"));
+
+        for mut server in servers {
+            server.kill().and_then(|()| server.wait()).unwrap();
+        }
+        swept.exits(0);
+    }
+}

@@ -17,6 +17,9 @@ use super::pack::{Pack, PackError};
 /// Ends the name of every file that the cache writes. It deletes no others.
 const SUFFIX: &str = ".build";
 
+/// Everyone may read and execute a build, since runs may belong to another user.
+const MODE: u32 = 0o555;
+
 /// A directory of builds.
 #[derive(Clone, Debug)]
 pub struct Cache {
@@ -57,6 +60,7 @@ impl Cache {
     /// The build with this digest, if an intact copy is here.
     pub fn get(&self, digest: Digest) -> Option<CachedBuild> {
         let build = CachedBuild::pin(self.path_of(digest)).ok()?;
+        fs::metadata(build.path()).ok().filter(|file| file.permissions().mode() & MODE == MODE)?;
         let found = blake3::Hasher::new().update_reader(File::open(build.path()).ok()?).ok()?.finalize();
         (Digest::from(found) == digest).then_some(build)
     }
@@ -80,8 +84,7 @@ impl Cache {
         // starting holds a copy of this descriptor for a moment. `pin` waits until every copy is closed.
         file.as_file().lock()?;
         pack.unpack_into(&mut file)?;
-        // Runs may belong to another user.
-        file.as_file().set_permissions(Permissions::from_mode(0o555))?;
+        file.as_file().set_permissions(Permissions::from_mode(MODE))?;
         let path = self.path_of(pack.manifest().digest);
         drop(file.persist(&path).map_err(io::Error::from)?);
         Ok(CachedBuild::pin(path)?)

@@ -1,6 +1,7 @@
 //! A worker's end of build distribution: it fetches builds into the cache, and serves them on the way.
 
 use std::collections::{HashMap, VecDeque};
+use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use anyhow::{Context, Result};
 use seedbed_format::Digest;
 use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
 
 use super::transfer::{self, Relay};
 use super::{BuildSource, Cache, CachedBuild, Manifest, Pack, PackError, TREE_LIFETIME};
@@ -24,6 +26,9 @@ const RETRY_MS_MAX: u64 = 2000;
 /// How many bytes of downloaded packs stay in memory, for workers that ask late. The newest stays whatever its size.
 const KEPT_BYTES_MAX: usize = 64 << 20;
 
+/// How long checking or storing a build may take, before its jobs are given back.
+const DISK_TIME_MAX: Duration = Duration::from_secs(30);
+
 /// Fetches and serves builds. Clones share the transfers in progress.
 #[derive(Clone)]
 pub struct Distributor {
@@ -33,6 +38,8 @@ pub struct Distributor {
     relays: Arc<Mutex<HashMap<Digest, std::sync::Weak<Relay>>>>,
     /// The finished transfers that are still offered, oldest first.
     kept: Arc<Mutex<VecDeque<Finished>>>,
+    /// The work on the cache that has taken too long, and has not ended.
+    overdue: TaskTracker,
 }
 
 struct Finished {
@@ -43,7 +50,7 @@ struct Finished {
 impl Distributor {
     /// A distributor that downloads into `cache`.
     pub fn new(endpoint: Endpoint, cache: Cache) -> Self {
-        Self { endpoint, cache, relays: Arc::default(), kept: Arc::default() }
+        Self { endpoint, cache, relays: Arc::default(), kept: Arc::default(), overdue: TaskTracker::new() }
     }
 
     /// Serves other workers, for ever.
@@ -74,7 +81,7 @@ impl Distributor {
         F: Future<Output = (Manifest, BuildSource)>,
     {
         let cache = self.cache.clone();
-        if let Some(cached) = spawn_blocking(move || cache.get(build)).await.map_err(std::io::Error::from)? {
+        if let Some(cached) = self.on_disk(move || cache.get(build)).await? {
             return Ok(cached);
         }
         let pack = self.download(file, ask).await;
@@ -82,7 +89,22 @@ impl Distributor {
             return Err(PackError::Damaged("it holds another build"));
         }
         let cache = self.cache.clone();
-        spawn_blocking(move || cache.insert(&pack)).await.map_err(std::io::Error::from)?
+        self.on_disk(move || cache.insert(&pack)).await?
+    }
+
+    /// Does `work`, unless the disk hangs. Until it answers again, all further work fails at once.
+    async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
+        if self.overdue.is_empty() {
+            let mut task = spawn_blocking(work);
+            if let Ok(done) = timeout(DISK_TIME_MAX, &mut task).await {
+                return Ok(done?);
+            }
+            self.overdue.spawn(task);
+        }
+        Err(io::Error::new(
+            io::ErrorKind::TimedOut,
+            format!("the cache's disk has not answered for {DISK_TIME_MAX:?}"),
+        ))
     }
 
     async fn download<F>(&self, file: Digest, mut ask: impl FnMut(bool) -> F) -> Pack
@@ -152,4 +174,29 @@ async fn call(endpoint: Endpoint, source: BuildSource) -> Result<(BuildSource, C
         BuildSource::Worker(address) => endpoint.connect_worker(address).await,
     };
     Ok((source, connection.context(source)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::config::{self, Layout, WorkerConfig};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cache_that_hangs_fails_its_builds_until_it_answers() {
+        let directory = tempfile::tempdir().unwrap();
+        let files =
+            config::init(directory.path(), &Layout { coordinators: vec!["127.0.0.1:0".into()] }).unwrap();
+        let endpoint = WorkerConfig::load(&files.worker()).unwrap().1;
+        let distributor = Distributor::new(endpoint, Cache::new(directory.path().into(), 0));
+        let (mend, mended) = std::sync::mpsc::channel::<()>();
+
+        let (hung, ()) = tokio::join!(biased; distributor.on_disk(move || mended.recv()), tokio::time::advance(DISK_TIME_MAX * 2));
+
+        assert_eq!(hung.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert!(distributor.on_disk(|| ()).await.is_err());
+        drop(mend);
+        distributor.overdue.close();
+        distributor.overdue.wait().await;
+        assert!(distributor.on_disk(|| ()).await.is_ok());
+    }
 }

@@ -79,7 +79,7 @@ async fn receive_messages(
             FromWorker::WantBuild { build_file, last_source_failed } => {
                 term.spawn(name_source(term.clone(), session, serves_at, build_file, last_source_failed))
             }
-            FromWorker::Alarm(job, alarm) => term.tell(LeaderEvent::Alarm(session, job, alarm)),
+            FromWorker::Alarm(alarm) => term.tell(LeaderEvent::Alarm(session, alarm)),
             FromWorker::Drain(kept) => term.tell(LeaderEvent::Draining(session, kept)),
             FromWorker::Join(join) => tracing::debug!("worker {} introduced itself twice", join.name()),
         }

@@ -10,14 +10,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use seedbed_format::Plan;
+use seedbed_format::protocol::Limits;
 use seedbed_runner::Dispute;
 
 use super::costs::{Class, Cost, Costs};
 use super::location::{WorkerKey, WorkerLocation};
-use crate::ledger::{Pending, SweepId};
+use crate::ledger::{Pending, Sweep, SweepId};
 use crate::protocol::work::Job;
 
-/// Sorting a million runs at once would hold up a failover, so the rest are sorted a few each tick.
+/// Sorting a million runs at once would hold up a failover, so the rest are sorted a few each tick. A run counts
+/// once more for each KiB of its parameters.
 const SORTED_AT_FIRST: usize = 1 << 16;
 const SORTED_PER_TICK: usize = 1 << 13;
 /// How far to look past urgent jobs that would be better done elsewhere.
@@ -44,6 +46,8 @@ pub(super) struct JobProgress {
     pub(super) pass_discarded: bool,
     /// Who failed to finish it.
     pub(super) failed_on: Vec<WorkerLocation>,
+    /// How many of those attempts died while another copy went on. It is 0 again once no copy is left.
+    pub(super) dead_copies: u32,
     /// For an audit, who gave the verdict, or is expected to.
     pub(super) author: Option<WorkerLocation>,
     /// For an audit that has found a mismatch, the worker that should take the next step in locating it.
@@ -61,15 +65,13 @@ pub struct Backlog {
     untouched: Vec<bool>,
     untouched_count: u64,
     /// Runs from here on are in no queue yet.
-    unsorted_from: usize,
+    pub(super) unsorted_from: usize,
     /// The next to hand out is last.
     queues: Vec<ClassQueue>,
     /// May name jobs that have since been leased, parked or settled.
     urgent: VecDeque<Job>,
     progress: HashMap<Job, JobProgress>,
-    /// The early audits whose results wait for their runs' verdicts. These are never leased. A worker ignores a
-    /// lease on a job whose result it holds, so the slot would only seem busy, and the run itself may need that
-    /// slot.
+    /// The early audits whose results wait for their runs' verdicts. These are never leased.
     pub(super) parked: HashSet<Job>,
     /// The share of the fleet that its leases take up; see [`super::holder::HeldLease::weight`].
     pub(super) weight: Duration,
@@ -78,6 +80,12 @@ pub struct Backlog {
     /// When the sweep was opened. It is cleared once the sweep gets a slot, or other runs are stopped to make
     /// room.
     pub(super) waiting_since: Option<Instant>,
+    /// How long an attempt may take, unless its scenario says otherwise.
+    pub(super) wall_limit: Duration,
+    /// Whether the sweep's build is known to have started on some worker.
+    pub(super) has_started: bool,
+    /// Until then, the workers on which it did not.
+    pub(super) not_started_on: HashSet<WorkerKey>,
 }
 
 impl Backlog {
@@ -104,20 +112,35 @@ impl Backlog {
             weight: Duration::ZERO,
             untouched_time: Duration::MAX,
             waiting_since: None,
+            wall_limit: Limits::default().cpu,
+            has_started: false,
+            not_started_on: HashSet::new(),
         };
         backlog.sort_more(SORTED_AT_FIRST);
         backlog
     }
 
+    /// Takes in what the ledger says of the sweep.
+    pub fn of(mut self, sweep: &Sweep) -> Backlog {
+        self.wall_limit = sweep.spec.wall_limit.unwrap_or(self.wall_limit);
+        self.has_started = sweep.totals.saved() > sweep.totals.inconclusive;
+        self
+    }
+
     /// Puts the next `count` untouched runs into their classes' queues.
-    fn sort_more(&mut self, count: usize) {
+    fn sort_more(&mut self, mut count: usize) {
         let mut places: HashMap<Class, usize> =
             self.queues.iter().map(|queue| queue.class).zip(0..).collect();
-        let unsorted = (self.unsorted_from..self.untouched.len()).filter(|&run| self.untouched[run]);
-        let runs: Vec<usize> = unsorted.take(count).collect();
-        self.unsorted_from = runs.last().map_or(self.untouched.len(), |last| last + 1);
-        for run in runs {
-            let class = self.class(run as u64).expect("the plan has every pending run");
+        while count > 0 && self.unsorted_from < self.untouched.len() {
+            let run = self.unsorted_from;
+            self.unsorted_from += 1;
+            if !self.untouched[run] {
+                continue;
+            }
+            let planned = self.plan.run(run as u64).expect("the plan has every pending run");
+            let bytes: usize = planned.parameters.iter().map(|(name, value)| name.len() + value.len()).sum();
+            count = count.saturating_sub(1 + (bytes >> 10));
+            let class = Class::of(&planned);
             let place = *places.entry(class).or_insert_with(|| {
                 self.queues.push(ClassQueue { class, cost: Cost::UNKNOWN, runs: VecDeque::new(), taken: 0 });
                 self.queues.len() - 1
@@ -136,6 +159,16 @@ impl Backlog {
     /// Jobs that lack a result, leased or not.
     pub(super) fn open_jobs(&self) -> u64 {
         self.untouched_count + self.progress.len() as u64
+    }
+
+    /// Whether some job is neither settled nor parked.
+    pub(super) fn has_work(&self) -> bool {
+        self.untouched_count > 0 || self.progress.keys().any(|job| !self.parked.contains(job))
+    }
+
+    /// About how many jobs wait for a lease.
+    pub(super) fn waiting_jobs(&self) -> usize {
+        self.untouched_count as usize + self.urgent.len()
     }
 
     pub(super) fn progress(&self, job: Job) -> Option<&JobProgress> {
@@ -225,14 +258,25 @@ impl Backlog {
         urgent.or_else(|| self.take_untouched(|cost| suits(&JobProgress::default(), cost)))
     }
 
+    /// Whether [`take_next`](Self::take_next) would find a job.
+    pub(super) fn has_next(&self, costs: &Costs, suits: impl Fn(&JobProgress, Cost) -> bool) -> bool {
+        let mut urgent =
+            self.urgent.iter().take(URGENT_LOOKAHEAD).filter_map(|&job| self.awaiting_a_lease(job));
+        let mut queues =
+            self.queues.iter().filter(|queue| self.untouched_count > 0 && !queue.runs.is_empty());
+        urgent.any(|progress| suits(progress, costs.estimate(progress.class)))
+            || queues.any(|queue| suits(&JobProgress::default(), queue.cost))
+    }
+
+    fn awaiting_a_lease(&self, job: Job) -> Option<&JobProgress> {
+        self.progress.get(&job).filter(|progress| progress.holders.is_empty() && !self.parked.contains(&job))
+    }
+
     /// Takes the first urgent job that `suits` the worker in question.
     fn take_urgent(&mut self, suits: impl Fn(&JobProgress) -> bool) -> Option<Job> {
         let mut index = 0;
         while index < self.urgent.len().min(URGENT_LOOKAHEAD) {
-            let job = self.urgent[index];
-            let is_wanted =
-                |progress: &&JobProgress| progress.holders.is_empty() && !self.parked.contains(&job);
-            match self.progress.get(&job).filter(is_wanted) {
+            match self.awaiting_a_lease(self.urgent[index]) {
                 Some(progress) if suits(progress) => return self.urgent.remove(index),
                 Some(_) => index += 1,
                 None => drop(self.urgent.remove(index)),

@@ -3,26 +3,25 @@
 //! A worker starts leases in order, so the leader takes the first `slots` of them to be running, and times
 //! each from the moment that it joined those. Only the leader's own monotonic clock is involved.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use super::backlog::JobProgress;
+use super::bench::Bench;
 use super::costs::{Class, Cost, Costs};
 use super::location::WorkerLocation;
+use crate::ledger::SweepId;
 use crate::protocol::work::{Job, Join};
 
 /// The most work queued behind each slot: enough to keep it busy through a failover.
 pub(super) const QUEUE_TIME_MAX: Duration = Duration::from_secs(2);
 const LEASES_PER_SLOT_MAX: usize = 512;
-/// A worker with this many strikes in a row is benched: it gets no leases for a while. Each further strike doubles
-/// that time.
-const STRIKES_TO_BENCH: u32 = 3;
-const BENCH_SECONDS_MAX: u64 = 64;
 /// A run of unknown cost counts as a straggler after this long.
 const STRAGGLER_TIME_UNKNOWN: Duration = Duration::from_secs(20);
 /// How late a run must be to count as a straggler. It allows for downloading the build.
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(2);
 const STRAGGLER_GROWTH: u32 = 16;
+const GROWTH_FOR_A_DEAD_COPY: u32 = 4;
 /// A run that has taken this long is expected to take much longer.
 const LONG_AFTER: Duration = Duration::from_secs(1);
 /// The time of a shorter run says more about the network than about its worker.
@@ -53,16 +52,24 @@ impl HeldLease {
         now - self.since > LONG_AFTER || self.cost.time.is_some_and(|time| time > QUEUE_TIME_MAX)
     }
 
-    /// Whether, by the latest estimate, one more than its `copies` might finish first. That is so if it is late, or if
-    /// its worker's `handicap`, which is how many times slower it is than an idle one, will make it late enough. Each
+    /// Whether, by the latest estimate, one more copy might finish first. That is so if it is late, or if its
+    /// worker's `handicap`, which is how many times slower it is than an idle one, will make it late enough. Each
     /// further copy waits much longer, since by then the run itself is the likelier cause.
-    pub(super) fn straggles(&self, copies: usize, handicap: f64, costs: &Costs, now: Instant) -> bool {
+    pub(super) fn straggles(
+        &self,
+        progress: &JobProgress,
+        handicap: f64,
+        costs: &Costs,
+        now: Instant,
+    ) -> bool {
         let (time, elapsed) = (costs.estimate(self.class).time, now - self.since);
         let would_be_overtaken =
             |time: Duration| time.mul_f64(handicap) > elapsed + time + time / 2 + STRAGGLER_MARGIN;
         let time_limit = time.map_or(STRAGGLER_TIME_UNKNOWN, |time| time + time / 4 + STRAGGLER_MARGIN);
-        (copies == 1 && time.is_some_and(would_be_overtaken))
-            || elapsed > time_limit.saturating_mul(STRAGGLER_GROWTH.saturating_pow(copies as u32 - 1))
+        let growth = STRAGGLER_GROWTH
+            .saturating_pow(progress.holders.len() as u32 - 1)
+            .saturating_mul(GROWTH_FOR_A_DEAD_COPY.saturating_pow(progress.dead_copies));
+        (growth == 1 && time.is_some_and(would_be_overtaken)) || elapsed > time_limit.saturating_mul(growth)
     }
 
     /// The time that a running lease still needs. One that is late is expected to be as late again.
@@ -82,8 +89,12 @@ pub(super) struct LeaseHolder {
     queued_weight: Duration,
     /// Whether its latest report was of an unfinished attempt.
     failed_last_job: bool,
-    strikes: u32,
-    benched_until: Option<Instant>,
+    /// For runs that died here, and that others finished.
+    bench: Bench,
+    /// For its own faults, such as a build that it cannot store or start. Other sweeps' builds may do well here.
+    sweep_benches: BTreeMap<SweepId, Bench>,
+    /// A sweep whose next run does not fit in its memory yet. It takes no other's runs meanwhile.
+    pub(super) reserved_for: Option<SweepId>,
     /// Whether it is finishing what it has, and takes nothing new.
     pub(super) is_draining: bool,
 }
@@ -99,8 +110,9 @@ impl LeaseHolder {
             slowness: 1.0,
             queued_weight: Duration::ZERO,
             failed_last_job: false,
-            strikes: 0,
-            benched_until: None,
+            bench: Bench::default(),
+            sweep_benches: BTreeMap::new(),
+            reserved_for: None,
             is_draining: false,
         }
     }
@@ -136,7 +148,7 @@ impl LeaseHolder {
 
     /// Whether every ordinary slot is taken, and some spare one is not.
     pub(super) fn has_spare_slot(&self, now: Instant) -> bool {
-        let is_sound = self.takes_leases(now) && self.strikes < STRIKES_TO_BENCH;
+        let is_sound = self.takes_leases(now) && !self.bench.is_on_trial();
         is_sound && (self.slots..2 * self.slots).contains(&self.running.len())
     }
 
@@ -165,7 +177,7 @@ impl LeaseHolder {
 
     /// Whether a lease would start at once. A worker back from the bench gets one at a time.
     pub(super) fn has_free_slot(&self, now: Instant) -> bool {
-        let slots = if self.strikes >= STRIKES_TO_BENCH { 1 } else { self.slots };
+        let slots = if self.bench.is_on_trial() { 1 } else { self.slots };
         self.takes_leases(now) && self.running.len() < slots
     }
 
@@ -189,53 +201,80 @@ impl LeaseHolder {
 
     /// How well it suits a job with this history, as a value to compare with other workers'.
     pub(super) fn fitness(&self, progress: &JobProgress, cost: Cost) -> Fitness {
-        let earlier = || progress.failed_on.iter().chain(&progress.author);
+        let (here, author, failed_on) = (self.location, progress.author, &progress.failed_on);
         [
-            progress.assignee.is_none_or(|assignee| assignee.machine == self.location.machine),
+            progress.assignee.is_none_or(|assignee| assignee.machine == here.machine),
             self.memory >= cost.memory,
-            earlier().all(|location| location.worker != self.location.worker),
+            // An audit that dies elsewhere is tried there again. Beside its author it would match, and prove nothing.
+            author.is_none_or(|author| author.machine != here.machine),
+            author.is_none_or(|author| author.worker != here.worker),
+            failed_on.iter().all(|location| location.worker != here.worker),
             // Broken workers fail quickly and so are often free. Left alone they would take every try.
-            progress.failed_on.is_empty() || !self.failed_last_job,
-            earlier().all(|location| location.machine != self.location.machine),
-            progress.assignee.is_none_or(|assignee| assignee == self.location),
+            failed_on.is_empty() || !self.failed_last_job,
+            failed_on.iter().all(|location| location.machine != here.machine),
+            progress.assignee.is_none_or(|assignee| assignee == here),
         ]
     }
 
-    pub(super) fn takes_leases(&self, now: Instant) -> bool {
-        !self.is_draining && !self.is_benched(now)
+    fn takes_leases(&self, now: Instant) -> bool {
+        !self.is_draining && !self.bench.holds(now)
     }
 
+    /// Whether it would take one of this sweep's jobs once it had a free slot.
+    pub(super) fn serves(&self, sweep: SweepId, now: Instant) -> bool {
+        self.takes_leases(now) && self.sweep_benches.get(&sweep).is_none_or(|bench| !bench.holds(now))
+    }
+
+    /// Whether it may be given one more of this sweep's jobs now.
+    pub(super) fn welcomes(&self, sweep: SweepId, now: Instant) -> bool {
+        let is_on_trial = self.sweep_benches.get(&sweep).is_some_and(Bench::is_on_trial);
+        self.serves(sweep, now)
+            && self.reserved_for.is_none_or(|reserved| reserved == sweep)
+            && !(is_on_trial && self.jobs().any(|job| job.sweep == sweep))
+    }
+
+    /// Whether it is benched, even if only from one sweep.
     pub(super) fn is_benched(&self, now: Instant) -> bool {
-        self.benched_until.is_some_and(|until| now < until)
+        self.sweep_benches.values().chain([&self.bench]).any(|bench| bench.holds(now))
     }
 
-    pub(super) fn note_finished(&mut self) {
+    pub(super) fn note_finished(&mut self, sweep: SweepId) {
         self.failed_last_job = false;
-        self.strikes = 0;
-        self.benched_until = None;
+        self.bench = Bench::default();
+        self.forget(sweep);
+    }
+
+    /// Drops its record with a sweep.
+    pub(super) fn forget(&mut self, sweep: SweepId) {
+        self.sweep_benches.remove(&sweep);
     }
 
     /// Records an unfinished attempt. The worker gets a strike at once if `was_its_fault` is set, or if it has just
     /// been benched and another worker could do its work. Otherwise it gets one only when another worker finishes the
     /// same job.
-    pub(super) fn note_unfinished(&mut self, was_its_fault: bool, is_alone: bool, now: Instant) {
+    pub(super) fn note_unfinished(
+        &mut self,
+        sweep: SweepId,
+        was_its_fault: bool,
+        is_alone: bool,
+        now: Instant,
+    ) {
         self.failed_last_job = true;
-        if was_its_fault || (self.strikes >= STRIKES_TO_BENCH && !is_alone) {
+        if was_its_fault {
+            self.sweep_benches.entry(sweep).or_default().strike(now);
+        } else if self.bench.is_on_trial() && !is_alone {
             self.strike(now);
         }
     }
 
-    /// Records a failure that was the worker's fault, unless it has finished something since.
+    /// Records that another worker has finished a job which died here, unless this one has finished something since.
     pub(super) fn strike(&mut self, now: Instant) {
-        if self.failed_last_job && !self.is_benched(now) {
-            self.strikes += 1;
-            let doublings = self.strikes.checked_sub(STRIKES_TO_BENCH);
-            let seconds = doublings.map(|doublings| 2u64.saturating_pow(doublings).min(BENCH_SECONDS_MAX));
-            self.benched_until = seconds.map(|seconds| now + Duration::from_secs(seconds));
+        if self.failed_last_job {
+            self.bench.strike(now);
         }
     }
 }
 
 /// The ways in which a worker suits a job, most important first, so that two of these compare in order.
-pub(super) type Fitness = [bool; 6];
-pub(super) const FITNESS_BEST: Fitness = [true; 6];
+pub(super) type Fitness = [bool; 8];
+pub(super) const FITNESS_BEST: Fitness = [true; 8];

@@ -13,31 +13,37 @@
 //! - **Long runs** are audited as they go, and share their cores with other sweeps: see `early_audits` and `sharing`.
 
 mod backlog;
+mod bench;
 mod costs;
 mod early_audits;
 mod holder;
 mod location;
+mod placement;
 mod sharing;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use seedbed_format::{Run, Verdict};
-use seedbed_runner::Dispute;
+use seedbed_runner::{Dispute, TRIES};
 
 pub use backlog::Backlog;
 use backlog::JobProgress;
 use costs::{Class, Cost, Costs};
-use holder::{FITNESS_BEST, HeldLease, LeaseHolder, QUEUE_TIME_MAX};
+use holder::{HeldLease, LeaseHolder, QUEUE_TIME_MAX};
 pub use location::{WorkerKey, WorkerLocation};
+use placement::Placement;
 
 use crate::ledger::SweepId;
 use crate::protocol::work::{Job, Join};
 
 /// How often [`Dispatcher::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
+
+/// A build that has started nowhere is blamed once it has failed on this many workers, or on all.
+const WORKERS_TO_BLAME_A_BUILD: usize = 16;
 
 /// What one worker is to be told. Cancellations go first.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -85,6 +91,8 @@ pub struct Dispatcher {
     holders: BTreeMap<WorkerKey, LeaseHolder>,
     costs: Costs,
     orders: BTreeMap<WorkerKey, WorkerOrders>,
+    /// The workers whose running jobs may have changed.
+    changed: BTreeSet<WorkerKey>,
     held_until: Option<Instant>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
@@ -119,11 +127,12 @@ impl Dispatcher {
             self.cancel(worker, job, now);
         }
         self.backlogs.remove(&sweep);
+        self.holders.values_mut().for_each(|holder| holder.forget(sweep));
     }
 
-    /// How many of a sweep's runs and audits lack a result, if it is open.
-    pub fn open_jobs(&self, sweep: SweepId) -> Option<u64> {
-        self.backlogs.get(&sweep).map(Backlog::open_jobs)
+    /// Whether a sweep has a job that is leased, or will be.
+    pub fn has_work(&self, sweep: SweepId) -> bool {
+        self.backlogs.get(&sweep).is_some_and(Backlog::has_work)
     }
 
     /// Adds a worker, which must not be present. It keeps the jobs that it holds if they are still needed.
@@ -147,7 +156,7 @@ impl Dispatcher {
     /// Removes a worker and requeues its jobs. Returns those that it had started.
     pub fn leave(&mut self, worker: WorkerKey, now: Instant) -> Vec<Job> {
         let Some(holder) = self.holders.get(&worker) else { return Vec::new() };
-        let started = holder.running.iter().map(|held| held.job).collect();
+        let started = self.running(worker);
         for job in holder.jobs().collect::<Vec<_>>() {
             self.release(worker, job, now);
             self.requeue(job);
@@ -171,9 +180,10 @@ impl Dispatcher {
     pub fn finished(&mut self, worker: WorkerKey, job: Job, verdict: Option<&Verdict>, now: Instant) {
         self.holders.entry(worker).and_modify(|holder| holder.learn_slowness(job, &self.costs, now));
         self.release(worker, job, now);
-        self.holders.entry(worker).and_modify(LeaseHolder::note_finished);
+        self.holders.entry(worker).and_modify(|holder| holder.note_finished(job.sweep));
         let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
         backlog.waiting_since = None;
+        backlog.has_started = true;
         if let (Some(class), Some(verdict)) = (backlog.class(job.run), verdict) {
             self.costs.learn(class, verdict);
         }
@@ -187,12 +197,17 @@ impl Dispatcher {
     /// [`audit_again`](Self::audit_again), [`continue_dispute`](Self::continue_dispute) or [`drop_job`](Self::drop_job).
     pub fn finished_early_audit(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         self.release(worker, job, now);
-        self.holders.entry(worker).and_modify(LeaseHolder::note_finished);
+        self.holders.entry(worker).and_modify(|holder| holder.note_finished(job.sweep));
         let Some(backlog) = self.backlogs.get_mut(&job.sweep) else { return };
         backlog.parked.insert(job);
         for other in backlog.progress(job).map_or(Vec::new(), |progress| progress.holders.clone()) {
             self.cancel(other, job, now);
         }
+    }
+
+    /// Whether an audit waits after [`finished_early_audit`](Self::finished_early_audit).
+    pub fn is_parked(&self, job: Job) -> bool {
+        self.backlogs.get(&job.sweep).is_some_and(|backlog| backlog.parked.contains(&job))
     }
 
     /// A worker has seen a job fail or diverge, and is still gathering the evidence.
@@ -227,19 +242,39 @@ impl Dispatcher {
     }
 
     /// A worker could not finish a job. The job waits for [`requeue`](Self::requeue) or
-    /// [`drop_job`](Self::drop_job). Returns how many tries it has used under this leader.
-    pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) -> usize {
+    /// [`drop_job`](Self::drop_job).
+    pub fn unfinished(&mut self, worker: WorkerKey, job: Job, uses_try: bool, now: Instant) {
         self.release(worker, job, now);
         let is_alone = self.holders.len() == 1;
-        let Some(holder) = self.holders.get_mut(&worker) else { return 0 };
-        holder.note_unfinished(!uses_try, is_alone, now);
-        let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job)) else {
-            return 0;
-        };
-        if uses_try {
+        let Some(holder) = self.holders.get_mut(&worker) else { return };
+        holder.note_unfinished(job.sweep, !uses_try, is_alone, now);
+        if uses_try
+            && let Some(progress) = self.backlogs.get_mut(&job.sweep).and_then(|backlog| backlog.touch(job))
+        {
             progress.failed_on.push(holder.location);
+            progress.dead_copies += u32::from(!progress.holders.is_empty());
         }
-        progress.failed_on.len()
+    }
+
+    /// A sweep's build did not start on a worker. Returns whether the build is to blame, and not the worker: it has
+    /// started nowhere, and no other worker is trying it or is left to.
+    pub fn did_not_start(&mut self, worker: WorkerKey, sweep: SweepId) -> bool {
+        let Some(backlog) = self.backlogs.get_mut(&sweep).filter(|backlog| !backlog.has_started) else {
+            return false;
+        };
+        backlog.not_started_on.insert(worker);
+        let has_enough = backlog.not_started_on.len() >= WORKERS_TO_BLAME_A_BUILD;
+        let mut others = self.holders.iter().filter(|(other, _)| !backlog.not_started_on.contains(other));
+        others
+            .all(|(_, other)| (has_enough || other.is_draining) && other.jobs().all(|job| job.sweep != sweep))
+    }
+
+    /// Whether a job whose tries are used up may yet get its result, from a copy that is under way. A copy that
+    /// has outlasted as many others as a job has tries is taken to be stuck.
+    pub fn awaits_a_copy(&self, job: Job) -> bool {
+        let progress = self.backlogs.get(&job.sweep).and_then(|backlog| backlog.progress(job));
+        progress
+            .is_some_and(|it| !it.holders.is_empty() && (it.dead_copies < TRIES || !it.alarmed.is_empty()))
     }
 
     /// Puts a job that still lacks a result at the front of its sweep.
@@ -331,6 +366,7 @@ impl Dispatcher {
         self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * self.slots.max(1) as u32));
         self.start_early_audits(now);
         self.make_way(now);
+        self.reserve_memory(now);
 
         // Give each worker one lease in turn, so that the longest runs are spread over machines.
         let workers: Vec<WorkerKey> = self.holders.keys().copied().collect();
@@ -347,6 +383,21 @@ impl Dispatcher {
     /// What workers are to be told as a result of the calls so far.
     pub fn take_orders(&mut self) -> BTreeMap<WorkerKey, WorkerOrders> {
         std::mem::take(&mut self.orders)
+    }
+
+    /// The workers whose [`running`](Self::running) jobs may have changed since the last call.
+    pub fn take_changed(&mut self) -> BTreeSet<WorkerKey> {
+        std::mem::take(&mut self.changed)
+    }
+
+    /// The jobs that a worker is taken to have started.
+    pub fn running(&self, worker: WorkerKey) -> Vec<Job> {
+        self.holders
+            .get(&worker)
+            .into_iter()
+            .flat_map(|holder| &holder.running)
+            .map(|held| held.job)
+            .collect()
     }
 
     /// The present state, in numbers.
@@ -366,10 +417,15 @@ impl Dispatcher {
 
     /// Leases one job from the least served sweep that has one for this worker.
     fn lease_next(&mut self, worker: WorkerKey, now: Instant) -> bool {
-        let placement = Placement { holders: &self.holders, holder: &self.holders[&worker], now };
         let mut backlogs: Vec<&mut Backlog> = self.backlogs.values_mut().collect();
         backlogs.sort_by_key(|backlog| backlog.weight);
         let job = backlogs.into_iter().find_map(|backlog| {
+            let placement = Placement {
+                holders: &self.holders,
+                holder: &self.holders[&worker],
+                sweep: backlog.sweep,
+                now,
+            };
             backlog.take_next(&self.costs, |progress, cost| placement.suits(progress, cost))
         });
         job.inspect(|&job| self.lease(worker, job, now)).is_some()
@@ -394,14 +450,22 @@ impl Dispatcher {
                 self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
             let Some(fastest) = idle.first() else { return };
             let handicap = self.holders[&from].slowness / self.holders[fastest].slowness;
-            let straggles = !progress.pass_discarded
-                && held.straggles(progress.holders.len(), handicap, &self.costs, now);
+            let straggles = !progress.pass_discarded && held.straggles(progress, handicap, &self.costs, now);
             if !is_queued && !straggles {
                 continue;
             }
+            // An audit that is late on another machine may be hanging there, and a match beside its author would hide
+            // that. So it is left to reach its limit, unless it never does.
+            let (holder, sweep) = (self.holders[&from].location, held.job.sweep);
+            let barred = progress.author.filter(|author| {
+                !author.shares_machine_with(holder)
+                    && now - held.since < self.backlogs[&sweep].wall_limit.saturating_mul(2)
+            });
             let suits = |worker: &WorkerKey| {
-                let placement = Placement { holders: &self.holders, holder: &self.holders[worker], now };
+                let placement =
+                    Placement { holders: &self.holders, holder: &self.holders[worker], sweep, now };
                 !progress.holders.contains(worker)
+                    && barred.is_none_or(|author| !author.shares_machine_with(placement.holder.location))
                     && placement.holder.has_free_slot(now)
                     && placement.suits(progress, held.cost)
             };
@@ -425,9 +489,7 @@ impl Dispatcher {
 
     fn cancel(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         self.release(worker, job, now);
-        let order = self.orders.entry(worker).or_default();
-        order.lease.retain(|grant| grant.job != job);
-        order.cancel.push(job);
+        self.orders.entry(worker).or_default().cancel.push(job);
     }
 
     fn settle(&mut self, job: Job, now: Instant) -> JobProgress {
@@ -454,39 +516,27 @@ impl Dispatcher {
             holders.push(worker);
             backlog.weight += held.weight();
             self.holders.get_mut(&worker).expect("only a present worker holds jobs").add(held);
+            self.changed.insert(worker);
         }
         Some(held.cost)
     }
 
-    /// Undoes [`hold`](Self::hold), if it was done.
+    /// Undoes [`hold`](Self::hold), if it was done, and withdraws the lease if it has not been sent.
     fn release(&mut self, worker: WorkerKey, job: Job, now: Instant) {
         let Some(held) = self.holders.get_mut(&worker).and_then(|holder| holder.remove(job, now)) else {
             return;
         };
+        self.orders.entry(worker).and_modify(|orders| orders.lease.retain(|grant| grant.job != job));
+        self.changed.insert(worker);
         let backlog = self.backlogs.get_mut(&job.sweep).expect("closing a sweep releases its jobs first");
         backlog.weight -= held.weight();
         if let Some(progress) = backlog.touch(job) {
             progress.holders.retain(|&holder| holder != worker);
             progress.alarmed.retain(|&holder| holder != worker);
             progress.pass_discarded &= !progress.alarmed.is_empty();
+            if progress.holders.is_empty() {
+                progress.dead_copies = 0;
+            }
         }
-    }
-}
-
-/// Decides whether one worker should take a job.
-struct Placement<'a> {
-    holders: &'a BTreeMap<WorkerKey, LeaseHolder>,
-    holder: &'a LeaseHolder,
-    now: Instant,
-}
-
-impl Placement<'_> {
-    /// Whether the job fits, and no other worker would suit it better. Some worker is always the best, so
-    /// a job waits only for that one's next free slot.
-    fn suits(&self, progress: &JobProgress, cost: Cost) -> bool {
-        let fitness = self.holder.fitness(progress, cost);
-        let better =
-            |other: &LeaseHolder| other.takes_leases(self.now) && other.fitness(progress, cost) > fitness;
-        self.holder.has_room_for(cost) && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }
 }

@@ -3,6 +3,7 @@
 //! Fair shares take effect only as slots come free, which takes minutes when long runs fill them all. So each long run
 //! may share its core with one run of another sweep, in a *spare slot*. The long run is slowed meanwhile, and no work is
 //! lost. Only if a new sweep gets no slot of either kind, usually for want of memory, are runs stopped to make way.
+//! A sweep whose runs need more memory than one freed slot leaves has workers reserved for it.
 
 use std::time::{Duration, Instant};
 
@@ -59,10 +60,32 @@ impl Dispatcher {
         if let Some(queued) = holder.queued.iter().find(|held| held.job.sweep == sweep) {
             return (queued.cost.memory <= room).then_some(queued.job);
         }
-        let placement = Placement { holders: &self.holders, holder, now };
+        let placement = Placement { holders: &self.holders, holder, sweep, now };
         let backlog = self.backlogs.get_mut(&sweep)?;
         backlog
             .take_next(&self.costs, |progress, cost| cost.memory <= room && placement.suits(progress, cost))
+    }
+
+    /// Keeps workers for each sweep that has less than its share, and whose runs do not fit in their memory. Smaller
+    /// runs would otherwise fill each slot as it came free, for ever.
+    pub(super) fn reserve_memory(&mut self, now: Instant) {
+        self.holders.values_mut().for_each(|holder| holder.reserved_for = None);
+        let share = self.backlogs.values().map(|backlog| backlog.weight).sum::<Duration>()
+            / self.backlogs.len() as u32;
+        for backlog in self.backlogs.values().filter(|backlog| backlog.weight < share) {
+            let wanted = (self.holders.len() / self.backlogs.len()).min(backlog.waiting_jobs()).max(1);
+            let sweep = backlog.sweep;
+            let blocked: Vec<WorkerKey> = (self.holders.values())
+                .map(|holder| Placement { holders: &self.holders, holder, sweep, now })
+                .filter(|place| backlog.has_next(&self.costs, |progress, cost| place.is_best(progress, cost)))
+                .take(wanted)
+                .filter(|place| !backlog.has_next(&self.costs, |progress, cost| place.suits(progress, cost)))
+                .map(|place| place.holder.location.worker)
+                .collect();
+            for worker in blocked {
+                self.holders.entry(worker).and_modify(|holder| holder.reserved_for = Some(sweep));
+            }
+        }
     }
 
     /// Stops runs for each new sweep that has had no slot, once, and up to its share. The oldest runs go on, so all

@@ -238,7 +238,7 @@ fn event_of(session: SessionId, message: FromWorker) -> LeaderEvent {
         FromWorker::Reports(reports) => {
             LeaderEvent::Reports(session, reports.into_iter().map(Into::into).collect(), Arc::new(()))
         }
-        FromWorker::Alarm(job, alarm) => LeaderEvent::Alarm(session, job, alarm),
+        FromWorker::Alarm(alarm) => LeaderEvent::Alarm(session, alarm),
         FromWorker::Drain(kept) => LeaderEvent::Draining(session, kept),
         FromWorker::WantBuild { .. } => unreachable!("simulated builds arrive by themselves"),
     }

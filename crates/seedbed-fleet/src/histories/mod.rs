@@ -36,7 +36,7 @@ use world::{Summary, World};
 const HISTORIES: u64 = 20_000;
 
 /// Each must happen in at least one history of a thousand, or the histories would prove little about it.
-const SITUATIONS: [&str; 14] = [
+const SITUATIONS: [&str; 17] = [
     "a sweep outlived its leader",
     "a worker joined with unconfirmed reports",
     "a coordinator rejoined on an empty disk",
@@ -51,6 +51,9 @@ const SITUATIONS: [&str; 14] = [
     "a run was inconclusive",
     "an audit found a mismatch",
     "an audit was abandoned",
+    "an alarm outlived its worker",
+    "an attempt beat its cancellation",
+    "an attempt vanished with its leader",
 ];
 
 #[test]

@@ -13,7 +13,7 @@ use crate::ledger::{
     AuditFinding, CommandEffect, LedgerView, QueryError, Refusal, SavedVerdict, SweepId, SweepState,
     is_repeatable,
 };
-use crate::protocol::work::{Job, JobReport, JobResult};
+use crate::protocol::work::{Job, JobResult};
 
 /// Once the faults have ended, the ledger must change at least this often until nothing is left to do. A worker may
 /// be benched for 64 s.
@@ -22,16 +22,20 @@ const STALL_MAX: Duration = Duration::from_secs(100);
 const HISTORY_MAX: Duration = Duration::from_secs(1800);
 
 /// What a report says.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Claim {
-    has_verdict: bool,
-    /// Whether its attempt saw the run fail, even if it then died.
-    saw_failure: bool,
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Claim {
+    Verdict,
+    Mismatch,
+    Other,
 }
 
 impl Claim {
-    pub fn of(report: &JobReport, saw_failure: bool) -> Claim {
-        Claim { has_verdict: matches!(report.result, JobResult::Verdict { .. }), saw_failure }
+    pub fn of(result: &JobResult) -> Claim {
+        match result {
+            JobResult::Verdict { .. } => Claim::Verdict,
+            JobResult::Disputed(_) => Claim::Mismatch,
+            _ => Claim::Other,
+        }
     }
 }
 
@@ -44,7 +48,7 @@ pub(super) struct Promises {
     state: State,
     /// The verdicts of each sweep, as a client has read them.
     seen: BTreeMap<SweepId, Vec<SavedVerdict>>,
-    /// The jobs of confirmed reports whose attempts saw their runs fail.
+    /// The jobs of the alarms that workers were told to forget.
     failures: BTreeSet<Job>,
     changed_at: Duration,
 }
@@ -85,19 +89,31 @@ impl World {
         }
     }
 
-    /// A worker is told to forget a verdict only once the run has one, or needs none.
+    /// A worker has been told to forget an alarm, so that job's run may never be green.
+    pub fn note_failure(&mut self, job: Job) {
+        self.promises.failures.insert(job);
+    }
+
+    /// A worker is told to forget a result only once it is stored, or the run needs none.
     pub fn check_confirmation(&mut self, job: Job, claim: Claim) {
-        if claim.saw_failure {
-            self.promises.failures.insert(job);
-        }
-        let ledger = self.promises.ledger();
-        // An erratic run's pass may be discarded, because another attempt has seen it fail.
-        if claim.has_verdict
-            && self.workload.nature_of(job) != Nature::Erratic
-            && ledger.sweep(job.sweep).is_ok_and(|sweep| sweep.state == SweepState::Open)
-        {
-            assert!(ledger.verdict(job.sweep, job.run).unwrap().is_some(), "{job:?} was confirmed unsaved");
-        }
+        let (ledger, Job { sweep, run, .. }) = (self.promises.ledger(), job);
+        let Ok(is_open) = ledger.sweep(sweep).map(|sweep| sweep.state == SweepState::Open) else { return };
+        let is_stored = match claim {
+            Claim::Verdict if job.is_audit() => {
+                !is_open
+                    || self.workload.nature_of(job) == Nature::Erratic
+                    || !ledger.early_results(sweep, run).unwrap().is_empty()
+            }
+            // An erratic run's pass may be discarded, because another attempt has seen it fail.
+            Claim::Verdict => {
+                !is_open
+                    || self.workload.nature_of(job) == Nature::Erratic
+                    || ledger.verdict(sweep, run).unwrap().is_some()
+            }
+            Claim::Mismatch => ledger.audit(sweep, run).unwrap().is_some_and(|audit| audit.is_mismatch()),
+            Claim::Other => true,
+        };
+        assert!(is_stored, "{job:?} was confirmed unsaved");
     }
 
     /// Once the faults have ended, every sweep ends, every worker lets go of every job, and a draining one exits.
@@ -146,6 +162,10 @@ impl World {
         let is_finished = sweep.as_ref().is_some_and(|sweep| sweep.state == SweepState::Finished);
         assert!(is_finished || !planned.must_finish(), "sweep {id} was cut short");
         let Some(sweep) = sweep else { return situations };
+        let listed = ledger.unfinished(id, 0..u64::MAX, usize::MAX).unwrap();
+        if listed.iter().any(|attempt| attempt.reason.contains("a new leader")) {
+            situations.push("an attempt vanished with its leader");
+        }
         for (run, &nature) in (0..).zip(&planned.runs) {
             let name = format!("run {run} of sweep {id}, which {nature:?},");
             let Some(saved) = ledger.verdict(id, run).unwrap() else {

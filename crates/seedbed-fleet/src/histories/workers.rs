@@ -1,6 +1,6 @@
 //! A simulated worker: the driver of a [`Worker`], with slots whose attempts only take time.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -10,7 +10,7 @@ use super::promises::Claim;
 use super::workload::BUILD;
 use super::world::{Event, Theme, World};
 use crate::coordinator::leader::SessionId;
-use crate::protocol::work::{FromWorker, Job, JobResult, Join, Lease, ToWorker};
+use crate::protocol::work::{Alarm, FromWorker, Job, JobResult, Join, Lease, ToWorker};
 use crate::worker::machine::{Worker, WorkerEffect};
 
 /// How often a worker looks for a leader.
@@ -38,6 +38,8 @@ pub(super) struct Host {
     slots: u32,
     /// Until this time it cannot store builds.
     pub disk_mended_at: Duration,
+    /// The alarms on its disk, by id.
+    pub alarms: BTreeMap<u64, Alarm>,
     pub process: Option<WorkerProcess>,
 }
 
@@ -48,8 +50,6 @@ pub(super) struct WorkerProcess {
     build: Download,
     /// By id.
     attempts: BTreeMap<u64, Attempt>,
-    /// The jobs whose latest attempts here raised an alarm.
-    alarmed: BTreeSet<Job>,
     /// What the reports that it has sent say.
     claims: BTreeMap<Job, Claim>,
     pub is_draining: bool,
@@ -77,21 +77,26 @@ impl Host {
             machine: format!("machine-{}", random.u32(..3)),
             slots: random.u32(1..=slots_max),
             disk_mended_at: Duration::ZERO,
+            alarms: BTreeMap::new(),
             process: None,
         };
         (0..count).map(host).collect()
     }
 
-    /// The jobs that its worker holds.
+    /// The jobs that its worker holds, or has an alarm for.
     pub fn held(&self) -> Vec<Job> {
-        self.process.as_ref().map_or(Vec::new(), |process| process.worker.held())
+        self.process.as_ref().map_or(Vec::new(), |process| {
+            process.worker.held().into_iter().chain(self.alarms.values().map(|alarm| alarm.job)).collect()
+        })
     }
 }
 
 impl World {
     pub fn start_worker(&mut self, index: usize) {
         let (id, now) = (self.next_id(), self.now());
-        let Host { machine, slots, process: process @ None, .. } = &mut self.hosts[index] else { return };
+        let Host { machine, slots, alarms, process: process @ None, .. } = &mut self.hosts[index] else {
+            return;
+        };
         let identity = Join {
             machine: machine.clone(),
             process: id as u32,
@@ -101,16 +106,20 @@ impl World {
             held: vec![],
             glibc: None,
         };
+        let (mut worker, has_alarms) = (Worker::new(identity, now), !alarms.is_empty());
+        alarms.values().for_each(|alarm| worker.handle_alarm(alarm.clone()));
         *process = Some(WorkerProcess {
             id,
-            worker: Worker::new(identity, now),
+            worker,
             session: None,
             build: Download::NotBegun,
             attempts: BTreeMap::new(),
-            alarmed: BTreeSet::new(),
             claims: BTreeMap::new(),
             is_draining: false,
         });
+        if has_alarms {
+            self.reach("an alarm outlived its worker");
+        }
         self.tell_worker(index, Duration::ZERO, WorkerEvent::Tick);
     }
 
@@ -146,10 +155,11 @@ impl World {
                 process.build = Download::NotBegun;
                 process.worker.handle_build_failed(*BUILD, "the disk is full", false);
             }
-            WorkerEvent::Alarm(attempt, alarm) => {
-                if let Some(&Attempt { slot, job }) = process.attempts.get(&attempt) {
-                    process.alarmed.insert(job);
-                    process.worker.handle_alarm(slot, alarm);
+            WorkerEvent::Alarm(id, seen) => {
+                if let Some(&Attempt { job, .. }) = process.attempts.get(&id) {
+                    let alarm = Alarm { id, job, seen };
+                    process.worker.handle_alarm(alarm.clone());
+                    self.hosts[index].alarms.insert(id, alarm);
                 }
             }
             WorkerEvent::Ended(attempt, result) => {
@@ -188,13 +198,13 @@ impl World {
 
     fn handle_message(&mut self, index: usize, message: ToWorker) {
         let now = self.now();
-        let WorkerProcess { worker, claims, alarmed, .. } = self.worker_at(index);
+        let WorkerProcess { worker, claims, .. } = self.worker_at(index);
         match message {
             ToWorker::Leases(leases) => leases.into_iter().for_each(|lease| worker.handle_lease(lease)),
-            ToWorker::Cancel(jobs) => jobs.into_iter().for_each(|job| worker.handle_cancel(job)),
+            ToWorker::Cancel(jobs) => worker.handle_cancel(&jobs),
+            ToWorker::AlarmSaved(id) => worker.handle_alarm_saved(id),
             ToWorker::Confirmed(jobs) => {
                 jobs.iter().for_each(|&job| worker.handle_confirmed(job, now));
-                alarmed.retain(|job| !jobs.contains(job));
                 for (job, claim) in Vec::from_iter(jobs.into_iter().map(|job| (job, claims.remove(&job)))) {
                     self.check_confirmation(job, claim.expect("only a report that was sent is confirmed"));
                 }
@@ -209,6 +219,10 @@ impl World {
             match effect {
                 WorkerEffect::Send(message) => self.send(index, message),
                 WorkerEffect::Interrupt(slot) => self.interrupt(index, slot),
+                WorkerEffect::Forget(id) => {
+                    let alarm = self.hosts[index].alarms.remove(&id).expect("an alarm is forgotten once");
+                    self.note_failure(alarm.job);
+                }
                 WorkerEffect::Recheck(_) => self.worker_at(index).build = Download::NotBegun,
             }
         }
@@ -227,6 +241,11 @@ impl World {
             self.tell_worker(index, time - now, WorkerEvent::Wake);
         }
         if is_drained {
+            assert!(
+                self.worker_at(index).claims.is_empty(),
+                "a drained worker exits with unconfirmed reports"
+            );
+            assert_eq!(self.hosts[index].held(), [], "a drained worker exits with jobs or alarms");
             self.stop_worker(index);
         }
     }
@@ -235,9 +254,12 @@ impl World {
         let process = self.worker_at(index);
         let session = process.session.expect("a worker sends only in a session");
         if let FromWorker::Reports(reports) = &message {
-            let claims = reports.iter().map(|it| (it.job, Claim::of(it, process.alarmed.contains(&it.job))));
+            let claims = reports.iter().map(|it| (it.job, Claim::of(&it.result)));
             process.claims.extend(claims);
-            if reports.iter().any(|report| report.is_early_audit()) {
+            if reports
+                .iter()
+                .any(|report| report.job.is_audit() && Claim::of(&report.result) == Claim::Verdict)
+            {
                 self.reach("an early audit was reported");
             }
         }
@@ -249,7 +271,6 @@ impl World {
         let process = self.worker_at(index);
         assert!(!process.is_draining, "a draining worker starts a job");
         process.attempts.insert(id, Attempt { slot, job: lease.job });
-        process.alarmed.remove(&lease.job);
         let (time, alarm, result) = self.execute(index, &lease);
         if let Some(alarm) = alarm {
             self.tell_worker(index, time / 2, WorkerEvent::Alarm(id, alarm));
@@ -257,12 +278,14 @@ impl World {
         self.tell_worker(index, time, WorkerEvent::Ended(id, result));
     }
 
-    /// Replaces the attempt in `slot` by one that ends in a moment.
+    /// Replaces the attempt in `slot` by one that ends in a moment, unless it is taken to have ended already.
     fn interrupt(&mut self, index: usize, slot: usize) {
+        if self.has_faults() && self.one_in(4) {
+            return self.reach("an attempt beat its cancellation");
+        }
         let (id, delay) = (self.next_id(), self.latency());
-        let WorkerProcess { attempts, alarmed, .. } = self.worker_at(index);
+        let WorkerProcess { attempts, .. } = self.worker_at(index);
         let (_, attempt) = attempts.extract_if(.., |_, it| it.slot == slot).next().expect("the slot is busy");
-        alarmed.remove(&attempt.job);
         attempts.insert(id, attempt);
         self.tell_worker(index, delay, WorkerEvent::Ended(id, JobResult::unfinished("cancelled", false)));
     }

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
 use serde::{Deserialize, Serialize};
 
-use super::record::{Audit, PackedVerdict, RaisedAlarm, SweepId, SweepSpec, UnfinishedAttempt};
+use super::record::{
+    Audit, EarlyResult, PackedVerdict, RaisedAlarm, RunningJobs, SweepId, SweepSpec, UnfinishedAttempt,
+};
 
 /// The size of every chunk of a file but its last.
 pub const CHUNK_BYTES: usize = 256 << 10;
@@ -109,6 +111,20 @@ pub enum Command {
     Pause(SweepId),
     /// Opens a paused sweep again.
     Resume(SweepId),
+    /// Changes nothing, and is refused unless the sweep exists. Unlike a local read, it takes a quorum to answer.
+    Probe(SweepId),
+    /// Stores the result of an audit that began before its run had a verdict. One that differs from the verdict,
+    /// whichever comes first, is a mismatch.
+    EarlyAudit {
+        /// The run's sweep.
+        sweep: SweepId,
+        /// The run's place in the plan.
+        run: u64,
+        /// The result.
+        result: EarlyResult,
+    },
+    /// Replaces the record of what a worker has started.
+    Running(RunningJobs),
     /// Carries out a command by the rules of this earlier data format, in which it was stored.
     OfFormat(u32, Box<Command>),
 }

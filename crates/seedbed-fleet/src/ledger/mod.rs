@@ -64,8 +64,8 @@ pub use handle::Ledger;
 pub use machine::{LedgerView, QueryError};
 pub(crate) use record::is_repeatable;
 pub use record::{
-    Audit, AuditFinding, PackedVerdict, Pending, Position, RaisedAlarm, Retention, SavedVerdict, Sweep,
-    SweepId, SweepSpec, SweepState, SweepTotals, UnfinishedAttempt,
+    Audit, AuditFinding, EarlyResult, PackedVerdict, Pending, Position, RaisedAlarm, Retention, RunningJobs,
+    SavedVerdict, Sweep, SweepId, SweepSpec, SweepState, SweepTotals, UnfinishedAttempt,
 };
 pub use replica::LedgerError;
 pub use status::{Leadership, LedgerPhase, LedgerStatus, StopReason};

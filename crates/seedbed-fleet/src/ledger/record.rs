@@ -11,6 +11,7 @@ use seedbed_runner::FailureAlarm;
 use serde::{Deserialize, Serialize};
 
 use super::StoreError;
+use crate::protocol::work::Job;
 
 /// Names a sweep, as 16 hex digits. The client draws it, so that a retried submission is one sweep.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -225,6 +226,38 @@ pub struct UnfinishedAttempt {
     pub reason: String,
     /// True if the run itself hung or died; false if its machine was lost or paused.
     pub uses_try: bool,
+    /// Whether it was an attempt at the run's audit, which has tries of its own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub by_audit: bool,
+}
+
+/// The jobs that a worker has started, for a later leader to list if that worker never comes back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunningJobs {
+    /// The worker.
+    pub worker: String,
+    /// The id with which the attempts would be listed, so that they count once.
+    pub id: u64,
+    /// The jobs. Without any, the record is removed.
+    pub jobs: Vec<Job>,
+}
+
+/// How an audit ended that began before its run had a verdict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlyResult {
+    /// As in a verdict.
+    pub outcome: RunOutcome,
+    /// As in a verdict.
+    pub log_hash: Option<Digest>,
+    /// The worker that made the attempt.
+    pub worker: String,
+}
+
+impl EarlyResult {
+    /// Whether it ended as `verdict` did, with the same log.
+    pub fn agrees_with(&self, verdict: &PackedVerdict) -> bool {
+        (self.outcome, self.log_hash) == (verdict.outcome, verdict.log_hash)
+    }
 }
 
 /// A worker's notice that a run failed or diverged, sent before it has replayed and shrunk the run.

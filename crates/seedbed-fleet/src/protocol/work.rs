@@ -2,8 +2,8 @@
 //!
 //! A session opens with [`FromWorker::Join`]. The leader then pushes leases, enough to fill the worker's
 //! slots and a short queue behind them, and the worker starts them in the order given. A worker keeps each
-//! report until it is confirmed, and sends it again in every new session. A confirmation answers one report, in the
-//! session that carried it.
+//! report and each alarm until it is confirmed, and sends it again in every new session. A confirmation answers one
+//! of them, in the session that carried it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -25,8 +25,12 @@ pub const VERDICT_BYTES_MAX: usize = 1 << 20;
 /// The coverage name that counts how many names [`cut_to_fit`] removed from a verdict.
 const NAMES_CUT: &str = "names cut from a run's report";
 
+/// The unmet `sometimes` that stands for those which [`cut_to_fit`] removed.
+const SOMETIMES_CUT: &str = "every `sometimes` fits in its run's report";
+
 /// Removes names from a verdict's coverage until the verdict is small enough, so that it is not lost for their
-/// sake. A pass keeps its checks and its `sometimes`, since they decide whether its sweep is green.
+/// sake. Its `sometimes` decide whether its sweep is green, so a pass keeps them all. A failure, which may be known,
+/// loses them last and gets an unmet one in their place.
 pub fn cut_to_fit(verdict: &mut Verdict) {
     fn halve<T>(names: &mut BTreeMap<String, T>) -> u64 {
         let middle = names.keys().nth(names.len() / 2).cloned();
@@ -37,8 +41,21 @@ pub fn cut_to_fit(verdict: &mut Verdict) {
         let coverage = &mut verdict.coverage;
         coverage.reached.remove(NAMES_CUT);
         let mut removed = halve(&mut coverage.reached);
+        if removed == 0 {
+            removed = halve(&mut coverage.exercised);
+        }
         if verdict.outcome != RunOutcome::Pass {
-            removed += halve(&mut coverage.exercised) + halve(&mut coverage.sometimes);
+            if removed == 0
+                && let Some(middle) =
+                    coverage.open_windows.iter().nth(coverage.open_windows.len() / 2).cloned()
+            {
+                removed = coverage.open_windows.split_off(&middle).len() as u64;
+            }
+            if removed == 0 {
+                coverage.sometimes.remove(SOMETIMES_CUT);
+                removed = halve(&mut coverage.sometimes);
+                coverage.sometimes.insert(SOMETIMES_CUT.into(), false);
+            }
         }
         if removed == 0 {
             return;
@@ -114,10 +131,21 @@ pub enum FromWorker {
         /// Whether the source last named for it let this worker down.
         last_source_failed: bool,
     },
-    /// A running job has failed or diverged, and its report will follow. No later attempt may pass it.
-    Alarm(Job, FailureAlarm),
+    /// An attempt has failed or diverged. Its report follows, unless it is cancelled or its worker dies.
+    Alarm(Alarm),
     /// The worker is draining. It will report these jobs, has dropped all others, and ignores further leases.
     Drain(Vec<Job>),
+}
+
+/// Notice that an attempt has failed or diverged. No later attempt may pass its run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alarm {
+    /// Drawn at random. [`ToWorker::AlarmSaved`] names it.
+    pub id: u64,
+    /// The attempt's job.
+    pub job: Job,
+    /// What the attempt saw.
+    pub seen: FailureAlarm,
 }
 
 /// A worker's description of itself.
@@ -154,14 +182,6 @@ pub struct JobReport {
     /// Its result.
     #[serde(with = "separately")]
     pub result: JobResult,
-}
-
-impl JobReport {
-    /// Whether this comes from an early audit: one that began before its run had a verdict, and so reports a
-    /// verdict of its own for the leader to compare.
-    pub fn is_early_audit(&self) -> bool {
-        self.job.is_audit() && matches!(self.result, JobResult::Verdict { .. })
-    }
 }
 
 /// Encodes a result apart from the message that carries it. One that the leader cannot read then ends its own
@@ -207,9 +227,24 @@ pub enum JobResult {
         /// True if the run itself hung or died; false if the worker was at fault.
         uses_try: bool,
     },
+    /// The build ended before it greeted the worker. Either may be at fault, and only the leader can tell which.
+    NotStarted {
+        /// As in [`Unfinished`](Self::Unfinished).
+        id: u64,
+        /// For people.
+        reason: String,
+    },
 }
 
 impl JobResult {
+    /// Why the job has no result, if it has none.
+    pub fn why_unfinished(&self) -> Option<&str> {
+        match self {
+            JobResult::Unfinished { reason, .. } | JobResult::NotStarted { reason, .. } => Some(reason),
+            JobResult::Verdict { .. } | JobResult::Audited(_) | JobResult::Disputed(_) => None,
+        }
+    }
+
     /// An attempt that did not finish, with a new id.
     pub fn unfinished(reason: impl ToString, uses_try: bool) -> JobResult {
         JobResult::Unfinished { id: fastrand::u64(..), reason: reason.to_string(), uses_try }
@@ -223,7 +258,9 @@ pub enum ToWorker {
     Leases(Vec<Lease>),
     /// These jobs' reports are durable, or will never be needed.
     Confirmed(Vec<Job>),
-    /// These jobs are to be dropped, queued or running, without a report.
+    /// The alarm with this id is durable, or will never be needed.
+    AlarmSaved(u64),
+    /// These jobs are to be dropped, queued or running. What their attempts have found by then is still sent.
     Cancel(Vec<Job>),
     /// Where to download a build.
     BuildSource {

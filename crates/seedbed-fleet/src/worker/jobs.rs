@@ -30,8 +30,9 @@ pub(super) struct Jobs {
 }
 
 pub(super) struct Running {
-    /// `None` once cancelled. The slot and its memory stay taken until the attempt has really ended.
-    pub job: Option<Job>,
+    pub job: Job,
+    /// The slot and its memory stay taken until the attempt has really ended.
+    pub is_cancelled: bool,
     pub build: Digest,
     memory: u64,
 }
@@ -58,13 +59,20 @@ impl Jobs {
         }
     }
 
-    /// Drops a job. Returns the slot to interrupt, if it is running.
-    pub fn cancel(&mut self, job: Job) -> Option<SlotId> {
-        self.under_way.take(&job)?;
-        self.queued.retain(|lease| lease.job != job);
-        self.slots.iter_mut().position(|slot| {
-            slot.as_mut().is_some_and(|running| running.job.take_if(|its| *its == job).is_some())
-        })
+    /// Drops some jobs, in one pass however many they are. Returns the slots to interrupt.
+    pub fn cancel(&mut self, jobs: &[Job]) -> Vec<SlotId> {
+        jobs.iter().for_each(|job| _ = self.under_way.remove(job));
+        self.queued.retain(|lease| self.under_way.contains(&lease.job));
+        let mut interrupted = Vec::new();
+        for (slot, running) in self.slots.iter_mut().enumerate() {
+            if let Some(running) =
+                running.as_mut().filter(|it| !it.is_cancelled && !self.under_way.contains(&it.job))
+            {
+                running.is_cancelled = true;
+                interrupted.push(slot);
+            }
+        }
+        interrupted
     }
 
     /// Drops the queued jobs that `select` chooses, and returns them.
@@ -94,6 +102,10 @@ impl Jobs {
 
     fn start(&mut self, slot: SlotId, next: usize) -> Option<Lease> {
         let Lease { job, build, memory, at_once, .. } = self.queued[next];
+        // A cancelled attempt at the same job may yet give the report, and a job has only one.
+        if self.in_slots().any(|other| other == job) {
+            return None;
+        }
         if !at_once && self.slots.iter().flatten().count() >= self.ordinary_slots {
             return None;
         }
@@ -102,26 +114,26 @@ impl Jobs {
         if in_use > 0 && in_use.saturating_add(memory) > self.memory {
             return None;
         }
-        self.slots[slot] = Some(Running { job: Some(job), build, memory });
+        self.slots[slot] = Some(Running { job, is_cancelled: false, build, memory });
         self.queued.remove(next)
     }
 
     /// Frees a slot, and returns what ran in it.
     pub fn finish(&mut self, slot: SlotId) -> Running {
         let running = self.slots[slot].take().expect("only a started slot finishes");
-        if let Some(job) = running.job {
-            self.under_way.remove(&job);
+        if !running.is_cancelled {
+            self.under_way.remove(&running.job);
         }
         running
     }
 
-    /// The job in `slot`, unless it was cancelled.
-    pub fn running_in(&self, slot: SlotId) -> Option<Job> {
-        self.slots[slot].as_ref()?.job
+    /// The jobs whose attempts have not ended, even if they are cancelled.
+    pub fn in_slots(&self) -> impl Iterator<Item = Job> {
+        self.slots.iter().flatten().map(|running| running.job)
     }
 
     pub fn running(&self) -> impl Iterator<Item = Job> {
-        self.slots.iter().flatten().filter_map(|running| running.job)
+        self.slots.iter().flatten().filter(|running| !running.is_cancelled).map(|running| running.job)
     }
 
     pub fn queued(&self) -> impl Iterator<Item = &Lease> {

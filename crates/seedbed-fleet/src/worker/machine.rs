@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use seedbed_format::Digest;
-use seedbed_runner::FailureAlarm;
 
 use super::Capacity;
 use super::jobs::{Jobs, SlotId};
 use super::reports::Reports;
-use crate::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease};
+use crate::protocol::work::{Alarm, FromWorker, Job, JobReport, JobResult, Join, Lease};
 
 /// While slots have work queued, their verdicts gather for this long. Short runs then share their messages and syncs.
 const GATHER_TIME: Duration = Duration::from_millis(5);
@@ -26,6 +25,8 @@ pub(crate) enum WorkerEffect {
     Interrupt(SlotId),
     /// Check this build against its digest before its next use.
     Recheck(Digest),
+    /// Remove the alarm with this id from the disk.
+    Forget(u64),
 }
 
 /// Every job that a worker holds, from its lease until its report is confirmed.
@@ -33,8 +34,8 @@ pub(crate) struct Worker {
     identity: Join,
     jobs: Jobs,
     reports: Reports,
-    /// Each is kept until its job is cancelled or its report is confirmed.
-    alarms: BTreeMap<Job, FailureAlarm>,
+    /// By id. Each is kept until it is confirmed, whatever becomes of its job.
+    alarms: BTreeMap<u64, Alarm>,
     effects: VecDeque<WorkerEffect>,
     /// Reports are not sent before this time.
     gather_until: Instant,
@@ -66,8 +67,8 @@ impl Worker {
         if self.is_draining {
             self.send(FromWorker::Drain(self.held()));
         }
-        for (job, alarm) in self.alarms.clone() {
-            self.send(FromWorker::Alarm(job, alarm));
+        for alarm in self.alarms.clone().into_values() {
+            self.send(FromWorker::Alarm(alarm));
         }
     }
 
@@ -79,8 +80,7 @@ impl Worker {
     /// Queues a lease, unless its job is held already or the worker is draining.
     pub fn handle_lease(&mut self, lease: Lease) {
         // A retry may overtake the confirmation of the attempt before it. It then waits in the queue.
-        let is_done =
-            self.reports.get(lease.job).is_some_and(|it| !matches!(it, JobResult::Unfinished { .. }));
+        let is_done = self.reports.get(lease.job).is_some_and(|it| it.why_unfinished().is_none());
         if !is_done && !self.is_draining {
             self.jobs.accept(lease);
         }
@@ -88,34 +88,45 @@ impl Worker {
 
     /// The leader no longer needs this job's report.
     pub fn handle_confirmed(&mut self, job: Job, now: Instant) {
-        if self.reports.confirm(job, now) {
-            self.alarms.remove(&job);
-        }
+        self.reports.confirm(job, now);
     }
 
-    /// Drops a job that is queued or running. A report that it has already is still sent.
-    pub fn handle_cancel(&mut self, job: Job) {
-        if self.reports.get(job).is_none() {
-            self.alarms.remove(&job);
-        }
-        self.effects.extend(self.jobs.cancel(job).map(WorkerEffect::Interrupt));
+    /// Drops jobs that are queued or running. Whatever they have found is still sent.
+    pub fn handle_cancel(&mut self, jobs: &[Job]) {
+        self.effects.extend(self.jobs.cancel(jobs).into_iter().map(WorkerEffect::Interrupt));
     }
 
-    /// The attempt in `slot` has failed or diverged, and goes on to gather the evidence.
-    pub fn handle_alarm(&mut self, slot: SlotId, alarm: FailureAlarm) {
-        if let Some(job) = self.jobs.running_in(slot) {
-            self.alarms.insert(job, alarm.clone());
-            self.send(FromWorker::Alarm(job, alarm));
-        }
+    /// An attempt has failed or diverged, in this process or an earlier one.
+    pub fn handle_alarm(&mut self, alarm: Alarm) {
+        self.alarms.insert(alarm.id, alarm.clone());
+        self.send(FromWorker::Alarm(alarm));
+    }
+
+    /// The leader no longer needs this alarm.
+    pub fn handle_alarm_saved(&mut self, id: u64) {
+        self.effects.extend(self.alarms.remove(&id).map(|_| WorkerEffect::Forget(id)));
+    }
+
+    /// Whether this alarm still awaits its confirmation.
+    pub fn holds_alarm(&self, id: u64) -> bool {
+        self.alarms.contains_key(&id)
     }
 
     /// The attempt in `slot` has ended. Returns the slot's next job if that is for the same build, since a round
     /// trip through the driver takes as long as a short run.
     pub fn handle_ended(&mut self, slot: SlotId, result: JobResult, now: Instant) -> Option<Lease> {
         let ended = self.jobs.finish(slot);
-        let job = ended.job?;
+        let job = ended.job;
+        if ended.is_cancelled {
+            // A result that beat its cancellation may contradict the one that was saved.
+            if result.why_unfinished().is_none() {
+                self.jobs.remove_queued(|lease| lease.job == job);
+                self.reports.keep(JobReport { job, result });
+            }
+            return None;
+        }
         let has_verdict = !job.is_audit() && matches!(result, JobResult::Verdict { .. });
-        if let JobResult::Unfinished { reason, .. } = &result {
+        if let Some(reason) = result.why_unfinished() {
             tracing::warn!("run {} of sweep {} did not finish: {reason}", job.run, job.sweep);
             // The cause may be a cached build that has been damaged or deleted since it was checked.
             self.effects.push_back(WorkerEffect::Recheck(ended.build));
@@ -133,7 +144,10 @@ impl Worker {
 
     /// A build cannot be had, so every queued job that needs it ends as unfinished.
     pub fn handle_build_failed(&mut self, build: Digest, reason: &str, uses_try: bool) {
-        let ends = |lease: &Lease| lease.build == build && self.reports.get(lease.job).is_none();
+        let in_slots = Vec::from_iter(self.jobs.in_slots());
+        let ends = |lease: &Lease| {
+            lease.build == build && self.reports.get(lease.job).is_none() && !in_slots.contains(&lease.job)
+        };
         for job in self.jobs.remove_queued(ends) {
             self.reports.keep(JobReport { job, result: JobResult::unfinished(reason, uses_try) });
         }
@@ -148,7 +162,10 @@ impl Worker {
 
     /// Whether the worker was told to drain, and can now stop without losing work.
     pub fn is_drained(&self) -> bool {
-        self.is_draining && self.jobs.running().next().is_none() && self.reports.are_delivered()
+        self.is_draining
+            && self.jobs.in_slots().next().is_none()
+            && self.reports.are_confirmed()
+            && self.alarms.is_empty()
     }
 
     /// The next thing to do. An alarm always comes out before its job's report.

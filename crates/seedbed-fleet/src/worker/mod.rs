@@ -1,11 +1,12 @@
 //! The worker: it executes the leader's leases in the sandbox, and reports until it is confirmed.
 //!
 //! A worker needs no leader in order to carry on with what it holds. Each new session opens with the list of
-//! its jobs, and its unconfirmed reports follow, so a failover loses no work. It keeps nothing on disk but a cache
-//! of builds, and may be killed at any moment: the leader then gives its jobs to others.
+//! its jobs, and its unconfirmed reports follow, so a failover loses no work. Its disk has only a cache
+//! of builds and its unconfirmed alarms. It may be killed at any moment: the leader then gives its jobs to others.
 //!
 //! The decisions are in `machine`, which does no I/O. This file connects it to the leader, the slots and the builds.
 
+mod alarms;
 mod capacity;
 mod jobs;
 mod local_builds;
@@ -25,6 +26,7 @@ use futures_util::future::OptionFuture;
 use tokio::sync::Notify;
 use tokio::time::{MissedTickBehavior, interval, sleep_until};
 
+use alarms::AlarmFiles;
 pub use capacity::Capacity;
 use jobs::{ATTEMPTS_PER_SLOT_MAX, SlotId};
 use local_builds::{BuildEvent, LocalBuilds};
@@ -33,7 +35,7 @@ use slot::Slot;
 
 use crate::builds::{Cache, Distributor, Glibc, PackError};
 use crate::config::WorkerConfig;
-use crate::protocol::work::{FromWorker, Join, ToWorker};
+use crate::protocol::work::{Alarm, FromWorker, Join, ToWorker};
 use crate::sandbox::Sandbox;
 use crate::wire::{Endpoint, LeaderEvent, LeaderLink, Service};
 
@@ -76,10 +78,10 @@ pub async fn run(
         held: Vec::new(),
     };
     tracing::info!("{} has {} slots and {} MiB", identity.name(), capacity.slots, capacity.memory >> 20);
-    let shared = Arc::new(Shared {
-        worker: Mutex::new(Worker::new(identity, Instant::now())),
-        changed: Notify::new(),
-    });
+    let alarm_files = AlarmFiles::new(&config.data, &config.cluster.id.to_string());
+    let mut worker = Worker::new(identity, Instant::now());
+    alarm_files.recall().into_iter().for_each(|alarm| worker.handle_alarm(alarm));
+    let shared = Arc::new(Shared { worker: Mutex::new(worker), alarm_files, changed: Notify::new() });
     let driver = Driver {
         link: LeaderLink::new(endpoint, Service::Work),
         local_builds: LocalBuilds::new(distributor.clone()),
@@ -97,6 +99,7 @@ pub async fn run(
 /// The state machine, which the slots' threads feed as well as the driver.
 struct Shared {
     worker: Mutex<Worker>,
+    alarm_files: AlarmFiles,
     /// Notified when a slot has left the driver something to do.
     changed: Notify,
 }
@@ -105,14 +108,21 @@ impl Shared {
     fn worker(&self) -> MutexGuard<'_, Worker> {
         self.worker.lock().expect("the state machine does not panic")
     }
+
+    /// Sends an alarm before it is written, so that a slow disk does not hold it up.
+    fn raise(&self, alarm: &Alarm) {
+        self.worker().handle_alarm(alarm.clone());
+        self.changed.notify_one();
+        self.alarm_files.keep(alarm);
+        if !self.worker().holds_alarm(alarm.id) {
+            self.alarm_files.forget(alarm.id);
+        }
+    }
 }
 
 fn start_slot(id: SlotId, shared: &Arc<Shared>, sandbox: &Sandbox) -> Slot {
     let [for_alarms, shared] = [shared.clone(), shared.clone()];
-    let on_alarm = move |alarm| {
-        for_alarms.worker().handle_alarm(id, alarm);
-        for_alarms.changed.notify_one();
-    };
+    let on_alarm = move |alarm| for_alarms.raise(&alarm);
     Slot::new(sandbox.prefix(), on_alarm, move |result| {
         let mut worker = shared.worker();
         let wake_at = worker.wake_at();
@@ -166,6 +176,10 @@ impl Driver {
             match effect {
                 WorkerEffect::Send(message) => self.link.send(message),
                 WorkerEffect::Interrupt(slot) => self.slots[slot].interrupt(),
+                WorkerEffect::Forget(alarm) => {
+                    let files = self.shared.alarm_files.clone();
+                    tokio::task::spawn_blocking(move || files.forget(alarm));
+                }
                 WorkerEffect::Recheck(build) => {
                     self.local_builds.recheck(build);
                     worker.queued().for_each(|lease| self.local_builds.need(lease, now));
@@ -202,9 +216,8 @@ impl Driver {
             LeaderEvent::Message(ToWorker::Confirmed(jobs)) => {
                 jobs.into_iter().for_each(|job| worker.handle_confirmed(job, now))
             }
-            LeaderEvent::Message(ToWorker::Cancel(jobs)) => {
-                jobs.into_iter().for_each(|job| worker.handle_cancel(job))
-            }
+            LeaderEvent::Message(ToWorker::AlarmSaved(id)) => worker.handle_alarm_saved(id),
+            LeaderEvent::Message(ToWorker::Cancel(jobs)) => worker.handle_cancel(&jobs),
             LeaderEvent::Message(ToWorker::BuildSource { build_file, manifest, source }) => {
                 self.local_builds.answer(build_file, &manifest, source);
             }

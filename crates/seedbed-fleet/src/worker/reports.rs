@@ -36,14 +36,6 @@ struct HeldReport {
     sent_at: Option<Instant>,
 }
 
-impl HeldReport {
-    /// How much it counts against the window and the limit on memory. An early audit counts for nothing: it is
-    /// confirmed only after its run's verdict, which this very worker may have to produce and send.
-    fn weight(&self) -> usize {
-        if self.report.is_early_audit() { 0 } else { self.bytes }
-    }
-}
-
 impl Reports {
     pub fn new() -> Self {
         Self {
@@ -63,7 +55,7 @@ impl Reports {
             return self.keep(JobReport { job, result: JobResult::unfinished(reason, true) });
         }
         let held = HeldReport { report, bytes, sent_at: None };
-        self.held_bytes += held.weight();
+        self.held_bytes += held.bytes;
         self.held.insert(job, held);
         self.unsent.push_back(job);
     }
@@ -88,29 +80,28 @@ impl Reports {
             let job = self.unsent.pop_front().expect("there is one to send");
             let held = self.held.get_mut(&job).expect("only a sent report is forgotten");
             held.sent_at = Some(now);
-            self.sent_bytes += held.weight();
+            self.sent_bytes += held.bytes;
             bytes += held.bytes;
             batch.push(held.report.clone());
         }
         batch
     }
 
-    /// Forgets a job's report, if this session has carried it. Returns whether it has.
-    pub fn confirm(&mut self, job: Job, now: Instant) -> bool {
+    /// Forgets a job's report, if this session has carried it.
+    pub fn confirm(&mut self, job: Job, now: Instant) {
         let Some(held @ HeldReport { sent_at: Some(sent_at), .. }) = self.held.get(&job) else {
-            return false;
+            return;
         };
-        let weight = held.weight();
+        let bytes = held.bytes;
         let window = if now - *sent_at <= LATE_AFTER {
-            self.window + weight
+            self.window + bytes
         } else {
-            self.window.saturating_sub(weight / 2)
+            self.window.saturating_sub(bytes / 2)
         };
         self.window = window.clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
-        self.sent_bytes -= weight;
-        self.held_bytes -= weight;
+        self.sent_bytes -= bytes;
+        self.held_bytes -= bytes;
         self.held.remove(&job);
-        true
     }
 
     pub fn get(&self, job: Job) -> Option<&JobResult> {
@@ -125,8 +116,7 @@ impl Reports {
         self.held_bytes > HELD_BYTES_MAX
     }
 
-    /// Whether all have been confirmed, except early audits that have been sent.
-    pub fn are_delivered(&self) -> bool {
-        self.unsent.is_empty() && self.held_bytes == 0
+    pub fn are_confirmed(&self) -> bool {
+        self.held.is_empty()
     }
 }

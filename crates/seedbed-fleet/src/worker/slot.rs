@@ -9,6 +9,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use nix::sys::signal::{SigSet, Signal};
 use seedbed_format::Trace;
 use seedbed_format::protocol::ProtocolError;
 use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
@@ -16,15 +17,20 @@ use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
 use super::local_builds::ReadyBuild;
 use crate::builds::{Glibc, GlibcTooOld};
 use crate::ledger::AuditFinding;
-use crate::protocol::work::{AuditStage, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
+use crate::protocol::work::{Alarm, AuditStage, JobResult, Lease, TRACE_BYTES_MAX, cut_to_fit};
 
 /// An idle slot stops its build after this long, which lets the cache evict it.
 const IDLE_MAX: Duration = Duration::from_secs(30);
+
+/// How long a cancelled attempt goes on. One that ended while the worker was paused is read meanwhile.
+const CANCEL_DELAY: Duration = Duration::from_millis(200);
 
 /// The handle of a slot's thread. Dropping it ends the attempt in progress and then the thread.
 pub(super) struct Slot {
     tasks: mpsc::Sender<SlotTask>,
     cancel: Arc<Cancel>,
+    /// That of the attempt which was interrupted last, and may not have ended yet.
+    interrupted: Arc<Cancel>,
 }
 
 struct SlotTask {
@@ -38,16 +44,22 @@ impl Slot {
     /// which may answer with another lease for the same build. A run that fails or diverges is first passed to `alarm`.
     pub fn new(
         wrapper: Vec<OsString>,
-        alarm: impl Fn(FailureAlarm) + Send + 'static,
+        alarm: impl Fn(Alarm) + Send + 'static,
         done: impl Fn(JobResult) -> Option<Lease> + Send + 'static,
     ) -> Self {
         let (tasks, inbox) = mpsc::channel::<SlotTask>();
         std::thread::spawn(move || {
+            // The SIGTERM that drains a worker may go to its whole group or service. Builds inherit this, and finish.
+            SigSet::from(Signal::SIGTERM).thread_block().expect("SIGTERM can be blocked");
             let mut started = None;
             loop {
                 match inbox.recv_timeout(IDLE_MAX) {
                     Ok(mut task) => loop {
-                        let result = execute(&mut started, &task, &wrapper, |seen| alarm(seen.clone()));
+                        let job = task.lease.job;
+                        let raise = |seen: &FailureAlarm| {
+                            alarm(Alarm { id: fastrand::u64(..), job, seen: seen.clone() })
+                        };
+                        let result = execute(&mut started, &task, &wrapper, raise);
                         let Some(next) = done(result) else { break };
                         task.lease = next;
                     },
@@ -56,7 +68,7 @@ impl Slot {
                 }
             }
         });
-        Self { tasks, cancel: Arc::default() }
+        Self { tasks, cancel: Arc::default(), interrupted: Arc::default() }
     }
 
     pub fn start(&self, lease: Lease, executable: Arc<ReadyBuild>) {
@@ -64,15 +76,21 @@ impl Slot {
         self.tasks.send(task).expect("a slot's thread outlives its handle");
     }
 
-    /// Ends the attempt in progress, which then answers as unfinished.
+    /// Ends the attempt in progress, which then answers as unfinished unless it has its result.
     pub fn interrupt(&mut self) {
-        std::mem::take(&mut self.cancel).cancel();
+        let cancel = std::mem::take(&mut self.cancel);
+        self.interrupted = cancel.clone();
+        tokio::spawn(async move {
+            tokio::time::sleep(CANCEL_DELAY).await;
+            cancel.cancel();
+        });
     }
 }
 
 impl Drop for Slot {
     fn drop(&mut self) {
-        self.interrupt();
+        self.cancel.cancel();
+        self.interrupted.cancel();
     }
 }
 
@@ -114,7 +132,7 @@ fn execute(
     kept: &mut Option<Started>,
     task: &SlotTask,
     wrapper: &[OsString],
-    alarm: impl FnOnce(&FailureAlarm),
+    alarm: impl Fn(&FailureAlarm),
 ) -> JobResult {
     let attempt = || {
         let mut started = match kept.take().filter(|started| started.suits(task)) {
@@ -122,7 +140,7 @@ fn execute(
             None => Started::new(task, wrapper)?,
         };
         let result = match &task.lease.audited {
-            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved)?,
+            Some(AuditStage::Trace(saved)) => audit(&mut started.runner, saved, alarm)?,
             Some(AuditStage::Dispute(dispute)) => JobResult::Disputed(
                 started.runner.continue_dispute(&task.lease.run, Dispute::clone(dispute))?.into(),
             ),
@@ -136,27 +154,33 @@ fn execute(
         Ok(Ok(result)) => result,
         Ok(Err(Error::Unfinished(reason))) => JobResult::unfinished(reason, true),
         Ok(Err(error @ (Error::NoScenario(_) | Error::Input(_)))) => JobResult::unfinished(error, true),
-        // A build that does not start is most likely at fault itself. That uses a try, so the run is not retried
-        // for ever.
-        Ok(Err(Error::Protocol(path, error))) => JobResult::unfinished(why_not_started(&path, error), true),
+        Ok(Err(Error::Protocol(path, error))) => not_started(&path, error),
         Ok(Err(error)) => JobResult::unfinished(error, false),
         Err(_) => JobResult::unfinished("the runner panicked; the worker's log has the message", true),
     }
 }
 
-fn why_not_started(build: &Path, error: ProtocolError) -> String {
+/// Blames this machine for a build that did not start, if it is certainly at fault.
+fn not_started(build: &Path, error: ProtocolError) -> JobResult {
+    if let Err(denied) = rustix::fs::access(build, rustix::fs::Access::EXEC_OK) {
+        return JobResult::unfinished(
+            format!("the worker cannot execute {}: {denied}", build.display()),
+            false,
+        );
+    }
     let needed = std::fs::read(build).ok().and_then(|executable| Glibc::needed_by(&executable));
-    match (GlibcTooOld::check(needed, Glibc::of_this_machine()), error) {
-        (Err(too_old), _) => too_old.to_string(),
+    let reason = match (GlibcTooOld::check(needed, Glibc::of_this_machine()), error) {
+        (Err(too_old), _) => return JobResult::unfinished(too_old, false),
         // The submitter has started this build, so it is one.
         (Ok(()), ProtocolError::NotABuild) => {
             "the build did not start; the worker's log may say why, such as a missing shared library".into()
         }
         (Ok(()), error) => format!("the build did not start: {error}"),
-    }
+    };
+    JobResult::NotStarted { id: fastrand::u64(..), reason }
 }
 
-fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce(&FailureAlarm)) -> Result<JobResult, Error> {
+fn run(runner: &mut Runner, lease: &Lease, alarm: impl Fn(&FailureAlarm)) -> Result<JobResult, Error> {
     let mut judged = runner.try_run_with_alarm(&lease.run, alarm)?;
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
@@ -169,8 +193,12 @@ fn run(runner: &mut Runner, lease: &Lease, alarm: impl FnOnce(&FailureAlarm)) ->
     Ok(JobResult::Verdict { verdict: judged.verdict.into(), trace: judged.file.into() })
 }
 
-fn audit(runner: &mut Runner, saved: &[u8]) -> Result<JobResult, Error> {
+fn audit(runner: &mut Runner, saved: &[u8], alarm: impl Fn(&FailureAlarm)) -> Result<JobResult, Error> {
     let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
     let dispute = runner.audit(&saved)?;
+    if let Some(dispute) = &dispute {
+        // Unlike the report, an alarm outlives this process.
+        alarm(&FailureAlarm { check: None, log_hash: dispute.divergence.second.log.hash });
+    }
     Ok(dispute.map_or(JobResult::Audited(AuditFinding::Match), |dispute| JobResult::Disputed(dispute.into())))
 }

@@ -3,11 +3,12 @@
 use std::time::{Duration, Instant};
 
 use seedbed_format::{Digest, Evidence, Seeds, Series, Trace};
+use seedbed_runner::FailureAlarm;
 
 use super::machine::{Worker, WorkerEffect};
 use super::reports::{HELD_BYTES_MAX, LATE_AFTER, WINDOW_BYTES_MIN};
 use crate::ledger::SweepId;
-use crate::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease};
+use crate::protocol::work::{Alarm, FromWorker, Job, JobReport, JobResult, Join, Lease};
 use crate::wire::FRAME_BYTES_MAX;
 
 const HERE: Digest = Digest([1; 32]);
@@ -129,11 +130,51 @@ fn a_job_that_is_queued_running_or_done_is_not_taken_twice() {
 fn a_cancelled_attempt_gives_no_report_even_if_its_job_is_leased_again() {
     let mut it = Fixture::new(1, [lease(0, 1), lease(1, 1)]);
     it.start();
-    (0..2).for_each(|run| it.worker.handle_cancel(job(run)));
+    it.worker.handle_cancel(&[job(0), job(1)]);
     it.worker.handle_lease(lease(0, 1));
     assert!(it.start().is_empty(), "the slot is taken until the attempt ends");
-    assert_eq!((it.end(0, verdict(0)), it.reports().len()), (None, 0));
+    assert_eq!((it.end(0, unfinished()), it.reports().len()), (None, 0));
     assert_eq!(it.start(), [0]);
+}
+
+#[test]
+fn a_result_that_beats_its_cancellation_is_the_jobs_one_report() {
+    let mut it = Fixture::new(2, [lease(0, 1)]);
+    it.start();
+    it.worker.handle_cancel(&[job(0)]);
+    it.worker.handle_lease(lease(0, 1));
+    assert!(it.start().is_empty(), "the job has one attempt at a time");
+    it.worker.handle_build_failed(HERE, "gone", false);
+    it.end(0, verdict(0));
+    assert!(matches!(it.reports()[..], [JobReport { result: JobResult::Verdict { .. }, .. }]));
+    it.worker.handle_confirmed(job(0), it.now);
+    assert_eq!(it.worker.held(), []);
+}
+
+#[test]
+fn an_alarm_is_kept_through_a_cancellation_and_a_drain_until_it_is_confirmed() {
+    for is_cancelled_first in [false, true] {
+        let mut it = Fixture::new(1, [lease(0, 1)]);
+        it.start();
+        let alarm = Alarm { id: 7, job: job(0), seen: FailureAlarm { check: None, log_hash: HERE } };
+        if is_cancelled_first {
+            it.worker.handle_cancel(&[job(0)]);
+        }
+        it.worker.handle_alarm(alarm.clone());
+        it.worker.handle_cancel(&[job(0)]);
+        it.end(0, unfinished());
+        it.worker.drain();
+        assert!(!it.worker.is_drained());
+
+        it.worker.handle_connected();
+        let mut effects = std::iter::from_fn(|| it.worker.poll_effect(it.now));
+        assert!(
+            effects
+                .any(|effect| matches!(effect, WorkerEffect::Send(FromWorker::Alarm(sent)) if sent == alarm))
+        );
+        it.worker.handle_alarm_saved(7);
+        assert!(it.worker.is_drained());
+    }
 }
 
 #[test]
@@ -168,14 +209,15 @@ fn reports_are_resent_only_as_fast_as_they_are_confirmed() {
 }
 
 #[test]
-fn an_early_audit_that_waits_for_its_verdict_holds_up_no_job_and_no_report() {
-    let audits = (0..2).map(|run| Lease { job: Job::audit(SweepId(1), run), ..lease(run, 1) });
-    let mut it = Fixture::new(1, audits.chain([lease(0, 1)]));
-    for bytes in [HELD_BYTES_MAX / 2, HELD_BYTES_MAX / 2, 0] {
-        assert_eq!(it.start().len(), 1);
-        it.end(0, verdict(bytes));
-        assert_eq!(it.reports().len(), 1);
-    }
+fn a_draining_worker_waits_for_the_confirmation_of_an_early_audit() {
+    let mut it = Fixture::new(1, [Lease { job: Job::audit(SweepId(1), 0), ..lease(0, 1) }]);
+    it.start();
+    it.worker.drain();
+    it.end(0, verdict(0));
+    let sent = it.reports();
+    assert!(!it.worker.is_drained());
+    it.worker.handle_confirmed(sent[0].job, it.now);
+    assert!(it.worker.is_drained());
 }
 
 #[test]
@@ -213,4 +255,14 @@ fn a_job_that_was_overtaken_starts_as_soon_as_its_build_arrives() {
     let mut it = Fixture::new(1, [Lease { build: ON_ITS_WAY, ..lease(0, 1) }, lease(1, 1)]);
     assert_eq!(it.start(), [1]);
     assert_eq!(it.worker.poll_start(|_| true).map(|(_, lease)| lease.job), Some(job(0)));
+}
+
+/// One pass for each job would take minutes.
+#[test]
+fn the_queue_of_a_large_worker_is_cancelled_at_once() {
+    let mut it = Fixture::new(256, (0..256 * 512).map(|run| lease(run, 0)));
+    it.start();
+    let began = Instant::now();
+    it.worker.handle_cancel(&it.worker.held());
+    assert!(it.worker.held().is_empty() && began.elapsed() < Duration::from_secs(30));
 }

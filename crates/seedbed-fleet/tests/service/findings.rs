@@ -103,5 +103,30 @@ fn names_are_cut_from_a_verdict_unless_they_decide_whether_a_pass_is_green() {
         };
         assert_eq!(cut(failed(&lease)).outcome, RunOutcome::Fail);
         assert_eq!(cut(passed(&lease, "log")).coverage.exercised.len(), 20_000);
+
+        let JobResult::Verdict { mut verdict, .. } = passed(&lease, "log") else { unreachable!() };
+        verdict.coverage.exercised = (0..60_000).map(|n| (format!("request {n} is answered"), 1)).collect();
+        cut_to_fit(&mut verdict);
+        assert!(verdict.encode().len() <= VERDICT_BYTES_MAX);
+    });
+}
+
+#[test]
+fn a_failure_loses_its_sometimes_last_and_is_then_never_green() {
+    story(async {
+        let cluster = Cluster::start(1);
+        cluster.submit(1).await;
+        let lease = cluster.worker("a").await.lease().await;
+        for (checks, held, unmet) in [(50_000, 3, "z is unmet"), (3, 50_000, "every `sometimes` fits")] {
+            let JobResult::Verdict { mut verdict, .. } = failed(&lease) else { unreachable!() };
+            let coverage = &mut verdict.coverage;
+            coverage.exercised = (0..checks).map(|n| (format!("request {n} is answered"), 1)).collect();
+            coverage.sometimes = (0..held).map(|n| (format!("request {n} is repeated"), true)).collect();
+            coverage.sometimes.insert("z is unmet".into(), false);
+            cut_to_fit(&mut verdict);
+            assert!(verdict.encode().len() <= VERDICT_BYTES_MAX);
+            let left = Vec::from_iter(verdict.coverage.sometimes.iter().filter(|(_, held)| !**held));
+            assert!(matches!(left[..], [(name, _)] if name.starts_with(unmet)), "{left:?}");
+        }
     });
 }

@@ -9,7 +9,7 @@ use seedbed_fleet::client::{self, Client, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout, WorkerConfig};
 use seedbed_fleet::coordinator;
 use seedbed_fleet::ledger::{self, SweepId, SweepSpec};
-use seedbed_fleet::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
+use seedbed_fleet::protocol::work::{Alarm, FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
 use seedbed_format::{Digest, Divergence, Evidence, LogSummary, Plan, Series, Side, Trace, VirtualTime};
 use seedbed_runner::FailureAlarm;
@@ -176,7 +176,7 @@ impl Worker {
             }
             LeaderEvent::Message(ToWorker::Leases(leases)) => {
                 // Like a real worker, it ignores a lease on a job whose result it still holds.
-                let is_done = |report: &JobReport| !matches!(report.result, JobResult::Unfinished { .. });
+                let is_done = |report: &JobReport| report.result.why_unfinished().is_none();
                 let is_new = |lease: &Lease| !self.unconfirmed.get(&lease.job).is_some_and(is_done);
                 self.leases.extend(leases.into_iter().filter(is_new))
             }
@@ -187,7 +187,8 @@ impl Worker {
                 self.leases.retain(|lease| !jobs.contains(&lease.job));
                 self.cancelled.extend(jobs);
             }
-            LeaderEvent::Message(ToWorker::BuildSource { .. }) | LeaderEvent::Lost => {}
+            LeaderEvent::Message(ToWorker::BuildSource { .. } | ToWorker::AlarmSaved(_))
+            | LeaderEvent::Lost => {}
         }
     }
 
@@ -216,9 +217,11 @@ impl Worker {
 
     /// Says that a run has failed or diverged, and that its report will follow.
     pub fn raise_alarm(&self, lease: &Lease) {
-        let alarm =
-            FailureAlarm { check: Some("the-real-bug".into()), log_hash: Digest::of(b"a failing log") };
-        self.link.send(FromWorker::Alarm(lease.job, alarm));
+        let JobResult::Verdict { verdict, .. } = failed(lease) else {
+            unreachable!("a failure is a verdict")
+        };
+        let alarm = FailureAlarm { check: Some("the-real-bug".into()), log_hash: verdict.log_hash.unwrap() };
+        self.link.send(FromWorker::Alarm(Alarm { id: fastrand::u64(..), job: lease.job, seen: alarm }));
     }
 
     /// Passes the next `count` runs that it is given.
@@ -233,6 +236,22 @@ impl Worker {
     pub async fn pass_during<T>(&mut self, work: impl Future<Output = T>) -> T {
         tokio::select! {
             () = self.pass(usize::MAX) => unreachable!(),
+            result = work => result,
+        }
+    }
+
+    /// Finds that every audit of a verdict matches while `work` lasts, and ignores other leases.
+    pub async fn match_during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let audit = async {
+            loop {
+                let lease = self.lease().await;
+                if lease.audited.is_some() {
+                    self.report(&lease, JobResult::Audited(ledger::AuditFinding::Match)).await;
+                }
+            }
+        };
+        tokio::select! {
+            () = audit => unreachable!(),
             result = work => result,
         }
     }

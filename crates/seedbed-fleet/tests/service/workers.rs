@@ -277,3 +277,95 @@ fn a_result_from_before_a_failover_is_saved_after_it() {
         assert_eq!(cluster.read(sweep, ReadUntil::Ended).await.sweep.totals.pass, 1);
     });
 }
+
+#[test]
+fn an_early_audit_is_confirmed_before_its_run_ends_and_outlives_its_worker_and_its_leader() {
+    for (log, findings) in [("log", (1, 0)), ("other", (0, 1))] {
+        story(async {
+            let mut cluster = Cluster::start(3);
+            let (sweep, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+            auditor.report(&audit, passed(&audit, log)).await;
+            drop(auditor);
+            cluster.stop_leader().await;
+            author.report(&run, passed(&run, "log")).await;
+
+            let totals = author.match_during(cluster.read(sweep, ReadUntil::Ended)).await.sweep.totals;
+            assert_eq!((totals.audit_matches, totals.audit_mismatches), findings);
+        });
+    }
+}
+
+#[test]
+fn an_audit_that_died_elsewhere_is_listed_and_no_match_beside_its_author_makes_up_for_it() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (sweep, [(mut author, run), (mut auditor, audit)]) = run_and_early_audit(&cluster).await;
+        author.report(&run, passed(&run, "log")).await;
+        auditor.report(&audit, unfinished(1, true)).await;
+        drop(auditor);
+
+        let update = author.match_during(cluster.read(sweep, ReadUntil::Ended)).await;
+        assert_eq!((update.sweep.totals.audit_matches, update.sweep.totals.audits_abandoned), (0, 1));
+        assert!(update.unfinished[0].by_audit && update.unfinished[0].reason == "reason 1");
+    });
+}
+
+#[test]
+fn an_attempt_whose_worker_vanished_with_the_leader_is_listed() {
+    story(async {
+        let mut cluster = Cluster::start(3);
+        let sweep = cluster.submit(2).await;
+        let mut doomed = cluster.worker("doomed").await;
+        let lease = doomed.lease().await;
+        // The verdict's confirmation brings the next lease, whose record a further write then follows.
+        doomed.report(&lease, passed(&lease, "log")).await;
+        let lost = doomed.lease().await;
+        doomed.report(&lease, passed(&lease, "log")).await;
+        cluster.stop_leader().await;
+        drop(doomed);
+
+        let update = cluster.worker("sound").await.pass_during(cluster.read(sweep, ReadUntil::Ended)).await;
+        let listed = Vec::from_iter(update.unfinished.iter().map(|attempt| (attempt.run, attempt.uses_try)));
+        assert_eq!(listed, [(lost.job.run, false)]);
+    });
+}
+
+fn not_started() -> JobResult {
+    JobResult::NotStarted { id: fastrand::u64(..), reason: "the build did not start".into() }
+}
+
+#[test]
+fn a_build_that_starts_on_some_worker_uses_no_try_where_it_does_not() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(2).await;
+        cluster.worker("sound").await.pass(1).await;
+        let mut broken = cluster.worker("broken").await;
+        for _ in 0..4 {
+            let lease = broken.lease().await;
+            broken.report(&lease, not_started()).await;
+        }
+        drop(broken);
+        let update = cluster.worker("sound").await.pass_during(cluster.read(sweep, ReadUntil::Ended)).await;
+        assert_eq!(update.sweep.totals.pass, 2);
+    });
+}
+
+#[test]
+fn a_build_that_starts_nowhere_closes_its_runs() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let sweep = cluster.submit(1).await;
+        let fail = async |machine| {
+            let mut worker = cluster.worker(machine).await;
+            loop {
+                let lease = worker.lease().await;
+                worker.report(&lease, not_started()).await;
+            }
+        };
+        tokio::select! {
+            _ = async { tokio::join!(fail("a"), fail("b")) } => unreachable!(),
+            update = cluster.read(sweep, ReadUntil::Ended) => assert_eq!(update.sweep.totals.inconclusive, 1),
+        }
+    });
+}

@@ -1,43 +1,34 @@
 //! Records what audits find, and passes a dispute between its two workers until they find the first event that
 //! differs.
 
-use std::time::Instant;
-
-use bytes::Bytes;
 use metrics::counter;
 use seedbed_format::Verdict;
-use seedbed_runner::{Dispute, DisputeRole, TRIES};
+use seedbed_runner::{Dispute, DisputeRole};
 
 use super::reports::OpenReport;
+use super::runs::REASONS_MAX;
 use super::validation::clip;
-use super::writes::{SaveOf, Write};
+use super::writes::Write;
 use super::{Context, Leader, found};
 use crate::dispatch::WorkerLocation;
 use crate::ledger::{
-    Audit, AuditFinding, Command, CommandResult, LedgerView, QueryError, Refusal, SavedVerdict, StoreError,
-    SweepId, is_repeatable,
+    Audit, AuditFinding, Command, CommandResult, EarlyResult, LedgerView, QueryError, Refusal, StoreError,
+    SweepId, UnfinishedAttempt, is_repeatable,
 };
 use crate::protocol::work::Job;
 
 const DIFFERENCE_BYTES_MAX: usize = 8 << 10;
 
-/// The result of an audit that began before its run had a verdict.
-pub(super) struct EarlyResult {
-    report: OpenReport,
-    verdict: Verdict,
-    trace: Bytes,
-}
-
 /// The workers that have given a log for one run.
-pub(super) struct Parties {
+struct Parties {
     /// The worker that gave the verdict.
-    pub author: WorkerLocation,
+    author: WorkerLocation,
     /// The first worker whose log differed from the author's.
-    pub auditor: Option<WorkerLocation>,
+    auditor: Option<WorkerLocation>,
 }
 
 impl Parties {
-    pub fn read(ledger: &LedgerView, sweep: SweepId, run: u64) -> Result<Parties, QueryError> {
+    fn read(ledger: &LedgerView, sweep: SweepId, run: u64) -> Result<Parties, QueryError> {
         let saved = ledger.verdict(sweep, run)?.ok_or(Refusal::NoVerdict(run))?;
         let mismatch = ledger.audit(sweep, run)?.filter(Audit::is_mismatch);
         Ok(Parties {
@@ -48,32 +39,62 @@ impl Parties {
 }
 
 impl Leader {
-    /// Requeues an audit that did not finish, or abandons it. Unlike a run's tries, its `tries` are counted only in
-    /// memory.
-    pub(super) fn retry_audit(
+    /// Does what a run's audit needs next, unless the run has no verdict yet.
+    pub(super) fn pursue_audit(
         &mut self,
-        report: OpenReport,
-        tries: usize,
-        reason: String,
-        context: Context,
-    ) -> Result<(), StoreError> {
-        if tries < TRIES as usize {
-            self.dispatcher.requeue(report.job);
-            self.confirm(report);
-            return Ok(());
+        job: Job,
+        Context { ledger, now }: Context,
+    ) -> Result<(), QueryError> {
+        let Job { sweep, run, .. } = job;
+        let Some(saved) = ledger.verdict(sweep, run)? else { return Ok(()) };
+        let author = WorkerLocation::named(&saved.worker);
+        match ledger.audit(sweep, run)? {
+            Some(audit) if audit.is_provisional() => {
+                self.dispatcher.continue_dispute(job, WorkerLocation::named(&audit.worker), None, now)
+            }
+            None if is_repeatable(saved.verdict.outcome) => {
+                let early = ledger.early_results(sweep, run)?;
+                // One from the machine that gave the verdict after all proves too little.
+                let proves = |early: &&EarlyResult| {
+                    early.agrees_with(&saved.verdict)
+                        && !WorkerLocation::named(&early.worker).shares_machine_with(author)
+                };
+                if let Some(early) = early.iter().find(proves) {
+                    self.commit(
+                        audit_command(job, &early.worker, AuditFinding::Match),
+                        Write::EarlyMatch(job),
+                    );
+                    return Ok(());
+                }
+                self.dispatcher.audit(sweep, run, author);
+                for early in early {
+                    self.dispatcher.audit_again(
+                        WorkerLocation::named(&early.worker).worker,
+                        job,
+                        author,
+                        now,
+                    );
+                }
+            }
+            _ => self.dispatcher.drop_job(job, now),
         }
+        Ok(())
+    }
+
+    /// Gives up an audit whose tries are used up.
+    pub(super) fn abandon_audit(&mut self, report: OpenReport, context: Context) -> Result<(), StoreError> {
         let saved = found(context.ledger.verdict(report.job.sweep, report.job.run))?.flatten();
-        if saved.is_some_and(|saved| is_repeatable(saved.verdict.outcome)) {
-            self.save_finding(report, AuditFinding::Abandoned { reason });
-        } else {
+        let last = found(deaths(context.ledger, report.job))?.and_then(Iterator::last);
+        match last.filter(|_| saved.is_some_and(|saved| is_repeatable(saved.verdict.outcome))) {
+            Some(last) => self.save_finding(report, AuditFinding::Abandoned { reason: last.reason }),
             // This was an early audit. Its run may never need one, and if it does, saving its verdict queues another.
-            self.confirm_and_drop_job(report, context.now);
+            None => self.confirm_and_drop_job(report, context.now),
         }
         Ok(())
     }
 
     pub(super) fn save_finding(&mut self, report: OpenReport, finding: AuditFinding) {
-        self.commit(audit_command(&report, finding), Write::Finding(report));
+        self.commit(audit_command(report.job, &report.worker.name, finding), Write::Finding(report));
     }
 
     /// Saves a mismatch as far as it has been located.
@@ -82,7 +103,7 @@ impl Leader {
         clip(&mut difference, DIFFERENCE_BYTES_MAX);
         let log_hash = dispute.divergence.second.log.hash;
         let finding = AuditFinding::Mismatch { log_hash, difference, provisional: dispute.turn().is_some() };
-        self.commit(audit_command(&report, finding), Write::Dispute(report, dispute));
+        self.commit(audit_command(report.job, &report.worker.name, finding), Write::Dispute(report, dispute));
     }
 
     /// Asks for the next step in a dispute, if there is one.
@@ -108,71 +129,58 @@ impl Leader {
         Ok(())
     }
 
-    /// Keeps an early audit's result, unconfirmed, until its run has a verdict to compare it with.
-    pub(super) fn take_early_result(
-        &mut self,
-        mut report: OpenReport,
-        verdict: Verdict,
-        trace: Bytes,
-        context: Context,
-    ) -> Result<(), StoreError> {
-        // The verdict's own report needs memory too, and must not wait for this one's.
-        report.reservation = None;
-        let audit = report.job;
-        let waiting = self.early_results.entry(audit).or_default();
-        waiting.retain(|earlier| earlier.report.worker_key() != report.worker_key());
-        waiting.push(EarlyResult { report, verdict, trace });
-        self.compare_early_results(audit, context)
+    /// Stores an early audit's result. The ledger compares it with the run's verdict, whichever comes first.
+    pub(super) fn save_early_result(&mut self, report: OpenReport, verdict: &Verdict) {
+        let Job { sweep, run, .. } = report.job;
+        let result = EarlyResult {
+            outcome: verdict.outcome,
+            log_hash: verdict.log_hash,
+            worker: report.worker.name.to_string(),
+        };
+        self.commit(Command::EarlyAudit { sweep, run, result }, Write::EarlyResult(report));
     }
 
-    /// Deals with the early results of an audit, unless its run may still get a verdict.
-    pub(super) fn compare_early_results(&mut self, audit: Job, context: Context) -> Result<(), StoreError> {
-        if !self.early_results.contains_key(&audit) {
-            return Ok(());
-        }
-        let saved = found(context.ledger.verdict(audit.sweep, audit.run))?;
-        if saved == Some(None) && self.sweeps.contains_key(&audit.sweep) {
-            return Ok(());
-        }
-        let saved = saved.flatten().filter(|saved| is_repeatable(saved.verdict.outcome));
-        for early in self.early_results.remove(&audit).into_iter().flatten() {
-            match &saved {
-                Some(saved) => self.compare(early, saved, context.now),
-                None => self.confirm_and_drop_job(early.report, context.now),
-            }
+    pub(super) fn early_result_saved(
+        &mut self,
+        report: OpenReport,
+        answer: CommandResult,
+        context: Context,
+    ) -> Result<(), StoreError> {
+        if answer.is_err() {
+            self.conclude(report, answer, context.now);
+        } else {
+            found(self.pursue_audit(report.job, context))?;
+            self.confirm(report);
         }
         Ok(())
     }
-
-    fn compare(
-        &mut self,
-        EarlyResult { report, verdict, trace }: EarlyResult,
-        saved: &SavedVerdict,
-        now: Instant,
-    ) {
-        let author = WorkerLocation::named(&saved.worker);
-        if (saved.verdict.outcome, saved.verdict.log_hash) != (verdict.outcome, verdict.log_hash) {
-            self.save(report, verdict, trace, SaveOf::EarlyAudit);
-        } else if author.shares_machine_with(report.worker.location) {
-            // The verdict came from the audit's own machine after all, so the audit proves too little.
-            self.dispatcher.audit_again(report.worker_key(), report.job, author, now);
-            self.confirm(report);
-        } else {
-            self.save_finding(report, AuditFinding::Match);
-        }
-    }
-
-    /// Asks for an ordinary audit, to locate the mismatch that an early one has found.
-    pub(super) fn early_mismatch_saved(&mut self, report: OpenReport, answer: CommandResult, now: Instant) {
-        if answer.is_err() {
-            return self.conclude(report, answer, now);
-        }
-        self.dispatcher.continue_dispute(report.job, report.worker.location, None, now);
-        self.confirm(report);
-    }
 }
 
-fn audit_command(report: &OpenReport, finding: AuditFinding) -> Command {
+/// The attempts at an audit that hung or died.
+fn deaths(
+    ledger: &LedgerView,
+    Job { sweep, run, .. }: Job,
+) -> Result<impl Iterator<Item = UnfinishedAttempt> + use<>, QueryError> {
+    let attempts = ledger.unfinished(sweep, run..run.saturating_add(1), REASONS_MAX)?;
+    Ok(attempts.into_iter().filter(|attempt| attempt.by_audit && attempt.uses_try))
+}
+
+/// What to save instead of a match, if it comes from the author's machine and the audit has died on another. The run
+/// may differ there, and that machine is no longer here to say.
+pub(super) fn objection_to_match(
+    ledger: &LedgerView,
+    report: &OpenReport,
+) -> Result<Option<AuditFinding>, QueryError> {
+    let Parties { author, .. } = Parties::read(ledger, report.job.sweep, report.job.run)?;
+    if !author.shares_machine_with(report.worker.location) {
+        return Ok(None);
+    }
+    let elsewhere =
+        deaths(ledger, report.job)?.find(|it| !WorkerLocation::named(&it.worker).shares_machine_with(author));
+    Ok(elsewhere.map(|it| AuditFinding::Abandoned { reason: format!("on {}: {}", it.worker, it.reason) }))
+}
+
+fn audit_command(job: Job, worker: &str, finding: AuditFinding) -> Command {
     let label = match finding {
         AuditFinding::Match => "match",
         AuditFinding::Mismatch { provisional: true, .. } => "disputed",
@@ -180,6 +188,5 @@ fn audit_command(report: &OpenReport, finding: AuditFinding) -> Command {
         AuditFinding::Abandoned { .. } => "abandoned",
     };
     counter!("seedbed_audits_total", "finding" => label).increment(1);
-    let audit = Audit { run: report.job.run, worker: report.worker.name.to_string(), finding };
-    Command::Audit { sweep: report.job.sweep, audit }
+    Command::Audit { sweep: job.sweep, audit: Audit { run: job.run, worker: worker.into(), finding } }
 }

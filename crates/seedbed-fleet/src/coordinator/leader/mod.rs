@@ -1,7 +1,8 @@
 //! What the leading coordinator decides, without I/O: events and time go in, and messages and commands come out.
 //!
 //! A [`Leader`] lasts for one term. It reads the ledger through the [`Context`] that comes with each event, and changes
-//! it only by asking for commands to be committed. They may be committed in any order, and more than once.
+//! it only by asking for commands to be committed. They may be committed in any order, and more than once. Its copy of the
+//! ledger may be out of date, so it confirms nothing that a quorum has not answered.
 //!
 //! | Module | Job |
 //! | --- | --- |
@@ -10,13 +11,17 @@
 //! | `validation` | Checks that a report is a true result of its job |
 //! | `reports` | Takes in reports and alarms, and confirms them |
 //! | `runs`, `audits` | What each result writes to the ledger |
+//! | `running` | Records what each worker has started, and lists it if the worker vanished with the last leader |
 //! | `writes` | The commands under way, and what follows each |
 
 mod audits;
 mod reports;
+mod running;
 mod runs;
 mod sessions;
 mod sweeps;
+#[cfg(test)]
+mod tests;
 mod validation;
 mod writes;
 
@@ -26,9 +31,8 @@ use std::time::Instant;
 
 use fastrand::Rng;
 use seedbed_format::{Run, Verdict};
-use seedbed_runner::FailureAlarm;
 
-use audits::EarlyResult;
+use running::RunningRecords;
 pub(crate) use sessions::SessionId;
 use sessions::Sessions;
 use sweeps::Submission;
@@ -39,7 +43,7 @@ use writes::Write;
 
 use crate::dispatch::{Dispatcher, FleetLoad};
 use crate::ledger::{Command, CommandResult, LedgerView, QueryError, StoreError, SweepId};
-use crate::protocol::work::{Job, Join, ToWorker};
+use crate::protocol::work::{Alarm, Job, Join, ToWorker};
 
 /// Something that has happened.
 pub(crate) enum LeaderEvent {
@@ -47,8 +51,8 @@ pub(crate) enum LeaderEvent {
     Joined(SessionId, Join),
     /// Jobs have ended.
     Reports(SessionId, Vec<InspectedReport>, Reservation),
-    /// A running job has failed or diverged.
-    Alarm(SessionId, Job, FailureAlarm),
+    /// An attempt has failed or diverged.
+    Alarm(SessionId, Alarm),
     /// A worker is draining, and keeps only these jobs.
     Draining(SessionId, Vec<Job>),
     /// A session has ended, for this reason.
@@ -94,8 +98,7 @@ pub(crate) struct Leader {
     sessions: Sessions,
     writes: BTreeMap<Ticket, Write>,
     last_ticket: Ticket,
-    /// The results of early audits that wait for their runs' verdicts.
-    early_results: BTreeMap<Job, Vec<EarlyResult>>,
+    running: RunningRecords,
     /// The reports to confirm with the next effects.
     confirmations: BTreeMap<SessionId, Vec<Job>>,
     effects: Vec<LeaderEffect>,
@@ -113,7 +116,7 @@ impl Leader {
             sessions: Sessions::default(),
             writes: BTreeMap::new(),
             last_ticket: Ticket::default(),
-            early_results: BTreeMap::new(),
+            running: RunningRecords::inherit(context)?,
             confirmations: BTreeMap::new(),
             effects: Vec::new(),
             random,
@@ -129,7 +132,7 @@ impl Leader {
             LeaderEvent::Reports(session, reports, reservation) => {
                 self.take_reports(session, reports, reservation, context)?
             }
-            LeaderEvent::Alarm(session, job, alarm) => self.take_alarm(session, job, alarm, context.now),
+            LeaderEvent::Alarm(session, alarm) => self.take_alarm(session, alarm, context.now),
             LeaderEvent::Draining(session, kept) => self.drain(session, &kept, context.now),
             LeaderEvent::Lost(session, reason) => self.lose(session, &reason, context.now),
             LeaderEvent::Committed(ticket, answer) => self.committed(ticket, answer, context)?,
@@ -154,6 +157,7 @@ impl Leader {
             self.effects.push(LeaderEffect::Send(session, ToWorker::Confirmed(jobs)));
         }
         self.send_orders(context)?;
+        self.record_running(context.now);
         Ok(std::mem::take(&mut self.effects))
     }
 

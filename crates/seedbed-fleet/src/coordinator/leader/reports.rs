@@ -1,4 +1,4 @@
-//! Takes in workers' reports and alarms, and confirms the reports.
+//! Takes in workers' reports and alarms, and confirms them.
 //!
 //! The dispatcher hears of a report at once, so that the slot is filled again without waiting for a disk.
 //! The worker hears only when a quorum has synced it. Until then it keeps the report, so a leader that dies
@@ -10,24 +10,24 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use seedbed_format::RunOutcome;
-use seedbed_runner::FailureAlarm;
 
+use super::audits::objection_to_match;
 use super::runs::Unfinished;
 use super::sessions::{SessionId, WorkerName};
 use super::sweeps::Submission;
 use super::validation::{InspectedReport, REASON_BYTES_MAX, clip};
-use super::writes::{SaveOf, Write};
-use super::{Context, Leader, Reservation};
+use super::writes::Write;
+use super::{Context, Leader, LeaderEffect, Reservation, found};
 use crate::dispatch::WorkerKey;
 use crate::ledger::{Command, CommandResult, RaisedAlarm, Refusal, StoreError};
-use crate::protocol::work::{Job, JobKind, JobResult};
+use crate::protocol::work::{Alarm, Job, JobKind, JobResult, ToWorker};
 
 /// A report that has been taken in, and not yet confirmed.
 pub(super) struct OpenReport {
     pub job: Job,
     pub worker: WorkerName,
     pub submission: Arc<Submission>,
-    pub reservation: Option<Reservation>,
+    _reservation: Reservation,
     session: SessionId,
 }
 
@@ -39,19 +39,26 @@ impl OpenReport {
 
 impl Leader {
     /// Records that a worker has seen a run fail or diverge.
-    pub(super) fn take_alarm(&mut self, id: SessionId, job: Job, mut alarm: FailureAlarm, now: Instant) {
+    pub(super) fn take_alarm(&mut self, id: SessionId, alarm: Alarm, now: Instant) {
+        let Alarm { id: alarm_id, job, seen: mut alarm } = alarm;
         let Some(session) = self.sessions.get_mut(id) else { return };
         session.unsaved_alarms += 1;
         self.dispatcher.alarm(session.worker.location.worker, job, now);
         alarm.check.iter_mut().for_each(|check| clip(check, REASON_BYTES_MAX));
         let raised = RaisedAlarm { alarm, worker: session.worker.name.to_string(), by_audit: job.is_audit() };
-        self.commit(Command::Alarm { sweep: job.sweep, run: job.run, raised }, Write::Alarm(id));
+        self.commit(Command::Alarm { sweep: job.sweep, run: job.run, raised }, Write::Alarm(id, alarm_id));
     }
 
-    /// Takes in the reports that waited for an alarm.
-    pub(super) fn alarm_saved(&mut self, id: SessionId, context: Context) -> Result<(), StoreError> {
+    /// Confirms an alarm, and takes in the reports that waited for it.
+    pub(super) fn alarm_saved(
+        &mut self,
+        id: SessionId,
+        alarm: u64,
+        context: Context,
+    ) -> Result<(), StoreError> {
         let Some(session) = self.sessions.get_mut(id) else { return Ok(()) };
         session.unsaved_alarms -= 1;
+        self.effects.push(LeaderEffect::Send(id, ToWorker::AlarmSaved(alarm)));
         for (reports, reservation) in std::mem::take(&mut session.deferred) {
             self.take_reports(id, reports, reservation, context)?;
         }
@@ -80,12 +87,18 @@ impl Leader {
                 Entry::Vacant(unknown) => unknown.insert(self.submission(job.sweep, context.ledger)?),
             };
             let Some(submission) = submission.clone() else {
-                self.confirmations.entry(id).or_default().push(job);
+                // The sweep may have been submitted to a later leader, of which this one has not heard.
+                self.commit(Command::Probe(job.sweep), Write::Probe(id, report.into(), reservation.clone()));
                 continue;
             };
             let result = report.validate(&submission, &mut self.random);
-            let reservation = Some(reservation.clone());
-            let report = OpenReport { job, worker: worker.clone(), submission, reservation, session: id };
+            let report = OpenReport {
+                job,
+                worker: worker.clone(),
+                submission,
+                _reservation: reservation.clone(),
+                session: id,
+            };
             self.take_result(report, result, context)?;
         }
         self.dispatcher.top_up(worker.location.worker, context.now);
@@ -110,23 +123,23 @@ impl Leader {
         match (job.kind, result) {
             (JobKind::Run, JobResult::Verdict { verdict, trace }) => {
                 self.dispatcher.finished(worker, job, Some(&verdict), now);
-                self.save(report, *verdict, trace, SaveOf::Run);
+                self.save(report, *verdict, trace);
             }
-            (JobKind::Run, JobResult::Unfinished { id, reason, uses_try }) => {
-                self.dispatcher.unfinished(worker, job, uses_try, now);
-                let listing = Unfinished { id, reason, uses_try }.into_command(job, &report.worker);
-                self.commit(listing, Write::Unfinished(report));
-            }
-            (JobKind::Audit, JobResult::Verdict { verdict, trace }) => {
+            (JobKind::Audit, JobResult::Verdict { verdict, .. }) => {
                 self.dispatcher.finished_early_audit(worker, job, now);
-                self.take_early_result(report, *verdict, trace, context)?;
+                self.save_early_result(report, &verdict);
             }
-            (JobKind::Audit, JobResult::Unfinished { reason, uses_try, .. }) => {
-                let tries = self.dispatcher.unfinished(worker, job, uses_try, now);
-                self.retry_audit(report, tries, reason, context)?;
+            (_, JobResult::Unfinished { id, reason, uses_try }) => {
+                self.list(report, Unfinished { id, reason, uses_try }, now)
+            }
+            (_, JobResult::NotStarted { id, reason }) => {
+                let uses_try = self.dispatcher.did_not_start(worker, job.sweep);
+                self.list(report, Unfinished { id, reason, uses_try }, now);
             }
             (_, JobResult::Audited(finding)) => {
                 self.dispatcher.finished(worker, job, None, now);
+                let finding =
+                    found(objection_to_match(context.ledger, &report))?.flatten().unwrap_or(finding);
                 self.save_finding(report, finding);
             }
             (_, JobResult::Disputed(dispute)) => {
@@ -135,6 +148,11 @@ impl Leader {
             }
         }
         Ok(())
+    }
+
+    fn list(&mut self, report: OpenReport, attempt: Unfinished, now: Instant) {
+        self.dispatcher.unfinished(report.worker_key(), report.job, attempt.uses_try, now);
+        self.commit(attempt.into_command(report.job, &report.worker), Write::Unfinished(report));
     }
 
     /// Confirms a report whose job needs nothing more, and deals with the ledger's refusal if there was one.

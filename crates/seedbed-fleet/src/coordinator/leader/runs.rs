@@ -1,7 +1,5 @@
 //! Writes a run's verdict to the ledger. An attempt that gave none is *listed* there instead, with its reason.
 
-use std::collections::VecDeque;
-
 use bytes::Bytes;
 use metrics::counter;
 use seedbed_format::{RunOutcome, Trace, Verdict};
@@ -9,16 +7,29 @@ use seedbed_runner::{TRIES, Tries};
 
 use super::reports::OpenReport;
 use super::sessions::WorkerName;
-use super::writes::{SaveOf, Write};
+use super::writes::Write;
 use super::{Context, Leader, found};
 use crate::ledger::{
     Command, CommandEffect, CommandResult, INLINE_BYTES_MAX, LedgerView, QueryError, Refusal, StoreError,
-    UnfinishedAttempt, is_repeatable,
+    UnfinishedAttempt,
 };
 use crate::protocol::work::Job;
 
 /// How many of a run's attempts an inconclusive trace gives reasons for.
-const REASONS_MAX: usize = 1000;
+pub(super) const REASONS_MAX: usize = 1000;
+
+/// How often a trace's upload begins again, before its run is repeated instead.
+const UPLOADS_MAX: u32 = 3;
+
+/// A verdict on its way to the ledger, by commands that are sent one at a time.
+pub(super) struct Saving {
+    pub report: OpenReport,
+    outcome: RunOutcome,
+    commands: Vec<Command>,
+    /// The command that is under way.
+    step: usize,
+    uploads: u32,
+}
 
 /// An attempt that gave no verdict, as in [`UnfinishedAttempt`].
 pub(super) struct Unfinished {
@@ -32,27 +43,55 @@ impl Unfinished {
     pub fn into_command(self, job: Job, worker: &WorkerName) -> Command {
         counter!("seedbed_unfinished_attempts_total").increment(1);
         let Unfinished { id, reason, uses_try } = self;
-        let attempt =
-            UnfinishedAttempt { run: job.run, id, worker: worker.name.to_string(), reason, uses_try };
+        let attempt = UnfinishedAttempt {
+            run: job.run,
+            id,
+            worker: worker.name.to_string(),
+            reason,
+            uses_try,
+            by_audit: job.is_audit(),
+        };
         Command::Unfinished { sweep: job.sweep, attempt }
     }
 }
 
 impl Leader {
     /// Saves a verdict. A large trace is uploaded first.
-    pub(super) fn save(&mut self, report: OpenReport, verdict: Verdict, file: Bytes, of: SaveOf) {
+    pub(super) fn save(&mut self, report: OpenReport, verdict: Verdict, file: Bytes) {
         let (mut commands, trace) = match file.len() <= INLINE_BYTES_MAX {
-            true => (VecDeque::new(), Some(file)),
+            true => (Vec::new(), Some(file)),
             false => (Command::upload(file).collect(), None),
         };
         let Job { sweep, run, .. } = report.job;
         let (outcome, worker) = (verdict.outcome, report.worker.name.to_string());
-        commands.push_back(Command::Save { sweep, run, verdict: verdict.into(), worker, trace });
-        let first = commands.pop_front().expect("there is at least the verdict");
-        self.commit(first, Write::Save { report, of, outcome, rest: commands });
+        commands.push(Command::Save { sweep, run, verdict: verdict.into(), worker, trace });
+        self.take_step(Saving { report, outcome, commands, step: 0, uploads: 1 });
     }
 
-    pub(super) fn verdict_saved(
+    fn take_step(&mut self, saving: Saving) {
+        self.commit(saving.commands[saving.step].clone(), Write::Save(saving));
+    }
+
+    pub(super) fn continue_saving(
+        &mut self,
+        saving: Saving,
+        answer: CommandResult,
+        context: Context,
+    ) -> Result<(), StoreError> {
+        match answer {
+            Ok(_) if saving.step + 1 < saving.commands.len() => {
+                self.take_step(Saving { step: saving.step + 1, ..saving })
+            }
+            // Another sweep had the same file, and took it along when it was deleted.
+            Err(Refusal::MissingChunk { .. } | Refusal::NoSuchFile(_)) if saving.uploads < UPLOADS_MAX => {
+                self.take_step(Saving { step: 0, uploads: saving.uploads + 1, ..saving })
+            }
+            _ => self.verdict_saved(saving.report, saving.outcome, answer, context)?,
+        }
+        Ok(())
+    }
+
+    fn verdict_saved(
         &mut self,
         report: OpenReport,
         outcome: RunOutcome,
@@ -68,20 +107,20 @@ impl Leader {
             self.commit(attempt.into_command(report.job, &report.worker), Write::RefusedPass(report));
             return Ok(());
         }
-        if answer == Ok(CommandEffect::New) {
+        let (audit, is_new) = (Job::audit(sweep, run), answer == Ok(CommandEffect::New));
+        if is_new {
             counter!("seedbed_verdicts_total", "outcome" => outcome.to_string()).increment(1);
-            if report.submission.sweep.audits(run) {
-                match is_repeatable(outcome) {
-                    true => self.dispatcher.audit(sweep, run, report.worker.location),
-                    false => self.dispatcher.drop_job(Job::audit(sweep, run), context.now),
-                }
-            }
         }
+        // A write that was sent twice is answered as a repeat, and an early result may be waiting for it.
+        let is_due = is_new && report.submission.sweep.audits(run) || self.dispatcher.is_parked(audit);
         self.conclude(report, answer, context.now);
-        self.compare_early_results(Job::audit(sweep, run), context)
+        if is_due {
+            found(self.pursue_audit(audit, context))?;
+        }
+        Ok(())
     }
 
-    /// Requeues a run whose attempt has been listed, or closes it if that was its last try.
+    /// Requeues a job whose attempt has been listed, or closes it if that was its last try.
     pub(super) fn attempt_listed(
         &mut self,
         report: OpenReport,
@@ -93,8 +132,15 @@ impl Leader {
                 self.dispatcher.requeue(report.job);
                 self.confirm(report);
             }
+            // That copy's own report decides. If it is lost, the job is requeued.
+            Ok(CommandEffect::Listed { .. }) if self.dispatcher.awaits_a_copy(report.job) => {
+                self.confirm(report)
+            }
+            Ok(CommandEffect::Listed { .. }) if report.job.is_audit() => {
+                self.abandon_audit(report, context)?
+            }
             Ok(CommandEffect::Listed { .. }) => match found(inconclusive(context.ledger, &report))? {
-                Some((verdict, file)) => self.save(report, verdict, file.into(), SaveOf::Run),
+                Some((verdict, file)) => self.save(report, verdict, file.into()),
                 None => self.confirm_and_drop_job(report, context.now),
             },
             _ => self.conclude(report, answer, context.now),
@@ -120,7 +166,10 @@ impl Leader {
 /// What the ledger knows of a run's earlier attempts.
 fn tries(ledger: &LedgerView, Job { sweep, run, .. }: Job) -> Result<Tries, QueryError> {
     let attempts = ledger.unfinished(sweep, run..run + 1, REASONS_MAX)?;
-    Ok(Tries::new(attempts.into_iter().map(|attempt| attempt.reason).collect(), ledger.alarm(sweep, run)?))
+    Ok(Tries::new(
+        attempts.into_iter().filter(|attempt| !attempt.by_audit).map(|attempt| attempt.reason).collect(),
+        ledger.alarm(sweep, run)?,
+    ))
 }
 
 /// The verdict and trace of a run whose tries are used up.

@@ -14,6 +14,10 @@ use super::{Context, Leader, LeaderEffect, Reservation};
 use crate::dispatch::{Grant, WorkerKey, WorkerLocation};
 use crate::ledger::{LedgerView, QueryError, Refusal, StoreError, SweepSpec, is_repeatable};
 use crate::protocol::work::{AuditStage, Job, Join, Lease, ToWorker};
+use crate::wire::encoded_size;
+
+/// Leases share a message up to this size. Each carries its run's parameters, and an audit's also its trace.
+const LEASES_BYTES: usize = 1 << 20;
 
 /// Names one connection of a worker. The driver chooses it, and never uses it twice in a term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -24,6 +28,12 @@ pub(crate) struct SessionId(pub u64);
 pub(super) struct WorkerName {
     pub name: Arc<str>,
     pub location: WorkerLocation,
+}
+
+impl WorkerName {
+    pub fn new(name: &str) -> WorkerName {
+        WorkerName { location: WorkerLocation::named(name), name: name.into() }
+    }
 }
 
 pub(super) struct Session {
@@ -46,12 +56,16 @@ impl Sessions {
     pub fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
         self.by_id.get_mut(&id)
     }
+
+    pub fn has(&self, worker: WorkerKey) -> bool {
+        self.by_worker.contains_key(&worker)
+    }
 }
 
 impl Leader {
     pub(super) fn join(&mut self, id: SessionId, join: &Join, now: Instant) {
-        let name = join.name();
-        let worker = WorkerName { location: WorkerLocation::named(&name), name: name.into() };
+        let worker = WorkerName::new(&join.name());
+        self.running.adopt(&worker);
         if let Some(earlier) = self.sessions.by_worker.insert(worker.location.worker, id) {
             self.sessions.by_id.remove(&earlier);
             self.effects.push(LeaderEffect::Close(earlier));
@@ -73,8 +87,8 @@ impl Leader {
         tracing::info!("lost worker {}: {why}", worker.name);
         self.sessions.by_worker.remove(&worker.location.worker);
         self.effects.push(LeaderEffect::Close(id));
-        let started = self.dispatcher.leave(worker.location.worker, now);
-        for job in started.into_iter().filter(|job| !job.is_audit()) {
+        self.running.check(worker.location.worker);
+        for job in self.dispatcher.leave(worker.location.worker, now) {
             let reason = format!("worker {} was lost: {why}", worker.name);
             let lost = Unfinished { id: self.random.u64(..), reason, uses_try: false };
             self.commit(lost.into_command(job, &worker), Write::LostAttempt);
@@ -88,18 +102,24 @@ impl Leader {
             if !orders.cancel.is_empty() {
                 self.effects.push(LeaderEffect::Send(session, ToWorker::Cancel(orders.cancel)));
             }
-            let mut leases = Vec::new();
+            let (mut leases, mut bytes) = (Vec::new(), 0);
             for grant in orders.lease {
                 match self.lease(grant, context.ledger) {
-                    Ok(lease) => leases.push(lease),
+                    Ok(lease) => {
+                        let size = encoded_size(&lease);
+                        if bytes + size > LEASES_BYTES && !leases.is_empty() {
+                            self.effects.push(LeaderEffect::Send(
+                                session,
+                                ToWorker::Leases(std::mem::take(&mut leases)),
+                            ));
+                            bytes = 0;
+                        }
+                        bytes += size;
+                        leases.push(lease);
+                    }
                     // The sweep was deleted a moment ago, or the run has got a verdict that needs no audit.
                     Err(QueryError::Refused(_)) => self.dispatcher.drop_job(grant.job, context.now),
                     Err(QueryError::Store(error)) => return Err(error),
-                }
-                // An audit carries its trace, and several artifacts together may be too large for a message.
-                if leases.last().is_some_and(|lease| lease.audited.is_some()) {
-                    self.effects
-                        .push(LeaderEffect::Send(session, ToWorker::Leases(std::mem::take(&mut leases))));
                 }
             }
             if !leases.is_empty() {

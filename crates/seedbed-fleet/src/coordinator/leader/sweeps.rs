@@ -9,14 +9,13 @@ use std::time::Duration;
 
 use seedbed_format::{Plan, Run, RunOutcome, Verdict};
 
-use super::audits::Parties;
 use super::{Context, Leader, found};
 use crate::dispatch::Backlog;
 use crate::ledger::{LedgerView, QueryError, StoreError, Sweep, SweepId, SweepState};
 use crate::protocol::work::Job;
 
 /// How long a new leader lets workers say what they hold before it leases anything of an open sweep.
-const GRACE: Duration = Duration::from_millis(500);
+pub(super) const GRACE: Duration = Duration::from_millis(500);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// A new leader learns costs from this many evenly spaced verdicts of each of this many recent sweeps.
 const RECALLED_VERDICTS: u64 = 256;
@@ -52,36 +51,30 @@ impl Leader {
         for (ended, _) in self.sweeps.extract_if(.., |id, _| !open.contains(id)) {
             self.dispatcher.close(ended, context.now);
         }
-        for audit in Vec::from_iter(self.early_results.keys().copied()) {
-            self.compare_early_results(audit, context)?;
-        }
         for id in open {
-            if self.dispatcher.open_jobs(id).is_none_or(|jobs| jobs == 0 && !self.is_writing_to(id)) {
+            if !self.sweeps.contains_key(&id) || !(self.dispatcher.has_work(id) || self.is_writing_to(id)) {
                 found(self.open(id, context))?;
             }
         }
         Ok(())
     }
 
-    fn open(&mut self, id: SweepId, Context { ledger, now }: Context) -> Result<(), QueryError> {
+    fn open(&mut self, id: SweepId, context: Context) -> Result<(), QueryError> {
+        let Context { ledger, now } = context;
         let (submission, pending) = (Submission::read(ledger, id)?, ledger.pending(id)?);
         let (sweep, plan) = (submission.sweep.clone(), submission.plan.clone());
         tracing::info!("dispatching sweep {id}: {} of {} runs to go", sweep.totals.pending(), plan.len());
+        let backlog = Backlog::new(id, plan, &pending, move |run| sweep.audits(run));
+        self.dispatcher.open(backlog.of(&submission.sweep), now);
         self.sweeps.insert(id, submission);
-        self.dispatcher.open(Backlog::new(id, plan, &pending, move |run| sweep.audits(run)), now);
         for run in pending.audits {
-            match Parties::read(ledger, id, run)? {
-                Parties { auditor: Some(auditor), .. } => {
-                    self.dispatcher.continue_dispute(Job::audit(id, run), auditor, None, now)
-                }
-                Parties { author, .. } => self.dispatcher.audit(id, run, author),
-            }
+            self.pursue_audit(Job::audit(id, run), context)?;
         }
         self.dispatcher.tick(now);
         Ok(())
     }
 
-    /// A sweep, unless it was deleted. One that has ended is read from the ledger, since a late report may
+    /// A sweep, if this coordinator's copy has it. One that has ended is read from the ledger, since a late report may
     /// contradict one of its verdicts.
     pub(super) fn submission(
         &self,

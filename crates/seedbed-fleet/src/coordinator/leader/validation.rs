@@ -63,7 +63,7 @@ impl InspectedReport {
     pub(super) fn validate(self, submission: &Submission, random: &mut Rng) -> JobResult {
         let JobReport { job, mut result } = self.report;
         let (reason, uses_try) = match (&mut result, self.trace) {
-            (JobResult::Unfinished { reason, .. }, _) => {
+            (JobResult::Unfinished { reason, .. } | JobResult::NotStarted { reason, .. }, _) => {
                 clip(reason, REASON_BYTES_MAX);
                 return result;
             }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use proptest::prelude::*;
 use seedbed_format::Plan;
 
-use super::{WorkerKey, WorkerLocation};
-use crate::ledger::SweepId;
+use super::{Backlog, WorkerKey, WorkerLocation};
+use crate::ledger::{Pending, SweepId};
 use crate::protocol::work::Job;
 use model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
 
@@ -406,6 +406,104 @@ fn closing_a_sweep_frees_its_slots_at_once() {
 
     assert!(fleet.finish(next) < secs(1.0));
     assert!(fleet.starts.iter().all(|start| start.job.sweep == next || start.time < secs(1.0)));
+}
+
+#[test]
+fn a_lease_that_was_given_back_is_not_sent() {
+    let mut fleet = Model::with_workers(1);
+    let (sweep, worker, now) = (fleet.submit(plan(&series("storm", 1))), fleet.workers()[0], fleet.now());
+    fleet.dispatcher.tick(now);
+    fleet.dispatcher.drain(worker, &[], now);
+    fleet.dispatcher.close(sweep, now);
+    assert_eq!(fleet.dispatcher.take_orders()[&worker].lease, []);
+}
+
+#[test]
+fn no_parameter_ends_or_holds_up_the_dispatcher() {
+    let mut fleet = Model::with_workers(1);
+    let with = |count, text: &str| plan(&format!("{}set = {{ text = '{text}' }}", series("tiny", count)));
+    let poison = fleet.submit(with(1, "18446744073709551615s 1000ms"));
+    fleet.finish(poison);
+
+    let long = Backlog::new(
+        SweepId(9),
+        with(100_000, &"x".repeat(500_000)).into(),
+        &Pending { runs: vec![0..50_000, 50_000..100_000], ..Pending::default() },
+        |_| false,
+    );
+    assert!((1..200).contains(&long.unsorted_from), "{} runs were read at once", long.unsorted_from);
+}
+
+#[test]
+fn an_audit_with_a_stuck_worker_gets_a_second_copy() {
+    for (machine, patience) in [("a", 0.0..5.0), ("b", 180.0..185.0)] {
+        let mut fleet = Model::with_workers(0);
+        fleet.is_audited = |_| true;
+        fleet.add("a", PLAIN);
+        let sweep = fleet.submit(plan(&networks(1, "50")));
+        fleet.run_for(secs(0.2));
+        fleet.add(machine, Kind { slowness: 1e6, ..PLAIN });
+        // On another machine the audit itself may be hanging, so it is first left to reach its limit.
+        assert!(patience.contains(&fleet.finish(sweep).as_secs_f64()));
+    }
+}
+
+#[test]
+fn an_audit_that_dies_on_the_other_machine_is_not_given_to_its_author() {
+    let mut fleet = Model::with_workers(0);
+    fleet.is_audited = |_| true;
+    fleet.add("ada", PLAIN);
+    fleet.submit(plan(&networks(1, "50")));
+    fleet.run_for(secs(0.2));
+    fleet.add("bob", Kind { broken: true, ..PLAIN });
+    fleet.run_for(secs(5.0));
+    let audits = Vec::from_iter(fleet.starts.iter().filter(|start| start.job.is_audit()));
+    assert!(audits.len() >= 3 && audits.iter().all(|start| start.machine == "bob"));
+}
+
+#[test]
+fn copies_that_die_do_not_use_up_the_tries_of_a_run_that_is_under_way() {
+    let mut fleet = Model::with_workers(1);
+    let sweep = fleet.submit(plan(&series("long", 1)));
+    fleet.run_for(secs(1.0));
+    for machine in ["a", "b", "c"] {
+        fleet.add(machine, Kind { broken: true, ..PLAIN });
+    }
+    fleet.run_for(secs(65.0));
+    assert!(fleet.dispatcher.awaits_a_copy(Job::run(sweep, 0)));
+    fleet.finish(sweep);
+    assert!((1..3).contains(&fleet.tries[&Job::run(sweep, 0)]));
+}
+
+#[test]
+fn a_small_sweep_of_large_runs_gets_room_beside_a_night() {
+    for workers in [1, 10] {
+        let mut fleet = Model::with_workers(0);
+        for machine in 0..workers {
+            fleet.add(&format!("m{machine}"), Kind { slots: 3, memory: GIB + GIB / 16, ..PLAIN });
+        }
+        let learning = fleet.submit(plan(&series("storm", 1)));
+        fleet.finish(learning);
+        fleet.dispatcher.close(learning, fleet.now());
+        fleet.submit(plan(&networks(100_000, "50")));
+        fleet.run_for(secs(10.0));
+        let sweep = fleet.submit(plan(&series("storm", 2 * workers)));
+        let time = fleet.finish(sweep);
+        assert!(time < secs(150.0), "{time:?} on {workers} workers");
+    }
+}
+
+#[test]
+fn a_worker_that_cannot_store_one_build_goes_on_with_other_sweeps() {
+    let mut fleet = Model::with_workers(1);
+    let (worker, now) = (fleet.workers()[0], fleet.now());
+    let [large, small] = [(); 2].map(|()| fleet.submit(plan(&series("tiny", 10))));
+    for run in 0..3 {
+        fleet.dispatcher.unfinished(worker, Job::run(large, run), false, now);
+    }
+    fleet.dispatcher.tick(now);
+    let leased = fleet.dispatcher.take_orders().remove(&worker).unwrap_or_default().lease;
+    assert_eq!(Vec::from_iter(leased.iter().map(|grant| grant.job.sweep)), [small]);
 }
 
 proptest! {

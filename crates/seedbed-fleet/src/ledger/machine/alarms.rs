@@ -28,7 +28,9 @@ impl StateMachine<'_> {
             RunOutcome::Fail if self.format < 3 => Ok(CommandEffect::Repeat),
             // An audit would most likely agree with the verdict, or else lose the name of the alarm's check.
             RunOutcome::Fail if self.contradicts(id, &raised, &row, &saved)? => {
-                self.audit(id, mismatch(run, raised, false))
+                // An audit that got another log goes on to look for the first event that differs.
+                let is_disputed = raised.by_audit && raised.alarm.check.is_none();
+                self.audit(id, mismatch(run, raised, is_disputed))
             }
             RunOutcome::Fail => {
                 if row.alarm.is_none() {

@@ -7,8 +7,8 @@ use seedbed_format::{Digest, RunOutcome};
 
 use super::{QueryError, StateMachine, require_open, schema};
 use crate::ledger::{
-    Audit, AuditFinding, CommandEffect, PackedVerdict, Refusal, SavedVerdict, SweepId, SweepState,
-    SweepTotals, is_repeatable,
+    Audit, AuditFinding, CommandEffect, EarlyResult, Refusal, SavedVerdict, SweepId, SweepState, SweepTotals,
+    is_repeatable,
 };
 
 impl StateMachine<'_> {
@@ -17,19 +17,38 @@ impl StateMachine<'_> {
         &mut self,
         id: SweepId,
         cursor: u64,
-        second: &PackedVerdict,
+        outcome: RunOutcome,
+        log_hash: Option<Digest>,
         worker: String,
     ) -> Result<CommandEffect, QueryError> {
         let SavedVerdict { run, verdict: first, .. } =
             self.rows().required(&schema::verdicts(id).at(cursor))?;
-        if let Some(log_hash) = second.log_hash
+        if let Some(log_hash) = log_hash
             && is_repeatable(first.outcome)
-            && (second.outcome, second.log_hash) != (first.outcome, first.log_hash)
+            && (outcome, Some(log_hash)) != (first.outcome, first.log_hash)
         {
-            let difference = format!("a second copy of the run ended as `{}`", second.outcome);
+            let difference = format!("a second copy of the run ended as `{outcome}`");
             self.audit(id, provisional_mismatch(run, worker, log_hash, difference))?;
         }
         Ok(CommandEffect::Repeat)
+    }
+
+    pub(super) fn early_audit(
+        &mut self,
+        id: SweepId,
+        run: u64,
+        result: EarlyResult,
+    ) -> Result<CommandEffect, QueryError> {
+        let (_, mut row) = self.view().run(id, run)?;
+        if row.early_results.contains(&result) {
+            return Ok(CommandEffect::Repeat);
+        }
+        row.early_results.push(result.clone());
+        self.changes.put(schema::runs(id).at(run), &row);
+        if let Some(cursor) = row.cursor {
+            self.compare_repeat(id, cursor, result.outcome, result.log_hash, result.worker)?;
+        }
+        Ok(CommandEffect::New)
     }
 
     /// The first result stands, except that a mismatch replaces any other: it must never be hidden. A

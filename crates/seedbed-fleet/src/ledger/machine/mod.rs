@@ -5,6 +5,7 @@
 //! anything: a refused one leaves no mark.
 
 mod alarms;
+mod attempts;
 mod audits;
 mod files;
 mod garbage;
@@ -86,6 +87,9 @@ impl<'a> StateMachine<'a> {
                 self.format = FORMAT;
                 answer
             }
+            Command::Probe(sweep) => self.view().sweep(sweep).map(|_| CommandEffect::Repeat),
+            Command::EarlyAudit { sweep, run, result } => self.early_audit(sweep, run, result),
+            Command::Running(running) => Ok(self.record_running(&running)),
             Command::Pause(sweep) => self.pause(sweep),
             Command::Resume(sweep) => self.resume(sweep),
             Command::Cancel(sweep) => self.cancel(sweep),

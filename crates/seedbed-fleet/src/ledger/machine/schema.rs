@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::rows::Key;
 use crate::ledger::stored::Storable;
 use crate::ledger::{
-    Audit, Position, RaisedAlarm, Retention, SavedVerdict, Sweep, SweepId, UnfinishedAttempt,
+    Audit, EarlyResult, Position, RaisedAlarm, Retention, RunningJobs, SavedVerdict, Sweep, SweepId,
+    UnfinishedAttempt,
 };
 
 /// The first byte of a key. Tag 0 belongs to the store.
@@ -69,7 +70,22 @@ pub struct RunRow {
     /// would add nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub other_alarm: Option<RaisedAlarm>,
+    /// How many attempts at its audit gave no result.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub audit_unfinished: u32,
+    /// How many of those count against the audit's limit on tries.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub audit_tries: u32,
+    /// The results of its early audits.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub early_results: Vec<EarlyResult>,
 }
+
+fn is_zero(count: &u32) -> bool {
+    *count == 0
+}
+
+impl Storable for RunningJobs {}
 
 /// Where a verdict's trace is.
 #[derive(Serialize, Deserialize)]
@@ -121,6 +137,11 @@ pub fn file(file: Digest) -> Key<FileRow> {
 /// The files, sealed or not, that nothing holds: by digest, each with the time at which it expires.
 pub fn unreferenced() -> Key<(Digest, Duration)> {
     Key::new(tag::UNREFERENCED)
+}
+
+/// By the digest of the worker's name. They share a tag with the globals, which keeps them among the small rows.
+pub fn running() -> Key<RunningJobs> {
+    Key::new(tag::GLOBALS).with(b"running")
 }
 
 pub fn plan(sweep: SweepId) -> Key<Plan> {

@@ -7,7 +7,7 @@ use super::schema::{self, TraceRow};
 use super::{QueryError, StateMachine, require_open};
 use crate::ledger::{
     CommandEffect, INLINE_BYTES_MAX, PackedVerdict, Refusal, SavedVerdict, Sweep, SweepId, SweepSpec,
-    SweepState, SweepTotals, UnfinishedAttempt, is_repeatable,
+    SweepState, SweepTotals, is_repeatable,
 };
 
 impl StateMachine<'_> {
@@ -52,7 +52,7 @@ impl StateMachine<'_> {
         let trace_bytes =
             if needs_trace { self.check_trace(run, verdict.checksum, trace.as_deref())? } else { 0 };
         if let Some(cursor) = row.cursor {
-            return self.compare_repeat(id, cursor, &verdict, worker);
+            return self.compare_repeat(id, cursor, verdict.outcome, verdict.log_hash, worker);
         }
         require_open(&sweep)?;
         let alarms = [row.alarm.take(), row.other_alarm.take()];
@@ -84,6 +84,9 @@ impl StateMachine<'_> {
         for raised in alarms.into_iter().flatten() {
             self.alarm(id, run, raised)?;
         }
+        for early in row.early_results {
+            self.compare_repeat(id, cursor, early.outcome, early.log_hash, early.worker)?;
+        }
         Ok(CommandEffect::New)
     }
 
@@ -98,28 +101,6 @@ impl StateMachine<'_> {
             Some(trace) if Digest::of(trace) != checksum => Err(Refusal::WrongChecksum(run).into()),
             Some(trace) => Ok(trace.len() as u64),
         }
-    }
-
-    pub(super) fn list_unfinished(
-        &mut self,
-        id: SweepId,
-        attempt: &UnfinishedAttempt,
-    ) -> Result<CommandEffect, QueryError> {
-        let (mut sweep, mut row) = self.view().run(id, attempt.run)?;
-        if row.cursor.is_some() {
-            return Ok(CommandEffect::Repeat);
-        }
-        require_open(&sweep)?;
-        let listed = self.view().unfinished(id, attempt.run..attempt.run + 1, usize::MAX)?;
-        if listed.iter().all(|earlier| earlier.id != attempt.id) {
-            self.changes.put(schema::unfinished(id).at(attempt.run).at(row.unfinished.into()), attempt);
-            row.unfinished += 1;
-            row.tries += u32::from(attempt.uses_try);
-            self.changes.put(schema::runs(id).at(attempt.run), &row);
-            sweep.totals.unfinished_attempts += 1;
-            self.update(sweep);
-        }
-        Ok(CommandEffect::Listed { tries: row.tries })
     }
 
     pub(super) fn cancel(&mut self, id: SweepId) -> Result<CommandEffect, QueryError> {

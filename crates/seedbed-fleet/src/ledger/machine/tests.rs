@@ -86,7 +86,14 @@ fn collect_garbage(elapsed: Duration) -> Command {
 }
 
 fn unfinished(run: u64, id: u64, uses_try: bool) -> Command {
-    let attempt = UnfinishedAttempt { run, id, worker: "w".into(), reason: format!("reason {id}"), uses_try };
+    let attempt = UnfinishedAttempt {
+        run,
+        id,
+        worker: "w".into(),
+        reason: format!("reason {id}"),
+        uses_try,
+        by_audit: false,
+    };
     Command::Unfinished { sweep: SWEEP, attempt }
 }
 

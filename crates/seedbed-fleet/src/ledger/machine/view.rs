@@ -9,8 +9,8 @@ use seedbed_runner::FailureAlarm;
 use super::rows::Rows;
 use super::schema::{self, FileRow, RunRow, TraceRow};
 use crate::ledger::{
-    Audit, CHUNK_BYTES, Pending, Position, Refusal, Retention, SavedVerdict, StoreError, Sweep, SweepId,
-    UnfinishedAttempt,
+    Audit, CHUNK_BYTES, EarlyResult, Pending, Position, Refusal, Retention, RunningJobs, SavedVerdict,
+    StoreError, Sweep, SweepId, UnfinishedAttempt,
 };
 
 /// Why a [`LedgerView`] gave no answer.
@@ -142,6 +142,16 @@ impl<'a> LedgerView<'a> {
     pub fn alarm(&self, id: SweepId, run: u64) -> Result<Option<FailureAlarm>, QueryError> {
         let row = self.run(id, run)?.1;
         Ok(row.alarm.filter(|raised| row.cursor.is_none() && !raised.by_audit).map(|raised| raised.alarm))
+    }
+
+    /// The results of one run's early audits.
+    pub fn early_results(&self, id: SweepId, run: u64) -> Result<Vec<EarlyResult>, QueryError> {
+        Ok(self.run(id, run)?.1.early_results)
+    }
+
+    /// What each worker had started when a leader last recorded it.
+    pub fn running(&self) -> Result<Vec<RunningJobs>, StoreError> {
+        self.rows.rows_from(schema::running(), 0).map(|row| Ok(row?.1)).collect()
     }
 
     /// The result of one run's audit, if there is one.

@@ -10,7 +10,7 @@ use crate::ledger::machine::StateMachine;
 use crate::ledger::machine::rows::{Rows, Scan};
 use crate::ledger::raft_types::{RaftEntry, position_of};
 use crate::ledger::stored::Storable;
-use crate::ledger::{Command, CommandResult, LedgerView, StoreError};
+use crate::ledger::{Command, CommandResult, LedgerView, Position, StoreError};
 
 /// An entry of the replicated log.
 #[derive(Clone, Debug)]
@@ -42,8 +42,17 @@ impl State {
         let (EntryPayload::Normal(proposal), Some(position)) = (&entry.payload, position_of(entry)) else {
             return Vec::new();
         };
+        self.write(position, Vec::<Command>::decode(&proposal.commands).unwrap())
+    }
+
+    /// Carries out one command, with no log.
+    pub fn execute(&mut self, command: Command) -> CommandResult {
+        self.write(Position::default(), vec![command]).remove(0)
+    }
+
+    fn write(&mut self, position: Position, commands: Vec<Command>) -> Vec<CommandResult> {
         let mut machine = StateMachine::new(self).unwrap();
-        let answers = machine.apply(position, Vec::<Command>::decode(&proposal.commands).unwrap()).unwrap();
+        let answers = machine.apply(position, commands).unwrap();
         for (key, value) in machine.finish() {
             match value {
                 Some(value) => self.rows.insert(key, value),

@@ -231,6 +231,7 @@ fn unfinished() -> Vec<UnfinishedAttempt> {
         worker: "slow".into(),
         reason: "hung".into(),
         uses_try: run < 3,
+        by_audit: false,
     };
     (0..7).map(attempt).collect()
 }

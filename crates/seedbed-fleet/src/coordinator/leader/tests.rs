@@ -1,0 +1,148 @@
+//! A leader and its ledger, one event at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use seedbed_format::{Checkpoint, Digest, Evidence, LogSummary, Plan, Suite, Trace, VirtualTime};
+
+use super::{Context, Leader, LeaderEffect, LeaderEvent, SessionId, Ticket};
+use crate::ledger::simulated::State;
+use crate::ledger::{AuditFinding, Command, INLINE_BYTES_MAX, SweepId, SweepSpec};
+use crate::protocol::work::{Job, JobReport, JobResult, Join, Lease, ToWorker};
+use crate::wire::encoded_size;
+
+const SESSION: SessionId = SessionId(1);
+
+struct Fixture {
+    leader: Leader,
+    ledger: State,
+    now: Instant,
+    /// The commands that no quorum has answered yet.
+    writes: VecDeque<(Ticket, Command)>,
+    sent: Vec<ToWorker>,
+}
+
+impl Fixture {
+    /// A leader with one worker, and no sweep.
+    fn new(slots: u32) -> Fixture {
+        let (ledger, now) = (State::default(), Instant::now());
+        let leader =
+            Leader::new(fastrand::Rng::with_seed(1), Context { ledger: &ledger.view(), now }).unwrap();
+        let mut it = Fixture { leader, ledger, now, writes: VecDeque::new(), sent: Vec::new() };
+        let join = Join {
+            machine: "a".into(),
+            process: 1,
+            port: 0,
+            slots,
+            memory: u64::MAX,
+            glibc: None,
+            held: vec![],
+        };
+        it.handle(LeaderEvent::Joined(SESSION, join));
+        it
+    }
+
+    fn handle(&mut self, event: LeaderEvent) {
+        self.now += Duration::from_millis(1);
+        let context = Context { ledger: &self.ledger.view(), now: self.now };
+        self.leader.handle(event, context).unwrap();
+        for effect in self.leader.take_effects(context).unwrap() {
+            match effect {
+                LeaderEffect::Send(_, message) => self.sent.push(message),
+                LeaderEffect::Commit(ticket, command) => self.writes.push_back((ticket, command)),
+                LeaderEffect::Close(_) => unreachable!("the worker stays"),
+            }
+        }
+    }
+
+    /// Lets a quorum answer the oldest command, and returns that.
+    fn commit(&mut self) -> Option<Command> {
+        let (ticket, command) = self.writes.pop_front()?;
+        let answer = self.ledger.execute(command.clone());
+        self.handle(LeaderEvent::Committed(ticket, answer));
+        Some(command)
+    }
+
+    fn commit_all(&mut self) {
+        while self.commit().is_some() {}
+    }
+
+    /// Submits a sweep, and returns the leases that follow.
+    fn submit(&mut self, id: u64, runs: &str) -> Vec<Lease> {
+        let plan: Plan =
+            Suite::parse("suite", &format!("[[runs]]\nscenario = 's'\n{runs}")).unwrap().plan().clone();
+        let spec = SweepSpec { build_file: Digest::of(b"build"), ..SweepSpec::default() };
+        for command in
+            Command::upload(Bytes::from("build")).chain([Command::Submit { sweep: SweepId(id), spec, plan }])
+        {
+            self.ledger.execute(command).unwrap();
+        }
+        self.sent.clear();
+        self.handle(LeaderEvent::SweepsChanged);
+        let leases = self
+            .sent
+            .iter()
+            .flat_map(|message| if let ToWorker::Leases(leases) = message { &leases[..] } else { &[] });
+        leases.cloned().collect()
+    }
+
+    fn report(&mut self, job: Job, result: JobResult) {
+        self.handle(LeaderEvent::Reports(SESSION, vec![JobReport { job, result }.into()], Arc::new(())));
+    }
+
+    fn has_confirmed(&self) -> bool {
+        self.sent.iter().any(|message| matches!(message, ToWorker::Confirmed(_)))
+    }
+}
+
+#[test]
+fn only_a_quorum_can_say_that_a_reports_sweep_does_not_exist() {
+    let mut it = Fixture::new(1);
+    it.report(Job::audit(SweepId(1), 0), JobResult::Audited(AuditFinding::Match));
+    assert!(!it.has_confirmed(), "a deposed leader would have made the worker forget the report");
+    it.commit_all();
+    assert!(it.has_confirmed());
+}
+
+#[test]
+fn leases_with_long_parameters_are_sent_in_messages_that_fit() {
+    let mut it = Fixture::new(100);
+    let leases = it.submit(1, &format!("seeds = 100\nset = {{ text = '{}' }}", "x".repeat(200_000)));
+    assert_eq!(leases.len(), 100);
+    assert!(it.sent.iter().all(|message| encoded_size(message) < 2 << 20));
+}
+
+#[test]
+fn an_upload_begins_again_if_a_deleted_sweep_takes_its_file_along() {
+    let mut it = Fixture::new(1);
+    let mut random = fastrand::Rng::with_seed(0);
+    let checkpoints = (1..).map(|events| Checkpoint { events, hash: random.u64(..).to_le_bytes() });
+    let checkpoints = checkpoints.take(INLINE_BYTES_MAX / 4).collect();
+    let log = LogSummary {
+        hash: Digest::default(),
+        checkpoints,
+        events: 1,
+        datagrams: 1,
+        nodes: 1,
+        time: VirtualTime::ZERO,
+    };
+    for id in [1, 2] {
+        let lease = it.submit(id, "seeds = 1").remove(0);
+        let (verdict, file) = Trace::new(lease.build, lease.run, Evidence::Passed(log.clone())).verdict();
+        it.report(lease.job, JobResult::Verdict { verdict: verdict.into(), trace: file.into() });
+        if id == 2 {
+            while !matches!(it.commit().unwrap(), Command::PutChunk { .. }) {}
+            it.ledger.execute(Command::Delete(SweepId(1))).unwrap();
+            let collect = Command::CollectGarbage {
+                elapsed: Duration::from_secs(1),
+                keep_for: Duration::MAX,
+                keep_sweeps: 9,
+            };
+            (0..3).for_each(|_| drop(it.ledger.execute(collect.clone())));
+        }
+        it.commit_all();
+        assert!(it.ledger.view().trace(SweepId(id), 0).is_ok());
+    }
+}

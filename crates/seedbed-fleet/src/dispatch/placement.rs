@@ -1,0 +1,39 @@
+//! Whether one worker should take a job.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use super::backlog::JobProgress;
+use super::costs::Cost;
+use super::holder::{FITNESS_BEST, LeaseHolder};
+use super::location::WorkerKey;
+use crate::ledger::SweepId;
+
+/// One worker among the others, and the sweep whose job it might take.
+#[derive(Clone, Copy)]
+pub(super) struct Placement<'a> {
+    pub(super) holders: &'a BTreeMap<WorkerKey, LeaseHolder>,
+    pub(super) holder: &'a LeaseHolder,
+    pub(super) sweep: SweepId,
+    pub(super) now: Instant,
+}
+
+impl Placement<'_> {
+    /// Whether the job fits, and this is the place for it.
+    pub(super) fn suits(&self, progress: &JobProgress, cost: Cost) -> bool {
+        self.holder.has_room_for(cost) && self.is_best(progress, cost)
+    }
+
+    /// Whether no other worker would suit the job better. Some worker is always the best, so a job waits only for that
+    /// one's next free slot. A worker that holds the job already cannot take its second copy, and does not count.
+    pub(super) fn is_best(&self, progress: &JobProgress, cost: Cost) -> bool {
+        let fitness = self.holder.fitness(progress, cost);
+        let better = |other: &LeaseHolder| {
+            other.serves(self.sweep, self.now)
+                && !progress.holders.contains(&other.location.worker)
+                && other.fitness(progress, cost) > fitness
+        };
+        self.holder.welcomes(self.sweep, self.now)
+            && (fitness == FITNESS_BEST || !self.holders.values().any(better))
+    }
+}

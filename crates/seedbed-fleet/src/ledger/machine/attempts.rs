@@ -1,0 +1,46 @@
+//! Attempts that have given no result: those under way, and those that did not finish.
+
+use seedbed_format::Digest;
+
+use super::{QueryError, StateMachine, require_open, schema};
+use crate::ledger::{CommandEffect, RunningJobs, SweepId, UnfinishedAttempt};
+
+impl StateMachine<'_> {
+    pub(super) fn list_unfinished(
+        &mut self,
+        id: SweepId,
+        attempt: &UnfinishedAttempt,
+    ) -> Result<CommandEffect, QueryError> {
+        let (mut sweep, mut row) = self.view().run(id, attempt.run)?;
+        if row.cursor.is_some() && !(attempt.by_audit && row.audit_pending) {
+            return Ok(CommandEffect::Repeat);
+        }
+        require_open(&sweep)?;
+        let listed = self.view().unfinished(id, attempt.run..attempt.run + 1, usize::MAX)?;
+        if listed.iter().all(|earlier| earlier.id != attempt.id) {
+            let place = row.unfinished + row.audit_unfinished;
+            self.changes.put(schema::unfinished(id).at(attempt.run).at(place.into()), attempt);
+            let (unfinished, tries) = match attempt.by_audit {
+                true => (&mut row.audit_unfinished, &mut row.audit_tries),
+                false => (&mut row.unfinished, &mut row.tries),
+            };
+            *unfinished += 1;
+            *tries += u32::from(attempt.uses_try);
+            self.changes.put(schema::runs(id).at(attempt.run), &row);
+            sweep.totals.unfinished_attempts += 1;
+            self.update(sweep);
+        }
+        Ok(CommandEffect::Listed { tries: if attempt.by_audit { row.audit_tries } else { row.tries } })
+    }
+
+    /// It answers as a repeat, since it changes nothing that a client can see.
+    pub(super) fn record_running(&mut self, running: &RunningJobs) -> CommandEffect {
+        let key = schema::running().with(&Digest::of(running.worker.as_bytes()).0);
+        if running.jobs.is_empty() {
+            self.changes.remove(&key.bytes);
+        } else {
+            self.changes.put(key, running);
+        }
+        CommandEffect::Repeat
+    }
+}

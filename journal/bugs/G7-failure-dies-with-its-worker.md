@@ -1,0 +1,35 @@
+# G7. A failure died with a worker that was cut off, and an attempt with the leader
+
+Status: fixed
+
+Found by the tester of suspected losses, from two admissions in the project's own manual.
+
+## How it showed
+
+A worker that was cut off saw its run fail and was killed. The run passed elsewhere, and stayed green when the worker came back.
+And when a worker and the leader were killed together, no attempt was listed.
+
+## Cause
+
+Alarms were only in the worker's memory, and leases only in the leader's.
+
+## Fix
+
+A worker syncs each alarm to a file in its data directory, removes it once it is confirmed, and sends what it finds there at its
+start. An audit that gets another log raises an alarm too, so its finding has the same protection. A pass that was saved meanwhile
+gets a mismatch.
+
+The leader records each worker's running jobs in the ledger when they change, with one write at a time for each worker. A new
+leader lists the jobs of workers that have not joined it when it begins to requeue. A worker that joins later than 0.5 s has its
+attempts listed although they may finish, as when it is lost. The cost is one small command for each batch of reports, and one
+sync for each failing run.
+
+Two parts can have no fix. If a machine is cut off from before its run fails until its disk is gone, no message that depends on
+the failure ever leaves it. The others see exactly what they would see had the run been passing, and that run must be allowed to
+pass. Likewise a worker goes on starting queued jobs without a leader, so nobody can record those. Such a run is requeued and
+never passed unseen, but that attempt is not listed.
+
+## Test
+
+`an_alarm_outlives_its_worker_until_it_is_confirmed` and `an_attempt_whose_worker_vanished_with_the_leader_is_listed`. The seeded
+histories reach both situations.

@@ -18,7 +18,8 @@ const DATAGRAM_MIN: usize = 63;
 const IV_LEN: usize = 16;
 /// The IV, protocol, flag, nonce and authdata length.
 const FIXED_LEN: usize = IV_LEN + 23;
-const PROTOCOL: [u8; 8] = *b"discv5\x00\x01";
+/// The protocol's id and version. A network may choose others.
+pub const PROTOCOL: [u8; 8] = *b"discv5\x00\x01";
 /// The lengths of a signature and an ephemeral key in the only identity scheme, "v4".
 const V4_LENGTHS: [u8; 2] = [64, 33];
 
@@ -119,6 +120,11 @@ impl Packet {
 
     /// Decodes a datagram that was sent to `recipient`.
     pub fn decode(datagram: &[u8], recipient: &Id) -> Result<Self, Malformed> {
+        Packet::decode_as(Some(PROTOCOL), datagram, recipient)
+    }
+
+    /// [`decode`](Self::decode), for a network with this protocol id and version, or with any.
+    pub fn decode_as(protocol: Option<[u8; 8]>, datagram: &[u8], recipient: &Id) -> Result<Self, Malformed> {
         require((DATAGRAM_MIN..=DATAGRAM_MAX).contains(&datagram.len()), "a datagram of illegal length")?;
         let mut fixed: [u8; FIXED_LEN] = *datagram.first_chunk().expect("the length was checked");
         let mut masking = Masking::new(recipient, fixed.first_chunk().expect("a header starts with its IV"));
@@ -131,10 +137,15 @@ impl Packet {
         let mut header_bytes = [&fixed, authdata].concat();
         masking.apply(&mut header_bytes[FIXED_LEN..]);
 
-        let header = read_header(&header_bytes)?;
+        let header = read_header(&header_bytes, protocol)?;
         let is_challenge = matches!(header.auth, Auth::Challenge { .. });
         require(!is_challenge || ciphertext.is_empty(), "a challenge with a message")?;
         Ok(Packet { header, header_bytes, ciphertext: ciphertext.to_vec() })
+    }
+
+    /// The protocol id and version in its header.
+    pub fn protocol(&self) -> [u8; 8] {
+        *self.header_bytes[IV_LEN..].first_chunk().expect("a header has them after its IV")
     }
 
     /// The bytes of the message, if it was encrypted with `key`.
@@ -148,10 +159,14 @@ impl Packet {
     }
 }
 
-fn read_header(mut bytes: &[u8]) -> Result<Header, Malformed> {
+fn read_header(mut bytes: &[u8], protocol: Option<[u8; 8]>) -> Result<Header, Malformed> {
     let rest = &mut bytes;
     let iv = take(rest)?;
-    require(take(rest)? == PROTOCOL, "another protocol, or a packet for another node")?;
+    let stated = take(rest)?;
+    require(
+        protocol.is_none_or(|protocol| protocol == stated),
+        "another protocol, or a packet for another node",
+    )?;
     let [flag] = take(rest)?;
     let nonce = take(rest)?;
     let _authdata_len: [u8; 2] = take(rest)?;

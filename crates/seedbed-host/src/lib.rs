@@ -26,6 +26,7 @@ compile_error!(
 mod coroutines;
 mod entry;
 mod hosted;
+pub mod notebook;
 mod registry;
 mod seal;
 mod server;

@@ -48,7 +48,7 @@ impl Node for Probe {
 
 fn spawn(disk: &Path) -> std::io::Result<(UdpNode<Probe>, Receiver<u64>)> {
     let (sender, events) = mpsc::channel();
-    let options = Options::new(([127, 0, 0, 1], 0).into(), disk);
+    let options = Options { syncs_files: false, ..Options::new(([127, 0, 0, 1], 0).into(), disk) };
     Ok((UdpNode::spawn(&options, (), move |event| sender.send(event).unwrap_or_default())?, events))
 }
 
@@ -66,7 +66,7 @@ fn timers_fire_in_order_unless_cancelled() {
 }
 
 #[test]
-fn a_restart_keeps_synced_writes_and_loses_the_others() {
+fn a_restart_keeps_unsynced_writes_too_as_a_kill_does() {
     let dir = tempfile::tempdir().unwrap();
     let (node, events) = spawn(&dir.path().join("disk")).unwrap();
     assert_eq!(next(&events), 1);
@@ -78,8 +78,8 @@ fn a_restart_keeps_synced_writes_and_loses_the_others() {
     node.stop().unwrap();
 
     let (node, events) = spawn(&dir.path().join("disk")).unwrap();
-    assert_eq!(next(&events), 2);
-    assert_eq!(node.published("boots"), Some(2u8));
+    assert_eq!(next(&events), 101);
+    assert_eq!(node.published("boots"), Some(101u8));
     assert_eq!(node.published::<i16>("boots"), None);
 }
 
@@ -94,7 +94,85 @@ fn a_damaged_disk_is_refused_by_name() {
 #[test]
 fn a_failed_sync_stops_the_node_unacknowledged() {
     let dir = tempfile::tempdir().unwrap();
-    let (node, events) = spawn(&dir.path().join("missing/disk")).unwrap();
+    std::fs::create_dir(dir.path().join("disk.new")).unwrap();
+    let (node, events) = spawn(&dir.path().join("disk")).unwrap();
     assert_eq!(events.recv_timeout(secs(60)), Err(mpsc::RecvTimeoutError::Disconnected));
-    assert_eq!(node.stop().unwrap_err().kind(), std::io::ErrorKind::NotFound);
+    assert_eq!(node.stop().unwrap_err().kind(), std::io::ErrorKind::IsADirectory);
+}
+
+#[test]
+fn a_disk_that_is_in_use_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let _first = spawn(&dir.path().join("disk")).unwrap();
+    let error = spawn(&dir.path().join("disk")).err().unwrap().to_string();
+    assert!(error.ends_with("disk: in use by another node"), "{error}");
+}
+
+/// Boots a node, and returns the count that it has synced.
+fn boot(disk: &Path) -> u64 {
+    let (_node, events) = spawn(disk).unwrap();
+    next(&events)
+}
+
+#[test]
+#[cfg(unix)]
+fn a_disk_behind_a_link_gets_the_values_and_stays_private() {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    let dir = tempfile::tempdir().unwrap();
+    let (volume, link) = (dir.path().join("volume"), dir.path().join("link"));
+    symlink("volume", &link).unwrap();
+    assert_eq!(boot(&link), 1);
+    std::fs::set_permissions(&volume, PermissionsExt::from_mode(0o600)).unwrap();
+    assert_eq!([boot(&link), boot(&volume)], [2, 3]);
+    assert_eq!(std::fs::metadata(&volume).unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+/// Greets the address in a command, and reports each datagram.
+struct Greeter;
+
+impl Node for Greeter {
+    type Config = ();
+    type Command = SocketAddr;
+    type Event = ();
+
+    fn boot(_: &(), cx: &mut Context<()>) -> Self {
+        cx.emit(&());
+        Greeter
+    }
+
+    fn on_command(&mut self, cx: &mut Context<()>, to: SocketAddr) {
+        cx.send(to, b"hello", Label::NONE);
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<()>, _: SocketAddr, _: &[u8]) {
+        cx.emit(&());
+    }
+}
+
+#[test]
+fn an_ipv4_node_reaches_a_mapped_address() {
+    let (dir, peer) = (tempfile::tempdir().unwrap(), UdpSocket::bind("127.0.0.1:0").unwrap());
+    let options = Options::new(([127, 0, 0, 1], 0).into(), dir.path().join("disk"));
+    let node = UdpNode::<Greeter>::spawn(&options, (), drop).unwrap();
+    let mapped = std::net::Ipv4Addr::LOCALHOST.to_ipv6_mapped();
+    node.command(&(mapped, peer.local_addr().unwrap().port()).into()).unwrap();
+    peer.set_read_timeout(Some(secs(60))).unwrap();
+    assert_eq!(peer.recv(&mut [0; 8]).unwrap(), 5);
+}
+
+#[test]
+fn the_events_of_the_turn_that_takes_the_stop_are_delivered() {
+    let dir = tempfile::tempdir().unwrap();
+    let options = Options::new(([127, 0, 0, 1], 0).into(), dir.path().join("disk"));
+    // The node waits in its first event until a datagram is there, and then meets that and the stop together or in turn.
+    let (sender, events) = mpsc::sync_channel(0);
+    let node = UdpNode::<Greeter>::spawn(&options, (), move |()| sender.send(()).unwrap()).unwrap();
+    let peer = UdpSocket::bind("127.0.0.1:0").unwrap();
+    peer.send_to(b"hello", node.address()).unwrap();
+    let (stopping, is_stopping) = mpsc::channel();
+    let stopper = std::thread::spawn(move || stopping.send(()).map(|()| node.stop()));
+    is_stopping.recv().unwrap();
+    assert_eq!(events.iter().count(), 2);
+    stopper.join().unwrap().unwrap().unwrap();
 }

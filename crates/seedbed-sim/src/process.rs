@@ -93,6 +93,9 @@ pub trait Launch: 'static {
     /// What it reports.
     type Event: Message;
 
+    /// Whether the node may be in a blocking call when an input comes, and so act on it later.
+    const MAY_BLOCK: bool = true;
+
     /// The program of a node that has this configuration.
     fn program(config: Self::Config) -> Program;
 }
@@ -101,6 +104,8 @@ impl<N: Node> Launch for N {
     type Config = N::Config;
     type Command = N::Command;
     type Event = N::Event;
+
+    const MAY_BLOCK: bool = false;
 
     fn program(config: N::Config) -> Program {
         Program::new(&config, |config, port| {

@@ -53,7 +53,7 @@ pub use seedbed_format::Measurement;
 pub use seedbed_format::Strategy as StrategyName;
 pub use seedbed_format::search::SearchLimits;
 pub use seedbed_host::{
-    Blocking, BlockingNode, Classifier, Link, Linked, Private, Tokio, TokioNode, share, sharing,
+    Blocking, BlockingNode, Classifier, Link, Linked, Private, Tokio, TokioNode, notebook, share, sharing,
 };
 pub use seedbed_node::{Context, Kind, Message, Node, TimerId, VirtualTime, kinds, micros, millis, secs};
 // Writing a scenario.

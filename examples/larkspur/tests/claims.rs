@@ -2,20 +2,32 @@
 
 use larkspur::{Config, Larkspur};
 use seedbed::backend::{Scenario, Unsealed, execute};
-use seedbed::discovery::{Command, DiscoveryConfig, Event, Identity, Network, NodeType, Profile, Record};
+use seedbed::discovery::{
+    Command, DiscoveryConfig, Event, GivenUp, Identity, Network, NodeType, Profile, Record, Reports,
+};
 use seedbed::{Context, Faults, Node, secs};
 use seedbed_format::Strategy;
 use seedbed_format::{Attempt, Choices, Conclusion, Run};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-/// The configuration of a node that never pings, with a profile that says whether its pings refresh records.
+/// What a profile says beyond the truth about a node that never pings, or short of it.
+const HONEST: u8 = 0;
+const REFRESHES: u8 = 1;
+const NO_NONCES: u8 = 2;
+const GIVES_UP_NONCES: u8 = 3;
+
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Claiming(Config, bool);
+struct Claiming(Config, u8);
 
 impl DiscoveryConfig for Claiming {
     fn profile(&self) -> Profile {
-        Profile { refreshes_records: self.1, ..self.0.profile() }
+        Profile {
+            refreshes_records: self.1 == REFRESHES,
+            reports: Reports { encryptions: ![NO_NONCES, GIVES_UP_NONCES].contains(&self.1), ..Reports::ALL },
+            gives_up: GivenUp { nonces: self.1 == GIVES_UP_NONCES, ..GivenUp::NOTHING },
+            ..self.0.profile()
+        }
     }
 
     fn first_record(identity: &Identity, addr: SocketAddr) -> Record {
@@ -52,41 +64,100 @@ impl Node for Quiet {
 }
 
 /// Whether each demanded rule was exercised in a run of three seconds, which is over before its calm tail begins.
-fn demands<const CLAIMS_TO_REFRESH: bool>() -> BTreeMap<String, bool> {
+/// Every second node makes the claim.
+fn demands<const CLAIM: u8>(seed: u64) -> BTreeMap<String, bool> {
     let scenario = Scenario {
         name: "network",
         parameters: Vec::new,
         faults: Faults::empty(),
         body: |stage| {
             stage.play::<Quiet>(|sim| {
-                let quiet = |identity, bootnodes| {
-                    Claiming(Config::new(identity, bootnodes).quiet(), CLAIMS_TO_REFRESH)
+                let quiet = |claim| {
+                    NodeType::of::<Quiet>(move |identity, bootnodes| {
+                        Claiming(Config::new(identity, bootnodes).quiet(), claim)
+                    })
                 };
                 let network = Network { duration: secs(3), faults: Faults::empty(), ..Network::STOCK };
-                network.run(sim, &[NodeType::of::<Quiet>(quiet)])
+                network.run(sim, &[quiet(HONEST), quiet(CLAIM)])
             })
         },
     };
-    let run = Run {
-        scenario: "network".into(),
-        parameters: Default::default(),
-        strategy: Strategy::Plain,
-        seed: 0,
-    };
-    let ending = execute(&scenario, &Attempt::new(run, Choices::Strategy), Box::new(Unsealed(|_| {})));
+    sometimes(&scenario, seed)
+}
+
+fn sometimes(scenario: &Scenario, seed: u64) -> BTreeMap<String, bool> {
+    let run =
+        Run { scenario: "network".into(), parameters: Default::default(), strategy: Strategy::Plain, seed };
+    let ending = execute(scenario, &Attempt::new(run, Choices::Strategy), Box::new(Unsealed(|_| {})));
     assert_eq!(ending.conclusion, Conclusion::Passed);
     ending.coverage.sometimes
 }
 
 #[test]
 fn even_a_short_run_exercises_every_rule_that_an_honest_profile_claims() {
-    let demands = demands::<false>();
-    assert_eq!(demands.len(), 18, "all but the two rules that need pings: {demands:#?}");
+    let demands = demands::<HONEST>(0);
+    assert_eq!(
+        demands.len(),
+        18 + 6,
+        "all but the two rules that need pings, six of them for each type: {demands:#?}"
+    );
     assert!(demands.values().all(|&exercised| exercised), "{demands:#?}");
+}
+
+fn unmet<const CLAIM: u8>(seed: u64) -> Vec<String> {
+    demands::<CLAIM>(seed).into_iter().filter(|(_, met)| !met).map(|(name, _)| name).collect()
 }
 
 #[test]
 fn a_claim_that_nothing_can_test_stays_unmet() {
-    let unmet: Vec<_> = demands::<true>().into_iter().filter(|(_, met)| !met).map(|(name, _)| name).collect();
-    assert_eq!(unmet, ["`recovers` has occasion to judge that a ping leads to the peer's newer record"]);
+    assert_eq!(
+        unmet::<REFRESHES>(0),
+        [
+            "`recovers` has occasion to judge that a ping leads to the peer's newer record, in a node of type 2"
+        ]
+    );
+}
+
+#[test]
+fn nonces_that_some_node_does_not_report_stay_unmet_in_any_shape_unless_it_gives_them_up() {
+    const BLIND: &str = "`nonce-unique` is able to judge that a nonce is not used twice \
+                         (set `Reports::encryptions` or `GivenUp::nonces`)";
+    // In the second seed's shape, nodes get no commands.
+    for seed in [0, 13] {
+        assert_eq!(unmet::<NO_NONCES>(seed), [BLIND]);
+        assert!(unmet::<GIVES_UP_NONCES>(seed).is_empty());
+    }
+}
+
+#[test]
+fn a_type_of_node_that_is_never_judged_does_not_hide_behind_another() {
+    let scenario = Scenario {
+        name: "network",
+        parameters: Vec::new,
+        faults: Faults::empty(),
+        body: |stage| {
+            stage.play::<Larkspur>(|sim| {
+                let idle = NodeType::of::<Idle>(Config::new);
+                let (checks, shape) = ("nonce-unique".parse().unwrap(), "small_caches".parse().unwrap());
+                let network = Network { nodes: 6, duration: secs(3), checks, shape, ..Network::STOCK };
+                network.run(sim, &[NodeType::of::<Larkspur>(Config::new), idle])
+            })
+        },
+    };
+    assert_eq!(sometimes(&scenario, 0).into_values().collect::<Vec<_>>(), [true, false]);
+}
+
+/// It has the reference node's profile, and emits nothing.
+struct Idle;
+
+impl Node for Idle {
+    type Config = Config;
+    type Command = Command;
+    type Event = Event;
+
+    fn boot(_: &Config, _: &mut Context<Event>) -> Self {
+        Idle
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Event>, _: SocketAddr, _: &[u8]) {}
 }

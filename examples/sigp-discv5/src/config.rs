@@ -93,6 +93,7 @@ impl DiscoveryConfig for Config {
                 stores_session_peers: true,
                 adopts_relayed_records: true,
                 refreshes_when_pinged: true,
+                fetches_only_newer: true,
                 evicts_only_for_room: true,
                 ..Upkeep::NONE
             },

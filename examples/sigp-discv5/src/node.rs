@@ -4,6 +4,7 @@
 //! no request and repairs nothing, so what the checks judge is the crate.
 
 use std::cell::RefCell;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,9 +50,15 @@ impl Sigp {
     async fn serve(config: Config, link: Link<Self>, reporter: Reporter<Self>) {
         let record = decode(&reporter.publish_record(None).await);
         let key = CombinedKey::secp256k1_from_bytes(&mut { config.identity.secret }).expect("a valid secret");
-        let mut settings = ConfigBuilder::new(link.address().into()).request_retries(config.sends).build();
+        let address = SocketAddr::new(link.address().ip().to_canonical(), link.address().port());
+        let mut settings = ConfigBuilder::new(address.into()).request_retries(config.sends).build();
         settings.session_cache_capacity = config.session_limit.unwrap_or(settings.session_cache_capacity);
         let mut service: Discv5 = Discv5::new(record, key, settings).expect("the record has this key");
+        // The crate signs a record of its own when its peers agree on another address for it.
+        let own = service.external_enr();
+        reporter.follow_record(move |seq| {
+            own.try_read().filter(|own| own.seq() > seq).map(|own| alloy_rlp::encode(&*own))
+        });
         service.start().await.expect("the address is the node's own");
         let mut events = service.event_stream().await.expect("the service has started");
 

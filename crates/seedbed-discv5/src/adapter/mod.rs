@@ -15,6 +15,7 @@ use seedbed::{Classifier, Label, Link, Linked};
 
 use crate::record::Record;
 use crate::tap::{Keyring, Tap};
+use own_record::OwnRecord;
 pub use own_record::first_record;
 pub use request_log::{LoggedRequest, RequestLog};
 pub use table::TableReporter;
@@ -36,6 +37,21 @@ struct State {
     reads_log: bool,
     /// The commanded requests that the implementation has not yet logged.
     unlogged: Vec<Commanded>,
+    record: OwnRecord,
+}
+
+impl State {
+    /// The starts of the commanded requests that a line of the log can be about. Among equal ones the log does not say
+    /// which has which id, or which is sent first, so they all start with the first line and have none.
+    fn started(&mut self, logged: &LoggedRequest) -> Vec<Event> {
+        let is_it = |request: &Commanded| request.to == logged.to && request.query_to_send() == logged.query;
+        let Some(first) = self.unlogged.iter().position(is_it) else { return Vec::new() };
+        let equal: Vec<_> = self.unlogged.iter_mut().filter(|request| is_it(request)).collect();
+        let wire_id = (equal.len() == 1).then(|| Digest::of(&logged.id));
+        let starts = equal.into_iter().filter_map(|request| request.start(wire_id)).collect();
+        self.unlogged.remove(first);
+        starts
+    }
 }
 
 /// A request that a command asked for.
@@ -45,12 +61,16 @@ struct Commanded {
     peer: PeerTag,
     to: SocketAddr,
     query: Query,
+    has_started: bool,
 }
 
 impl Commanded {
-    fn started(self, wire_id: Option<Digest>) -> Event {
-        let Commanded { request, ticket, peer, to, query } = self;
-        Event::RequestStarted { request, origin: Origin::Command(ticket), peer, to, query, wire_id }
+    /// The event of its start, unless it has started already.
+    fn start(&mut self, wire_id: Option<Digest>) -> Option<Event> {
+        let Commanded { request, ticket, peer, to, ref query, .. } = *self;
+        let origin = Origin::Command(ticket);
+        let event = Event::RequestStarted { request, origin, peer, to, query: query.clone(), wire_id };
+        (!std::mem::replace(&mut self.has_started, true)).then_some(event)
     }
 
     /// The query to send. A FINDNODE gives its last distance twice. That means the same, and tells it from the
@@ -78,6 +98,7 @@ impl<T: Linked<Event = Event>> Reporter<T> {
             calls: 0,
             reads_log: false,
             unlogged: Vec::new(),
+            record: OwnRecord::default(),
         };
         let reporter = Reporter { link, identity: identity.clone(), state: Arc::new(Mutex::new(state)) };
         link.classify_with(reporter.clone());
@@ -91,16 +112,14 @@ impl<T: Linked<Event = Event>> Reporter<T> {
     pub fn read_request_ids(&self, log: RequestLog) {
         self.with_state(|state| state.reads_log = true);
         let reporter = self.clone();
-        let hear = move |logged: LoggedRequest| {
-            let is_it =
-                |request: &Commanded| request.to == logged.to && request.query_to_send() == logged.query;
-            reporter.with_state(|State { unlogged, .. }| {
-                if let Some(index) = unlogged.iter().position(is_it) {
-                    reporter.link.emit(&unlogged.remove(index).started(Some(Digest::of(&logged.id))));
-                }
-            });
+        let hear = move |event: &tracing::Event<'_>| {
+            if let Some(logged) = log.read(event) {
+                reporter.with_state(|state| {
+                    state.started(&logged).iter().for_each(|event| reporter.link.emit(event))
+                });
+            }
         };
-        self.link.trace_with(log.subscriber(hear));
+        self.link.overhear(move |metadata| log.matches(metadata), hear);
     }
 
     /// Returns the node's record, which is then durable and reported. Call it at each boot, and with the payload of
@@ -108,19 +127,34 @@ impl<T: Linked<Event = Event>> Reporter<T> {
     ///
     /// The sequence number rises with each new payload or address. After the disk is lost, it starts again from 1.
     pub async fn publish_record(&self, payload: Option<&[u8]>) -> Vec<u8> {
-        own_record::publish(self.link, &self.identity, payload).await
+        loop {
+            let record = self.with_state(|state| state.record.write_next(self.link, &self.identity, payload));
+            self.link.sync().await;
+            if self.with_state(|state| state.record.report_unless_outdone(self.link, &record)) {
+                return record.bytes;
+            }
+        }
+    }
+
+    /// Saves and reports the records that the implementation signs by itself, as when it learns its public address.
+    ///
+    /// `newer_than` is called before each datagram leaves, with the last sequence number that was reported. It returns
+    /// the implementation's record if that has a greater one. It must not wait for a lock.
+    pub fn follow_record(&self, newer_than: impl Fn(u64) -> Option<Vec<u8>> + Send + 'static) {
+        self.with_state(|state| state.record.newer_than = Some(Box::new(newer_than)));
     }
 
     /// Reports a commanded request. Returns its id, and the query to give to the implementation.
     pub fn start_request(&self, ticket: Ticket, to: &discovery::Record, query: Query) -> (RequestId, Query) {
         let request = RequestId(self.next_call());
-        let commanded = Commanded { request, ticket, peer: to.id.tag(), to: to.addr, query };
+        let mut commanded =
+            Commanded { request, ticket, peer: to.id.tag(), to: to.addr, query, has_started: false };
         let query = commanded.query_to_send();
         self.with_state(|state| {
             if state.reads_log {
                 state.unlogged.push(commanded);
             } else {
-                self.link.emit(&commanded.started(None));
+                commanded.start(None).inspect(|event| self.link.emit(event));
             }
         });
         (request, query)
@@ -168,6 +202,7 @@ impl<T: Linked<Event = Event>> Reporter<T> {
 
 impl<T: Linked<Event = Event>> Classifier for Reporter<T> {
     fn sent(&mut self, to: SocketAddr, payload: &[u8]) -> Label {
+        self.with_state(|state| state.record.follow(self.link));
         self.with_tap(|tap| tap.sent(to, payload))
     }
 

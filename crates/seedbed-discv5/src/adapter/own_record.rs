@@ -1,8 +1,8 @@
 //! A node's own record, which discv5 implementations leave to their application to sign and store.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
 
-use seedbed::discovery::{self, Event, Identity};
+use seedbed::discovery::{self, Digest, Event, Identity, PeerId};
 use seedbed::{Link, Linked};
 
 use crate::curve::KeyPair;
@@ -18,26 +18,77 @@ pub fn first_record(identity: &Identity, addr: SocketAddr) -> discovery::Record 
     sign(identity, 1, addr, &identity.payload)
 }
 
-/// Signs the node's present record, makes it durable, reports it and returns its bytes.
-pub(super) async fn publish<T: Linked<Event = Event>>(
-    link: Link<T>,
-    identity: &Identity,
-    payload: Option<&[u8]>,
-) -> Vec<u8> {
-    let (stored, addr) = (link.read(FILE), link.address());
-    let record = match stored.as_deref().map(super::trusted) {
-        None => first_record(identity, addr),
-        Some(old) => {
-            let changed = payload.is_some() || old.addr != Some(addr);
-            sign(identity, old.seq + u64::from(changed), addr, payload.unwrap_or(old.payload()))
-        }
-    };
-    if stored.as_ref() != Some(&record.bytes) {
+/// The record of one boot.
+#[derive(Default)]
+pub(super) struct OwnRecord {
+    /// The sequence number that was last reported.
+    reported: Option<u64>,
+    /// The address that the implementation has chosen for its record, if it has.
+    chosen_addr: Option<SocketAddr>,
+    pub newer_than: Option<NewerThan>,
+}
+
+type NewerThan = Box<dyn Fn(u64) -> Option<Vec<u8>> + Send>;
+
+impl OwnRecord {
+    /// Signs the node's present record and writes it, even if it is stored already: a boot that was killed may have
+    /// left it readable and not durable.
+    pub fn write_next<T: Linked<Event = Event>>(
+        &mut self,
+        link: Link<T>,
+        identity: &Identity,
+        payload: Option<&[u8]>,
+    ) -> discovery::Record {
+        self.follow(link);
+        // Peers see the IPv4 form of a mapped address.
+        let own = link.address();
+        let addr = self.chosen_addr.unwrap_or((own.ip().to_canonical(), own.port()).into());
+        let record = match link.read(FILE).as_deref().map(super::trusted) {
+            None => first_record(identity, addr),
+            Some(old) if payload.is_none() && old.addr == Some(addr) => reportable(old),
+            Some(old) => sign(identity, old.seq + 1, addr, payload.unwrap_or(old.payload())),
+        };
         link.write(FILE, &record.bytes);
-        link.sync().await;
+        record
     }
-    link.emit(&Event::Published(record.clone()));
-    record.bytes
+
+    /// Reports a record that has become durable, unless the implementation has used its number meanwhile.
+    pub fn report_unless_outdone<T: Linked<Event = Event>>(
+        &mut self,
+        link: Link<T>,
+        record: &discovery::Record,
+    ) -> bool {
+        self.follow(link);
+        let is_newest = self.reported < Some(record.seq) || link.read(FILE).as_ref() == Some(&record.bytes);
+        if is_newest {
+            self.report(link, record.clone());
+        }
+        is_newest
+    }
+
+    /// Saves and reports a record that the implementation has signed, if there is a new one. It is in use already, so
+    /// the report cannot wait for the disk.
+    pub fn follow<T: Linked<Event = Event>>(&mut self, link: Link<T>) {
+        let newer = self.newer_than.as_ref().zip(self.reported).and_then(|(newer_than, seq)| newer_than(seq));
+        if let Some(record) = newer.as_deref().map(super::trusted) {
+            link.write(FILE, &record.bytes);
+            link.start_sync();
+            self.chosen_addr = record.addr;
+            self.report(link, reportable(record));
+        }
+    }
+
+    fn report<T: Linked<Event = Event>>(&mut self, link: Link<T>, record: discovery::Record) {
+        self.reported = Some(record.seq);
+        link.emit(&Event::Published(record));
+    }
+}
+
+/// An implementation may take the address out of its record, when it finds that nobody can reach it there.
+fn reportable(record: Record) -> discovery::Record {
+    let (addr, content) =
+        (record.addr.unwrap_or((Ipv4Addr::UNSPECIFIED, 0).into()), Digest::of(record.content()));
+    discovery::Record { id: PeerId(record.id.0), seq: record.seq, addr, content, bytes: record.bytes }
 }
 
 fn sign(identity: &Identity, seq: u64, addr: SocketAddr, payload: &[u8]) -> discovery::Record {

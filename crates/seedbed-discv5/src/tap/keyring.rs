@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use seedbed::discovery::identity_of;
+use seedbed::discovery::Identities;
 use seedbed::{Launch, NodeId, Sim};
 use serde::{Deserialize, Serialize};
 
@@ -14,7 +14,11 @@ use crate::id::Id;
 /// A session's keys can be derived from the initiator's ephemeral secret, which never leaves the implementation, or
 /// from the recipient's node key. So the tap of an initiator needs the keys of its peers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Keyring(Vec<Entry>);
+pub struct Keyring {
+    entries: Vec<Entry>,
+    /// The source of the other nodes' secrets, if these are the kit's.
+    identities: Option<Identities>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Entry {
@@ -23,28 +27,52 @@ struct Entry {
 }
 
 impl Keyring {
-    /// The keyring of the first `nodes` nodes that the discovery kit starts or declares in this run.
+    /// The keyring of the nodes that the discovery kit starts or declares in this run. The keys of the run's first
+    /// `nodes` nodes are made at once, and any other when a datagram first goes to its node's own address.
     pub fn of<L: Launch>(sim: &Sim<L>, nodes: u32) -> Keyring {
-        (0..nodes).map(|node| identity_of(sim, NodeId(node)).secret).collect()
+        let identities = Identities::of(sim);
+        let first = (0..nodes).map(|node| identities.identity(NodeId(node)).secret).collect();
+        Keyring { identities: Some(identities), ..first }
     }
 
     pub(super) fn ids(&self) -> impl Iterator<Item = Id> {
-        self.0.iter().map(|entry| Id(entry.id))
+        self.entries.iter().map(|entry| Id(entry.id))
     }
 
-    /// A guess at who has this address. A simulated node's ends with its number, which is its place on the keyring.
+    /// A guess at who has this address.
     pub(super) fn likely_owner(&self, address: SocketAddr) -> Option<Id> {
-        let IpAddr::V4(ip) = address.ip().to_canonical() else { return None };
-        self.0.get(usize::from(ip.to_bits() as u16)).map(|entry| Id(entry.id))
+        self.entries.get(node_at(address)?.index()).map(|entry| Id(entry.id))
+    }
+
+    /// Adds the node that an address names, if `accept` makes something of its id.
+    pub(super) fn add_owner_if<T>(
+        &mut self,
+        address: SocketAddr,
+        accept: impl FnOnce(Id) -> Option<T>,
+    ) -> Option<T> {
+        let entry = Entry::new(self.identities?.identity(node_at(address)?).secret);
+        accept(Id(entry.id)).inspect(|_| self.entries.push(entry))
     }
 
     pub(super) fn key_of(&self, node: Id) -> Option<KeyPair> {
-        self.0.iter().find(|entry| entry.id == node.0).map(|entry| KeyPair::new(entry.secret))
+        self.entries.iter().find(|entry| entry.id == node.0).map(|entry| KeyPair::new(entry.secret))
     }
+}
+
+impl Entry {
+    fn new(secret: [u8; 32]) -> Entry {
+        Entry { id: KeyPair::new(secret).id().0, secret }
+    }
+}
+
+/// A simulated node's address ends with its number.
+fn node_at(address: SocketAddr) -> Option<NodeId> {
+    let IpAddr::V4(ip) = address.ip().to_canonical() else { return None };
+    Some(NodeId(ip.to_bits() & 0xffff))
 }
 
 impl FromIterator<[u8; 32]> for Keyring {
     fn from_iter<I: IntoIterator<Item = [u8; 32]>>(secrets: I) -> Keyring {
-        Keyring(secrets.into_iter().map(|secret| Entry { id: KeyPair::new(secret).id().0, secret }).collect())
+        Keyring { entries: secrets.into_iter().map(Entry::new).collect(), identities: None }
     }
 }

@@ -19,7 +19,7 @@ pub use keyring::Keyring;
 use replies::{Replies, ReplyId};
 use sessions::{Direction, Sessions};
 
-/// How many challenges are kept: of those sent to each peer, and of those received from anyone.
+/// How many challenges are kept: of those sent to each peer, and of those received from it.
 const CHALLENGES_MAX: usize = 32;
 
 /// How many addresses are kept for each peer.
@@ -35,21 +35,30 @@ pub struct Tap {
     key: KeyPair,
     id: Id,
     keyring: Keyring,
+    /// The protocol id and version of the node's network, which its first packet shows.
+    protocol: Option<[u8; 8]>,
     peers: BTreeMap<Id, Peer>,
-    /// The data of the latest challenges to this node. A challenge does not say who sent it.
-    challenges_received: VecDeque<Vec<u8>>,
+    /// The data of the latest challenges from an unknown address. A challenge does not say who sent it.
+    stray_challenges: VecDeque<Vec<u8>>,
     replies_sent: Replies,
     replies_received: Replies,
     events: Vec<Event>,
 }
 
 /// A node on the keyring with which this one has exchanged a packet.
-#[derive(Default)]
 struct Peer {
     /// The addresses at which the node has lately sent to it.
     addrs: VecDeque<SocketAddr>,
     challenges_sent: VecDeque<Vec<u8>>,
+    challenges_received: VecDeque<Vec<u8>>,
     sessions: Sessions,
+}
+
+impl Peer {
+    fn new(sessions: Sessions) -> Peer {
+        let (addrs, challenges_sent, challenges_received) = Default::default();
+        Peer { addrs, challenges_sent, challenges_received, sessions }
+    }
 }
 
 impl Tap {
@@ -60,8 +69,9 @@ impl Tap {
             id: key.id(),
             key,
             keyring,
+            protocol: None,
             peers: BTreeMap::new(),
-            challenges_received: VecDeque::new(),
+            stray_challenges: VecDeque::new(),
             replies_sent: Replies::default(),
             replies_received: Replies::default(),
             events: Vec::new(),
@@ -76,18 +86,23 @@ impl Tap {
     /// Reads a datagram just before the node does. A message from an address where the node never asked that peer is
     /// passed over, since a session is bound to an address.
     pub fn received_from(&mut self, from: SocketAddr, datagram: &[u8]) {
-        let Ok(packet) = Packet::decode(datagram, &self.id) else { return };
+        let Ok(packet) = Packet::decode_as(self.protocol, datagram, &self.id) else { return };
         let canonical = |addr: &SocketAddr| (addr.ip().to_canonical(), addr.port());
         let was_asked_there = |peer: &Peer| peer.addrs.iter().any(|addr| canonical(addr) == canonical(&from));
         match packet.header.auth {
             Auth::Message { source } if !self.peers.get(&source).is_some_and(was_asked_there) => {}
+            Auth::Challenge { .. } if self.peers.values().any(was_asked_there) => {
+                for peer in self.peers.values_mut().filter(|peer| was_asked_there(peer)) {
+                    push_bounded(&mut peer.challenges_received, packet.header_bytes.clone(), CHALLENGES_MAX);
+                }
+            }
             _ => self.read_received(packet),
         }
     }
 
     /// [`received_from`](Self::received_from), for a host that does not know where the datagram came from.
     pub fn received(&mut self, datagram: &[u8]) {
-        if let Ok(packet) = Packet::decode(datagram, &self.id) {
+        if let Ok(packet) = Packet::decode_as(self.protocol, datagram, &self.id) {
             self.read_received(packet);
         }
     }
@@ -95,7 +110,8 @@ impl Tap {
     fn read_received(&mut self, packet: Packet) {
         match &packet.header.auth {
             Auth::Challenge { .. } => {
-                push_bounded(&mut self.challenges_received, packet.header_bytes, CHALLENGES_MAX);
+                let limit = CHALLENGES_MAX + 2 * self.peers.len();
+                push_bounded(&mut self.stray_challenges, packet.header_bytes, limit);
             }
             Auth::Handshake(handshake) => {
                 if let Some(Peer { sessions, challenges_sent, .. }) = self.peers.get_mut(&handshake.source) {
@@ -104,7 +120,7 @@ impl Tap {
                         &packet,
                         handshake,
                         &self.key,
-                        challenges_sent,
+                        challenges_sent.iter().rev(),
                     );
                 }
             }
@@ -139,7 +155,9 @@ impl Tap {
     /// Returns `None` for a datagram that is malformed, or is for a node that is not on the keyring.
     fn read_sent(&mut self, to: SocketAddr, datagram: &[u8]) -> Option<Label> {
         let (recipient, packet) = self.unmask(to, datagram)?;
-        let Peer { addrs, challenges_sent, sessions } = self.peers.entry(recipient).or_default();
+        self.protocol = Some(packet.protocol());
+        let Peer { addrs, challenges_sent, challenges_received, sessions } =
+            self.peers.entry(recipient).or_insert_with(|| Peer::new(Sessions::new(self.id, recipient)));
         addrs.retain(|&addr| addr != to);
         push_bounded(addrs, to, ADDRESSES_MAX);
         let peer = recipient.tag();
@@ -151,7 +169,8 @@ impl Tap {
             }
             Auth::Handshake(handshake) => {
                 let key = self.keyring.key_of(recipient)?;
-                sessions.add_handshake(Direction::Sent, &packet, handshake, &key, &self.challenges_received);
+                let challenges = challenges_received.iter().rev().chain(self.stray_challenges.iter().rev());
+                sessions.add_handshake(Direction::Sent, &packet, handshake, &key, challenges);
             }
             Auth::Message { .. } => {}
         }
@@ -174,12 +193,19 @@ impl Tap {
 
     /// Finds the recipient, whose id alone unmasks the header. It is usually the node that the address names, or else
     /// whoever was last there.
-    fn unmask(&self, to: SocketAddr, datagram: &[u8]) -> Option<(Id, Packet)> {
+    fn unmask(&mut self, to: SocketAddr, datagram: &[u8]) -> Option<(Id, Packet)> {
+        // Until the protocol is known, a wrong id gives a well-formed header once in 16 million tries.
+        let decode = |id| Some((id, Packet::decode_as(self.protocol, datagram, &id).ok()?));
         let last_there =
             self.peers.iter().filter(|(_, peer)| peer.addrs.back() == Some(&to)).map(|(&id, _)| id);
-        let mut candidates =
-            self.keyring.likely_owner(to).into_iter().chain(last_there).chain(self.keyring.ids());
-        candidates.find_map(|id| Some((id, Packet::decode(datagram, &id).ok()?)))
+        let known = self
+            .keyring
+            .likely_owner(to)
+            .into_iter()
+            .chain(last_there)
+            .chain(self.keyring.ids())
+            .find_map(decode);
+        known.or_else(|| self.keyring.add_owner_if(to, decode))
     }
 
     fn read_sent_message(&mut self, to: SocketAddr, id: ReplyId, body: Body<'_>, nonce: &Nonce) -> Label {
@@ -217,4 +243,23 @@ fn push_bounded<T>(items: &mut VecDeque<T>, item: T, limit: usize) {
         items.pop_front();
     }
     items.push_back(item);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::packet::Header;
+
+    #[test]
+    fn the_tap_reads_a_network_with_its_own_protocol_id() {
+        let [ada, bob] = [1, 2].map(|byte| KeyPair::new([byte; 32]).id());
+        let mut opener = Packet::new(
+            Header { iv: [0; 16], nonce: [0; 12], auth: Auth::Message { source: ada } },
+            vec![0; 20],
+        );
+        opener.header_bytes[16..22].copy_from_slice(b"d5waku");
+        let mut tap =
+            Tap::new(&Identity { secret: [1; 32], payload: Vec::new() }, [[2; 32]].into_iter().collect());
+        assert_eq!(tap.sent(([127, 0, 0, 1], 9000).into(), &opener.encode(&bob)), kind::Opener.into());
+    }
 }

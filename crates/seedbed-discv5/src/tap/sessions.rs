@@ -1,12 +1,16 @@
 //! The keys of the handshakes between a node and one peer, derived from their packets.
 //!
-//! The tap cannot know which session the node has chosen to keep, so it keeps more of them than any node would.
+//! The tap cannot know which session the node has chosen to keep, so it keeps more of them than any node would. A
+//! node may even save a session, so the keys also go in the run's notebook, where the taps of later boots find them.
 
 use std::collections::VecDeque;
+
+use seedbed::notebook;
 
 use super::push_bounded;
 use crate::cipher::{Key, derive_keys};
 use crate::curve::KeyPair;
+use crate::id::Id;
 use crate::packet::{Handshake, Packet};
 
 /// How many sessions are kept for one peer. The one that has gone unused for longest is dropped first.
@@ -46,26 +50,47 @@ pub(super) struct Decrypted {
 }
 
 /// The sessions with one peer. The last is the most recently used.
-#[derive(Default)]
-pub(super) struct Sessions(VecDeque<Session>);
+pub(super) struct Sessions {
+    recent: VecDeque<Session>,
+    /// The name of their note in the notebook.
+    name: [[u8; 6]; 2],
+    /// The sessions of earlier boots. One counts only once the node has sent with it, which shows that it was saved.
+    earlier: Vec<Session>,
+}
 
 impl Sessions {
+    pub fn new(node: Id, peer: Id) -> Sessions {
+        let name = [node.tag().0, peer.tag().0];
+        let note = notebook::read(name.as_flattened()).unwrap_or_default();
+        let (keys, _) = note.as_chunks();
+        let session =
+            |&[sends_with, receives_with]: &[Key; 2]| Session { sends_with, receives_with, offered: false };
+        Sessions { recent: VecDeque::new(), name, earlier: keys.as_chunks().0.iter().map(session).collect() }
+    }
+
+    fn add(&mut self, session: Session) {
+        push_bounded(&mut self.recent, session, SESSIONS_MAX);
+        let newest = self.earlier.iter().chain(&self.recent).rev().take(SESSIONS_MAX);
+        let mut keys: Vec<_> = newest.map(|session| [session.sends_with, session.receives_with]).collect();
+        keys.reverse();
+        notebook::write(self.name.as_flattened(), keys.as_flattened().as_flattened());
+    }
+
     /// Adds the keys of a handshake, if it answers one of these challenges. `recipient` is the key of its recipient.
-    pub fn add_handshake(
+    pub fn add_handshake<'a>(
         &mut self,
         direction: Direction,
         packet: &Packet,
         handshake: &Handshake,
         recipient: &KeyPair,
-        challenges: &VecDeque<Vec<u8>>,
+        challenges: impl Iterator<Item = &'a Vec<u8>>,
     ) {
-        if self.0.iter().any(|session| packet.decrypt(&session.key(direction)).is_some()) {
+        if self.recent.iter().any(|session| packet.decrypt(&session.key(direction)).is_some()) {
             return;
         }
         let Some(shared) = recipient.agree(&handshake.ephemeral) else { return };
         let id = recipient.id();
-        let mut candidates =
-            challenges.iter().rev().map(|data| derive_keys(&shared, data, &handshake.source, &id));
+        let mut candidates = challenges.map(|data| derive_keys(&shared, data, &handshake.source, &id));
         if let Some([initiator, responder]) =
             candidates.find(|[initiator, _]| packet.decrypt(initiator).is_some())
         {
@@ -77,19 +102,25 @@ impl Sessions {
                     Session { sends_with: responder, receives_with: initiator, offered: true }
                 }
             };
-            push_bounded(&mut self.0, session, SESSIONS_MAX);
+            self.add(session);
         }
     }
 
     /// Decrypts a packet with whichever session's key fits.
     pub fn decrypt(&mut self, direction: Direction, packet: &Packet) -> Option<Decrypted> {
-        let try_session =
+        let open =
             |(index, session): (usize, &Session)| Some((index, packet.decrypt(&session.key(direction))?));
-        let (index, plaintext) = self.0.iter().enumerate().rev().find_map(try_session)?;
-        let mut session = self.0.remove(index)?;
+        let (mut session, plaintext) = match self.recent.iter().enumerate().rev().find_map(open) {
+            Some((index, plaintext)) => (self.recent.remove(index)?, plaintext),
+            None if direction == Direction::Sent => {
+                let (index, plaintext) = self.earlier.iter().enumerate().find_map(open)?;
+                (self.earlier.remove(index), plaintext)
+            }
+            None => return None,
+        };
         let accepts_handshake = direction == Direction::Sent && std::mem::take(&mut session.offered);
         let key = session.key(direction);
-        self.0.push_back(session);
+        push_bounded(&mut self.recent, session, SESSIONS_MAX);
         Some(Decrypted { plaintext, key, accepts_handshake })
     }
 }
@@ -97,7 +128,6 @@ impl Sessions {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::id::Id;
     use crate::message::{Body, Message};
     use crate::packet::{Auth, Header};
 
@@ -112,19 +142,19 @@ mod tests {
         let header = Header { iv: [0; 16], nonce: [0; 12], auth: Auth::Handshake(handshake.clone()) };
         let packet =
             Packet::encrypt(header, &key, &Message { request_id: b"1", body: Body::Ping { seq: 1 } });
-        sessions.add_handshake(Direction::Received, &packet, &handshake, &node, &[challenge].into());
+        sessions.add_handshake(Direction::Received, &packet, &handshake, &node, [challenge].iter());
         packet
     }
 
     #[test]
     fn sessions_are_bounded_and_one_in_use_is_kept() {
-        let mut sessions = Sessions::default();
+        let mut sessions = Sessions::new(Id([1; 32]), Id([3; 32]));
         let [used, unused] = [0, 1].map(|number| receive_handshake(&mut sessions, number));
         for number in 2..100 {
             receive_handshake(&mut sessions, number);
             assert!(sessions.decrypt(Direction::Received, &used).is_some());
         }
-        assert_eq!(sessions.0.len(), SESSIONS_MAX);
+        assert_eq!(sessions.recent.len(), SESSIONS_MAX);
         assert!(sessions.decrypt(Direction::Received, &unused).is_none());
     }
 }

@@ -143,6 +143,11 @@ impl<T: Linked> Link<T> {
         });
     }
 
+    /// Starts making the writes so far durable, and does not wait for that.
+    pub fn start_sync(self) {
+        with_port(|kernel, port| kernel.start_sync(port));
+    }
+
     /// Runs `code` with no point in it at which the thread could be preempted. An adapter needs this where it changes
     /// state that it shares with its [`Classifier`], or emits events that must not be torn apart.
     pub fn uninterrupted<R>(self, code: impl FnOnce() -> R) -> R {
@@ -150,9 +155,23 @@ impl<T: Linked> Link<T> {
     }
 
     /// Makes `subscriber` the `tracing` subscriber of this thread, and of every thread that the node starts from now on.
-    /// The place of the global subscriber stays free for the node's own.
+    /// The node can still set a global subscriber, but that gets nothing from those threads. To leave the node's own
+    /// logging at work, use [`overhear`](Self::overhear).
     pub fn trace_with(self, subscriber: impl Into<tracing::Dispatch>) {
         logging::set_for_threads(subscriber.into());
+    }
+
+    /// Calls `hear` with each `tracing` event that `wants` picks, from this thread and every thread that the node starts
+    /// from now on. The node's own subscriber or logger gets what it would have got anyway.
+    ///
+    /// # Panics
+    /// If this boot has called it before.
+    pub fn overhear(
+        self,
+        wants: impl Fn(&tracing::Metadata<'_>) -> bool + Send + Sync + 'static,
+        hear: impl Fn(&tracing::Event<'_>) + Send + Sync + 'static,
+    ) {
+        logging::overhear(logging::Listener { wants: Box::new(wants), hear: Box::new(hear) });
     }
 
     /// Has `classifier` label what the node sends from now on.

@@ -5,17 +5,20 @@
 //!
 //! A replay for printing puts a [`Printer`] in front of the node's global subscriber. Evaluating more
 //! lines runs more of the node's code, so the runner checks the hash of such a replay.
+//!
+//! An adapter that [overhears](overhear) some events needs the printer's place too, and so installs one that prints nothing.
 
 use std::cell::{Cell, OnceCell};
-use std::fmt::{self, Write};
+use std::fmt;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::{mem, ptr};
 
-use tracing::field::Field;
+use tracing::field::{Field, Visit};
 use tracing::span::{self, Attributes, Id};
 use tracing::subscriber::{Interest, NoSubscriber};
-use tracing::{Dispatch, Event, Metadata, Subscriber, dispatcher};
+use tracing::{Dispatch, Event, Level, Metadata, Subscriber, dispatcher};
 use tracing_core::span::Current;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 
@@ -65,13 +68,51 @@ pub(super) fn start() {
             // SAFETY: no other thread runs.
             unsafe { std::env::set_var("RUST_LOG", text) };
         }
-        let printer =
-            || Dispatch::new(Printer { filter, new_thread: ThreadLocals::save(), own: OnceLock::new() });
-        // The node's first subscriber makes `tracing` allocate its list of subscribers, which is a point. Filling that
-        // list has it allocate then too.
-        (1..SUBSCRIBER_LIST_CAPACITY).for_each(|_| mem::forget(printer()));
-        set_for_threads(printer());
+        install(Some(filter));
     });
+}
+
+/// Puts a printer in front of the subscriber that this thread has now, or else of the global one. Call it [`outside`].
+fn install(filter: Option<&'static Targets>) {
+    // `tracing` can pass its lines to the `log` crate, and stops at the first subscriber.
+    let feeds_log = tracing::if_log_enabled!(Level::ERROR, { true } else { false });
+    let has_subscriber = LevelFilter::current() != LevelFilter::OFF;
+    let printer = || {
+        let (new_thread, own, may_have_own) = (ThreadLocals::save(), OnceLock::new(), AtomicBool::new(false));
+        Dispatch::new(Printer { filter, feeds_log, new_thread, own, may_have_own })
+    };
+    // The node's first subscriber makes `tracing` allocate its list of subscribers, which is a point. Filling that
+    // list has it allocate then too.
+    (1..SUBSCRIBER_LIST_CAPACITY).for_each(|_| mem::forget(printer()));
+    let dispatch = printer();
+    let printer: &Printer = dispatch.downcast_ref().expect("it has just been made");
+    printer.may_have_own.store(has_subscriber, Relaxed);
+    printer.own();
+    set_for_threads(dispatch);
+}
+
+/// What an adapter wants of the running boot's events.
+pub(crate) struct Listener {
+    pub wants: Box<dyn Fn(&Metadata<'_>) -> bool + Send + Sync>,
+    pub hear: Box<dyn Fn(&Event<'_>) + Send + Sync>,
+}
+
+static LISTENER: OnceLock<Listener> = OnceLock::new();
+
+/// Gives `listener` the events that it wants from this thread and later ones, and leaves the node's own logging as it is.
+pub(crate) fn overhear(listener: Listener) {
+    assert!(LISTENER.set(listener).is_ok(), "a boot can have only one listener to its log");
+    outside(|| {
+        if dispatcher::get_default(Dispatch::is::<Printer>) {
+            tracing::callsite::rebuild_interest_cache();
+        } else {
+            install(FILTER.get().map(|(_, filter)| filter));
+        }
+    });
+}
+
+fn listener_for(metadata: &Metadata<'_>) -> Option<&'static Listener> {
+    LISTENER.get().filter(|listener| metadata.is_event() && (listener.wants)(metadata))
 }
 
 /// The subscriber that each of the running boot's threads starts with.
@@ -97,18 +138,22 @@ thread_local! {
     static BEFORE_LINE: Cell<Option<Interruptibility>> = const { Cell::new(None) };
 }
 
-/// Passes everything on to the node's own global subscriber, and prints the other events that the filter admits.
+/// Passes everything on to the node's own global subscriber or logger, and prints the other events that the filter admits.
 struct Printer {
-    filter: &'static Targets,
+    filter: Option<&'static Targets>,
+    /// Whether the node's logger would get the lines, if there were no subscriber at all.
+    feeds_log: bool,
     /// The thread-locals from before the printer was installed.
     new_thread: ThreadLocals,
     own: OnceLock<Dispatch>,
+    /// Whether the node has made any subscriber. Looking for its global one costs too much to do for every line.
+    may_have_own: AtomicBool,
 }
 
 impl Printer {
     /// The node's own global subscriber. `tracing` shows it only to a thread that has no subscriber.
     fn own(&self) -> Option<&Dispatch> {
-        if self.own.get().is_none() {
+        if self.own.get().is_none() && self.may_have_own.load(Relaxed) {
             let global = outside(|| self.new_thread.during(|| dispatcher::get_default(Dispatch::clone)));
             if !global.is::<NoSubscriber>() {
                 _ = self.own.set(global);
@@ -118,7 +163,43 @@ impl Printer {
     }
 
     fn admits(&self, metadata: &Metadata<'_>) -> bool {
-        metadata.is_event() && self.filter.would_enable(metadata.target(), metadata.level())
+        metadata.is_event()
+            && self.filter.is_some_and(|filter| filter.would_enable(metadata.target(), metadata.level()))
+    }
+
+    /// How the `log` crate knows this line, if the node's logger would get it and wants it.
+    fn for_logger<'a>(&self, metadata: &Metadata<'a>) -> Option<log::Metadata<'a>> {
+        let level = match *metadata.level() {
+            Level::ERROR => log::Level::Error,
+            Level::WARN => log::Level::Warn,
+            Level::INFO => log::Level::Info,
+            Level::DEBUG => log::Level::Debug,
+            Level::TRACE => log::Level::Trace,
+        };
+        let line = log::Metadata::builder().level(level).target(metadata.target()).build();
+        let is_fed =
+            self.feeds_log && LISTENER.get().is_some() && level <= log::max_level() && self.own().is_none();
+        (is_fed && log::logger().enabled(&line)).then_some(line)
+    }
+
+    /// Gives a line to the node's logger, if that would get it.
+    fn log(&self, metadata: &Metadata<'_>, fields: impl Fn(&mut dyn Visit)) {
+        if let Some(line) = uninterrupted(|| self.for_logger(metadata)) {
+            let mut record = log::Record::builder();
+            record
+                .metadata(line)
+                .module_path(metadata.module_path())
+                .file(metadata.file())
+                .line(metadata.line());
+            log::logger().log(&record.args(format_args!("{}", text(&fields))).build());
+        }
+    }
+
+    /// Whether the node's own subscriber or logger wants this line.
+    fn is_for_node(&self, metadata: &Metadata<'_>) -> bool {
+        uninterrupted(|| {
+            self.own().is_some_and(|own| own.enabled(metadata)) || self.for_logger(metadata).is_some()
+        })
     }
 }
 
@@ -127,13 +208,14 @@ impl Subscriber for Printer {
         Interest::sometimes()
     }
 
-    // `tracing` raises this to the level of the node's own subscriber.
+    // `tracing` asks whenever a subscriber is made, and raises this to the level of the node's own.
     fn max_level_hint(&self) -> Option<LevelFilter> {
-        Some(max_level(self.filter))
+        self.may_have_own.store(true, Relaxed);
+        self.filter.filter(|_| LISTENER.get().is_none()).map(max_level)
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
-        let is_wanted = uninterrupted(|| self.own().is_some_and(|own| own.enabled(metadata)));
+        let is_wanted = self.is_for_node(metadata) || listener_for(metadata).is_some();
         if self.admits(metadata) && !is_wanted {
             // The line's arguments are evaluated next, and only for printing, so no point may count until `event`.
             BEFORE_LINE.set(BEFORE_LINE.take().or_else(|| Some(Interruptibility::take())));
@@ -143,12 +225,14 @@ impl Subscriber for Printer {
 
     fn event(&self, event: &Event<'_>) {
         let (is_admitted, printed_before) = (self.admits(event.metadata()), output::printed());
-        // `enabled` has asked the node's subscriber already, unless the filter admits the event.
-        if let Some(own) =
-            self.own().filter(|own| !is_admitted || uninterrupted(|| own.enabled(event.metadata())))
-        {
+        let listener = listener_for(event.metadata());
+        // `enabled` has asked the node's subscriber already, unless something else wants the event.
+        let is_enabled = |own: &&Dispatch| uninterrupted(|| own.enabled(event.metadata()));
+        if let Some(own) = self.own().filter(|own| (!is_admitted && listener.is_none()) || is_enabled(own)) {
             own.event(event);
         }
+        self.log(event.metadata(), |visitor| event.record(visitor));
+        listener.inspect(|listener| (listener.hear)(event));
         if is_admitted && output::printed() == printed_before {
             outside(|| output::print(line(event).as_bytes()));
         }
@@ -158,6 +242,7 @@ impl Subscriber for Printer {
     }
 
     fn new_span(&self, span: &Attributes<'_>) -> Id {
+        self.log(span.metadata(), |visitor| span.record(visitor));
         self.own().map_or(Id::from_u64(1), |own| own.new_span(span))
     }
 
@@ -191,14 +276,23 @@ impl Subscriber for Printer {
 }
 
 fn line(event: &Event<'_>) -> String {
-    let mut line = format!("{:>5} {}:", event.metadata().level(), event.metadata().target());
-    event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
-        _ = match field.name() {
-            "message" => write!(line, " {value:?}"),
-            name => write!(line, " {name}={value:?}"),
-        };
-    });
-    line + "\n"
+    let (metadata, fields) = (event.metadata(), |visitor: &mut dyn Visit| event.record(visitor));
+    format!("{:>5} {}: {}\n", metadata.level(), metadata.target(), text(&fields))
+}
+
+/// The fields that `fields` visits, as a line shows them.
+fn text(fields: &impl Fn(&mut dyn Visit)) -> impl fmt::Display {
+    fmt::from_fn(move |f| {
+        let (mut gap, mut result) = ("", Ok(()));
+        fields(&mut |field: &Field, value: &dyn fmt::Debug| {
+            result = result.and(match field.name() {
+                "message" => write!(f, "{gap}{value:?}"),
+                name => write!(f, "{gap}{name}={value:?}"),
+            });
+            gap = " ";
+        });
+        result
+    })
 }
 
 /// A copy of the executable's thread-locals.

@@ -15,7 +15,7 @@ mod wire;
 
 pub use command::{Command, Query, Ticket};
 pub use event::{Event, LookupId, Origin, Reply, RequestId};
-pub use profile::{Profile, Reports};
+pub use profile::{GivenUp, Profile, Reports};
 pub use record::{Digest, PeerId, PeerTag, Record, RecordTag, RecordTags};
 pub use upkeep::{Costs, Upkeep};
 pub use wire::WireEvent;

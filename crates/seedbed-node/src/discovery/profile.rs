@@ -9,8 +9,8 @@ use super::{Costs, Upkeep};
 pub struct Profile {
     /// The longest that a boot takes to emit [`Published`](super::Event::Published).
     pub boot_deadline: Duration,
-    /// The longest that a ready node takes to start a commanded request or lookup, to publish an updated record, or
-    /// to store the records that it is given.
+    /// The longest that a ready node takes to start a commanded request or lookup, to publish an updated record, to
+    /// store the records that it is given, or to act on a datagram that has arrived.
     pub command_deadline: Duration,
     /// The longest that a node's record gives another address than the one that the node has.
     pub address_deadline: Duration,
@@ -18,12 +18,19 @@ pub struct Profile {
     pub request_deadline: Duration,
     /// The shortest that the node waits for the whole reply to a request that it has sent.
     pub reply_timeout: Duration,
+    /// The longest that a request waits before anything is sent for it, if no other request or challenge to its peer is open.
+    pub sends_within: Option<Duration>,
+    /// Whether a request ends as [`Partial`](super::Reply::Partial) if some parts of its reply have arrived.
+    pub keeps_partial_replies: bool,
     /// The longest that a lookup stays open.
     pub lookup_deadline: Duration,
     /// How long after first sending a challenge the node accepts an answer to it.
     pub challenge_lifetime: Duration,
     /// How long after first sending a challenge the node is sure to refuse an answer to it.
     pub challenge_expires_within: Duration,
+    /// Whether a new challenge to a peer takes the place of an unexpired one, as the specification had it before August
+    /// 2026. Such a node refuses the answer to the first, so a repeated opener can fail a request.
+    pub replaces_challenges: bool,
     /// The shortest that the node keeps a session after using it, if nothing disturbs the two nodes.
     pub session_lifetime: Duration,
     /// How many sessions the node keeps, if that is so few that a run can fill its cache.
@@ -63,6 +70,8 @@ pub struct Profile {
     pub costs: Costs,
     /// The optional events that the node emits.
     pub reports: Reports,
+    /// What the stock scenario may be green without having judged, because the node does not emit the events for it.
+    pub gives_up: GivenUp,
 }
 
 impl Profile {
@@ -73,9 +82,12 @@ impl Profile {
         address_deadline: Duration::from_secs(60),
         request_deadline: Duration::from_secs(10),
         reply_timeout: Duration::from_millis(500),
+        sends_within: None,
+        keeps_partial_replies: false,
         lookup_deadline: Duration::from_secs(70),
         challenge_lifetime: Duration::from_secs(1),
         challenge_expires_within: Duration::from_secs(60),
+        replaces_challenges: false,
         session_lifetime: Duration::from_secs(30),
         session_limit: None,
         settling: Duration::from_secs(3),
@@ -94,7 +106,26 @@ impl Profile {
         upkeep: Upkeep::NONE,
         costs: Costs::DEFAULT,
         reports: Reports::NONE,
+        gives_up: GivenUp::NOTHING,
     };
+}
+
+/// The bugs that a team agrees not to look for. End a literal with `..GivenUp::NOTHING`.
+///
+/// The stock scenario is not green while a node lacks the [`Reports`] for one of these and has not given it up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GivenUp {
+    /// Replies that lose or mix their parts. Judging them needs [`Reports::answers`].
+    pub split_replies: bool,
+    /// Valid handshakes that are refused. Judging them needs [`Reports::handshakes`].
+    pub handshakes: bool,
+    /// Nonces that are used twice. Judging them needs [`Reports::encryptions`].
+    pub nonces: bool,
+}
+
+impl GivenUp {
+    /// All three must be judged.
+    pub const NOTHING: GivenUp = GivenUp { split_replies: false, handshakes: false, nonces: false };
 }
 
 /// Which of the optional [`Event`](super::Event)s a node emits.

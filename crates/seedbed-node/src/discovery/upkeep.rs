@@ -10,6 +10,8 @@ use std::time::Duration;
 pub struct Upkeep {
     /// The longest that a ready node with bootnodes waits before it looks up its own id.
     pub joins_within: Option<Duration>,
+    /// Whether the node saves some of the peers with which it has joined, and tries them when no bootnode answers a later boot.
+    pub saves_peers: bool,
     /// The longest time between two lookups that the node begins by itself.
     pub looks_up_within: Option<Duration>,
     /// The longest that a peer in the table goes without a request or a handshake.
@@ -22,6 +24,8 @@ pub struct Upkeep {
     pub adopts_relayed_records: bool,
     /// Whether the node fetches a stored peer's record when that peer's own ping shows that there is a newer one.
     pub refreshes_when_pinged: bool,
+    /// Whether it asks a stored peer for its record only when there is a newer one.
+    pub fetches_only_newer: bool,
     /// After how many failed requests in a row a peer is left out of answers, and gives way to a newcomer. Until then
     /// it does neither.
     pub withholds_after_failures: Option<u32>,
@@ -35,12 +39,14 @@ impl Upkeep {
     /// No promises. The discv5 specification leaves all of this to the implementation.
     pub const NONE: Upkeep = Upkeep {
         joins_within: None,
+        saves_peers: false,
         looks_up_within: None,
         checks_peers_within: None,
         time_per_check: Duration::ZERO,
         stores_session_peers: false,
         adopts_relayed_records: false,
         refreshes_when_pinged: false,
+        fetches_only_newer: false,
         withholds_after_failures: None,
         evicts_after_failures: None,
         evicts_only_for_room: false,
@@ -55,6 +61,8 @@ pub struct Costs {
     pub requests_per_minute: u32,
     /// How many of its timers fire in a minute. Two more may fire for each datagram that it sends.
     pub timers_per_minute: u32,
+    /// How many more may fire for each request that a command leads to, even one that sends nothing.
+    pub timers_per_request: u32,
     /// How many bytes its memory grows by, however long it runs, apart from its one largest jump.
     pub memory_growth: usize,
     /// How many bytes each handshake or new entry of its table may add to that.
@@ -66,6 +74,7 @@ impl Costs {
     pub const DEFAULT: Costs = Costs {
         requests_per_minute: 600,
         timers_per_minute: 6000,
+        timers_per_request: 10,
         memory_growth: 256 << 10,
         memory_per_peer: 8 << 10,
     };

@@ -1,51 +1,202 @@
 //! A node's disk as one file, replaced whole by each sync, so that a crash leaves the old values or the new.
+//!
+//! The writes since the last sync are appended to a journal beside it, which is never synced. So, as in the simulator,
+//! they outlast the process, and a loss of power may take them.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+
+/// A node that never syncs gets a sync anyway when its journal is this much longer than its file.
+const JOURNAL_SLACK: usize = 1 << 20;
+
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 pub struct FileDisk {
     path: PathBuf,
-    pub values: BTreeMap<String, Vec<u8>>,
+    values: BTreeMap<String, Vec<u8>>,
+    /// The checksum of the file. The journal begins with it, so that it is never applied to another.
+    base: Checksum,
+    base_length: usize,
+    /// It is opened by the first write after a sync.
+    journal: Option<File>,
+    /// The length of its intact part.
+    journal_length: usize,
+    /// Each sync writes all of this node's values, and would erase those of any other that had the disk.
+    _lock: File,
 }
+
+type Checksum = [u8; 8];
 
 impl FileDisk {
     /// Reads the file. A missing one is an empty disk; a damaged one is an error.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let values = match fs::read(path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
-            read => read.and_then(|bytes| decode(&bytes)),
-        };
-        Ok(FileDisk { path: std::path::absolute(path)?, values: values.map_err(about(path))? })
+        Self::load(path).map_err(about(path))
+    }
+
+    fn load(path: &Path) -> io::Result<Self> {
+        let path = follow_links(std::path::absolute(path)?);
+        let _lock = File::create(path.with_added_extension("lock"))?;
+        _lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::new(ErrorKind::ResourceBusy, "in use by another node"),
+            TryLockError::Error(error) => error,
+        })?;
+        let file = if_present(fs::read(&path))?;
+        let (base, values) = file.as_deref().map(decode).transpose()?.unwrap_or_default();
+        let base_length = file.map_or(0, |file| file.len());
+        let mut disk = FileDisk { path, values, base, base_length, journal: None, journal_length: 0, _lock };
+        let journal = if_present(fs::read(disk.journal_path()))?.unwrap_or_default();
+        if let Some(mut rest) = journal.strip_prefix(&base) {
+            while let Some((name, value, after)) = next_entry(rest) {
+                disk.values.insert(name.into(), value.into());
+                rest = after;
+            }
+            disk.journal_length = journal.len() - rest.len();
+        }
+        Ok(disk)
+    }
+
+    pub fn read(&self, name: &str) -> Option<&[u8]> {
+        self.values.get(name).map(Vec::as_slice)
+    }
+
+    pub fn write(&mut self, name: &str, value: &[u8]) -> io::Result<()> {
+        self.values.insert(name.into(), value.into());
+        if self.journal_length > self.base_length + JOURNAL_SLACK {
+            return self.sync();
+        }
+        self.append(name, value).map_err(about(&self.journal_path()))
     }
 
     /// Makes every value durable.
-    pub fn sync(&self) -> io::Result<()> {
+    pub fn sync(&mut self) -> io::Result<()> {
         self.replace_file().map_err(about(&self.path))
     }
 
-    fn replace_file(&self) -> io::Result<()> {
+    fn journal_path(&self) -> PathBuf {
+        self.path.with_added_extension("unsynced")
+    }
+
+    fn append(&mut self, name: &str, value: &[u8]) -> io::Result<()> {
+        let mut journal = match self.journal.take() {
+            Some(journal) => journal,
+            None => self.open_beside(&self.journal_path(), self.journal_length)?,
+        };
+        let start = if self.journal_length == 0 { &self.base[..] } else { &[] };
+        let entry = postcard::to_stdvec(&(name, value)).map_err(io::Error::other)?;
+        let bytes = [start, &entry, &checksum(&entry)].concat();
+        journal.write_all(&bytes)?;
+        (self.journal, self.journal_length) = (Some(journal), self.journal_length + bytes.len());
+        Ok(())
+    }
+
+    fn replace_file(&mut self) -> io::Result<()> {
         let bytes = postcard::to_stdvec(&self.values).map_err(io::Error::other)?;
-        let draft = self.path.with_added_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&[&checksum(&bytes)[..], &bytes].concat())?;
+        let (base, draft) = (checksum(&bytes), self.path.with_added_extension("new"));
+        let mut file = self.open_beside(&draft, 0)?;
+        file.write_all(&[&base[..], &bytes].concat())?;
         file.sync_all()?;
         fs::rename(draft, &self.path)?;
+        (self.base, self.base_length, self.journal, self.journal_length) = (base, bytes.len(), None, 0);
+        if_present(fs::remove_file(self.journal_path()))?;
         File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()
+    }
+
+    /// Opens a file for appending after its first `length` bytes. It is as private as the disk, which may hold a key.
+    fn open_beside(&self, path: &Path, length: usize) -> io::Result<File> {
+        let mut file = File::options().create(true).write(true).truncate(false).open(path)?;
+        if let Some(disk) = if_present(fs::metadata(&self.path))? {
+            file.set_permissions(disk.permissions())?;
+        }
+        file.set_len(length as u64)?;
+        file.seek(SeekFrom::End(0))?;
+        Ok(file)
     }
 }
 
-fn decode(file: &[u8]) -> io::Result<BTreeMap<String, Vec<u8>>> {
+/// Where a symbolic link leads, whether or not the file is there yet. A rename would replace the link itself.
+fn follow_links(path: PathBuf) -> PathBuf {
+    let target = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
+    std::iter::successors(Some(path), target).take(LINKS_MAX).last().expect("the path comes first")
+}
+
+fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// The name and value at the start of a journal's entries, unless that entry is torn, and the entries after it.
+fn next_entry(entries: &[u8]) -> Option<(&str, &[u8], &[u8])> {
+    let ((name, value), rest) = postcard::take_from_bytes(entries).ok()?;
+    Some((name, value, rest.strip_prefix(&checksum(&entries[..entries.len() - rest.len()]))?))
+}
+
+fn decode(file: &[u8]) -> io::Result<(Checksum, BTreeMap<String, Vec<u8>>)> {
     let intact = file.split_first_chunk().filter(|(stated, bytes)| **stated == checksum(bytes));
-    let values = intact.and_then(|(_, bytes)| postcard::from_bytes(bytes).ok());
+    let values = intact.and_then(|(&stated, bytes)| Some((stated, postcard::from_bytes(bytes).ok()?)));
     values.ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "damaged, or not a node's disk"))
 }
 
-fn checksum(bytes: &[u8]) -> [u8; 8] {
+fn checksum(bytes: &[u8]) -> Checksum {
     twox_hash::XxHash3_64::oneshot(bytes).to_be_bytes()
 }
 
 fn about(path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_journal_that_is_cut_anywhere_gives_its_whole_entries_and_takes_more() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("disk");
+        let mut disk = FileDisk::open(&path).unwrap();
+        disk.write("count", &[0]).unwrap();
+        disk.sync().unwrap();
+        (1..=3).for_each(|count| disk.write("count", &[count]).unwrap());
+        let (journal, journal_path) = (fs::read(disk.journal_path()).unwrap(), disk.journal_path());
+
+        drop(disk);
+        let counts = (0..=journal.len()).map(|length| {
+            fs::write(&journal_path, &journal[..length]).unwrap();
+            FileDisk::open(&path).unwrap().write("other", b"later").unwrap();
+            let reopened = FileDisk::open(&path).unwrap();
+            assert_eq!(reopened.read("other"), Some(&b"later"[..]));
+            reopened.read("count").unwrap()[0]
+        });
+        let mut counts: Vec<_> = counts.collect();
+        counts.dedup();
+        assert_eq!(counts, [0, 1, 2, 3]);
+    }
+
+    #[test]
+    fn an_old_journal_does_not_undo_a_sync() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("disk");
+        let mut disk = FileDisk::open(&path).unwrap();
+        disk.write("count", &[1]).unwrap();
+        let (journal, journal_path) = (fs::read(disk.journal_path()).unwrap(), disk.journal_path());
+        disk.write("count", &[2]).unwrap();
+        disk.sync().unwrap();
+        drop(disk);
+        fs::write(journal_path, journal).unwrap();
+        assert_eq!(FileDisk::open(&path).unwrap().read("count"), Some(&[2][..]));
+    }
+
+    #[test]
+    fn the_journal_of_a_node_that_never_syncs_stays_bounded() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut disk = FileDisk::open(&dir.path().join("disk")).unwrap();
+        (0..40).for_each(|byte| disk.write("value", &vec![byte; JOURNAL_SLACK / 8]).unwrap());
+        assert!(disk.journal_length < 2 * JOURNAL_SLACK);
+        drop(disk);
+        assert_eq!(FileDisk::open(&dir.path().join("disk")).unwrap().read("value").unwrap()[0], 39);
+    }
 }

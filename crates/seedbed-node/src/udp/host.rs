@@ -20,6 +20,7 @@ pub struct Host {
     pub address: SocketAddr,
     pub published: Published,
     socket: UdpSocket,
+    is_ipv4: bool,
     poll: Poll,
     booted: (Instant, VirtualTime),
     /// The deadline and token of each timer, by id.
@@ -27,7 +28,11 @@ pub struct Host {
     deadlines: BTreeSet<(VirtualTime, u64)>,
     timers_set: u64,
     disk: FileDisk,
+    /// The first write that has failed. It stops the node, and nothing that the node did after it is seen.
+    disk_error: Option<io::Error>,
     syncs: Vec<u64>,
+    /// Makes the node's own files durable.
+    sync_files: fn(),
     events: Vec<Vec<u8>>,
 }
 
@@ -48,13 +53,16 @@ impl Host {
             address: options.public.unwrap_or(socket.local_addr()?),
             published: Published::default(),
             socket,
+            is_ipv4: options.listen.is_ipv4(),
             poll,
             booted: (Instant::now(), VirtualTime::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default()),
             timers: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             timers_set: 0,
             disk: FileDisk::open(&options.disk)?,
+            disk_error: None,
             syncs: Vec::new(),
+            sync_files: if options.syncs_files { sync_file_systems } else { || {} },
             events: Vec::new(),
         };
         Ok((host, waker))
@@ -71,9 +79,13 @@ impl Host {
         let (mut scratch, mut buffer) = (Vec::new(), vec![0; 1 << 16]);
         let mut readiness = Events::with_capacity(2);
         let mut node = N::boot(config, &mut Context::new(&mut self, &mut scratch));
+        let mut is_stopping = false;
         loop {
             for event in self.events.drain(..) {
                 on_event(postcard::from_bytes(&event).map_err(io::Error::other)?);
+            }
+            if is_stopping || self.disk_error.is_some() {
+                return self.disk_error.map_or(Ok(()), Err);
             }
             let synced = self.finish_syncs()?;
             let (timer, datagram, order) =
@@ -94,7 +106,7 @@ impl Host {
                 Some(Order::Command(bytes)) => {
                     node.on_command(cx, postcard::from_bytes(&bytes).map_err(io::Error::other)?);
                 }
-                Some(Order::Stop) => return Ok(()),
+                Some(Order::Stop) => is_stopping = true,
                 None => {}
             }
         }
@@ -102,6 +114,7 @@ impl Host {
 
     fn finish_syncs(&mut self) -> io::Result<Vec<u64>> {
         if !self.syncs.is_empty() {
+            (self.sync_files)();
             self.disk.sync()?;
         }
         Ok(std::mem::take(&mut self.syncs))
@@ -134,14 +147,23 @@ impl Host {
     }
 }
 
+fn sync_file_systems() {
+    #[cfg(unix)]
+    rustix::fs::sync();
+}
+
 impl Transport for Host {
     fn address(&self) -> SocketAddr {
         self.address
     }
 
     fn send(&mut self, to: SocketAddr, payload: &[u8], _: Label) {
-        // A datagram that cannot be sent is lost, as any datagram may be.
-        self.socket.send_to(payload, to).ok();
+        // A peer with a dual-stack socket reports the mapped form of an address, which an IPv4 socket refuses.
+        let to = if self.is_ipv4 { (to.ip().to_canonical(), to.port()).into() } else { to };
+        if self.disk_error.is_none() {
+            // A datagram that cannot be sent is lost, as any datagram may be.
+            self.socket.send_to(payload, to).ok();
+        }
     }
 }
 
@@ -172,11 +194,13 @@ impl Entropy for Host {
 
 impl Disk for Host {
     fn read(&mut self, name: &str) -> Option<&[u8]> {
-        self.disk.values.get(name).map(Vec::as_slice)
+        self.disk.read(name)
     }
 
     fn write(&mut self, name: &str, value: &[u8]) {
-        self.disk.values.insert(name.into(), value.into());
+        if let Err(error) = self.disk.write(name, value) {
+            self.disk_error.get_or_insert(error);
+        }
     }
 
     fn sync(&mut self, token: u64) {
@@ -186,7 +210,7 @@ impl Disk for Host {
 
 impl Observer for Host {
     fn emit(&mut self, event: &[u8]) {
-        self.events.push(event.into());
+        self.events.extend(self.disk_error.is_none().then(|| event.into()));
     }
 
     fn publish(&mut self, name: &str, value: &[u8]) {
@@ -199,3 +223,21 @@ impl Observer for Host {
 }
 
 impl Memo for Host {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    #[test]
+    fn a_sync_is_confirmed_only_after_the_nodes_own_files_are_flushed() {
+        static IS_FLUSHED: AtomicBool = AtomicBool::new(false);
+        let dir = tempfile::tempdir().unwrap();
+        let options = Options::new(([127, 0, 0, 1], 0).into(), dir.path().join("disk"));
+        assert!(options.syncs_files);
+        let mut host =
+            Host { sync_files: || IS_FLUSHED.store(true, Relaxed), ..Host::open(&options).unwrap().0 };
+        host.sync(7);
+        assert_eq!((host.finish_syncs().unwrap(), IS_FLUSHED.load(Relaxed)), (vec![7], true));
+    }
+}

@@ -26,14 +26,21 @@ pub struct Options {
     pub listen: SocketAddr,
     /// Where peers reach the node, if not at `listen`. It is required when that is a wildcard.
     pub public: Option<SocketAddr>,
-    /// The file that holds the node's disk. It is created by the first sync.
+    /// The file that holds the node's disk. It is created by the first sync, and keeps its permissions after that.
+    /// Writes that are not yet synced go in a second file, whose name adds `.unsynced`. A symbolic link is followed.
+    /// One node at a time can have a disk: a third file, whose name adds `.lock`, keeps any other out.
     pub disk: PathBuf,
+    /// Whether a sync also covers the files that the node has written by itself, as it does in the simulator.
+    ///
+    /// Nothing says which files those are, so it flushes every file system of the machine, and a busy one can take
+    /// seconds. Turn it off for a node that stores only named values. It needs Unix.
+    pub syncs_files: bool,
 }
 
 impl Options {
     /// A node that peers reach where it listens.
     pub fn new(listen: SocketAddr, disk: impl Into<PathBuf>) -> Self {
-        Options { listen, public: None, disk: disk.into() }
+        Options { listen, public: None, disk: disk.into(), syncs_files: true }
     }
 }
 
@@ -50,7 +57,8 @@ enum Order {
 
 type Published = Arc<Mutex<BTreeMap<String, (Vec<u8>, ValueType<'static>)>>>;
 
-/// A node running on its own thread. Dropping it stops the node, and loses writes that were not synced.
+/// A node running on its own thread. Dropping it stops the node. Writes that were not synced outlast that,
+/// and the end of the process, but may not outlast a loss of power.
 pub struct UdpNode<N> {
     address: SocketAddr,
     orders: mpsc::Sender<Order>,

@@ -8,10 +8,28 @@
 //! around it, so that a passing fault does not split a group. And a phrase is as narrow as can be seen from outside the
 //! node, so that a known bug leaves the neighbouring phrases free for new ones.
 
-use super::history::{History, Request};
+use super::history::{History, Lookup, Request};
 use super::observation::EndedRequest;
 use seedbed_format::NodeId;
-use seedbed_node::discovery::kind;
+use seedbed_node::discovery::{PeerTag, kind};
+
+const UNSENT_ON_RENEWAL: &str = "left unsent when the peer's handshake renewed their session";
+
+/// The peer for which a tapped lookup may be waiting, if its request can have stayed in the node as [`stage`] describes.
+pub(super) fn stranded_request(
+    history: &History,
+    node: NodeId,
+    lookup: &Lookup,
+) -> Option<(NodeId, &'static str)> {
+    let never_asked =
+        |peer: &&PeerTag| !lookup.responders.contains(peer) && !lookup.unanswered.contains(peer);
+    let peer = lookup
+        .renewed_sessions
+        .iter()
+        .filter(|peer| lookup.named.contains(peer) || history[node].table.contains_key(peer))
+        .find(never_asked)?;
+    Some((history.node_of(*peer)?, UNSENT_ON_RENEWAL))
+}
 
 /// What a node is handling. Messages count as one kind, since a bug in handling them seldom cares which it is.
 pub(super) fn input(history: &History, node: NodeId) -> &'static str {
@@ -53,7 +71,7 @@ pub(super) fn stage(history: &History, node: NodeId, request: &Request) -> &'sta
         .first_accepted
         .filter(|accepted| is_watched && progress.seen_leaving_at.is_none_or(|left| left > accepted.at));
     if outstayed.is_some_and(|accepted| accepted.renews_session) {
-        "left unsent when the peer's handshake renewed their session"
+        UNSENT_ON_RENEWAL
     } else if outstayed.is_some() {
         "left unsent when the peer's handshake began their session"
     } else if !history[node].is_steady_since(last_handshake.unwrap_or(request.started)) {
@@ -212,5 +230,14 @@ mod tests {
         });
         assert_eq!(copied, missed(|fixture, request| _ = fixture.answer(request, [1])));
         assert_ne!(copied, missed(|_, _| {}));
+    }
+
+    #[test]
+    fn a_lookup_that_hangs_on_an_unsent_request_has_that_requests_phrase() {
+        let mut fixture = Fixture::with(Check::RequestEndsOnce, TAPPED);
+        shake_hands(fixture.store(ADA, BOB, 1), ADA, BOB);
+        fixture.look_up(ADA, BOB);
+        shake_hands(&mut fixture, BOB, ADA);
+        assert_eq!(fixture.wait(2 * LOOKUP_DEADLINE).circumstance(), overdue(true, |_, _| {}));
     }
 }

@@ -1,4 +1,4 @@
-//! What the stock checks hand back: a violation, counts, and the moments at which to look again.
+//! What the stock checks hand back: violations, counts, and the moments at which to look again.
 
 use super::checks::Check;
 use super::rules::Rule;
@@ -47,9 +47,12 @@ pub(super) struct CheckAlarm {
 /// Collects the results of all the checks.
 #[derive(Default)]
 pub(super) struct Findings {
-    pub violation: Option<Violation>,
+    /// Those of the present event, in the order of their checks.
+    pub violations: Vec<Violation>,
     /// The position in the event log of the start of what the present check is judging: a request, a lookup or a duty.
     pub subject: Option<u64>,
+    /// The type of the node that the present observation is about.
+    pub node_type: usize,
     /// The alarms that have been set, and those that have been cancelled, since the simulator was last told.
     pub alarms_set: Vec<CheckAlarm>,
     pub alarms_cancelled: Vec<CheckAlarm>,
@@ -57,35 +60,31 @@ pub(super) struct Findings {
     counts: RuleCounts,
 }
 
-/// How many occasions each rule has had, and how many it has judged.
-struct RuleCounts {
-    offered: [u64; Rule::ALL.len()],
-    exercised: [u64; Rule::ALL.len()],
-}
+/// How many occasions each rule has judged, and a bit for each type of node that it has judged.
+struct RuleCounts([(u64, u64); Rule::ALL.len()]);
 
 impl Default for RuleCounts {
     fn default() -> Self {
-        RuleCounts { offered: [0; _], exercised: [0; _] }
+        RuleCounts([(0, 0); _])
     }
 }
 
 impl Findings {
-    /// Whether a rule that is costly to judge should take this occasion. It takes the first 20,000 of a run, which is all
-    /// of them in most runs and in any shrunk one, and then one in 32.
-    pub fn takes_turn(&mut self, rule: Rule) -> bool {
-        let offered = &mut self.counts.offered[rule as usize];
-        *offered += 1;
-        *offered <= 20_000 || offered.is_multiple_of(32)
-    }
-
     /// Notes that a rule had something to judge.
     pub fn exercise(&mut self, rule: Rule) {
-        self.counts.exercised[rule as usize] += 1;
+        let (times, types) = &mut self.counts.0[rule as usize];
+        *times += 1;
+        *types |= 1 << (self.node_type % 64);
+    }
+
+    /// Whether a rule has had something to judge in a node of this type.
+    pub fn has_judged(&self, rule: Rule, node_type: usize) -> bool {
+        self.counts.0[rule as usize].1 & 1 << (node_type % 64) != 0
     }
 
     /// How often a rule has had something to judge.
     pub fn exercised(&self, rule: Rule) -> u64 {
-        self.counts.exercised[rule as usize]
+        self.counts.0[rule as usize].0
     }
 
     pub fn set_alarm(&mut self, check: Check, node: NodeId, at: VirtualTime) -> CheckAlarm {
@@ -97,7 +96,7 @@ impl Findings {
         self.alarms_cancelled.push(alarm);
     }
 
-    /// Records a violation, unless there is one already.
+    /// Records a violation, unless another check has just said the very same.
     pub fn fail(
         &mut self,
         check: Check,
@@ -106,20 +105,22 @@ impl Findings {
         message: String,
     ) {
         let (Cause(cause, circumstance), nodes) = (cause.into(), nodes.into_iter().collect());
-        self.violation.get_or_insert(Violation {
-            check,
-            cause,
-            circumstance,
-            subject: self.subject,
-            message,
-            nodes,
-        });
+        if !self.violations.iter().any(|earlier| earlier.message == message) {
+            self.violations.push(Violation {
+                check,
+                cause,
+                circumstance,
+                subject: self.subject,
+                message,
+                nodes,
+            });
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use crate::discovery::checks::Check;
+    use crate::discovery::checks::{Check, CheckSet};
     use crate::discovery::fixture::*;
 
     #[test]
@@ -148,5 +149,17 @@ mod tests {
         let request = fixture.ask(ADA, BOB);
         fixture.end(request, Reply::Missing).end(request, Reply::Missing);
         assert_eq!(fixture.subject(), None);
+    }
+
+    #[test]
+    fn one_event_can_fail_several_checks_but_the_same_thing_is_said_once() {
+        let mut fixture = Fixture::watched_by(CheckSet::ALL.without(Check::DeliveryHandled), PROFILE);
+        let request = fixture.calm().ask(ADA, BOB);
+        fixture.answer(request, [1, 2]).end(request, complete([1, 3]));
+        let unanswered = fixture.ask(ADA, CAL);
+        assert_eq!(
+            fixture.end(unanswered, Reply::Missing).failed_checks(),
+            [Check::ReplyMatchesRequest, Check::ReplyWhole, Check::UndisturbedRequestSucceeds]
+        );
     }
 }

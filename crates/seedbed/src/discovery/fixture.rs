@@ -2,6 +2,7 @@
 
 pub(super) use super::checks::Check;
 use super::checks::CheckSet;
+use super::history::Member;
 use super::judge::Judge;
 use super::observation::{MemberDatagram, Observation};
 use super::rules::Rule;
@@ -93,6 +94,7 @@ pub(super) struct Packet {
     from: NodeId,
     to: NodeId,
     source: SocketAddr,
+    destination: SocketAddr,
     label: Label,
     payload: Vec<u8>,
     sent_at: VirtualTime,
@@ -104,6 +106,7 @@ impl Packet {
             from: self.from,
             to: self.to,
             source: &self.source,
+            destination: &self.destination,
             label: &self.label,
             payload: &self.payload,
             sent_at: self.sent_at,
@@ -145,12 +148,8 @@ impl Fixture {
         let mut fixture = Fixture { judge: Judge::new(checks), serial: 0 };
         for (node, name) in [(ADA, "ada"), (BOB, "bob"), (CAL, "cal"), (DEE, "dee")] {
             let bootnodes = (node == ADA).then(|| record(ADAS_BOOTNODE, 1, "first"));
-            fixture.judge.history.add_member(
-                node,
-                name.into(),
-                profile.clone(),
-                bootnodes.into_iter().collect(),
-            );
+            let member = Member::new(name.into(), profile.clone(), bootnodes.into_iter().collect(), false);
+            fixture.judge.history.add_member(node, member);
             fixture.boot(node).publish(node, 1, "first");
         }
         fixture
@@ -227,7 +226,25 @@ impl Fixture {
     }
 
     pub fn pause(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
-        self.see(Observation::Paused { node }).wait(time).see(Observation::Resumed { node })
+        self.see(Observation::Paused { node, is_stall: false }).wait(time).see(Observation::Resumed { node })
+    }
+
+    pub fn stall(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
+        self.see(Observation::Paused { node, is_stall: true }).wait(time).see(Observation::Resumed { node })
+    }
+
+    pub fn synced(&mut self, node: NodeId) -> &mut Fixture {
+        self.see(Observation::Synced { node })
+    }
+
+    pub fn mute(&mut self, node: NodeId, is_mute: bool) -> &mut Fixture {
+        self.see(Observation::Muted { node, is_mute })
+    }
+
+    /// A damaged datagram arrives.
+    pub fn forge(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
+        self.judge.history.note_forgery(from, to);
+        self.lose(from, to)
     }
 
     pub fn publish(&mut self, node: NodeId, seq: u64, content: &str) -> &mut Fixture {
@@ -248,6 +265,7 @@ impl Fixture {
             from,
             to,
             source: addr(from),
+            destination: addr(to),
             label: label.into(),
             payload,
             sent_at: self.judge.history.now,
@@ -258,11 +276,11 @@ impl Fixture {
     }
 
     pub fn deliver(&mut self, packet: &Packet) -> &mut Fixture {
-        self.see(Observation::Delivered { datagram: packet.seen(), again: false })
+        self.see(Observation::Delivered { datagram: packet.seen(), again: false, astray: false })
     }
 
     pub fn duplicate(&mut self, packet: &Packet) -> &mut Fixture {
-        self.see(Observation::Delivered { datagram: packet.seen(), again: true })
+        self.see(Observation::Delivered { datagram: packet.seen(), again: true, astray: false })
     }
 
     pub fn chat(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
@@ -362,6 +380,7 @@ impl Fixture {
             from,
             to,
             source: addr(from),
+            destination: addr(to),
             label: kind::FindNodes.into(),
             payload: Vec::new(),
             sent_at,
@@ -407,14 +426,18 @@ impl Fixture {
         self.judge.history.event_text(event)
     }
 
+    pub fn caveat(&self, nodes: &[NodeId]) -> String {
+        self.judge.history.caveat(nodes)
+    }
+
     pub fn reached(&mut self, race: &str) -> u64 {
         self.judge.races.counts().find(|&(name, _)| name == race).expect("a known race").1
     }
 
     #[track_caller]
     fn expect(&self, cause: Option<&str>) {
-        let violation = &self.judge.findings.violation;
-        assert_eq!(violation.as_ref().map(|violation| violation.cause), cause, "{violation:?}");
+        let violation = self.judge.findings.violations.first();
+        assert_eq!(violation.map(|violation| violation.cause), cause, "{violation:?}");
     }
 
     /// The position of the latest event.
@@ -424,17 +447,21 @@ impl Fixture {
 
     /// The position of the event that the violation is about.
     pub fn subject(&self) -> Option<u64> {
-        self.judge.findings.violation.as_ref().expect("a check has failed").subject
+        self.judge.findings.violations.first().expect("a check has failed").subject
     }
 
     /// The check that has failed.
     pub fn failed_check(&self) -> Check {
-        self.judge.findings.violation.as_ref().expect("a check has failed").check
+        self.judge.findings.violations.first().expect("a check has failed").check
+    }
+
+    pub fn failed_checks(&self) -> Vec<Check> {
+        self.judge.findings.violations.iter().map(|violation| violation.check).collect()
     }
 
     /// What led to the violation.
     pub fn circumstance(&self) -> &'static str {
-        let violation = self.judge.findings.violation.as_ref().expect("a check has failed");
+        let violation = self.judge.findings.violations.first().expect("a check has failed");
         violation.circumstance.expect("the check says what led to it")
     }
 
@@ -459,6 +486,6 @@ impl Fixture {
     #[track_caller]
     pub fn fails(&mut self, cause: &str) {
         self.expect(Some(cause));
-        self.judge.findings.violation = None;
+        self.judge.findings.violations.clear();
     }
 }

@@ -3,14 +3,13 @@
 //! The checks take a datagram to come from the node that sent it, and to be meant for the node that it reaches. This
 //! keeps from them the datagrams for which that is not so.
 
-use super::checks::Check;
-use super::findings::Violation;
+use super::history::History;
 use super::judge::Judge;
 use super::observation::Observation;
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, kind};
-use seedbed_sim::{EventId, Happening, Impairment, MachineChange, NodeId, Seen};
+use seedbed_sim::{Datagram, EventId, Happening, Impairment, MachineChange, NodeId, Seen, View};
 use std::net::{IpAddr, SocketAddr};
 
 #[derive(Default)]
@@ -19,8 +18,10 @@ pub(super) struct Hazards {
     forged: FxHashMap<EventId, Option<NodeId>>,
     /// When each node last received one.
     deceived_at: FxHashMap<NodeId, VirtualTime>,
-    /// The last node to have each address.
-    owners: FxHashMap<IpAddr, NodeId>,
+    /// The nodes that have had each address, the latest last.
+    owners: FxHashMap<IpAddr, Vec<NodeId>>,
+    /// The sender and time of each datagram that may have been meant for an earlier owner of its destination.
+    misaddressed: FxHashSet<(NodeId, VirtualTime)>,
     /// The nodes that have been behind a NAT, or have had an address that another node has had too.
     displaced: FxHashSet<NodeId>,
     /// The address from which each of those last reached each peer.
@@ -50,22 +51,29 @@ impl Hazards {
                     disturb(judge, datagram.from, node, false);
                 }
             }
-            // An address changes hands while both nodes are down, so an answer can go astray before either has booted.
             Happening::Sent(datagram, _) => {
-                if let (Some(&last), Some(next)) =
-                    (self.owners.get(&datagram.destination.ip().to_canonical()), datagram.to)
-                    && last != next
-                {
-                    self.displaced.extend([last, next]);
+                let sender = judge.history.member(node);
+                let may_be_meant = |other| {
+                    let tag = judge.history.member(other).and_then(|other| other.tag());
+                    sender.zip(tag).is_none_or(|(sender, tag)| sender.may_be_asking(tag, seen.time))
+                };
+                if self.other_owners(datagram).any(may_be_meant) {
+                    self.misaddressed.insert((node, datagram.sent));
                 }
             }
-            Happening::Booted(address)
-                if self.owners.insert(address.ip().to_canonical(), node).is_some_and(|last| last != node) =>
-            {
-                self.displaced.insert(node);
+            Happening::Booted(address) => {
+                let owners = self.owners.entry(address.ip().to_canonical()).or_default();
+                owners.retain(|&owner| owner != node);
+                if !owners.is_empty() {
+                    self.displaced.insert(node);
+                }
+                owners.push(node);
             }
             Happening::Machine(MachineChange::Impaired(Impairment::Nat(_))) => {
-                _ = self.displaced.insert(node)
+                self.displaced.insert(node);
+                if judge.history.member(node).is_some() {
+                    judge.history[node].has_moved = true;
+                }
             }
             _ => {}
         }
@@ -78,14 +86,23 @@ impl Hazards {
         self.deceived_at.insert(node, judge.history.now);
         for from in senders.into_iter().flatten().filter(|&from| from != node) {
             disturb(judge, from, node, true);
+            judge.history.note_forgery(from, node);
         }
     }
 
-    /// Whether a correct node could have caused this violation. It may refuse a handshake from another address than it
-    /// challenged, ignore a datagram for an address's last owner, and decline a record that gives an address it never heard from.
-    pub fn excuses(&self, violation: &Violation) -> bool {
-        matches!(violation.check, Check::ValidHandshakeAccepted | Check::DeliveryHandled | Check::TableKept)
-            && violation.nodes.iter().any(|node| self.displaced.contains(node))
+    /// Whether a datagram that is arriving may be meant for another node, or would be answered to another.
+    pub fn is_astray(&self, datagram: &Datagram, history: &History, view: View<'_>) -> bool {
+        let receiver = datagram.to.and_then(|to| history.member(to));
+        let has_arrived_since = receiver.is_some_and(|receiver| receiver.booted_at >= datagram.sent);
+        self.misaddressed.contains(&(datagram.from, datagram.sent))
+            || (has_arrived_since && self.other_owners(datagram).next().is_some())
+            || view.node_at(datagram.source).is_some_and(|owner| owner != datagram.from)
+    }
+
+    /// The nodes other than its receiver that have had a datagram's destination.
+    fn other_owners(&self, datagram: &Datagram) -> impl Iterator<Item = NodeId> {
+        let owners = self.owners.get(&datagram.destination.ip().to_canonical()).into_iter().flatten();
+        owners.copied().filter(|&owner| Some(owner) != datagram.to)
     }
 
     /// Excuses the challenge that `node` has just sent if a forgery provoked it, since it may name an id that nobody has.

@@ -6,6 +6,7 @@
 use super::history::NodeMap;
 use seedbed_node::discovery::{Identity, PAYLOAD_LIMIT, Record};
 use seedbed_sim::{Dice, Launch, NodeId, Sim};
+use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 
 /// Makes a node's first record; see `DiscoveryConfig::first_record`.
@@ -17,8 +18,27 @@ struct Declared {
     first_record: Option<Record>,
 }
 
-pub(super) struct Identities {
-    dice: Dice,
+/// The identities that a [`Kit`](super::Kit) gives the nodes of one run. It can be part of a node's configuration.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Identities {
+    seed: u64,
+}
+
+impl Identities {
+    /// Those of this run.
+    pub fn of<L: Launch>(sim: &Sim<L>) -> Identities {
+        Identities { seed: sim.seed() }
+    }
+
+    /// The identity of a node, whether or not it is declared yet.
+    pub fn identity(self, node: NodeId) -> Identity {
+        identity(Dice::new(self.seed, "identities").fork(node.0.into()))
+    }
+}
+
+/// The nodes that have been declared.
+pub(super) struct Roster {
+    pub identities: Identities,
     declared: NodeMap<Option<Declared>>,
 }
 
@@ -33,26 +53,22 @@ pub(super) fn identity(mut dice: Dice) -> Identity {
 ///
 /// A classifier that holds both ends' secrets can derive their session keys, and read their messages.
 pub fn identity_of<L: Launch>(sim: &Sim<L>, node: NodeId) -> Identity {
-    Identities::new(sim).identity(node)
+    Identities::of(sim).identity(node)
 }
 
-impl Identities {
-    pub fn new<L: Launch>(sim: &Sim<L>) -> Identities {
-        Identities { dice: sim.dice("identities"), declared: NodeMap::default() }
+impl Roster {
+    pub fn new<L: Launch>(sim: &Sim<L>) -> Roster {
+        Roster { identities: Identities::of(sim), declared: NodeMap::default() }
     }
 
     pub fn declare_identity(&mut self, node: NodeId, first_addr: SocketAddr, signer: Signer) {
         *self.declared.get_mut(node) = Some(Declared { signer, first_addr, first_record: None });
     }
 
-    pub fn identity(&self, node: NodeId) -> Identity {
-        identity(self.dice.fork(node.0.into()))
-    }
-
     /// The oldest record that the node can have, or `None` if it is not a discovery node.
     pub fn first_record(&mut self, node: NodeId) -> Option<Record> {
         self.declared.get(node)?.as_ref()?;
-        let identity = self.identity(node);
+        let identity = self.identities.identity(node);
         let declared = self.declared.get_mut(node).as_mut()?;
         let record =
             declared.first_record.get_or_insert_with(|| (declared.signer)(&identity, declared.first_addr));

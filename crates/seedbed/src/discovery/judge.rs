@@ -33,6 +33,7 @@ impl Judge {
     }
 
     pub fn see(&mut self, seen: Observation<'_>) {
+        self.findings.node_type = self.history.member(seen.node()).map_or(0, |member| member.node_type);
         self.checks.see(self.enabled, seen, &self.history, &mut self.findings);
         self.races.see(seen, &self.history);
         self.end_overdue_request(seen);
@@ -124,6 +125,7 @@ impl Judge {
 
     /// Lets one check look at a node again, as it asked to.
     pub fn ring_alarm(&mut self, check: Check, node: NodeId) {
+        self.findings.node_type = self.history[node].node_type;
         self.checks.see(
             CheckSet::only(check),
             Observation::AlarmRang { node },

@@ -1,7 +1,8 @@
 //! A simulation with the stock checks in place, and the means to start discovery nodes and talk to them.
 
 use super::checks::CheckSet;
-use super::identities::{self, Identities, Signer};
+use super::history::Member;
+use super::identities::{self, Roster, Signer};
 use super::judge::Judge;
 use super::monitor::KitMonitor;
 use super::pending::{PendingRequest, Ticketed};
@@ -29,12 +30,14 @@ impl<L: Launch<Command = Command, Event = Event, Config: DiscoveryConfig>> Disco
 /// What the script, the checks and the prompts all need.
 pub(super) struct State {
     pub judge: Judge,
-    /// The rules that some run of the test or sweep must exercise.
-    pub demanded: Vec<Rule>,
+    /// The rules that some run of the test or sweep must exercise, each in a node of one type or of any.
+    pub demanded: Vec<(Rule, Option<usize>)>,
+    /// The rules that no run could hold some node to, each with what to do about it.
+    pub blind_spots: Vec<(Rule, &'static str)>,
     /// The shape of a run of the stock scenario, and the nodes that it leaves alone.
     pub traits: Option<Traits>,
     pub alone: FxHashSet<NodeId>,
-    identities: Identities,
+    roster: Roster,
 }
 
 pub(super) type Shared = Rc<RefCell<State>>;
@@ -47,7 +50,7 @@ impl State {
     }
 
     pub fn first_record(&mut self, node: NodeId) -> Option<Record> {
-        let record = self.identities.first_record(node)?;
+        let record = self.roster.first_record(node)?;
         self.judge.history.declared_tags.insert(record.id.tag(), node);
         Some(record)
     }
@@ -95,9 +98,10 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         let state = State {
             judge: Judge::new(checks),
             demanded: Vec::new(),
+            blind_spots: Vec::new(),
             traits: None,
             alone: FxHashSet::default(),
-            identities: Identities::new(sim),
+            roster: Roster::new(sim),
         };
         let shared = Rc::new(RefCell::new(state));
         // The checks attribute each event of a node to the datagram that it was given last.
@@ -130,7 +134,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
         name: &str,
         configure: impl FnOnce(Identity, Vec<Record>) -> M::Config,
     ) -> NodeId {
-        let config = configured(&self.shared, self.sim.next_node(), name, configure, &[]);
+        let config = configured::<M>(&self.shared, self.sim.next_node(), name, configure, &[]);
         let node = self.sim.start_as::<M>(name, config);
         self.declare_identity(node, M::Config::first_record);
         node
@@ -160,14 +164,25 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
     ) -> Option<NodeId> {
         let node = self.sim.next_node();
         let name = format_args!("n{}", node.0);
-        let config = || configured(&self.shared, node, &name.to_string(), configure, bootnodes);
+        let config = || configured::<M>(&self.shared, node, &name.to_string(), configure, bootnodes);
         let present = self.sim.background_as::<M>(name, config, start);
         self.declare_identity(node, M::Config::first_record);
         present
     }
 
     fn declare_identity(&mut self, node: NodeId, signer: Signer) {
-        self.shared.borrow_mut().identities.declare_identity(node, self.sim.view().address(node), signer);
+        self.shared.borrow_mut().roster.declare_identity(node, self.sim.view().address(node), signer);
+    }
+
+    /// [`Sim::offer_upgrade`]. From the upgrade on, the checks hold the node to the new configuration's profile.
+    pub fn offer_upgrade(&mut self, node: NodeId, config: L::Config) {
+        self.offer_upgrade_as::<L>(node, config);
+    }
+
+    /// [`offer_upgrade`](Self::offer_upgrade) to another type of node.
+    pub fn offer_upgrade_as<M: DiscoveryNode>(&mut self, node: NodeId, config: M::Config) {
+        self.shared.borrow_mut().judge.history.offer_upgrade(node, config.profile(), M::MAY_BLOCK);
+        self.sim.offer_upgrade_as::<M>(node, config);
     }
 
     /// A node's latest record.
@@ -230,16 +245,17 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
 }
 
 /// Makes a node's configuration, and puts the node under the checks.
-fn configured<C: DiscoveryConfig>(
+fn configured<M: DiscoveryNode>(
     shared: &Shared,
     node: NodeId,
     name: &str,
-    configure: impl FnOnce(Identity, Vec<Record>) -> C,
+    configure: impl FnOnce(Identity, Vec<Record>) -> M::Config,
     bootnodes: &[Record],
-) -> C {
-    let identity = shared.borrow().identities.identity(node);
+) -> M::Config {
+    let identity = shared.borrow().roster.identities.identity(node);
     let config = configure(identity, bootnodes.into());
-    shared.borrow_mut().judge.history.add_member(node, name.into(), config.profile(), bootnodes.into());
+    let member = Member::new(name.into(), config.profile(), bootnodes.into(), M::MAY_BLOCK);
+    shared.borrow_mut().judge.history.add_member(node, member);
     config
 }
 

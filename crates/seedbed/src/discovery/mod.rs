@@ -27,7 +27,7 @@ mod wording;
 mod workload;
 
 pub use checks::{Check, CheckSet};
-pub use identities::identity_of;
+pub use identities::{Identities, identity_of};
 pub use kit::{DiscoveryNode, Kit, NodeType};
 pub use parameters::Network;
 pub use pending::PendingRequest;

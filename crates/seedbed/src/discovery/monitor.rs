@@ -8,13 +8,15 @@ use super::findings::{CheckAlarm, Violation};
 use super::hazards::Hazards;
 use super::judge::Judge;
 use super::kit::{Shared, State};
-use super::observation::{MemberDatagram, Observation};
+use super::observation::{MemberDatagram, Observation, canonical};
 use super::rules::Rule;
 use rustc_hash::FxHashMap;
 use seedbed_format::Failure;
 use seedbed_node::discovery::{Event, kind};
 use seedbed_node::{VirtualTime, micros};
-use seedbed_sim::{Coverage, EventId, Happening, Loss, Monitor, NodeId, Review, Seen, View};
+use seedbed_sim::{
+    Coverage, EventId, Happening, Impairment, Loss, MachineChange, Monitor, NodeId, Review, Seen, View,
+};
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
@@ -88,8 +90,9 @@ impl Monitor<Event> for KitMonitor {
                     disturb(judge, datagram, false);
                 }
                 judge.history.handling = None;
+                let astray = self.hazards.is_astray(datagram, &judge.history, review.view);
                 if let Some(datagram) = between_members(judge, datagram, payload) {
-                    judge.see(Observation::Delivered { datagram, again });
+                    judge.see(Observation::Delivered { datagram, again, astray });
                 }
             }
             Happening::Duplicated(_) => _ = self.marks.insert(seen.id, Mark::Copy),
@@ -111,7 +114,17 @@ impl Monitor<Event> for KitMonitor {
                     sample(judge, review.view);
                 }
             }
-            Happening::Synced => judge.history.handling = None,
+            Happening::Synced => {
+                judge.history.handling = None;
+                judge.see(Observation::Synced { node });
+            }
+            Happening::Machine(MachineChange::Impaired(Impairment::FailedSends(_))) => {
+                judge.see(Observation::Muted { node, is_mute: true });
+            }
+            Happening::Machine(MachineChange::Restored(Impairment::FailedSends(_))) => {
+                judge.see(Observation::Muted { node, is_mute: false });
+            }
+            Happening::Machine(MachineChange::Upgraded) => judge.history[node].upgrade(),
             Happening::Commanded => {
                 judge.history.handling = None;
                 let command = &seen.command().expect("a discovery node takes the kit's commands");
@@ -119,8 +132,7 @@ impl Monitor<Event> for KitMonitor {
             }
             Happening::Booted(addr) => {
                 judge.history.handling = None;
-                let addr = (addr.ip().to_canonical(), addr.port()).into();
-                judge.see(Observation::Booted { node, addr });
+                judge.see(Observation::Booted { node, addr: canonical(addr) });
             }
             Happening::Crashed => {
                 self.halts.remove(&node);
@@ -130,7 +142,7 @@ impl Monitor<Event> for KitMonitor {
             // A stalled thread may hold up any of its node's work, so the node counts as paused.
             Happening::Paused | Happening::Stalled => {
                 *self.halts.entry(node).or_default() += 1;
-                judge.see(Observation::Paused { node });
+                judge.see(Observation::Paused { node, is_stall: matches!(seen.what, Happening::Stalled) });
             }
             Happening::Resumed | Happening::StallEnded => {
                 judge.history.handling = None;
@@ -142,7 +154,7 @@ impl Monitor<Event> for KitMonitor {
             }
             _ => {}
         }
-        pass_on(judge, &self.hazards, review);
+        pass_on(judge, review);
     }
 
     fn on_alarm(&mut self, token: u64, review: &mut Review<'_>) {
@@ -150,7 +162,7 @@ impl Monitor<Event> for KitMonitor {
         judge.history.now = review.view.now();
         let (check, node) = from_token(token);
         judge.ring_alarm(check, node);
-        pass_on(judge, &self.hazards, review);
+        pass_on(judge, review);
     }
 
     fn finish(&mut self, review: &mut Review<'_>) {
@@ -158,15 +170,25 @@ impl Monitor<Event> for KitMonitor {
         judge.history.now = review.view.now();
         if judge.history.now >= judge.history.calm() {
             sample(judge, review.view);
-            pass_on(judge, &self.hazards, review);
+            pass_on(judge, review);
         }
     }
 
     fn report(&self, coverage: &mut Coverage) {
-        let State { judge, demanded, traits, .. } = &mut *self.shared.borrow_mut();
-        for &rule in &*demanded {
+        let State { judge, demanded, blind_spots, traits, .. } = &mut *self.shared.borrow_mut();
+        for &(rule, node_type) in &*demanded {
             let name = format!("`{}` has occasion to judge that {}", rule.check().name(), rule.text());
-            coverage.sometimes.insert(name, judge.findings.exercised(rule) > 0);
+            match node_type {
+                None => coverage.sometimes.insert(name, judge.findings.exercised(rule) > 0),
+                Some(place) => {
+                    let name = format!("{name}, in a node of type {}", place + 1);
+                    coverage.sometimes.insert(name, judge.findings.has_judged(rule, place))
+                }
+            };
+        }
+        for (rule, remedy) in &*blind_spots {
+            let name = format!("`{}` is able to judge that {} ({remedy})", rule.check().name(), rule.text());
+            coverage.sometimes.insert(name, false);
         }
         for check in judge.enabled.iter() {
             let rules: Vec<_> = Rule::ALL.into_iter().filter(|rule| rule.check() == check).collect();
@@ -207,7 +229,8 @@ fn between_members<'a>(
 ) -> Option<MemberDatagram<'a>> {
     let (from, to, label) = (datagram.from, datagram.to?, &datagram.label);
     judge.history.member(from).and(judge.history.member(to))?;
-    Some(MemberDatagram { from, to, source: &datagram.source, label, payload, sent_at: datagram.sent })
+    let (source, destination) = (&datagram.source, &datagram.destination);
+    Some(MemberDatagram { from, to, source, destination, label, payload, sent_at: datagram.sent })
 }
 
 fn land(judge: &mut Judge, datagram: &seedbed_sim::Datagram, mark: Option<Mark>) {
@@ -232,15 +255,15 @@ fn from_token(token: u64) -> (Check, NodeId) {
 }
 
 /// Tells the simulator what the checks have found and asked for.
-fn pass_on(judge: &mut Judge, hazards: &Hazards, review: &mut Review<'_>) {
+fn pass_on(judge: &mut Judge, review: &mut Review<'_>) {
     for alarm in judge.findings.alarms_set.drain(..) {
         review.set_alarm(alarm.at, token(alarm));
     }
     for alarm in judge.findings.alarms_cancelled.drain(..) {
         review.cancel_alarm(alarm.at, token(alarm));
     }
-    if let Some(Violation { check, cause, circumstance, subject, message, nodes }) =
-        judge.findings.violation.take().filter(|violation| !hazards.excuses(violation))
+    for Violation { check, cause, circumstance, subject, message, nodes } in
+        judge.findings.violations.drain(..)
     {
         // No line of the user's is at fault, and one of the kit's would only distract.
         review.fail_with(Failure {
@@ -248,7 +271,7 @@ fn pass_on(judge: &mut Judge, hazards: &Hazards, review: &mut Review<'_>) {
             cause: cause.into(),
             circumstances: circumstance.into_iter().map(String::from).collect(),
             subject,
-            message,
+            message: message + &judge.history.caveat(&nodes),
             nodes,
             location: None,
         });

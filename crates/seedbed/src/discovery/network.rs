@@ -3,13 +3,14 @@
 //! Every node is a background node and everything that happens to them is declared, so the shrinker may remove any of
 //! it. The scenario itself waits for nothing: only the stock checks can fail, and they hold for any subset.
 
-use super::kit::{DiscoveryNode, Kit, NodeType};
+use super::kit::{DiscoveryNode, Kit, NodeType, State};
 use super::parameters::Network;
 use super::rules::Rule;
 use super::shape::Traits;
 use super::workload::{PROBING, WorkloadGenerator};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{Bounds, Dice, Launch, Outcome, Sim};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// No fault that a strategy causes lasts longer.
@@ -69,7 +70,7 @@ impl Network {
 
         let (dice, mut bootnodes, mut nodes) = (kit.dice("joins"), Vec::new(), Vec::new());
         let mut everyone = Vec::new();
-        for (index, node_type) in (0..self.nodes).zip(types.iter().cycle()) {
+        for (index, (place, node_type)) in (0..self.nodes).zip(types.iter().enumerate().cycle()) {
             let is_bootnode = index < self.bootnodes;
             let wait = if is_bootnode {
                 Duration::ZERO
@@ -78,6 +79,7 @@ impl Network {
             };
             everyone.push((kit.next_node(), begin + wait));
             if let Some(node) = node_type.declare(&mut kit, &bootnodes, begin + wait) {
+                kit.shared.borrow_mut().judge.history[node].node_type = place;
                 bootnodes.extend(is_bootnode.then(|| kit.record(node)));
                 nodes.push((node, begin + wait));
             }
@@ -111,20 +113,25 @@ impl Network {
         while kit.shared.borrow().judge.awaits_command() {
             kit.run_for(millis(100))?;
         }
-        // These shapes may leave a rule with nothing to judge.
-        if !traits.intersects(Traits::SOME_WORK | Traits::ALL_ALONE | Traits::SMALL_CACHES) {
-            self.demand_claimed_rules(&mut kit);
-        }
+        self.demand_claimed_rules(&mut kit.shared.borrow_mut(), traits, types.len());
         Ok(())
     }
 
-    /// Keeps a test or sweep from being green unless some run exercised each rule that a node's profile claims.
-    fn demand_claimed_rules<L: DiscoveryNode>(&self, kit: &mut Kit<'_, L>) {
-        let claimed = |&rule: &Rule| {
-            kit.shared.borrow().judge.history.members().any(|member| rule.is_claimed(&member.profile, self))
-        };
-        let rules = Rule::ALL.into_iter().filter(claimed).collect();
-        kit.shared.borrow_mut().demanded = rules;
+    /// Keeps a test or sweep from being green unless some run exercised each rule that a node's profile claims, and
+    /// every node's events show the rules that it must be held to.
+    fn demand_claimed_rules(&self, state: &mut State, traits: Traits, types: usize) {
+        let members = || state.judge.history.members();
+        for rule in Rule::ALL.into_iter().filter(|rule| self.checks.contains(rule.check())) {
+            if let Some(remedy) = members().find_map(|member| rule.blind_spot(&member.profile)) {
+                state.blind_spots.push((rule, remedy));
+                continue;
+            }
+            let is_for_each = types > 1 && rule.is_demanded_of_each_type();
+            let claimants = members().filter(|member| rule.is_claimed(&member.profile, self, traits));
+            let places: BTreeSet<_> =
+                claimants.map(|member| is_for_each.then_some(member.node_type)).collect();
+            state.demanded.extend(places.into_iter().map(|place| (rule, place)));
+        }
     }
 
     /// A quarter of the churn is nodes that join late.

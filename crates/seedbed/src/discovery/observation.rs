@@ -6,13 +6,19 @@ use seedbed_node::discovery::{Command, Event, RecordTags, Reply};
 use seedbed_node::{Label, VirtualTime};
 use std::net::SocketAddr;
 
+/// The IPv4 form of an address, which a dual-stack socket reports as mapped.
+pub(super) fn canonical(addr: SocketAddr) -> SocketAddr {
+    (addr.ip().to_canonical(), addr.port()).into()
+}
+
 /// A datagram between two discovery nodes.
 #[derive(Clone, Copy)]
 pub(super) struct MemberDatagram<'a> {
     pub from: NodeId,
     pub to: NodeId,
-    /// The address that it came from.
+    /// The addresses that it came from and was sent to.
     pub source: &'a SocketAddr,
+    pub destination: &'a SocketAddr,
     pub label: &'a Label,
     pub payload: &'a [u8],
     pub sent_at: VirtualTime,
@@ -51,8 +57,10 @@ pub(super) enum Observation<'a> {
     Wiped {
         node: NodeId,
     },
+    /// The node was paused, or one of its threads was stalled. The others then go on taking inputs.
     Paused {
         node: NodeId,
+        is_stall: bool,
     },
     Resumed {
         node: NodeId,
@@ -67,6 +75,15 @@ pub(super) enum Observation<'a> {
     Woke {
         node: NodeId,
     },
+    /// One of the node's syncs ended.
+    Synced {
+        node: NodeId,
+    },
+    /// From now on the node's sends fail, or no longer do. Nothing shows what it tries to send meanwhile.
+    Muted {
+        node: NodeId,
+        is_mute: bool,
+    },
     /// What a running node holds. Each is sampled every few seconds of the calm tail, and when the run ends.
     Sampled {
         node: NodeId,
@@ -74,10 +91,12 @@ pub(super) enum Observation<'a> {
         timers: usize,
     },
     Sent(MemberDatagram<'a>),
-    /// The receiver is about to handle a datagram. `again` marks a duplicate.
+    /// The receiver is about to handle a datagram. `again` marks a duplicate. `astray` marks one that may be meant for
+    /// another owner of its destination, or whose answer will go to another owner of its source.
     Delivered {
         datagram: MemberDatagram<'a>,
         again: bool,
+        astray: bool,
     },
     /// A fault touched a datagram, either as it left or as it arrived. `lost` marks a loss in the network.
     Disturbed {
@@ -121,4 +140,32 @@ pub(super) enum Observation<'a> {
     AlarmRang {
         node: NodeId,
     },
+}
+
+impl Observation<'_> {
+    /// The node that acts, or is acted on.
+    pub fn node(self) -> NodeId {
+        use Observation::*;
+        match self {
+            Booted { node, .. }
+            | Crashed { node }
+            | Wiped { node }
+            | Paused { node, .. }
+            | Resumed { node }
+            | Transmitted { node, .. }
+            | Woke { node }
+            | Synced { node }
+            | Muted { node, .. }
+            | Sampled { node, .. }
+            | Commanded { node, .. }
+            | Emitted { node, .. }
+            | SeenAsking { node, .. }
+            | LookupOver { node, .. }
+            | AlarmRang { node }
+            | RequestOver(&EndedRequest { node, .. }) => node,
+            Sent(datagram) => datagram.from,
+            Delivered { datagram, .. } => datagram.to,
+            Disturbed { from, .. } | Held { from, .. } | Released { from, .. } => from,
+        }
+    }
 }

@@ -66,7 +66,10 @@ impl<L: DiscoveryNode> Prompter<L> for KitPrompter {
         let state = &mut *self.0.borrow_mut();
         let peer = prompt.peer.filter(|&peer| peer != prompt.node);
         Some(match postcard::from_bytes(&prompt.request).ok()? {
-            Work::Ask(query) => Command::Request { ticket: PROMPTED, to: state.record(peer?)?, query },
+            Work::Ask(query) => {
+                let to = state.record(peer?).filter(|record| !record.addr.ip().is_unspecified())?;
+                Command::Request { ticket: PROMPTED, to, query }
+            }
             Work::LookUpKey(key) => {
                 Command::Lookup { ticket: PROMPTED, target: PeerId(Dice::new(key.into(), "key").bytes()) }
             }

@@ -5,7 +5,8 @@
 
 use super::checks::Check;
 use super::parameters::Network;
-use seedbed_node::discovery::Profile;
+use super::shape::{Shape, Traits};
+use seedbed_node::discovery::{Profile, Reports};
 
 macro_rules! rules {
     ($($rule:ident: $check:ident, $name:literal, $text:literal;)*) => {
@@ -37,6 +38,7 @@ macro_rules! rules {
 
 rules! {
     RequestEnds: RequestEndsOnce, "request", "a request ends in time";
+    RequestIsSent: RequestEndsOnce, "sent", "a request is sent without delay";
     LookupEnds: RequestEndsOnce, "lookup", "a lookup ends in time";
     CalmRequestSucceeds: Recovers, "request", "a request in the calm tail succeeds";
     LookupFindsSomeone: Recovers, "lookup", "a lookup in the calm tail finds someone";
@@ -64,6 +66,7 @@ rules! {
     PongTrue: AnswerTrue, "pong", "a pong gives the right number and address";
     RequestAnswered: DeliveryHandled, "request", "a request that arrives is answered or challenged";
     ReplyAccepted: DeliveryHandled, "reply", "a whole reply ends its request";
+    PartialReplyKept: DeliveryHandled, "partial", "the parts that arrive of a reply are kept";
     WaitsForReply: DeliveryHandled, "timeout", "a request does not time out early";
     StaleHandshakeRefused: SessionsSound, "stale", "a repeated or late handshake is refused";
     SessionKept: SessionsSound, "kept", "a working session is kept";
@@ -78,6 +81,7 @@ rules! {
     DeadPeerEvicted: TableKept, "evicts", "a peer that keeps failing is evicted";
     BucketBounded: TableKept, "bucket", "a bucket is not overfilled";
     Joins: UpkeepRuns, "joins", "a boot looks up its own id";
+    SavesPeers: UpkeepRuns, "saves", "a boot that no bootnode answers tries saved peers";
     RefreshesTable: UpkeepRuns, "lookups", "a node keeps making lookups";
     ChecksPeers: UpkeepRuns, "pings", "a node keeps checking on its peers";
     FetchesOnlyNewer: UpkeepRuns, "fetches", "a node fetches only a record that it lacks";
@@ -88,75 +92,206 @@ rules! {
     MemorySettles: Settles, "memory", "a node's memory and timers stop growing";
 }
 
-struct Promise {
-    is_made: bool,
-    /// Whether the node reports what the rule needs.
-    can_be_judged: bool,
-}
-
 impl Rule {
+    /// Whether these events let the rule fail.
+    fn is_shown_by(self, reports: Reports) -> bool {
+        use Rule::*;
+        let Reports { table, answers, handshakes, encryptions, lookup_requests, .. } = reports;
+        let own_requests = reports.shows_lookup_requests();
+        match self {
+            RequestEnds
+            | LookupEnds
+            | CalmRequestSucceeds
+            | UndisturbedRequestSucceeds
+            | OwnRecordRises
+            | DatagramFits
+            | BootPublishes
+            | RequestStarts
+            | LookupStarts
+            | UpdateIsPublished
+            | PongTrue
+            | SessionKept
+            | LookupResultSound
+            | Joins
+            | RefreshesTable
+            | RecordHasAddress
+            | RecordHasPayload
+            | TrafficSettles
+            | TimersSettle
+            | MemorySettles => true,
+            // The answer is the peer's, so it is the peer's events that count.
+            ReplyAccepted | PartialReplyKept => true,
+            ReplyMatchesRequest | ReplyWhole | AnswerAsAsked | AnswerHasOwnRecord | RequestAnswered => {
+                answers
+            }
+            HandshakeAccepted => handshakes,
+            StaleHandshakeRefused => handshakes || answers,
+            NonceUnique => encryptions,
+            LookupFindsClosest | LookupAsksWell | LookupKeepsMoving | WaitsForReply | RequestIsSent => {
+                own_requests
+            }
+            Rejoins | StoredRecordRises | LearntRecordIsStored | LookupRecall | SessionPeerStored
+            | LivePeerKept | BucketBounded => table,
+            AnswerFromTable | AnswerHasLivePeers | PingersRecordFetched => table && answers,
+            LookupFindsSomeone | RefreshesRecords | RelayedRecordAdopted | ChecksPeers | FetchesOnlyNewer
+            | SavesPeers => table && own_requests,
+            // Only a node's own reports show every failure.
+            DeadPeerEvicted => table && lookup_requests,
+            AnswerWithholdsDead => table && lookup_requests && answers,
+        }
+    }
+
+    /// Whether the profile makes the promise, if this is a rule that a node need not keep.
+    fn promise(self, profile: &Profile) -> Option<bool> {
+        let upkeep = &profile.upkeep;
+        Some(match self {
+            Rule::Rejoins => profile.rejoins_within.is_some(),
+            Rule::RefreshesRecords => profile.refreshes_records,
+            Rule::AnswerWithholdsDead => upkeep.withholds_after_failures.is_some(),
+            Rule::DeadPeerEvicted => upkeep.evicts_after_failures.is_some(),
+            Rule::SessionPeerStored => upkeep.stores_session_peers,
+            Rule::RelayedRecordAdopted => upkeep.adopts_relayed_records,
+            Rule::PingersRecordFetched => upkeep.refreshes_when_pinged,
+            Rule::FetchesOnlyNewer => upkeep.fetches_only_newer,
+            Rule::ChecksPeers => upkeep.checks_peers_within.is_some(),
+            Rule::RequestIsSent => profile.sends_within.is_some(),
+            Rule::PartialReplyKept => profile.keeps_partial_replies,
+            Rule::SavesPeers => upkeep.saves_peers,
+            Rule::Joins => upkeep.joins_within.is_some(),
+            Rule::RefreshesTable => upkeep.looks_up_within.is_some(),
+            _ => return None,
+        })
+    }
+
     /// Whether a node with this profile is bound by the rule. Most rules bind every node.
     pub fn is_promised(self, profile: &Profile) -> bool {
-        self.promise(profile).is_none_or(|promise| promise.is_made)
+        self.promise(profile).unwrap_or(true)
     }
 
-    /// What the profile says about a rule that a node need not keep.
-    fn promise(self, profile: &Profile) -> Option<Promise> {
-        let Profile { upkeep, reports, .. } = profile;
-        let sees_requests = reports.table && reports.shows_lookup_requests();
-        let counts_failures = reports.table && reports.lookup_requests;
-        let (is_made, can_be_judged) = match self {
-            Rule::Rejoins => (profile.rejoins_within.is_some(), reports.table),
-            Rule::RefreshesRecords => (profile.refreshes_records, sees_requests),
-            Rule::AnswerWithholdsDead => (upkeep.withholds_after_failures.is_some(), counts_failures),
-            Rule::DeadPeerEvicted => (upkeep.evicts_after_failures.is_some(), counts_failures),
-            Rule::SessionPeerStored => (upkeep.stores_session_peers, reports.table),
-            Rule::RelayedRecordAdopted => (upkeep.adopts_relayed_records, sees_requests),
-            Rule::PingersRecordFetched => (upkeep.refreshes_when_pinged, reports.table && reports.answers),
-            Rule::ChecksPeers => (upkeep.checks_peers_within.is_some(), sees_requests),
-            Rule::Joins => (upkeep.joins_within.is_some(), true),
-            Rule::RefreshesTable => (upkeep.looks_up_within.is_some(), true),
-            _ => return None,
+    /// Whether the rule binds a node with this profile, and can fail it.
+    pub fn judges(self, profile: &Profile) -> bool {
+        self.is_promised(profile) && self.is_shown_by(profile.reports)
+    }
+
+    /// What to do about it, if a node with this profile must be held to the rule and no run could ever do that.
+    pub fn blind_spot(self, profile: &Profile) -> Option<&'static str> {
+        const PROMISED: &str = "emit the events that it needs, or withdraw the profile's promise";
+        let Profile { gives_up, reports, upkeep, .. } = profile;
+        let (is_needed, remedy) = match self {
+            Rule::ReplyWhole => {
+                (!gives_up.split_replies, "set `Reports::answers` or `GivenUp::split_replies`")
+            }
+            Rule::HandshakeAccepted => {
+                (!gives_up.handshakes, "set `Reports::handshakes` or `GivenUp::handshakes`")
+            }
+            Rule::NonceUnique => (!gives_up.nonces, "set `Reports::encryptions` or `GivenUp::nonces`"),
+            // These bind every node, and a promise makes them stricter.
+            Rule::LookupAsksWell => (profile.lookup_parallelism.is_some(), PROMISED),
+            Rule::LookupRecall => (profile.lookup_recall > Profile::DEFAULT.lookup_recall, PROMISED),
+            Rule::LivePeerKept => (upkeep.evicts_only_for_room, PROMISED),
+            Rule::LookupResultSound => {
+                return (profile.lookup_returns_responders && !reports.shows_lookup_requests())
+                    .then_some(PROMISED);
+            }
+            _ => (self.promise(profile) == Some(true), PROMISED),
         };
-        Some(Promise { is_made, can_be_judged })
+        (is_needed && !self.is_shown_by(*reports)).then_some(remedy)
     }
 
-    /// Whether a node with this profile claims to keep the rule, and the scenario has the activity that tests it.
-    pub fn is_claimed(self, profile: &Profile, network: &Network) -> bool {
+    /// Whether each type of node in a network must exercise the rule, so that one type's optional events cannot stand in
+    /// for another's. A short run gives only some nodes an occasion for the other rules.
+    pub fn is_demanded_of_each_type(self) -> bool {
+        use Rule::*;
+        matches!(
+            self,
+            NonceUnique
+                | HandshakeAccepted
+                | ReplyWhole
+                | ReplyMatchesRequest
+                | StoredRecordRises
+                | LookupFindsClosest
+                | RefreshesRecords
+        )
+    }
+
+    /// Whether a node with this profile claims to keep the rule, and a run of this shape has the activity that tests it.
+    pub fn is_claimed(self, profile: &Profile, network: &Network, traits: Traits) -> bool {
         let reports = profile.reports;
-        let requests = !network.request_interval.is_zero();
-        let lookups = !network.lookup_interval.is_zero();
-        let updates = !network.update_interval.is_zero();
         let calm = network.calm > 0;
+        // Nodes that are all left alone get only the few probes of the calm tail.
+        let is_commanded = !traits.contains(Traits::ALL_ALONE);
+        let requests = !network.request_interval.is_zero() && is_commanded;
+        let lookups = !network.lookup_interval.is_zero() && (is_commanded || calm);
+        let updates = !network.update_interval.is_zero() && is_commanded;
         let joins = network.bootnodes > 0;
         let lookups_ask = lookups && joins && reports.shows_lookup_requests();
         let any_requests = requests || lookups_ask;
         // A tap does not show what a node made of a reply.
         let reported_requests = requests || (lookups_ask && reports.lookup_requests);
 
-        let claimed = match self {
-            Rule::BootPublishes => true,
-            Rule::RequestEnds => reported_requests,
+        let has_activity = match self {
+            Rule::NonceUnique | Rule::HandshakeAccepted => any_requests,
+            Rule::ReplyWhole => reported_requests,
+            // These shapes may leave any other rule with nothing to judge, and the next seeds have other shapes.
+            _ if network.shape == Shape::Any
+                && traits.intersects(Traits::SOME_WORK | Traits::ALL_ALONE | Traits::SMALL_CACHES) =>
+            {
+                false
+            }
+            Rule::BootPublishes | Rule::LearntRecordIsStored => true,
+            Rule::RequestEnds | Rule::ReplyMatchesRequest => reported_requests,
             Rule::RequestStarts => requests,
             Rule::LookupEnds | Rule::LookupStarts => lookups,
             Rule::UpdateIsPublished | Rule::OwnRecordRises => updates,
-            Rule::LearntRecordIsStored => reports.table,
             Rule::DatagramFits => requests || joins,
-            Rule::NonceUnique => any_requests && reports.encryptions,
-            Rule::HandshakeAccepted => any_requests && reports.handshakes,
-            Rule::ReplyMatchesRequest | Rule::ReplyWhole => reported_requests && reports.answers,
-            Rule::StoredRecordRises => updates && any_requests && reports.table,
+            Rule::StoredRecordRises => updates && any_requests,
             Rule::UndisturbedRequestSucceeds => any_requests,
             Rule::CalmRequestSucceeds => calm && any_requests,
-            Rule::LookupFindsSomeone => calm && lookups_ask && reports.table,
+            Rule::LookupFindsSomeone => calm && lookups_ask,
             // A reply can name somebody only if there is a third node.
             Rule::LookupFindsClosest => calm && lookups_ask && network.nodes > 2,
-            Rule::Rejoins => joins && profile.rejoins_within.is_some(),
-            Rule::RefreshesRecords => calm && updates && profile.refreshes_records,
-            // The other rules need a shape or a turn of events that a short test may lack. A promise is still refused if
-            // no run could ever test it.
-            _ => self.promise(profile).is_some_and(|promise| promise.is_made && !promise.can_be_judged),
+            Rule::Rejoins => joins,
+            Rule::RefreshesRecords => calm && updates,
+            // The other rules need a shape or a turn of events that a short test may lack.
+            _ => false,
         };
-        claimed && network.checks.contains(self.check())
+        has_activity && self.judges(profile)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::discovery::fixture::*;
+
+    fn blind_spots(profile: Profile) -> Vec<Rule> {
+        Rule::ALL.into_iter().filter(|rule| rule.blind_spot(&profile).is_some()).collect()
+    }
+
+    #[test]
+    fn split_replies_handshakes_and_nonces_are_reported_or_given_up_by_name() {
+        assert_eq!(
+            blind_spots(Profile::DEFAULT),
+            [Rule::ReplyWhole, Rule::HandshakeAccepted, Rule::NonceUnique]
+        );
+        let gives_up = GivenUp { nonces: true, ..GivenUp::NOTHING };
+        let reports = Reports { answers: true, ..Reports::NONE };
+        assert_eq!(blind_spots(Profile { gives_up, reports, ..Profile::DEFAULT }), [Rule::HandshakeAccepted]);
+        assert_eq!(blind_spots(DILIGENT), []);
+    }
+
+    #[test]
+    fn a_promise_that_tightens_a_rule_needs_its_events_too() {
+        let reports = Reports { lookup_requests: false, table: false, ..Reports::ALL };
+        let plain = || Profile { reports, ..Profile::DEFAULT };
+        let upkeep = Upkeep { evicts_only_for_room: true, ..Upkeep::NONE };
+        assert_eq!(blind_spots(plain()), []);
+        assert_eq!(blind_spots(Profile { lookup_parallelism: Some(3), ..plain() }), [Rule::LookupAsksWell]);
+        assert_eq!(
+            blind_spots(Profile { lookup_returns_responders: true, ..plain() }),
+            [Rule::LookupResultSound]
+        );
+        assert_eq!(blind_spots(Profile { lookup_recall: 75, ..plain() }), [Rule::LookupRecall]);
+        assert_eq!(blind_spots(Profile { upkeep, ..plain() }), [Rule::LivePeerKept]);
     }
 }

@@ -31,7 +31,8 @@ bitflags::bitflags! {
         const FULL_TABLES = 1 << 6;
         /// [`Network::cache_limit`] gives a small number.
         const SMALL_CACHES = 1 << 7;
-        /// The strategy may use the faults `damage`, `spoof`, `misdeliver` and `skew`, which other runs leave out.
+        /// The strategy may use the faults `damage`, `spoof`, `misdeliver` and `skew`, which other runs leave out of the
+        /// default `faults`.
         const HOSTILE = 1 << 8;
     }
 }
@@ -140,7 +141,8 @@ impl Network {
         if traits.contains(Traits::GENTLE) && self.calm > 0 {
             network.calm = self.calm.max(60);
         }
-        if !traits.contains(Traits::HOSTILE) {
+        // Any other list of faults is the user's own choice.
+        if !traits.contains(Traits::HOSTILE) && self.faults == Network::STOCK.faults {
             network.faults -= HOSTILE_FAULTS;
         }
         if traits.contains(Traits::ALL_ALONE) {
@@ -187,5 +189,14 @@ mod tests {
             assert!(Network::STORM.faults.contains(shaped.faults));
             assert_eq!((shaped.churn, shaped.calm, shaped.request_interval), (0, 0, Duration::ZERO));
         }
+    }
+
+    #[test]
+    fn a_hostile_fault_that_is_asked_for_by_name_is_in_every_shape() {
+        let fixed = |faults| {
+            Network { faults, ..Network::STOCK }.shaped(Traits::empty(), Dice::new(0, "test")).faults
+        };
+        assert_eq!(fixed(Faults::all() | Faults::DAMAGE), Faults::all() | Faults::DAMAGE);
+        assert_eq!(fixed(Network::STOCK.faults), Faults::all());
     }
 }

@@ -5,7 +5,7 @@ use super::kit::{DiscoveryNode, Shared};
 use seedbed_node::discovery::{
     Command, Event, Origin, PeerTag, Query, Record, RecordTags, Reply, RequestId, WireEvent,
 };
-use seedbed_sim::Wording;
+use seedbed_sim::{NodeId, Wording};
 
 impl History {
     /// A peer's name, or its tag if it is no node of the run.
@@ -16,6 +16,17 @@ impl History {
             }
             None => format!("{peer:?}"),
         }
+    }
+
+    /// What to add to a failure's message if it concerns two nodes whose datagrams a tap could not read.
+    pub fn caveat(&self, nodes: &[NodeId]) -> String {
+        let members = nodes.iter().filter_map(|&node| self.member(node));
+        let mut unread =
+            members.filter_map(|from| Some((from, nodes.iter().find(|to| from.unread.contains(to))?)));
+        unread.next().map_or_else(String::new, |(from, &to)| {
+            let (from, to) = (&from.name, &self[to].name);
+            format!(". The tap could not read what {from} sent to {to}, so the fault may be the tap's: is {to} on its keyring?")
+        })
     }
 
     /// Records as `ada seq 1, bob seq 4`. A `#` after a name is kept for the number of a boot.
@@ -163,5 +174,12 @@ mod tests {
             records: records_of(&[BOB, NodeId(0xab)]),
         };
         assert_eq!(Fixture::counting().text(&event), "Answered ada with 2 records: bob seq 1, ababab seq 1");
+    }
+
+    #[test]
+    fn a_failure_says_when_the_tap_could_not_read_the_two_nodes() {
+        let mut fixture = Fixture::with(Check::DatagramFits, Profile { reports: Reports::TAPPED, ..PROFILE });
+        assert!(fixture.chat(ADA, BOB).caveat(&[BOB, ADA]).contains("could not read what ada sent to bob"));
+        assert_eq!(fixture.caveat(&[ADA, CAL]), "");
     }
 }

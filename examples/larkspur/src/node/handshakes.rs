@@ -127,7 +127,7 @@ impl Larkspur {
         }
         session.install(keys, self.defects);
         // The peer cannot have read our other requests either, so send them under the new keys.
-        self.transmit_each(cx, peer, |request| request.id != carried);
+        self.transmit_each(cx, peer, |request| request.id != carried && request.may_be_resent());
     }
 
     /// The position of the request that should answer a challenge from `from` that echoes `nonce`.

@@ -27,6 +27,7 @@ impl Running {
         let config =
             Config::new(identity(number), bootnodes.iter().map(|node| node.record.clone()).collect());
         let options = Options::new(([127, 0, 0, 1], 0).into(), dir.join(number.to_string()));
+        let options = Options { syncs_files: false, ..options };
         let (sender, events) = mpsc::channel();
         let node = UdpNode::spawn(&options, config.quiet(), move |event| drop(sender.send(event))).unwrap();
         let record =

@@ -68,17 +68,24 @@ fn a_schedule_does_not_shrink_into_a_defect_that_needs_less() {
     let (mut runner, check) = (runner(), "valid-handshake-accepted");
     let (harder, both) =
         ("bad-handshake-burns-challenge", "bad-handshake-burns-challenge,challenge-overwritten");
-    let mut first_failure = |defects, seed| {
+    // In a crowd, or with more faults, the easier defect nearly always shows first. Even here it does in 99 runs of 100.
+    let run = |defects, check, seed| {
+        let mut run = run(defects, check, seed);
+        run.parameters.insert("nodes".into(), "2".into());
+        run.parameters.insert("faults".into(), "damage,duplicate,reorder".into());
+        run
+    };
+    let mut failing_log = |defects, seed| {
         let attempt = Attempt::new(run(defects, check, seed), Choices::Strategy);
-        runner.attempt(&attempt, drop).unwrap().conclusion.failure().cloned()
+        let ending = runner.attempt(&attempt, drop).unwrap();
+        ending.conclusion.failure().map(|_| LogSummary::from(&ending))
     };
-    // The run's failure must be one that the harder defect explains, and the easier one does not.
+    // The harder defect alone must explain the run's failure, so the easier one must have changed nothing before it.
     let is_harder_first = |&seed: &u64| {
-        let [harder, easier, both] = [harder, "challenge-overwritten", both]
-            .map(|defects| first_failure(defects, seed).map(|failure| failure.message));
-        harder.is_some() && both == harder && both != easier
+        let alone = failing_log(harder, seed);
+        alone.is_some() && alone == failing_log(both, seed)
     };
-    let seed = (0..500).find(is_harder_first).expect("no run met the harder defect first");
+    let seed = (0..5000).find(is_harder_first).expect("no run met the harder defect first");
 
     let trace = runner.run(&run(both, check, seed)).unwrap().trace;
     let (shrunk, _) = runner.recorded(&trace, Which::Shrunk).unwrap();

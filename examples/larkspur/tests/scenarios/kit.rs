@@ -2,7 +2,9 @@
 
 use crate::stock;
 use larkspur::{Config, Defect, Larkspur};
-use seedbed::discovery::{Event, Kit, Network, NodeType, kind};
+use seedbed::discovery::{
+    Command, DiscoveryConfig, Event, Kit, Network, NodeType, Record, identity_of, kind,
+};
 use seedbed::prelude::*;
 use seedbed::{Impairment, Nat, NatKind};
 
@@ -56,4 +58,104 @@ fn a_node_that_a_nat_gives_another_address_may_shake_hands_again(sim: &mut Sim<L
     let ping = sim.ping(ada, bob);
     sim.wait(ping.ok()).within(secs(2))?;
     Ok(())
+}
+
+/// Faults that `all` leaves out, and floods of commands. The correct node passes each with every check.
+macro_rules! survives {
+    ($($test:ident: $($name:ident = $value:literal),*;)*) => {$(
+        #[seedbed::test(seeds = 16, params($($name = $value,)* defect = "none", ..Network::STOCK.parameters()))]
+        fn $test(sim: &mut Sim<Larkspur>) -> Outcome {
+            stock(sim)
+        }
+    )*};
+}
+
+survives! {
+    sends_may_fail: nodes = 6, faults = "all,failed_send";
+    nats_may_come_and_go: nodes = 6, faults = "all,nat,rebind";
+    addresses_may_change_hands: nodes = 6, faults = "all,swap_addresses,map_address";
+    a_process_may_be_killed_while_it_saves_its_record:
+        nodes = 6, faults = "kill", update_interval = "200ms", shape = "fixed", duration = "30s";
+    updates_may_come_faster_than_syncs_end:
+        nodes = 3, duration = "3s", joining = "100ms", shape = "fixed", update_interval = "2ms";
+    many_open_requests_cause_no_storm_of_handshakes: nodes = 2, request_interval = "30ms", churn = 0, shape = "hostile";
+    requests_to_a_peer_that_has_left_may_be_frequent: nodes = 2, request_interval = "100ms", shape = "full_tables", checks = "settles";
+}
+
+#[seedbed::test(seeds = 1, fails = "valid-handshake-accepted")]
+fn a_node_that_was_once_behind_a_nat_is_still_judged(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let node = |id, bootnodes| Config::new(id, bootnodes).quiet().with_defects(Defect::ChallengeOverwritten);
+    let [ada, bob] = ["ada", "bob"].map(|name| sim.start(name, node));
+    sim.impair(ada, Impairment::Nat(Nat { kind: NatKind::FullCone, timeout: secs(30) }));
+    sim.run_for(secs(1))?;
+    sim.restore(ada);
+    let handshake = sim.hold(packet!(kind::Handshake));
+    sim.duplicate(packet!(kind::Opener));
+    sim.ping(ada, bob);
+    sim.wait(handshake.caught(2)).within(secs(1))?;
+    sim.release(handshake);
+    sim.run_for(secs(1))
+}
+
+#[seedbed::test(seeds = 5)]
+fn a_node_that_knows_only_its_own_half_asks_its_bootnode_for_the_other(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let quiet = |identity, bootnodes| Config::new(identity, bootnodes).quiet();
+    let nodes: Vec<_> = (0..80).map(|number| sim.start(&format!("n{number}"), quiet)).collect();
+    let half = |record: &Record| record.id.0[0] >> 7;
+    let own_half =
+        half(&Config::first_record(&identity_of(&sim, sim.next_node()), sim.record(nodes[0]).addr));
+    let (near, far): (Vec<_>, Vec<_>) = nodes.iter().partition(|&&node| half(&sim.record(node)) == own_half);
+    let bootnode = sim.record(far[0]);
+
+    // The bootnode is down while Ada joins, so she comes to know only nodes that know nobody.
+    sim.crash(far[0]);
+    let ada = sim.start("ada", |identity, _| quiet(identity, vec![bootnode.clone()]));
+    sim.wait(event!(Event::Bootstrapped).on(ada)).within(secs(5))?;
+    let neighbours = near.iter().map(|&node| sim.record(node)).collect();
+    sim.command(ada, Command::Learn(neighbours));
+    sim.restart(far[0]);
+    sim.run_for(secs(1))?;
+
+    let lookup = sim.look_up(ada, bootnode.id);
+    let found = sim.wait(lookup).within(secs(20))?;
+    sim.check("the far node is found", found.iter().any(|record| record.peer() == bootnode.id.tag()))
+}
+
+#[seedbed::test(seeds = 5)]
+fn a_boot_looks_beyond_its_neighbours_before_its_first_refresh(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    let first = sim.start("first", Config::new);
+    let bootnode = sim.record(first);
+    // Nodes are started until one shares the bootnode's half, which leaves its farthest bucket empty.
+    for number in 0..64 {
+        let identity = identity_of(&sim, sim.next_node());
+        let is_near = (Config::first_record(&identity, bootnode.addr).id.0[0] ^ bootnode.id.0[0]) < 0x80;
+        let bootnodes = if is_near { vec![bootnode.clone()] } else { Vec::new() };
+        let node = sim.start(&format!("n{number}"), |identity, _| Config::new(identity, bootnodes));
+        if is_near {
+            let own = bootnode.id.0[0];
+            let far = event!(Event::LookupStarted { target, .. } if target.0[0] ^ own >= 0x80);
+            return sim.wait(far.on(node)).within(secs(2)).map(drop);
+        }
+    }
+    sim.check("some node shares the bootnode's half", false)
+}
+
+/// Only the later version promises to ping its peers.
+#[seedbed::test(seeds = 1, fails = "upkeep-runs")]
+fn an_upgraded_node_is_held_to_its_new_profile(sim: &mut Sim<Larkspur>) -> Outcome {
+    let mut sim = Kit::new(sim);
+    sim.faults_end_at(VirtualTime::ZERO + secs(1));
+    let ada = sim.start("ada", |identity, bootnodes| Config::new(identity, bootnodes).quiet());
+    let bob = sim.start("bob", |identity, bootnodes| Config::new(identity, bootnodes).quiet());
+    let later = Config::new(identity_of(&sim, ada), vec![sim.record(bob)]);
+    sim.offer_upgrade(
+        ada,
+        Config { refresh_interval: None, ..later }.with_defects(Defect::PingTimerNotRenewed),
+    );
+    sim.run_for(millis(100))?;
+    sim.upgrade(ada);
+    sim.run_for(secs(60))
 }

@@ -5,6 +5,7 @@
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::history::{Member, TableEntry};
+use crate::discovery::observation::canonical;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, PeerTag, Query, RecordTag, RecordTags};
@@ -45,15 +46,14 @@ impl Checker for AnswerTrue {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         match seen {
             Observation::Emitted { node, event: &Event::Answered { peer, wire_id, ref records } } => {
-                if findings.takes_turn(Rule::AnswerAsAsked)
-                    && let Some((asker, request)) = history.request_answered(node, peer, wire_id)
+                if let Some((asker, request)) = history.request_answered(node, peer, wire_id)
                     && let Query::FindNodes(distances) = &request.query
                 {
                     self.judge(&Answer { node, asker, distances, records, history }, findings);
                 }
             }
-            Observation::Emitted { node, event: &Event::Ponged { seq, observed, .. } } => {
-                judge_pong(node, seq, observed, history, findings);
+            Observation::Emitted { node, event: &Event::Ponged { peer, seq, observed } } => {
+                judge_pong(node, peer, seq, observed, history, findings);
             }
             _ => {}
         }
@@ -76,16 +76,16 @@ impl AnswerTrue {
             )
         };
         findings.exercise(Rule::AnswerAsAsked);
-        if let Some((cause, flaw)) = answer.unasked().or_else(|| answer.wrong_own_record(findings)) {
-            return findings.fail(CHECK, cause, [node, asker], describe(flaw));
+        for (cause, flaw) in answer.unasked().into_iter().chain(answer.wrong_own_record(findings)) {
+            findings.fail(CHECK, cause, [node, asker], describe(flaw));
         }
-        if member.profile.reports.table
-            && member.table_changed_at < Some(history.now)
-            && let Some((cause, flaw)) =
-                answer.not_to_be_given(findings).or_else(|| answer.left_out(findings))
-        {
-            let mismatch = Mismatch { cause, message: describe(flaw), asker, at: history.now };
-            self.mismatches.open(node, mismatch, Duration::ZERO, history, findings);
+        if member.profile.reports.table && member.table_changed_at < Some(history.now) {
+            for (cause, flaw) in
+                [answer.not_to_be_given(findings), answer.left_out(findings)].into_iter().flatten()
+            {
+                let mismatch = Mismatch { cause, message: describe(flaw), asker, at: history.now };
+                self.mismatches.open(node, mismatch, Duration::ZERO, history, findings);
+            }
         }
     }
 }
@@ -185,17 +185,24 @@ impl Answer<'_> {
     }
 }
 
-fn judge_pong(node: NodeId, seq: u64, observed: SocketAddr, history: &History, findings: &mut Findings) {
+fn judge_pong(
+    node: NodeId,
+    peer: PeerTag,
+    seq: u64,
+    observed: SocketAddr,
+    history: &History,
+    findings: &mut Findings,
+) {
     let member = &history[node];
-    let (Some(own), Some(ping)) = (&member.record, history.handled_by(node)) else { return };
+    let (Some(own), Some(ping)) = (&member.record, history.answering(node, peer)) else { return };
     findings.exercise(Rule::PongTrue);
     let asker = &history[ping.from];
-    let canonical = |addr: SocketAddr| (addr.ip().to_canonical(), addr.port());
     if seq != own.seq && member.published_at < history.now {
         let message =
             format!("{}'s pong gives sequence number {seq}, but its record has {}", member.name, own.seq);
         findings.fail(CHECK, "a pong gives the wrong sequence number", [node, ping.from], message);
-    } else if canonical(observed) != canonical(ping.source) {
+    }
+    if canonical(observed) != canonical(ping.source) {
         let message = format!(
             "{}'s pong tells {} that it is at {observed}, not {}",
             member.name, asker.name, ping.source
@@ -267,5 +274,37 @@ mod tests {
         pong(1, ADA).holds();
         pong(2, ADA).fails("a pong gives the wrong sequence number");
         pong(1, BOB).fails("a pong gives the wrong address");
+    }
+
+    #[test]
+    fn every_answer_of_a_long_run_is_judged() {
+        let mut fixture = Fixture::of(super::CHECK);
+        for records in [&[ADA][..]; 20_001].into_iter().chain([&[ADA, ADA][..]]) {
+            let request = fixture.find_nodes(DEE, ADA, &[0]);
+            fixture.answer_with(request, records_of(records)).end(request, Reply::Missing);
+        }
+        fixture.fails("an answer repeats a record");
+    }
+
+    #[test]
+    fn a_handshake_may_clear_a_peers_failures_even_if_it_is_not_reported() {
+        let shakes_hands = |fixture: &mut Fixture| {
+            let handshake = fixture.ping_in_vain(ADA, BOB).ping_in_vain(ADA, BOB).handshake(BOB, ADA);
+            fixture.deliver(&handshake);
+        };
+        let reports = Reports { handshakes: false, ..Reports::ALL };
+        answer(Profile { reports, ..DILIGENT }, shakes_hands, &[249], &[BOB]).holds();
+        answer(DILIGENT, shakes_hands, &[249], &[BOB])
+            .fails("an answer holds a peer that is known to be dead");
+    }
+
+    #[test]
+    fn a_late_pong_is_not_held_to_another_peers_ping() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let ping = fixture.wait(millis(1)).send(CAL, BOB, kind::Ping, vec![]);
+        fixture
+            .deliver(&ping)
+            .emit(BOB, Event::Ponged { peer: tag(ADA), seq: 1, observed: addr(ADA) })
+            .undecided();
     }
 }

@@ -1,7 +1,7 @@
 //! `delivery-handled`: a node acts on each request and each whole reply that reaches it, and waits for the reply.
 //!
 //! The checks on whole requests must excuse a disturbed pair. This one judges single steps, by what is known to have
-//! arrived, so it holds during any faults. In the calm tail `recovers` covers the same ground.
+//! arrived, so it holds during any faults.
 
 use super::duties::Duties;
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
@@ -30,6 +30,7 @@ struct Coming {
     sent_at: VirtualTime,
     /// A bit for each part that has arrived.
     arrived: u64,
+    first_arrived_at: Option<VirtualTime>,
 }
 
 pub(super) struct DeliveryHandled {
@@ -52,16 +53,12 @@ impl Default for DeliveryHandled {
 
 impl Checker for DeliveryHandled {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
-        // What was owed during the faults may be paid just after them, but settling takes longer than that.
-        if history.now >= history.calm() && !matches!(seen, Observation::AlarmRang { .. }) {
-            return;
-        }
         match seen {
-            Observation::Delivered { datagram, again } => {
+            Observation::Delivered { datagram, again, astray } => {
                 self.defer_latest(history, findings);
                 // Only a node with a stalled thread gets a datagram while it counts as paused. A timer may then overtake it.
-                if history.now < history.faults_end && !history[datagram.to].is_paused() {
-                    self.delivered(datagram, again, history, findings);
+                if !history[datagram.to].is_paused() {
+                    self.delivered(datagram, !again && !astray, history, findings);
                 }
             }
             Observation::Woke { node } => {
@@ -83,7 +80,13 @@ impl Checker for DeliveryHandled {
                 self.answered(node, peer, wire_id, history);
             }
             Observation::RequestOver(ended) if !ended.inferred => {
-                self.coming.get_mut(ended.node).retain(|coming| coming.request != ended.request.id);
+                let answers = self
+                    .coming
+                    .get_mut(ended.node)
+                    .extract_if(.., |coming| coming.request == ended.request.id);
+                if let Some(arrived_at) = answers.filter_map(|coming| coming.first_arrived_at).min() {
+                    must_keep_parts(ended, arrived_at, history, findings);
+                }
                 // A timer may end the request at the very instant that its reply arrives.
                 let is_paid = |owed: &Owed| {
                     owed.request == Some(ended.request.id)
@@ -94,13 +97,12 @@ impl Checker for DeliveryHandled {
                     must_have_waited(ended, history, findings);
                 }
             }
-            Observation::Paused { node } => _ = self.latest.take_if(|(debtor, _)| *debtor == node),
+            Observation::Muted { node, is_mute: true } => self.pay(node, |_| true, findings),
+            Observation::Paused { node, .. } => _ = self.latest.take_if(|(debtor, _)| *debtor == node),
             Observation::Booted { node, .. } => self.coming.get_mut(node).clear(),
             _ => {}
         }
-        if let Some((node, owed)) = self.duties.overdue(seen, history, findings)
-            && history.now < history.calm()
-        {
+        if let Some((node, owed)) = self.duties.overdue(seen, history, findings) {
             report(node, owed, history, findings);
         }
     }
@@ -110,14 +112,20 @@ impl DeliveryHandled {
     fn delivered(
         &mut self,
         datagram: MemberDatagram<'_>,
-        again: bool,
+        deserves_answer: bool,
         history: &History,
         findings: &mut Findings,
     ) {
         let MemberDatagram { from: peer, to: node, label, .. } = datagram;
         // A node may say nothing of a packet that it cannot read while its last challenge is unanswered.
-        let may_ignore = || history.challenges.may_be_open(node, peer, history[node].unpaused(history.now));
-        let can_answer = !again && history[node].is_ready() && history[node].profile.reports.answers;
+        // That may be one which it failed to send.
+        let member = &history[node];
+        let may_ignore = || {
+            history.challenges.may_be_open(node, peer, member.unpaused(history.now))
+                || member.has_been_mute_since(history.now - member.profile.settling)
+        };
+        let can_answer =
+            deserves_answer && member.is_ready() && Rule::RequestAnswered.judges(&member.profile);
         match label.kind {
             kind::Opener | kind::Ping | kind::FindNodes | kind::TalkRequest
                 if can_answer && !may_ignore() =>
@@ -145,7 +153,10 @@ impl DeliveryHandled {
         let is_it = |coming: &&mut Coming| (coming.peer, coming.sent_at) == (from, sent_at);
         let coming = self.coming.get_mut(to).iter_mut().find(is_it)?;
         coming.arrived |= 1 << (label.part % 64);
-        let request = history[to].request(coming.request)?;
+        if label.parts > 1 {
+            coming.first_arrived_at.get_or_insert(history.now);
+        }
+        let request = history[to].request(coming.request).filter(|request| request.wire_id.is_some())?;
         // The parts of another answer may have made the node start again.
         let is_alone = label.parts <= 1 || request.answers.len() == 1;
         (is_alone && coming.arrived.count_ones() >= label.parts.into()).then_some(request.id)
@@ -161,7 +172,13 @@ impl DeliveryHandled {
         } else if let Some((_, request)) = history.request_answered(node, asker, wire_id)
             && history[asker_node].request(request.id).is_some_and(|open| open.wire_id == request.wire_id)
         {
-            coming.push(Coming { request: request.id, peer: node, sent_at: now, arrived: 0 });
+            coming.push(Coming {
+                request: request.id,
+                peer: node,
+                sent_at: now,
+                arrived: 0,
+                first_arrived_at: None,
+            });
         }
     }
 
@@ -201,6 +218,34 @@ fn report(
     findings.fail(CHECK, cause, [node, peer], message);
 }
 
+/// Fails if the request ended with nothing, though a part of its reply arrived in time and the node promises to keep it.
+fn must_keep_parts(
+    ended: &EndedRequest<'_>,
+    arrived_at: VirtualTime,
+    history: &History,
+    findings: &mut Findings,
+) {
+    let &EndedRequest { node, request, reply, peer, .. } = ended;
+    let member = &history[node];
+    if reply.is_complete()
+        || !Rule::PartialReplyKept.judges(&member.profile)
+        || arrived_at == history.now
+        || member.has_been_stalled_since(arrived_at)
+    {
+        return;
+    }
+    findings.exercise(Rule::PartialReplyKept);
+    if *reply == Reply::Missing {
+        let message = format!(
+            "{}'s request {} ended with nothing, though a part of {}'s reply had arrived at {arrived_at}",
+            member.name,
+            request.id.0,
+            history.name_of(request.peer),
+        );
+        findings.fail(CHECK, "a partial reply counted as none", [node].into_iter().chain(peer), message);
+    }
+}
+
 /// Fails if a timer ended the request sooner than the profile says that the node waits.
 fn must_have_waited(ended: &EndedRequest<'_>, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, reply: Reply::Missing, peer, .. } = ended else { return };
@@ -208,9 +253,10 @@ fn must_have_waited(ended: &EndedRequest<'_>, history: &History, findings: &mut 
     // When one request times out, a node may give up on all its requests to that peer. After a stall, it is unknown what
     // the node is handling and when it began to wait.
     if history.handled_by(node).is_some()
-        || !member.profile.reports.shows_lookup_requests()
+        || !Rule::WaitsForReply.judges(&member.profile)
         || member.may_have_waited_before(request)
-        || member.has_been_paused_since(request.started)
+        || member.has_been_stalled_since(request.started)
+        || member.may_have_escaped_tap_since(request.started)
     {
         return;
     }
@@ -276,7 +322,54 @@ mod tests {
         let request = fixture.ask(ADA, BOB);
         let parts = fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
         parts.iter().for_each(|part| _ = fixture.deliver(part));
-        fixture.pause(ADA, millis(1)).end(request, Reply::Missing);
+        fixture.stall(ADA, millis(1)).end(request, Reply::Missing);
         fixture.wake(CAL).wait(secs(1)).holds();
+    }
+
+    #[test]
+    fn the_calm_tail_is_judged_too() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let ping = fixture.calm().send(ADA, BOB, kind::Ping, vec![]);
+        fixture.deliver(&ping).wake(CAL).wait(secs(1)).fails("a request arrived and was ignored");
+        let hasty = fixture.ask(ADA, CAL);
+        fixture.wait(millis(1)).wake(ADA).end(hasty, Reply::Missing).fails("a request timed out too soon");
+    }
+
+    #[test]
+    fn a_pause_does_not_excuse_an_early_end() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let hasty = fixture.ask(ADA, CAL);
+        fixture
+            .pause(ADA, millis(1))
+            .wake(ADA)
+            .end(hasty, Reply::Missing)
+            .fails("a request timed out too soon");
+    }
+
+    #[test]
+    fn a_node_whose_sends_fail_owes_no_answer_until_it_has_settled() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let ping = fixture.mute(BOB, true).send(ADA, BOB, kind::Ping, vec![]);
+        fixture
+            .deliver(&ping)
+            .wake(CAL)
+            .wait(secs(1))
+            .mute(BOB, false)
+            .wait(SETTLING + micros(1))
+            .undecided();
+        fixture.deliver(&ping).wake(CAL).wait(secs(1)).fails("a request arrived and was ignored");
+    }
+
+    #[test]
+    fn a_node_may_promise_to_keep_the_parts_that_arrive() {
+        let ended = |reply| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { keeps_partial_replies: true, ..PROFILE });
+            let request = fixture.ask(ADA, BOB);
+            let [first, ..] = fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+            fixture.deliver(&first).wait(REPLY_TIMEOUT).end(request, reply);
+            fixture
+        };
+        ended(Reply::Partial(records([1]))).holds();
+        ended(Reply::Missing).fails("a partial reply counted as none");
     }
 }

@@ -59,8 +59,18 @@ impl<T> Duties<T> {
 
     /// Closes all the node's duties that are done, and says whether there were any.
     pub fn close_all(&mut self, node: NodeId, is_done: impl Fn(&T) -> bool, findings: &mut Findings) -> bool {
+        !self.take_all(node, is_done, findings).is_empty()
+    }
+
+    /// Closes all the node's duties that are done, and returns them.
+    pub fn take_all(
+        &mut self,
+        node: NodeId,
+        is_done: impl Fn(&T) -> bool,
+        findings: &mut Findings,
+    ) -> Vec<T> {
         let done = self.open.get_mut(node).extract_if(.., |duty| is_done(&duty.what));
-        done.map(|duty| findings.cancel_alarm(duty.alarm)).count() > 0
+        done.inspect(|duty| findings.cancel_alarm(duty.alarm)).map(|duty| duty.what).collect()
     }
 
     /// Follows crashes, pauses and alarms, and gives a duty that has just become overdue. It must see every observation.

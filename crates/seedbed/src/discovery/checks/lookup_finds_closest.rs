@@ -18,7 +18,7 @@ impl Checker for LookupFindsClosest {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
         if let Observation::LookupOver { node, lookup, found } = seen
             && !lookup.named.is_empty()
-            && history[node].profile.reports.shows_lookup_requests()
+            && Rule::LookupFindsClosest.judges(&history[node].profile)
         {
             judge(node, lookup, found, history, findings);
         }
@@ -27,17 +27,19 @@ impl Checker for LookupFindsClosest {
 
 fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, findings: &mut Findings) {
     let member = &history[node];
-    // Waiting on dead nodes can use up a lookup's time.
-    if member.unpaused(history.now) >= lookup.due && !lookup.unanswered.is_empty() {
+    let Profile { request_deadline, lookup_deadline, .. } = member.profile;
+    // Waiting on dead nodes can use up a lookup's time. It need start no request that could end after its deadline.
+    if member.unpaused(history.now) + request_deadline >= lookup.due && !lookup.unanswered.is_empty() {
         return;
     }
     // So can faults, and a node's own clock runs on while it is paused.
-    let Profile { request_deadline, lookup_deadline, .. } = member.profile;
     if !lookup.calm && history.now + request_deadline >= lookup.started + lookup_deadline {
         return;
     }
     // A tap does not see timeouts. After a stall, one may end a request before it is sent, or after its reply was read.
-    if !member.profile.reports.lookup_requests && member.has_been_paused_since(lookup.started) {
+    let is_hidden =
+        member.has_been_stalled_since(lookup.started) || member.may_have_escaped_tap_since(lookup.started);
+    if !member.profile.reports.lookup_requests && is_hidden {
         return;
     }
     findings.exercise(Rule::LookupFindsClosest);
@@ -45,8 +47,8 @@ fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, f
     // A tap shows whom a lookup asked, and during faults any node may be dead for a moment.
     let owes_dead_too = lookup.is_tapped() || !lookup.calm;
     let distance = |peer: PeerTag| peer.distance(lookup.target);
-    // During faults, a node may go down after it has earned its place in the result.
-    let counts = |&peer: &PeerTag| owes_dead_too || is_live(peer);
+    // During faults, a node may go down after it has earned its place in the result. One may also join during the lookup.
+    let counts = |&peer: &PeerTag| owes_dead_too || history.live(peer, history.now).is_some();
     let mut returned: Vec<u64> = found.iter().map(|tag| tag.peer()).filter(counts).map(distance).collect();
     returned.sort_unstable();
     returned.dedup();
@@ -139,5 +141,30 @@ mod tests {
         let mut fixture = Fixture::of(super::CHECK);
         lookup_in(fixture.crash(CAL, false).calm(), &[BOB], &[DEE]);
         fixture.holds();
+    }
+
+    #[test]
+    fn a_lookup_that_waited_on_dead_nodes_may_stop_one_request_before_its_deadline() {
+        let stopped = |after| {
+            let mut fixture = Fixture::of(super::CHECK);
+            let lookup = fixture.store(ADA, BOB, 1).calm().look_up(ADA, BOB);
+            let request = fixture.ask_for(lookup, ADA, CAL);
+            fixture
+                .end(request, Reply::Missing)
+                .wait(after)
+                .emit(ADA, Event::LookupEnded { lookup, found: records([]) });
+            fixture
+        };
+        stopped(LOOKUP_DEADLINE - REQUEST_DEADLINE).undecided();
+        stopped(LOOKUP_DEADLINE - REQUEST_DEADLINE - micros(1)).fails(LEFT_OUT);
+    }
+
+    #[test]
+    fn a_node_that_joins_during_a_lookup_may_earn_its_place() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let lookup = fixture.crash(BOB, false).calm().look_up(ADA, BOB);
+        let request = fixture.wait(millis(1)).boot(BOB).publish(BOB, 1, "first").ask_for(lookup, ADA, DEE);
+        fixture.end(request, Reply::Complete(records_of(&[BOB, CAL])));
+        fixture.emit(ADA, Event::LookupEnded { lookup, found: records_of(&[BOB, DEE]) }).holds();
     }
 }

@@ -5,9 +5,10 @@
 //! batches.
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
-use crate::discovery::history::Lookup;
+use crate::discovery::history::{Lookup, Member};
 use rustc_hash::FxHashSet;
 use seedbed_format::NodeId;
+use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{PeerTag, RecordTags};
 
 const CHECK: Check = Check::LookupRecall;
@@ -15,12 +16,8 @@ const CHECK: Check = Check::LookupRecall;
 /// A batch is judged once its lookups should have returned this many nodes in all.
 const BATCH: usize = 128;
 
-/// Each lookup costs a walk through every table, so only a run's first ones are judged.
-const LOOKUPS_MAX: usize = 64;
-
 #[derive(Default)]
 pub(super) struct LookupRecall {
-    lookups: usize,
     /// How many of the closest nodes the lookups of this batch should have returned, and how many they did.
     closest: usize,
     returned: usize,
@@ -33,7 +30,7 @@ impl Checker for LookupRecall {
         if let Observation::LookupOver { node, lookup, found } = seen
             && lookup.calm
             && lookup.is_commanded
-            && self.lookups < LOOKUPS_MAX
+            && Rule::LookupRecall.judges(&history[node].profile)
         {
             self.add(node, lookup, found, history);
             if self.closest >= BATCH {
@@ -45,19 +42,22 @@ impl Checker for LookupRecall {
 
 impl LookupRecall {
     fn add(&mut self, node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History) {
-        self.lookups += 1;
-        let Some(mut closest) = reachable(node, lookup, history) else { return };
-        closest.sort_unstable_by_key(|peer| peer.distance(lookup.target));
-        closest.truncate(lookup.size);
+        let is_found = |peer: PeerTag| found.iter().any(|record| record.peer() == peer);
+        let others = history.members().filter(|member| member.is_steady_since(lookup.started));
+        let mut live: Vec<_> =
+            others.filter_map(Member::tag).filter(|&peer| Some(peer) != history[node].tag()).collect();
+        live.sort_unstable_by_key(|peer| peer.distance(lookup.target));
+        let mut chains = Chains::from(node, lookup.started, history);
+        let is_owed = |&peer: &PeerTag| is_found(peer) || chains.lead_to(peer);
+        let closest: Vec<_> = live.into_iter().filter(is_owed).take(lookup.size).collect();
         self.closest += closest.len();
-        self.returned +=
-            closest.iter().filter(|&&peer| found.iter().any(|record| record.peer() == peer)).count();
+        self.returned += closest.iter().filter(|&&peer| is_found(peer)).count();
         self.promised += closest.len() * history[node].profile.lookup_recall as usize;
     }
 
     fn judge_batch(&mut self, node: NodeId, findings: &mut Findings) {
         findings.exercise(Rule::LookupRecall);
-        let LookupRecall { lookups, closest, returned, promised } = *self;
+        let LookupRecall { closest, returned, promised } = std::mem::take(self);
         if 100 * returned < promised {
             let message = format!(
                 "the latest lookups returned {returned} of the {closest} live nodes closest to their targets; the \
@@ -66,57 +66,76 @@ impl LookupRecall {
             );
             findings.fail(CHECK, "lookups miss too many of the closest nodes", [node], message);
         }
-        *self = LookupRecall { lookups, ..LookupRecall::default() };
     }
 }
 
-/// The live nodes to which tables have led from `node`, by their present addresses, since before the lookup began.
-///
-/// It is `None` if over a fifth of those tables' entries lead nowhere, since dead peers then crowd live ones out of answers.
-fn reachable(node: NodeId, lookup: &Lookup, history: &History) -> Option<Vec<PeerTag>> {
-    let (mut visited, mut waiting, mut found) = (FxHashSet::from_iter([node]), vec![node], Vec::new());
-    let (mut entries, mut dead) = (0, 0);
-    while let Some(next) = waiting.pop() {
-        for (&tag, entry) in history[next].table.iter().filter(|(_, entry)| entry.stored_at < lookup.started)
-        {
-            entries += 1;
-            match history.live(tag, lookup.started).filter(|&peer| history[peer].addr == entry.addr) {
-                None => dead += 1,
-                Some(peer) if visited.insert(peer) => {
-                    waiting.push(peer);
-                    found.push(tag);
-                }
-                Some(_) => {}
+/// The live nodes to which tables have led from one node, by their present addresses, since some time. It reads no more
+/// tables than it must.
+struct Chains<'a> {
+    since: VirtualTime,
+    history: &'a History,
+    reached: FxHashSet<PeerTag>,
+    /// The nodes whose tables have yet to be read.
+    waiting: Vec<NodeId>,
+}
+
+impl<'a> Chains<'a> {
+    fn from(node: NodeId, since: VirtualTime, history: &'a History) -> Self {
+        Chains { since, history, reached: FxHashSet::default(), waiting: vec![node] }
+    }
+
+    fn lead_to(&mut self, peer: PeerTag) -> bool {
+        let Chains { since, history, .. } = *self;
+        while !self.reached.contains(&peer) {
+            let Some(next) = self.waiting.pop() else { return false };
+            for (&tag, entry) in history[next].table.iter().filter(|(_, entry)| entry.stored_at < since) {
+                let live = history.live(tag, since).filter(|&live| history[live].addr == entry.addr);
+                self.waiting.extend(live.filter(|_| self.reached.insert(tag)));
             }
         }
+        true
     }
-    (5 * dead <= entries).then_some(found)
 }
 
 #[cfg(test)]
 mod tests {
     use crate::discovery::fixture::*;
 
+    const MISSED: &str = "lookups miss too many of the closest nodes";
+
     /// Ada looks for Bob again and again. She holds Dee, who may hold Bob.
     fn lookups(dee_holds: NodeId, found: &[NodeId]) -> Fixture {
         let mut fixture = Fixture::with(super::CHECK, Profile { lookup_recall: 60, ..PROFILE });
         fixture.store(ADA, DEE, 1).store(DEE, dee_holds, 1).calm();
+        look_up_often(&mut fixture, found);
+        fixture
+    }
+
+    fn look_up_often(fixture: &mut Fixture, found: &[NodeId]) {
         for lookup in (0..64).map(LookupId) {
             fixture.emit(ADA, Event::LookupStarted { lookup, ticket: Some(Ticket(1)), target: tag(BOB) });
             fixture.emit(ADA, Event::LookupEnded { lookup, found: records_of(found) });
         }
-        fixture
     }
 
     #[test]
     fn a_node_that_tables_lead_to_is_owed_even_if_no_reply_named_it() {
         lookups(BOB, &[BOB, DEE]).holds();
-        lookups(BOB, &[DEE]).fails("lookups miss too many of the closest nodes");
+        lookups(BOB, &[DEE]).fails(MISSED);
         lookups(CAL, &[CAL, DEE]).holds();
     }
 
     #[test]
-    fn tables_with_many_dead_entries_excuse_a_lookup() {
-        lookups(NodeId(99), &[]).undecided();
+    fn dead_entries_do_not_excuse_a_lookup() {
+        let mut fixture = lookups(BOB, &[BOB, DEE]);
+        look_up_often(fixture.store(ADA, NodeId(98), 1).store(DEE, NodeId(99), 1).wait(secs(1)), &[DEE]);
+        fixture.fails(MISSED);
+    }
+
+    #[test]
+    fn late_lookups_are_judged_like_the_first() {
+        let mut fixture = lookups(BOB, &[BOB, DEE]);
+        look_up_often(&mut fixture, &[DEE]);
+        fixture.fails(MISSED);
     }
 }

@@ -5,11 +5,12 @@
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::history::Lookup;
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Event, Origin, PeerTag, Query, RecordTags};
+use seedbed_node::discovery::{Event, Origin, PeerTag, Query, RecordTags, WireEvent};
 
 const CHECK: Check = Check::LookupSound;
 
-/// How often one peer may answer one lookup. A second time is allowed, since a tap can take a request for another's.
+/// How often one peer may answer the same question of one lookup. A second time is allowed, since a tap can take a
+/// request for another's.
 const ANSWERS_MAX: usize = 2;
 
 #[derive(Default)]
@@ -17,31 +18,41 @@ pub(super) struct LookupSound;
 
 impl Checker for LookupSound {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
-        let (node, lookup, flaw) = match seen {
+        let (node, lookup, flaws) = match seen {
             Observation::Emitted {
                 node,
                 event: &Event::RequestStarted { origin: Origin::Lookup(id), peer, ref query, .. },
-            } if findings.takes_turn(Rule::LookupAsksWell) => {
+            } => {
                 let Some(lookup) = history[node].lookup(id) else { return };
                 findings.exercise(Rule::LookupAsksWell);
-                (node, lookup, bad_request(node, lookup, peer, query, history))
+                let flaw = bad_request(node, lookup, peer, query, history);
+                (node, lookup, [flaw, stalled(node, lookup, "asked again", history)])
             }
-            Observation::SeenAsking { node, request } if findings.takes_turn(Rule::LookupAsksWell) => {
+            // A tap's next sight of any lookup's work may end the silence of each.
+            Observation::Emitted {
+                node,
+                event: Event::Wire(WireEvent::OpenerSent { .. } | WireEvent::RequestSent { .. }),
+            } => {
+                let Some(idlest) = history[node].lookups().iter().min_by_key(|lookup| lookup.active_at)
+                else {
+                    return;
+                };
+                (node, idlest, [stalled(node, idlest, "asked again", history), None])
+            }
+            Observation::SeenAsking { node, request } => {
                 let Origin::Lookup(id) = request.origin else { return };
                 let Some(lookup) = history[node].lookup(id) else { return };
                 findings.exercise(Rule::LookupAsksWell);
-                (node, lookup, bad_request_on_wire(node, lookup, request.peer, history))
+                (node, lookup, [bad_request_on_wire(node, lookup, request.peer, history), None])
             }
-            Observation::LookupOver { node, lookup, found }
-                if findings.takes_turn(Rule::LookupResultSound) =>
-            {
+            Observation::LookupOver { node, lookup, found } => {
                 findings.exercise(Rule::LookupResultSound);
                 let flaw = bad_result(node, lookup, found, history);
-                (node, lookup, flaw.or_else(|| wasted_time(node, lookup, history, findings)))
+                (node, lookup, [flaw, wasted_time(node, lookup, history, findings)])
             }
             _ => return,
         };
-        if let Some((cause, peer, flaw)) = flaw {
+        for (cause, peer, flaw) in flaws.into_iter().flatten() {
             let message = format!("{}'s lookup {} {flaw}", history[node].name, lookup.id.0);
             let peer = peer.and_then(|peer| history.node_of(peer)).filter(|&peer| peer != node);
             findings.fail(CHECK, cause, [node].into_iter().chain(peer), message);
@@ -61,16 +72,22 @@ fn bad_request(
 ) -> Option<Flaw> {
     let member = &history[node];
     let open = || member.requests_of(lookup.id);
+    // The specification lets a lookup go on to ask a peer for the neighbouring distances.
+    let follows_up = lookup.responders.contains(&peer)
+        || lookup.unanswered.contains(&peer)
+        || open().any(|request| request.peer == peer);
     if Some(peer) == member.tag() {
         Some(("a lookup asked its own node", None, "sent a request to its own node".into()))
     } else if let Query::FindNodes(distances) = query
+        && !follows_up
         && let Some(needed) = peer.log_distance(lookup.target).filter(|needed| !distances.contains(needed))
     {
         let flaw = format!("asked {} for {distances:?}, not {needed}", history.name_of(peer));
         Some(("a lookup asked for the wrong distances", Some(peer), flaw))
     } else if let Some(limit) = member.profile.lookup_parallelism.filter(|&limit| open().count() >= limit) {
         Some(too_many_open(limit, peer, history))
-    } else if lookup.responders.iter().filter(|&&other| is_closer(lookup, other, peer)).count() >= lookup.size
+    } else if !follows_up
+        && closer(lookup, &lookup.responders, peer).len() >= lookup.size
         && !open().any(|request| is_closer(lookup, request.peer, peer))
     {
         Some(went_on(lookup, peer, history))
@@ -82,21 +99,28 @@ fn bad_request(
 /// Judges a request that a tap has seen. Those that wait for a session do not show, so any doubt excuses it.
 fn bad_request_on_wire(node: NodeId, lookup: &Lookup, peer: PeerTag, history: &History) -> Option<Flaw> {
     let member = &history[node];
-    let mut closer: Vec<_> = lookup.named.iter().filter(|other| is_closer(lookup, **other, peer)).collect();
-    closer.retain(|&&other| Some(other) != member.tag());
-    closer.sort_unstable();
-    closer.dedup();
+    let mut closer = closer(lookup, &lookup.named, peer);
+    closer.retain(|&other| Some(other) != member.tag());
     let open = member.awaited_on_wire(lookup.id, history.now);
     if let Some(limit) = member.profile.lookup_parallelism.filter(|&limit| open > limit) {
         Some(too_many_open(limit, peer, history))
     } else if closer.len() >= lookup.size
         && closer.iter().all(|other| lookup.responders.contains(other))
+        && !lookup.responders.contains(&peer)
         && !member.may_have_queued(peer, history.now)
     {
         Some(went_on(lookup, peer, history))
     } else {
         None
     }
+}
+
+/// Those of `peers` that are closer to the target than `than`, each once.
+fn closer(lookup: &Lookup, peers: &[PeerTag], than: PeerTag) -> Vec<PeerTag> {
+    let mut closer: Vec<_> = peers.iter().copied().filter(|&peer| is_closer(lookup, peer, than)).collect();
+    closer.sort_unstable();
+    closer.dedup();
+    closer
 }
 
 fn is_closer(lookup: &Lookup, one: PeerTag, other: PeerTag) -> bool {
@@ -138,20 +162,25 @@ fn bad_result(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &Histo
 }
 
 fn wasted_time(node: NodeId, lookup: &Lookup, history: &History, findings: &mut Findings) -> Option<Flaw> {
-    let member = &history[node];
-    if !member.profile.reports.shows_lookup_requests() {
+    if !Rule::LookupKeepsMoving.judges(&history[node].profile) {
         return None;
     }
     findings.exercise(Rule::LookupKeepsMoving);
-    let answers = |peer: PeerTag| lookup.responders.iter().filter(|&&other| other == peer).count();
-    if let Some(&peer) = lookup.responders.iter().find(|&&peer| answers(peer) > ANSWERS_MAX) {
+    let answers = |peer: PeerTag| 1 + lookup.repeaters.iter().filter(|&&other| other == peer).count();
+    if let Some(&peer) = lookup.repeaters.iter().find(|&&peer| answers(peer) > ANSWERS_MAX) {
         let flaw = format!("was answered {} times by {}", answers(peer), history.name_of(peer));
         return Some(("a lookup asked one node again and again", Some(peer), flaw));
     }
-    let idle = history.now - lookup.active_at;
+    stalled(node, lookup, "ended", history)
+}
+
+/// Judges the time since the lookup last did anything, now that it has done the `next` thing.
+fn stalled(node: NodeId, lookup: &Lookup, next: &str, history: &History) -> Option<Flaw> {
+    let member = &history[node];
+    let idle = member.unpaused(history.now) - lookup.active_at;
     (idle > member.profile.request_deadline + member.profile.settling
-        && member.is_steady_since(lookup.active_at))
-    .then(|| ("a lookup stalled", None, format!("did nothing for {idle:?} before it ended")))
+        && !member.may_have_escaped_tap_since(lookup.started))
+    .then(|| ("a lookup stalled", None, format!("did nothing for {idle:?} before it {next}")))
 }
 
 #[cfg(test)]
@@ -219,5 +248,34 @@ mod tests {
         fixture.holds();
         fixture.ask_for(id, ADA, BOB);
         fixture.fails("a lookup has too many requests open");
+    }
+
+    #[test]
+    fn a_lookup_may_ask_one_peer_for_each_neighbouring_distance_in_turn() {
+        let (mut fixture, id) = lookup(&[]);
+        let far = tag(DEE).log_distance(tag(BOB)).unwrap();
+        for distance in [far, far + 1, far - 1] {
+            let request = fixture.start(ADA, DEE, Origin::Lookup(id), Query::FindNodes(vec![distance]));
+            fixture.end(request, complete([]));
+        }
+        // Dee's three answers come from one closer node, so Cal is still worth asking.
+        let request = fixture.ask_for(id, ADA, CAL);
+        fixture
+            .end(request, complete([]))
+            .emit(ADA, Event::LookupEnded { lookup: id, found: records_of(&[DEE, CAL]) });
+        fixture.holds();
+    }
+
+    #[test]
+    fn a_lookup_may_not_idle_before_a_request_either() {
+        let idle = || {
+            let (mut fixture, id) = lookup(&[]);
+            fixture.wait(REQUEST_DEADLINE).pause(ADA, secs(60)).wait(SETTLING + micros(1));
+            (fixture, id)
+        };
+        let (mut reported, id) = idle();
+        reported.ask_for(id, ADA, DEE);
+        reported.fails("a lookup stalled");
+        idle().0.emit(ADA, Event::Wire(WireEvent::OpenerSent { peer: tag(DEE) })).fails("a lookup stalled");
     }
 }

@@ -75,7 +75,7 @@ macro_rules! checks {
         }
 
         impl Check {
-            /// Every stock check. Of several that fail at once, the first is reported.
+            /// Every stock check. Of several that fail at once, the first is reported first.
             pub const ALL: [Check; [$($name),*].len()] = [$(Check::$check),*];
 
             /// The name in reports and in the `checks` parameter.
@@ -104,7 +104,7 @@ macro_rules! checks {
 
 checks! {
     /// Unless its node goes down, each request and lookup ends exactly once, by its deadline in unpaused time.
-    "request-ends-once" => request_ends_once::RequestEndsOnce,
+    "request-ends-once" => request_ends_once::RequestEndsOnce sees Transmitted,
     /// A request succeeds if neither node nor their link was disturbed during it or shortly before.
     "undisturbed-request-succeeds" => undisturbed_request_succeeds::UndisturbedRequestSucceeds,
     /// In the calm tail, live nodes reach each other again.
@@ -114,7 +114,7 @@ checks! {
     /// A reply reported complete holds every record of one answer.
     "reply-whole" => reply_whole::ReplyWhole sees Delivered,
     /// A correct answer to an unexpired, unanswered challenge from the same boot is accepted.
-    "valid-handshake-accepted" => valid_handshake_accepted::ValidHandshakeAccepted sees Delivered,
+    "valid-handshake-accepted" => valid_handshake_accepted::ValidHandshakeAccepted sees Sent | Delivered,
     /// No key and nonce encrypt different bytes.
     "nonce-unique" => nonce_unique::NonceUnique sees Encrypted,
     /// No sequence number falls, or is reused for other content.

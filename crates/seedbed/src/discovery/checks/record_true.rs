@@ -79,7 +79,9 @@ impl RecordTrue {
     fn published(&mut self, node: NodeId, record: &Record, history: &History, findings: &mut Findings) {
         let member = &history[node];
         let is_given = |content: &Content| match content {
-            Content::Address => member.addr == Some(record.addr),
+            Content::Address => {
+                member.addr == Some(record.addr) || member.public_addrs.contains(&record.addr)
+            }
             Content::Payload(payload) => carries(record, payload),
         };
         findings.exercise(Rule::RecordHasAddress);

@@ -117,7 +117,8 @@ fn must_find_someone(
     findings: &mut Findings,
 ) {
     let member = &history[node];
-    if !member.profile.reports.shows_lookup_requests() {
+    if !Rule::LookupFindsSomeone.judges(&member.profile) || member.may_have_escaped_tap_since(lookup.started)
+    {
         return;
     }
     let held_before = member.table.iter().filter(|(_, entry)| entry.since < lookup.started);

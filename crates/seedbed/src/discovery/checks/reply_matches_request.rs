@@ -25,6 +25,14 @@ impl Checker for ReplyMatchesRequest {
 fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, findings: &mut Findings) {
     let &EndedRequest { node, request, peer: Some(peer), .. } = ended else { return };
     if request.wire_id.is_none() || !history[peer].profile.reports.answers {
+        // Whatever the nodes report, the simulator knows whether anything came.
+        if !request.progress.heard && !history.forged_since(node, peer, request.started) {
+            let (name, id, peer_name) = (&history[node].name, request.id.0, &history[peer].name);
+            let message = format!(
+                "{name}'s request {id} ended with a reply, though nothing has arrived from {peer_name}"
+            );
+            findings.fail(CHECK, "a request ended with a reply that never came", [node, peer], message);
+        }
         return;
     }
     findings.exercise(Rule::ReplyMatchesRequest);
@@ -35,8 +43,7 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
         "with no other open request of that id"
     };
     let cause = ("a request took another's reply", circumstance);
-    let sent_at =
-        history.handled_by(node).filter(|handling| handling.from == peer).map_or(history.now, |h| h.sent_at);
+    let sent_at = history.cause_sent_at(node, request.peer);
     if request.answers.first().is_none_or(|first| first.at > sent_at) {
         let message =
             format!("{name}'s request {id} ended with a reply that {peer_name} gave to another request");
@@ -91,5 +98,23 @@ mod tests {
         let stray = fixture.send(BOB, ADA, kind::Pong, vec![]);
         let request = fixture.wait(millis(1)).ask(ADA, BOB);
         fixture.answer(request, []).deliver(&stray).end(request, complete([])).fails(STRAY);
+    }
+
+    #[test]
+    fn after_a_stall_an_answer_need_not_be_for_the_datagram_that_arrived_last() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let older = fixture.send(ADA, BOB, kind::Ping, vec![]);
+        let request = fixture.wait(millis(1)).ask(ADA, BOB);
+        let answered = Event::Answered { peer: tag(ADA), wire_id: request.wire_id(), records: records([]) };
+        fixture.stall(BOB, millis(1)).deliver(&older).emit(BOB, answered).end(request, complete([])).holds();
+    }
+
+    #[test]
+    fn a_reply_that_is_only_claimed_fails_even_if_no_answer_is_reported() {
+        let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::NONE, ..PROFILE });
+        let request = fixture.ask(ADA, BOB);
+        let pong = fixture.send(BOB, ADA, kind::Pong, vec![]);
+        fixture.deliver(&pong).end(request, complete([])).undecided();
+        fixture.ping(ADA, BOB).fails("a request ended with a reply that never came");
     }
 }

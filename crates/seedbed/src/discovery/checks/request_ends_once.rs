@@ -1,14 +1,17 @@
 //! `request-ends-once`: unless its node goes down, each request ends exactly once, by its deadline in unpaused time.
 //!
 //! A lookup is held to the same rule. Deadlines are checked as they pass, because a later restart would erase a hang.
+//! A node may also promise to send each request without delay.
 
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::circumstances;
 use crate::discovery::history::{Member, NodeMap};
+use crate::discovery::observation::canonical;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Event, LookupId, PeerTag, RequestId};
+use std::net::SocketAddr;
 
 const CHECK: Check = Check::RequestEndsOnce;
 
@@ -22,11 +25,13 @@ pub(super) struct RequestEndsOnce {
     open: Duties<Open>,
     /// What has been reported as overdue. If the run goes on, each of these may still end once.
     overdue: NodeMap<Vec<Open>>,
+    /// The requests for which nothing has been sent yet, and where each must go.
+    unsent: Duties<(RequestId, SocketAddr)>,
 }
 
 impl Default for RequestEndsOnce {
     fn default() -> Self {
-        RequestEndsOnce { open: Duties::new(CHECK), overdue: NodeMap::default() }
+        RequestEndsOnce { open: Duties::new(CHECK), overdue: NodeMap::default(), unsent: Duties::new(CHECK) }
     }
 }
 
@@ -35,7 +40,13 @@ impl Checker for RequestEndsOnce {
         match seen {
             Observation::Emitted { node, event } => self.emitted(node, event, history, findings),
             Observation::Crashed { node } => self.overdue.get_mut(node).clear(),
+            Observation::Transmitted { node, to, .. } => {
+                self.unsent.close_all(node, |&(_, addr)| addr == canonical(*to), findings);
+            }
             _ => {}
+        }
+        if let Some((node, (id, _))) = self.unsent.overdue(seen, history, findings) {
+            report_unsent(node, id, history, findings);
         }
         if let Some((node, open)) = self.open.overdue(seen, history, findings) {
             report_overdue(node, &open, history, findings);
@@ -54,7 +65,11 @@ impl RequestEndsOnce {
     fn emitted(&mut self, node: NodeId, event: &Event, history: &History, findings: &mut Findings) {
         let (profile, started) = (&history[node].profile, history.now);
         let (rule, was_open) = match *event {
-            Event::RequestStarted { request: id, peer, .. } => {
+            Event::RequestStarted { request: id, peer, to, .. } => {
+                if let Some(within) = profile.sends_within.filter(|_| is_free_to_ask(node, peer, history)) {
+                    findings.exercise(Rule::RequestIsSent);
+                    self.unsent.open(node, (id, canonical(to)), within, history, findings);
+                }
                 let request = Open::Request { id, peer, started };
                 return self.open.open(node, request, profile.request_deadline, history, findings);
             }
@@ -88,6 +103,33 @@ impl RequestEndsOnce {
     }
 }
 
+/// Whether nothing that the node has open with the peer could make a request wait.
+fn is_free_to_ask(node: NodeId, peer: PeerTag, history: &History) -> bool {
+    let (member, now) = (&history[node], history.now);
+    let is_challenged = |peer| history.challenges.may_be_open(node, peer, member.unpaused(now));
+    Rule::RequestIsSent.judges(&member.profile)
+        && !member.may_be_waiting_for(peer, now)
+        && !history.node_of(peer).is_some_and(is_challenged)
+}
+
+fn report_unsent(node: NodeId, id: RequestId, history: &History, findings: &mut Findings) {
+    let member = &history[node];
+    let Some(request) = member.request(id) else { return };
+    if !member.has_been_mute_since(request.started - member.profile.settling) {
+        let peer = history.name_of(request.peer);
+        let message = format!(
+            "{} has sent nothing for its request {} to {peer}, begun at {}",
+            member.name, id.0, request.started
+        );
+        findings.fail(
+            CHECK,
+            "a request was not sent",
+            [node].into_iter().chain(history.node_of(request.peer)),
+            message,
+        );
+    }
+}
+
 fn report_overdue(node: NodeId, open: &Open, history: &History, findings: &mut Findings) {
     let Member { name, profile, .. } = &history[node];
     match *open {
@@ -108,7 +150,12 @@ fn report_overdue(node: NodeId, open: &Open, history: &History, findings: &mut F
                 "{name}'s lookup {}, begun at {started}, is still open; the deadline is {:?}",
                 id.0, profile.lookup_deadline,
             );
-            findings.fail(CHECK, "a lookup outlived its deadline", [node], message);
+            const CAUSE: &str = "a lookup outlived its deadline";
+            let lookup = history[node].lookup(id).expect("a lookup that is overdue is open");
+            match circumstances::stranded_request(history, node, lookup) {
+                Some((peer, phrase)) => findings.fail(CHECK, (CAUSE, phrase), [node, peer], message),
+                None => findings.fail(CHECK, CAUSE, [node], message),
+            }
         }
     }
 }
@@ -158,5 +205,21 @@ mod tests {
         fixture.restart(ADA).wait(secs(60)).look_up(ADA, BOB);
         fixture.wait(LOOKUP_DEADLINE).undecided();
         fixture.wait(micros(1)).fails("a lookup outlived its deadline");
+    }
+
+    #[test]
+    fn a_node_may_promise_to_send_a_request_unless_another_to_that_peer_is_open() {
+        let mut fixture = Fixture::with(super::CHECK, Profile { sends_within: Some(millis(1)), ..PROFILE });
+        let unsent = |id, peer| Event::RequestStarted {
+            request: RequestId(id),
+            origin: Origin::Upkeep,
+            peer: tag(peer),
+            to: addr(peer),
+            query: Query::Ping,
+            wire_id: None,
+        };
+        fixture.ask(ADA, BOB);
+        fixture.emit(ADA, unsent(98, BOB)).emit(ADA, unsent(99, CAL)).wait(millis(1)).holds();
+        fixture.wait(micros(1)).fails("a request was not sent");
     }
 }

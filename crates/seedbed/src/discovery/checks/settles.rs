@@ -5,7 +5,7 @@
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::history::{NodeMap, can_ask};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Event, kind};
+use seedbed_node::discovery::{Command, Event, kind};
 use seedbed_node::{VirtualTime, secs};
 use std::time::Duration;
 
@@ -30,6 +30,8 @@ struct Period {
     /// Its requests that have reached a peer since it was last given a command.
     requests: usize,
     datagrams: usize,
+    /// The requests that commands have led to, whether or not anything was sent for them.
+    commanded_requests: usize,
     timers_fired: usize,
     least: Option<Holding>,
 }
@@ -67,7 +69,15 @@ impl Checker for Settles {
                 self.0.get_mut(datagram.from).asked(datagram.from, datagram.to, history, findings);
             }
             Observation::Woke { node } => self.0.get_mut(node).woke(node, history, findings),
-            Observation::Commanded { node, .. } => self.0.get_mut(node).period.requests = 0,
+            Observation::Commanded { node, command } => {
+                let period = &mut self.0.get_mut(node).period;
+                period.requests = 0;
+                period.commanded_requests += match command {
+                    Command::Request { .. } => 1,
+                    Command::Lookup { .. } => history[node].profile.lookup_size,
+                    Command::Learn(_) | Command::UpdateRecord(_) => 0,
+                };
+            }
             Observation::LookupOver { node, lookup, .. } if lookup.is_commanded => {
                 self.0.get_mut(node).period.requests = 0;
             }
@@ -105,7 +115,10 @@ impl Usage {
     fn woke(&mut self, node: NodeId, history: &History, findings: &mut Findings) {
         let member = &history[node];
         self.period.timers_fired += 1;
-        let limit = member.profile.costs.timers_per_minute as usize + 2 * self.period.datagrams;
+        let costs = &member.profile.costs;
+        let for_work =
+            2 * self.period.datagrams + costs.timers_per_request as usize * self.period.commanded_requests;
+        let limit = costs.timers_per_minute as usize + for_work;
         if self.period.timers_fired > limit {
             let message = format!("{} was woken by more than {limit} timers within a minute", member.name);
             findings.fail(CHECK, "a node's timers do not settle", [node], message);
@@ -163,8 +176,13 @@ mod tests {
     use crate::discovery::fixture::*;
 
     fn frugal() -> Fixture {
-        let costs =
-            Costs { requests_per_minute: 3, timers_per_minute: 3, memory_growth: 100, memory_per_peer: 10 };
+        let costs = Costs {
+            requests_per_minute: 3,
+            timers_per_minute: 3,
+            timers_per_request: 1,
+            memory_growth: 100,
+            memory_per_peer: 10,
+        };
         let mut fixture = Fixture::with(super::CHECK, Profile { costs, ..PROFILE });
         fixture.calm().sample(ADA, 1000, 1);
         fixture
@@ -209,5 +227,14 @@ mod tests {
     fn memory_may_jump_once_but_not_keep_growing() {
         grown(&[[(9000, 1); 2], [(9110, 1); 2]]).holds();
         grown(&[[(1111, 1); 2], [(1222, 1); 2]]).fails("a node's memory keeps growing");
+    }
+
+    #[test]
+    fn a_commanded_request_may_have_timers_though_it_sends_nothing() {
+        let mut fixture = frugal();
+        fixture
+            .command(ADA, Command::Request { ticket: Ticket(1), to: record(BOB, 1, ""), query: Query::Ping });
+        fixture.wake(ADA).wake(ADA).wake(ADA).wake(ADA).holds();
+        fixture.wake(ADA).fails("a node's timers do not settle");
     }
 }

@@ -4,7 +4,8 @@
 
 use super::duties::Duties;
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
-use crate::discovery::history::Member;
+use crate::discovery::history::{Handling, Member};
+use crate::discovery::observation::canonical;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Event, Origin, PeerTag, Query, Reply, kind};
@@ -102,16 +103,13 @@ impl TableKept {
 
     fn admit(&mut self, node: NodeId, peer: PeerTag, seq: u64, history: &History, findings: &mut Findings) {
         let member = &history[node];
-        if member.profile.upkeep.stores_session_peers
-            && findings.takes_turn(Rule::SessionPeerStored)
-            && lacks_and_has_room(member, peer, seq)
-        {
+        if member.profile.upkeep.stores_session_peers && lacks_and_has_room(member, peer, seq) {
             self.expect(node, peer, Change::Admit { seq }, history, findings);
         }
     }
 
     fn accepted(&mut self, node: NodeId, tag: PeerTag, history: &History, findings: &mut Findings) {
-        let Some(handshake) = history.handled_by(node).and_then(|handling| handling.handshake) else {
+        let Some(Handling { handshake: Some(handshake), source, .. }) = history.handled_by(node) else {
             return;
         };
         let peer = &history[handshake.peer];
@@ -119,6 +117,8 @@ impl TableKept {
         if peer.is_steady_since(handshake.opened_at)
             && !(peer.was_ever_wiped && peer.has_moved)
             && let Some(record) = peer.record.as_ref().filter(|record| record.id.tag() == tag)
+            // A node may decline a record that gives another address than the one that it heard from.
+            && record.addr == canonical(source)
         {
             let seq = if peer.published_at < handshake.challenged_at { record.seq } else { 0 };
             self.admit(node, tag, seq, history, findings);
@@ -139,10 +139,11 @@ impl TableKept {
             if member.profile.upkeep.adopts_relayed_records
                 && matches!(request.origin, Origin::Lookup(_))
                 && (ended.undisturbed || !ended.inferred)
-                && findings.takes_turn(Rule::RelayedRecordAdopted)
             {
-                for (peer, seq) in records.iter().map(|record| (record.peer(), record.seq().into())) {
-                    if member.table.get(&peer).is_some_and(|entry| entry.seq < seq) {
+                for (peer, low_bits) in records.iter().map(|record| (record.peer(), record.seq())) {
+                    if let Some(seq) =
+                        member.table.get(&peer).and_then(|entry| newer_seq(entry.seq, low_bits))
+                    {
                         self.expect(node, peer, Change::Adopt { seq }, history, findings);
                     }
                 }
@@ -167,7 +168,9 @@ impl TableKept {
         let member = &history[node];
         if member.profile.upkeep.refreshes_when_pinged
             && history.now >= history.calm()
-            && history.handled_by(node).is_some_and(|handling| handling.label.kind != kind::FindNodes)
+            && history.handled_by(node).is_some_and(|handling| {
+                handling.label.kind != kind::FindNodes && history[handling.from].addr == Some(canonical(handling.source))
+            })
             && let Some((peer, ping)) = history.request_answered(node, tag, wire_id)
             && ping.query == Query::Ping
             && ping.started >= history.calm()
@@ -200,13 +203,19 @@ impl TableKept {
         if member.tag() == Some(peer) {
             let message = format!("{} stored its own record", member.name);
             findings.fail(CHECK, "a table holds its own node", [node], message);
-        } else if !member.table.contains_key(&peer) && findings.takes_turn(Rule::BucketBounded) {
+        } else if !member.table.contains_key(&peer) {
             match member.bucket(peer).count() < bucket_max(member) {
                 true => findings.exercise(Rule::BucketBounded),
                 false => self.expect(node, peer, Change::MakeRoom, history, findings),
             }
         }
     }
+}
+
+/// The nearest number to `held` that has these low bits, if it is greater. A reply's tags give no more of a number.
+fn newer_seq(held: u64, low_bits: u32) -> Option<u64> {
+    let ahead = low_bits.wrapping_sub(held as u32).cast_signed();
+    held.checked_add_signed(ahead.into()).filter(|&seq| seq > held)
 }
 
 fn bucket_max(member: &Member) -> usize {
@@ -389,5 +398,22 @@ mod tests {
         (128..144).for_each(|far| _ = fixture.store(ADA, NodeId(far), 1));
         fixture.wait(secs(1)).holds();
         fixture.store(ADA, NodeId(144), 1).wait(secs(1)).fails("a bucket is overfull");
+    }
+
+    #[test]
+    fn a_relayed_record_is_newer_or_older_whatever_the_size_of_its_number() {
+        let relayed = |held: u64, seq: u64| {
+            let mut fixture = diligent();
+            let lookup = fixture.store(ADA, BOB, held).look_up(ADA, BOB);
+            let request = fixture.ask_for(lookup, ADA, CAL);
+            fixture
+                .end(request, Reply::Complete([RecordTag::new(tag(BOB), seq)].into_iter().collect()))
+                .wait(secs(9));
+            fixture
+        };
+        for older in [1, 1_800_000_000_000, (7 << 32) - 1] {
+            relayed(older, older + 1).fails("a newer record in a reply was not stored");
+            relayed(older + 1, older).holds();
+        }
     }
 }

@@ -1,19 +1,24 @@
 //! `upkeep-runs`: a node joins, refreshes its table and checks on its peers by itself, as often as it promises.
 //!
 //! Commands fill a table too, so the other checks would pass a node that does none of this. The converse is here as
-//! well: a node does not fetch a record that it already has.
+//! well: a node may promise not to fetch a record that it already has.
 
 use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
-use crate::discovery::history::{Member, NodeMap, TableEntry};
+use crate::discovery::history::{Lookup, Member, NodeMap, TableEntry};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Event, Origin, PeerTag, Query, WireEvent};
+use seedbed_node::discovery::{Event, Origin, PeerTag, Query, RecordTags, WireEvent};
 
 const CHECK: Check = Check::UpkeepRuns;
 
 pub(super) struct UpkeepRuns {
     joining: Duties<()>,
+    /// The nodes that have joined and may still be saving their peers, and whether each node's disk must hold some.
+    saving: Duties<()>,
+    has_saved: NodeMap<bool>,
+    /// Whether each node's present boot has ended the lookup with which it joins.
+    has_joined: NodeMap<bool>,
     /// When each node last began a lookup by itself, and when any lookup of its last ended.
     looked_up_at: NodeMap<VirtualTime>,
     lookup_ended_at: NodeMap<VirtualTime>,
@@ -21,8 +26,9 @@ pub(super) struct UpkeepRuns {
 
 impl Default for UpkeepRuns {
     fn default() -> Self {
-        let (looked_up_at, lookup_ended_at) = Default::default();
-        UpkeepRuns { joining: Duties::new(CHECK), looked_up_at, lookup_ended_at }
+        let (looked_up_at, lookup_ended_at, has_saved, has_joined) = Default::default();
+        let (joining, saving) = (Duties::new(CHECK), Duties::new(CHECK));
+        UpkeepRuns { joining, saving, has_saved, has_joined, looked_up_at, lookup_ended_at }
     }
 }
 
@@ -34,7 +40,17 @@ impl Checker for UpkeepRuns {
                 self.must_have_looked_up(node, history, findings);
                 must_have_checked_peers(node, history, findings);
             }
+            Observation::LookupOver { node, lookup, found }
+                if !lookup.is_commanded && Some(lookup.target) == history[node].tag() =>
+            {
+                self.joined(node, lookup, found, history, findings);
+            }
+            Observation::Booted { node, .. } => *self.has_joined.get_mut(node) = false,
+            Observation::Wiped { node } => *self.has_saved.get_mut(node) = false,
             _ => {}
+        }
+        if let Some((node, ())) = self.saving.overdue(seen, history, findings) {
+            *self.has_saved.get_mut(node) = true;
         }
         if let Some((node, ())) = self.joining.overdue(seen, history, findings) {
             let message = format!("{} has not looked up its own id since it booted", history[node].name);
@@ -75,6 +91,42 @@ impl UpkeepRuns {
         }
     }
 
+    /// Judges the lookup with which a boot joins, and notes whether it has given the node peers to save.
+    fn joined(
+        &mut self,
+        node: NodeId,
+        lookup: &Lookup,
+        found: &RecordTags,
+        history: &History,
+        findings: &mut Findings,
+    ) {
+        let member = &history[node];
+        if std::mem::replace(self.has_joined.get_mut(node), true) || !Rule::SavesPeers.judges(&member.profile)
+        {
+            return;
+        }
+        let is_bootnode = |peer: &PeerTag| member.bootnodes.iter().any(|record| record.id.tag() == *peer);
+        if *self.has_saved.get_mut(node)
+            && !lookup.heard_from.iter().any(is_bootnode)
+            && !member.may_have_escaped_tap_since(lookup.started)
+        {
+            findings.exercise(Rule::SavesPeers);
+            if found.is_empty() && lookup.unanswered.iter().all(is_bootnode) {
+                let message = format!(
+                    "no bootnode answered {}, and it tried none of the peers of its earlier boots",
+                    member.name
+                );
+                findings.fail(CHECK, "a node did not save its peers", [node], message);
+            }
+        }
+        let is_worth_saving = |peer| {
+            !is_bootnode(&peer) && member.table.get(&peer).is_some_and(|entry| entry.failures_most == 0)
+        };
+        if found.iter().any(|record| is_worth_saving(record.peer())) {
+            self.saving.open(node, (), member.profile.command_deadline, history, findings);
+        }
+    }
+
     fn must_have_looked_up(&mut self, node: NodeId, history: &History, findings: &mut Findings) {
         let member = &history[node];
         let Some(within) = member.profile.upkeep.looks_up_within else { return };
@@ -100,6 +152,9 @@ fn steady_from(member: &Member, history: &History) -> VirtualTime {
 fn must_need_record(node: NodeId, tag: PeerTag, history: &History, findings: &mut Findings) {
     let member = &history[node];
     let (Some(entry), Some(peer)) = (member.table.get(&tag), history.node_of(tag)) else { return };
+    if !Rule::FetchesOnlyNewer.judges(&member.profile) {
+        return;
+    }
     findings.exercise(Rule::FetchesOnlyNewer);
     // The fetch may have been decided on before the record came by another way.
     let decided_at = history.now - member.profile.request_deadline;
@@ -118,7 +173,9 @@ fn must_need_record(node: NodeId, tag: PeerTag, history: &History, findings: &mu
 fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findings) {
     let member = &history[node];
     let upkeep = &member.profile.upkeep;
-    let Some(base) = upkeep.checks_peers_within else { return };
+    let Some(base) = upkeep.checks_peers_within.filter(|_| Rule::ChecksPeers.judges(&member.profile)) else {
+        return;
+    };
     let within = base + upkeep.time_per_check * member.table_peak as u32 + member.profile.request_deadline;
     if history.now <= steady_from(member, history) + within {
         return;
@@ -185,7 +242,7 @@ mod tests {
 
     #[test]
     fn only_a_newer_record_is_fetched() {
-        let mut fixture = Fixture::of(super::CHECK);
+        let mut fixture = promising(Upkeep { fetches_only_newer: true, ..Upkeep::NONE });
         fixture.store(ADA, BOB, 1).store(ADA, CAL, 1).publish(BOB, 2, "new").wait(secs(9)).find_nodes(
             ADA,
             BOB,
@@ -194,5 +251,31 @@ mod tests {
         fixture.holds();
         fixture.find_nodes(ADA, CAL, &[0]);
         fixture.fails("a node fetched a record that it had");
+    }
+
+    #[test]
+    fn a_node_that_promises_nothing_may_poll_a_record() {
+        let mut fixture = promising(Upkeep::NONE);
+        fixture.store(ADA, CAL, 1).wait(secs(9)).find_nodes(ADA, CAL, &[0]);
+        fixture.undecided();
+    }
+
+    #[test]
+    fn a_boot_that_no_bootnode_answers_tries_a_saved_peer_unless_the_disk_was_lost() {
+        let rejoined = |wiped, asked: &[NodeId]| {
+            let mut fixture = promising(Upkeep { saves_peers: true, ..Upkeep::NONE });
+            let lookup = fixture.store(ADA, BOB, 1).look_up(ADA, ADA);
+            fixture.emit(ADA, Event::LookupEnded { lookup, found: records_of(&[BOB]) }).wait(secs(1));
+            let lookup = fixture.crash(ADA, wiped).boot(ADA).publish(ADA, 1, "first").look_up(ADA, ADA);
+            for &peer in asked {
+                let request = fixture.ask_for(lookup, ADA, peer);
+                fixture.end(request, Reply::Missing);
+            }
+            fixture.emit(ADA, Event::LookupEnded { lookup, found: records([]) });
+            fixture
+        };
+        rejoined(false, &[ADAS_BOOTNODE, BOB]).holds();
+        rejoined(false, &[ADAS_BOOTNODE]).fails("a node did not save its peers");
+        rejoined(true, &[ADAS_BOOTNODE]).undecided();
     }
 }

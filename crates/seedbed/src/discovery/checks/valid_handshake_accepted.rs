@@ -2,15 +2,17 @@
 //!
 //! No fault excuses a refusal. Accepting any handshake from a peer answers every challenge sent to it until then.
 //!
-//! A node must accept at the instant of delivery, unless one of its threads is stalled. Then it must have accepted when
-//! the last stall ends, if the challenge still holds.
+//! A plain node must accept at the instant of delivery. One that can block, or whose acceptance a tap sees only when it
+//! uses the keys, has its `command_deadline`. It is excused if the challenge expired while it was held up.
 
+use super::duties::Duties;
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::history::{Challenge, Member, NodeMap};
-use crate::discovery::observation::MemberDatagram;
+use crate::discovery::observation::{MemberDatagram, canonical};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
-use seedbed_node::discovery::{Digest, Event, kind};
+use seedbed_node::discovery::{Digest, Event, PeerTag, kind};
+use std::time::Duration;
 
 const CHECK: Check = Check::ValidHandshakeAccepted;
 
@@ -25,100 +27,175 @@ struct Arrival {
     bytes: usize,
 }
 
-/// A valid handshake that its receiver is handling.
+/// A valid handshake that has reached its challenger.
+#[derive(Clone, Copy)]
 struct Owed {
     challenger: NodeId,
     peer: NodeId,
     issued_at: VirtualTime,
+    expires_at: VirtualTime,
+    sent_at: VirtualTime,
+    arrived_at: VirtualTime,
     circumstance: &'static str,
 }
 
+/// What is known of how promptly a node acts.
 #[derive(Default)]
+struct Pace {
+    /// When it last carried on after a pause, a stall or a sync.
+    released_at: Option<VirtualTime>,
+    sent_at: VirtualTime,
+    /// The longest that it has taken to show that it accepted a handshake, with no fault to hold it up.
+    longest_lag: Duration,
+    /// When it lately sent a challenge that may have been held up. Its lifetime may have begun before that.
+    late_challenges: Vec<VirtualTime>,
+}
+
 pub(super) struct ValidHandshakeAccepted {
+    /// What a plain node owes for the datagram that it is handling.
     owed: Option<Owed>,
-    /// What each node owes once it has no stalled thread.
-    deferred: NodeMap<Vec<Owed>>,
-    /// When each node last carried on after a pause or a stall.
-    resumed_at: NodeMap<Option<VirtualTime>>,
-    /// When each node lately sent a challenge that a stall may have held up. Its lifetime may have begun before that.
-    late_challenges: NodeMap<Vec<VirtualTime>>,
+    /// What the other nodes owe.
+    deferred: Duties<Owed>,
+    paces: NodeMap<Pace>,
     /// The handshakes that reached each node within the lifetime of a challenge.
     arrivals: NodeMap<Vec<Arrival>>,
 }
 
+impl Default for ValidHandshakeAccepted {
+    fn default() -> Self {
+        let (paces, arrivals) = Default::default();
+        ValidHandshakeAccepted { owed: None, deferred: Duties::new(CHECK), paces, arrivals }
+    }
+}
+
 impl Checker for ValidHandshakeAccepted {
     fn see(&mut self, seen: Observation<'_>, history: &History, findings: &mut Findings) {
+        let now = history.now;
         match seen {
-            Observation::Delivered { datagram, .. } => {
+            Observation::Delivered { datagram, astray, .. } => {
                 self.settle(history, findings);
-                if datagram.label.kind == kind::Handshake {
+                // A challenge names no sender, so a request for an address's last owner may take it up, with that node's key.
+                if datagram.label.kind == kind::Handshake && !astray {
                     self.arrived(datagram, history, findings);
                 }
             }
-            Observation::Sent(MemberDatagram { from, label, .. }) if label.kind == kind::Challenge => {
-                let follows_stall =
-                    *self.resumed_at.get_mut(from) == Some(history.now) && history.handled_by(from).is_none();
-                if follows_stall || history[from].is_paused() {
-                    let late = self.late_challenges.get_mut(from);
-                    late.retain(|&sent| history.now < sent + history[from].profile.challenge_lifetime);
-                    late.push(history.now);
+            Observation::Sent(datagram) => {
+                self.paces.get_mut(datagram.from).note_send(datagram, history);
+                if datagram.label.kind == kind::Challenge {
+                    self.challenged(datagram.from, datagram.to, history, findings);
                 }
             }
             Observation::Emitted { node, event: &Event::HandshakeAccepted { peer } } => {
                 self.owed.take_if(|owed| owed.challenger == node);
-                self.deferred.get_mut(node).retain(|owed| history[owed.peer].tag() != Some(peer));
-            }
-            Observation::Paused { node } => {
-                self.deferred.get_mut(node).extend(self.owed.take_if(|owed| owed.challenger == node));
+                self.accepted(node, peer, history, findings);
             }
             Observation::Resumed { node } => {
-                *self.resumed_at.get_mut(node) = Some(history.now);
-                if !self.deferred.get_mut(node).is_empty() {
-                    findings.set_alarm(CHECK, node, history.now);
-                }
+                self.paces.get_mut(node).released_at = Some(now);
+                let paused_at = history[node].paused_at().unwrap_or(now);
+                self.deferred.close_all(node, |owed| (paused_at..=now).contains(&owed.expires_at), findings);
             }
-            Observation::Crashed { node } => self.deferred.get_mut(node).clear(),
-            Observation::AlarmRang { node } => {
-                self.settle(history, findings);
-                if !history[node].is_paused() {
-                    let lifetime = history[node].profile.challenge_lifetime;
-                    let unexpired = self
-                        .deferred
-                        .get_mut(node)
-                        .drain(..)
-                        .find(|owed| history.now < owed.issued_at + lifetime);
-                    unexpired.inspect(|owed| owed.report(history, findings));
-                }
+            Observation::Synced { node } => {
+                let pace = self.paces.get_mut(node);
+                pace.released_at = Some(now);
+                let was_blocked = |owed: &Owed| pace.sent_at <= owed.arrived_at && owed.expires_at <= now;
+                self.deferred.close_all(node, was_blocked, findings);
             }
+            Observation::Muted { node, is_mute: true } if history[node].profile.reports.wire => {
+                self.deferred.close_all(node, |_| true, findings);
+            }
+            Observation::AlarmRang { .. } => self.settle(history, findings),
             _ => {}
+        }
+        self.deferred.overdue(seen, history, findings).inspect(|(_, owed)| owed.report(history, findings));
+    }
+}
+
+impl Pace {
+    fn note_send(&mut self, MemberDatagram { from, label, .. }: MemberDatagram<'_>, history: &History) {
+        let (member, now) = (&history[from], history.now);
+        self.sent_at = now;
+        if label.kind == kind::Challenge {
+            let lifetime = member.profile.challenge_lifetime;
+            let was_held_up = self.released_at == Some(now) && history.handled_by(from).is_none();
+            // A challenge that it failed to send may be sent again.
+            if was_held_up || member.is_paused() || member.has_been_mute_since(now - lifetime) {
+                self.late_challenges.retain(|&sent| now < sent + lifetime);
+                self.late_challenges.push(now);
+            }
         }
     }
 }
 
 impl ValidHandshakeAccepted {
+    /// Ends what the node owes the peer. If it has accepted a handshake as that arrived, it is not behind, and so has
+    /// refused any that came earlier.
+    fn accepted(&mut self, node: NodeId, peer: PeerTag, history: &History, findings: &mut Findings) {
+        let is_prompt =
+            history.answering(node, peer).is_some_and(|handling| handling.label.kind == kind::Handshake);
+        let pace = self.paces.get_mut(node);
+        let paid = self.deferred.take_all(node, |owed| history[owed.peer].tag() == Some(peer), findings);
+        for owed in paid.iter().filter(|owed| !history[node].has_been_paused_since(owed.arrived_at)) {
+            let lag = history.now - owed.arrived_at;
+            if !is_prompt {
+                pace.longest_lag = pace.longest_lag.max(lag);
+            } else if lag > pace.longest_lag {
+                owed.report(history, findings);
+            }
+        }
+    }
+
+    /// A node that challenges a message which followed a handshake, as that message arrives, has refused the handshake.
+    fn challenged(&mut self, node: NodeId, peer: NodeId, history: &History, findings: &mut Findings) {
+        let message = history[peer].tag().and_then(|tag| history.answering(node, tag));
+        let Some(message) = message.filter(|message| message.label.kind != kind::Opener) else { return };
+        let longest_lag = self.paces.get_mut(node).longest_lag;
+        let is_refused = |owed: &Owed| {
+            owed.peer == peer
+                && owed.sent_at <= message.sent_at
+                && owed.arrived_at + longest_lag <= history.now
+                && !history[node].has_been_stalled_since(owed.arrived_at)
+        };
+        self.deferred
+            .take_all(node, is_refused, findings)
+            .iter()
+            .for_each(|owed| owed.report(history, findings));
+    }
+
     fn arrived(&mut self, datagram: MemberDatagram<'_>, history: &History, findings: &mut Findings) {
-        let MemberDatagram { from, to: challenger, payload, .. } = datagram;
+        let MemberDatagram { from, to: challenger, payload, sent_at, .. } = datagram;
         let (handshake, arrivals) = (Digest::of(payload), self.arrivals.get_mut(challenger));
         arrivals.retain(|arrival| history.now < arrival.at + history[challenger].profile.challenge_lifetime);
         arrivals.push(Arrival { from, at: history.now, bytes: payload.len() });
-        if history[challenger].profile.reports.handshakes
-            && let Some(challenge) = history.challenges.answered_by(challenger, handshake, history.now)
+        let (member, pace) = (&history[challenger], self.paces.get_mut(challenger));
+        if Rule::HandshakeAccepted.judges(&member.profile)
+            && let Some(challenge) = history.challenges.answered_by(challenger, handshake, history.now + pace.longest_lag)
             && !challenge.closed
-            && !self.late_challenges.get_mut(challenger).contains(&challenge.issued_at)
+            // A challenge belongs to an address, and a NAT may have given the peer another.
+            && challenge.addressing.destination == canonical(*datagram.source)
+            && !pace.late_challenges.contains(&challenge.issued_at)
+            && !member.may_have_escaped_tap_since(history.now)
         {
             findings.exercise(Rule::HandshakeAccepted);
-            findings.set_alarm(CHECK, challenger, history.now);
             let other_lacked_record = arrivals.iter().any(|other| {
                 other.from == from
                     && other.at >= challenge.issued_at
                     && other.bytes + RECORD_BYTES_MIN <= payload.len()
             });
             let circumstance = circumstance(challenger, challenge, other_lacked_record, history);
-            let owed =
-                Owed { challenger, peer: challenge.peer, issued_at: challenge.issued_at, circumstance };
-            if history[challenger].is_paused() {
-                self.deferred.get_mut(challenger).push(owed);
+            let &Challenge { peer, issued_at, expires_at, .. } = challenge;
+            let owed = Owed {
+                challenger,
+                peer,
+                issued_at,
+                expires_at,
+                sent_at,
+                arrived_at: history.now,
+                circumstance,
+            };
+            if member.may_lag {
+                self.deferred.open(challenger, owed, member.profile.command_deadline, history, findings);
             } else {
+                findings.set_alarm(CHECK, challenger, history.now);
                 self.owed = Some(owed);
             }
         }
@@ -132,7 +209,7 @@ impl ValidHandshakeAccepted {
 
 impl Owed {
     fn report(&self, history: &History, findings: &mut Findings) {
-        let &Owed { challenger, peer, issued_at, circumstance } = self;
+        let &Owed { challenger, peer, issued_at, circumstance, .. } = self;
         let Member { name, profile, .. } = &history[challenger];
         let message = format!(
             "{name} refused {}'s answer to the challenge that it sent at {issued_at}, which lasts {:?}",
@@ -184,6 +261,7 @@ mod tests {
     use crate::discovery::fixture::*;
 
     const REFUSED: &str = "a valid handshake was refused";
+    const TAPPED: Profile = Profile { reports: Reports::TAPPED, ..PROFILE };
 
     #[test]
     fn a_handshake_is_accepted_once_and_its_duplicate_need_not_be() {
@@ -211,11 +289,11 @@ mod tests {
     }
 
     #[test]
-    fn a_stalled_challenger_has_until_its_stall_ends() {
+    fn a_stall_excuses_a_challenger_only_if_it_outlasts_the_challenge() {
         let stall = |length, accepts| {
-            let mut fixture = Fixture::of(super::CHECK);
+            let mut fixture = Fixture::with(super::CHECK, TAPPED);
             let handshake = fixture.handshake(ADA, BOB);
-            fixture.deliver(&handshake).pause(BOB, length);
+            fixture.deliver(&handshake).stall(BOB, length);
             if accepts {
                 fixture.emit(BOB, Event::HandshakeAccepted { peer: tag(ADA) });
             }
@@ -225,5 +303,45 @@ mod tests {
         stall(millis(5), true).holds();
         stall(millis(5), false).fails(REFUSED);
         stall(CHALLENGE_LIFETIME, false).holds();
+    }
+
+    /// Ada's handshake has just reached Bob, who is seen through a tap, this long after his challenge.
+    fn arrived(after: std::time::Duration) -> Fixture {
+        let mut fixture = Fixture::with(super::CHECK, TAPPED);
+        let handshake = fixture.handshake(ADA, BOB);
+        fixture.wait(after).deliver(&handshake);
+        fixture
+    }
+
+    #[test]
+    fn a_tapped_node_may_show_its_acceptance_late() {
+        let accepted = || Event::HandshakeAccepted { peer: tag(ADA) };
+        arrived(millis(1)).wait(COMMAND_DEADLINE).emit(BOB, accepted()).wait(secs(1)).holds();
+        arrived(millis(1)).wait(COMMAND_DEADLINE + micros(1)).fails(REFUSED);
+
+        // A node that cannot read the message after the handshake is not merely slow.
+        let mut fixture = arrived(millis(1));
+        let ping = fixture.send(ADA, BOB, kind::Ping, vec![]);
+        fixture.deliver(&ping).send(BOB, ADA, kind::Challenge, vec![]);
+        fixture.fails(REFUSED);
+
+        // Promptly accepting the next handshake does not make up for refusing this one.
+        let mut fixture = arrived(millis(1));
+        let next = fixture.wait(millis(1)).handshake(ADA, BOB);
+        fixture.deliver(&next).emit(BOB, accepted()).fails(REFUSED);
+    }
+
+    #[test]
+    fn a_challenge_may_expire_while_its_node_waits_for_a_sync() {
+        arrived(CHALLENGE_LIFETIME - millis(1)).wait(millis(5)).synced(BOB).wait(secs(1)).holds();
+        arrived(millis(1)).wait(millis(5)).synced(BOB).wait(secs(1)).fails(REFUSED);
+    }
+
+    #[test]
+    fn a_node_that_follows_the_earlier_specification_owes_only_its_newest_challenge() {
+        let mut fixture = Fixture::with(super::CHECK, Profile { replaces_challenges: true, ..PROFILE });
+        let [older, newer] = [(); 2].map(|()| fixture.handshake(ADA, BOB));
+        fixture.deliver(&older).wait(micros(1)).undecided();
+        fixture.deliver(&newer).wait(micros(1)).fails(REFUSED);
     }
 }

@@ -7,6 +7,7 @@ use super::{Member, NodeMap};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Profile};
+use std::net::SocketAddr;
 use std::ops::Range;
 
 /// One challenge, however often it was sent.
@@ -60,9 +61,10 @@ pub(crate) struct HandledHandshake {
     pub is_late: bool,
 }
 
-/// How a challenge relates to a change of its peer's address.
-#[derive(Clone, Copy, Default)]
+/// Where a challenge went, and how that relates to a change of its peer's address.
+#[derive(Clone, Copy)]
 pub(crate) struct Addressing {
+    pub destination: SocketAddr,
     /// The datagram that provoked it left before the peer moved.
     pub to_former_address: bool,
     /// The challenger's table held a record from before the peer moved.
@@ -112,6 +114,9 @@ impl Challenges {
         let recent = self.0.get_mut(node);
         if recent.iter().any(|challenge| challenge.digest == digest) {
             return;
+        }
+        if member.profile.replaces_challenges {
+            recent.iter_mut().for_each(|older| older.closed |= older.peer == peer);
         }
         // An unanswered challenge is kept a while longer, so that a late answer is known for what it is.
         let kept_until = |old: &Challenge| if old.is_spent { old.void_at } else { old.void_at + settling };

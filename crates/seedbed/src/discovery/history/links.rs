@@ -11,6 +11,8 @@ struct PairFaults {
     faulted_at: Option<VirtualTime>,
     last_loss: Option<VirtualTime>,
     loss_before: Option<VirtualTime>,
+    /// When a forged datagram last seemed to come this way. It also counts as a loss.
+    forged_at: Option<VirtualTime>,
     /// How many datagrams are being held.
     held: u32,
 }
@@ -49,6 +51,14 @@ impl LinkFaults {
             let loss = if ignore_one_loss { faults.loss_before } else { faults.last_loss };
             faults.faulted_at.max(loss).is_some_and(|latest| latest >= start)
         })
+    }
+
+    pub fn forge(&mut self, one: NodeId, other: NodeId, now: VirtualTime) {
+        self.0.entry(pair(one, other)).or_default().forged_at = Some(now);
+    }
+
+    pub fn forged_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
+        self.0.get(&pair(one, other)).is_some_and(|faults| faults.forged_at >= Some(start))
     }
 
     pub fn disturb(&mut self, one: NodeId, other: NodeId, lost: bool, now: VirtualTime) {

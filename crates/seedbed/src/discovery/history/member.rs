@@ -4,10 +4,11 @@ use super::crowding::Crowding;
 use super::wire::Wire;
 use super::{Lookup, Request, TableEntry};
 use crate::discovery::observation::EndedRequest;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{LookupId, Origin, PeerTag, Profile, Record, RequestId};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -49,6 +50,12 @@ pub(crate) struct Member {
     pub name: String,
     pub profile: Profile,
     pub bootnodes: Vec<Record>,
+    /// The profiles of the versions that it has been offered, and whether each may block.
+    upgrades: VecDeque<(Profile, bool)>,
+    /// The place of its type among those of the stock scenario.
+    pub node_type: usize,
+    /// Whether what it makes of a datagram may show only later: it can block, or only its sends are seen.
+    pub may_lag: bool,
 
     pub boots: u32,
     pub booted_at: VirtualTime,
@@ -60,6 +67,9 @@ pub(crate) struct Member {
     paused_at: Option<VirtualTime>,
     pub(super) resumed_at: Option<VirtualTime>,
     paused_for: Duration,
+    /// When its last stall and its last spell of failing sends ended. Each is `NEVER` while it lasts.
+    stalled_until: Option<VirtualTime>,
+    mute_until: Option<VirtualTime>,
 
     /// Its latest record, from this boot or an earlier one.
     pub record: Option<Record>,
@@ -67,10 +77,12 @@ pub(crate) struct Member {
     /// Whether its disk has been lost since it published that record.
     pub wiped: bool,
     pub was_ever_wiped: bool,
-    /// The address of its first boot, and whether any boot has had another, even before it published a record.
+    /// The address of its first boot, and whether peers can have seen it at another: a later boot's, or a NAT's.
     first_addr: Option<SocketAddr>,
     pub has_moved: bool,
     pub moved: Option<Move>,
+    /// The addresses that a NAT has given its datagrams in this boot.
+    pub public_addrs: FxHashSet<SocketAddr>,
 
     pub table: FxHashMap<PeerTag, TableEntry>,
     /// When the table last changed and last lost an entry, and the most entries that it has had in this boot.
@@ -82,14 +94,20 @@ pub(crate) struct Member {
     pub(super) requests: Vec<Request>,
     pub(super) lookups: Vec<Lookup>,
     pub(super) wire: Wire,
+    /// The nodes to which it has sent a datagram that its tap could not read.
+    pub unread: FxHashSet<NodeId>,
     /// When this boot last sent to each peer.
     pub(super) last_sent: FxHashMap<NodeId, VirtualTime>,
 }
 
 impl Member {
-    pub(super) fn new(name: String, profile: Profile, bootnodes: Vec<Record>) -> Member {
+    /// A node that has not booted yet.
+    pub fn new(name: String, profile: Profile, bootnodes: Vec<Record>, may_block: bool) -> Member {
         Member {
             name,
+            upgrades: VecDeque::new(),
+            node_type: 0,
+            may_lag: may_block || profile.reports.wire,
             profile,
             bootnodes,
             boots: 0,
@@ -99,6 +117,8 @@ impl Member {
             paused_at: None,
             resumed_at: None,
             paused_for: Duration::ZERO,
+            stalled_until: None,
+            mute_until: None,
             record: None,
             published_at: VirtualTime::NEVER,
             wiped: false,
@@ -106,6 +126,7 @@ impl Member {
             first_addr: None,
             has_moved: false,
             moved: None,
+            public_addrs: FxHashSet::default(),
             table: FxHashMap::default(),
             table_changed_at: None,
             evicted_at: None,
@@ -114,6 +135,7 @@ impl Member {
             requests: Vec::new(),
             lookups: Vec::new(),
             wire: Wire::default(),
+            unread: FxHashSet::default(),
             last_sent: FxHashMap::default(),
         }
     }
@@ -156,6 +178,11 @@ impl Member {
         self.profile.upkeep.withholds_after_failures.filter(|_| self.reports_every_request())
     }
 
+    /// When the present pause or stall began.
+    pub fn paused_at(&self) -> Option<VirtualTime> {
+        self.paused_at
+    }
+
     pub fn is_paused(&self) -> bool {
         self.paused_at.is_some()
     }
@@ -163,6 +190,21 @@ impl Member {
     /// Whether it has been paused, or had a stalled thread, at any time from `start` until now.
     pub fn has_been_paused_since(&self, start: VirtualTime) -> bool {
         self.is_paused() || self.resumed_at >= Some(start)
+    }
+
+    /// Whether it has had a stalled thread at any time from `start` until now.
+    pub fn has_been_stalled_since(&self, start: VirtualTime) -> bool {
+        self.stalled_until >= Some(start)
+    }
+
+    /// Whether its sends have failed, or would have, at any time from `start` until now.
+    pub fn has_been_mute_since(&self, start: VirtualTime) -> bool {
+        self.mute_until >= Some(start)
+    }
+
+    /// Whether a tap can have missed some of what it did from `start` on.
+    pub fn may_have_escaped_tap_since(&self, start: VirtualTime) -> bool {
+        self.profile.reports.wire && self.has_been_mute_since(start - self.profile.settling)
     }
 
     /// Whether it has been ready and unpaused from `start` until now.
@@ -185,6 +227,10 @@ impl Member {
         self.lookups.iter().find(|lookup| lookup.id == id)
     }
 
+    pub fn lookups(&self) -> &[Lookup] {
+        &self.lookups
+    }
+
     pub fn has_open_lookup(&self) -> bool {
         !self.lookups.is_empty()
     }
@@ -202,6 +248,28 @@ impl Member {
     pub fn is_busy_with(&self, peer: PeerTag) -> bool {
         self.requests.iter().any(|request| request.peer == peer)
             || self.lookups.iter().any(|lookup| lookup.target == peer)
+    }
+
+    /// Whether it has, or may have, an open request to this peer.
+    pub fn may_be_waiting_for(&self, peer: PeerTag, now: VirtualTime) -> bool {
+        self.requests.iter().any(|request| request.peer == peer)
+            || self.may_have_queued(peer, now)
+            || self.wire.awaits(peer)
+    }
+
+    /// Whether a datagram that it sends now can carry a request to this peer.
+    pub fn may_be_asking(&self, peer: PeerTag, now: VirtualTime) -> bool {
+        !self.profile.reports.shows_lookup_requests()
+            || self.requests.iter().any(|request| request.peer == peer)
+            || self.wire.has_sent_to(peer, now)
+    }
+
+    /// Notes that a lookup has made a request or ended one, if `origin` is an open lookup, and returns it.
+    pub(super) fn active_lookup(&mut self, origin: Origin, now: VirtualTime) -> Option<&mut Lookup> {
+        let unpaused = self.unpaused(now);
+        let lookup = self.lookups.iter_mut().find(|lookup| origin == Origin::Lookup(lookup.id))?;
+        lookup.active_at = unpaused;
+        Some(lookup)
     }
 
     /// Opens a lookup, which knows of the closest peers in the table from the start.
@@ -239,11 +307,8 @@ impl Member {
         if let Some(entry) = self.table.get_mut(&request.peer) {
             entry.note_end(ended, now);
         }
-        if let Some(lookup) =
-            self.lookups.iter_mut().find(|lookup| request.origin == Origin::Lookup(lookup.id))
-        {
+        if let Some(lookup) = self.active_lookup(request.origin, now) {
             lookup.note_reply(request, reply);
-            lookup.active_at = now;
             if inferred && reply.is_complete() {
                 lookup.note_answer_on_wire(request.peer);
             }
@@ -270,6 +335,7 @@ impl Member {
     pub(super) fn crash(&mut self) {
         self.addr = None;
         self.ready_at = None;
+        self.public_addrs.clear();
         self.requests.clear();
         self.lookups.clear();
         self.wire = Wire::default();
@@ -277,14 +343,33 @@ impl Member {
         self.table_peak = 0;
     }
 
-    pub(super) fn pause(&mut self, now: VirtualTime) {
+    pub(super) fn offer_upgrade(&mut self, profile: Profile, may_block: bool) {
+        self.upgrades.push_back((profile, may_block));
+    }
+
+    /// Holds its later boots to the next version's profile.
+    pub fn upgrade(&mut self) {
+        if let Some((profile, may_block)) = self.upgrades.pop_front() {
+            (self.may_lag, self.profile) = (may_block || profile.reports.wire, profile);
+        }
+    }
+
+    pub(super) fn mute(&mut self, is_mute: bool, now: VirtualTime) {
+        self.mute_until = Some(if is_mute { VirtualTime::NEVER } else { now });
+    }
+
+    pub(super) fn pause(&mut self, is_stall: bool, now: VirtualTime) {
         self.paused_at.get_or_insert(now);
+        if is_stall {
+            self.stalled_until = Some(VirtualTime::NEVER);
+        }
     }
 
     pub(super) fn resume(&mut self, now: VirtualTime) {
         if let Some(paused_at) = self.paused_at.take() {
             self.paused_for += now - paused_at;
             self.resumed_at = Some(now);
+            self.stalled_until = self.stalled_until.min(Some(now));
         }
     }
 }

@@ -16,13 +16,13 @@ pub(super) use progress::can_ask;
 pub(super) use requests::{Answer, Lookup, Request};
 pub(super) use table::TableEntry;
 
-use super::observation::{MemberDatagram, Observation};
+use super::observation::{MemberDatagram, Observation, canonical};
 use challenges::{Addressing, HandledHandshake};
 use links::LinkFaults;
 use progress::Progress;
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Command, Digest, Event, PeerTag, Profile, Record, RecordTags, kind};
+use seedbed_node::discovery::{Command, Digest, Event, PeerTag, Profile, RecordTags, kind};
 use seedbed_node::{Label, VirtualTime};
 use sessions::Sessions;
 use std::net::SocketAddr;
@@ -98,10 +98,18 @@ impl History {
     }
 
     /// Adds a node that has not booted yet.
-    pub fn add_member(&mut self, node: NodeId, name: String, profile: Profile, bootnodes: Vec<Record>) {
-        self.settling = self.settling.max(profile.settling);
-        bootnodes.iter().for_each(|record| self.addresses.note(record));
-        *self.members.get_mut(node) = Some(Member::new(name, profile, bootnodes));
+    pub fn add_member(&mut self, node: NodeId, member: Member) {
+        self.settling = self.settling.max(member.profile.settling);
+        member.bootnodes.iter().for_each(|record| self.addresses.note(record));
+        *self.members.get_mut(node) = Some(member);
+    }
+
+    /// Notes the profile of a version that a node may be upgraded to, if it is a member.
+    pub fn offer_upgrade(&mut self, node: NodeId, profile: Profile, may_block: bool) {
+        if let Some(member) = self.members.get_mut(node) {
+            self.settling = self.settling.max(profile.settling);
+            member.offer_upgrade(profile, may_block);
+        }
     }
 
     /// The node, if it is a discovery node that takes part in this run.
@@ -139,6 +147,17 @@ impl History {
         self.handling.filter(|handling| handling.to == node)
     }
 
+    /// The datagram from `peer` that `node` is acting on, if that is known. After a stall it may act on several at once.
+    pub fn answering(&self, node: NodeId, peer: PeerTag) -> Option<Handling> {
+        let handling = self.handled_by(node).filter(|_| !self[node].has_been_stalled_since(self.now));
+        handling.filter(|handling| self[handling.from].tag() == Some(peer))
+    }
+
+    /// When the datagram from `peer` that `node` is acting on left, at the latest.
+    pub fn cause_sent_at(&self, node: NodeId, peer: PeerTag) -> VirtualTime {
+        self.answering(node, peer).map_or(self.now, |handling| handling.sent_at)
+    }
+
     /// Whether a request went to its peer's address, and nothing excuses a failure.
     pub fn has_no_excuse(&self, node: NodeId, request: &Request, peer: NodeId) -> bool {
         self[peer].addr == Some(request.to) && self.undisturbed(node, peer, request.started)
@@ -150,7 +169,9 @@ impl History {
         let window = start - ends[0].profile.settling.max(ends[1].profile.settling);
         let ignore_one_loss = ends.iter().all(|end| end.profile.survives_one_loss);
         ends.iter().all(|end| end.is_steady_since(start) && end.resumed_at < Some(window))
-            && !ends.iter().any(|end| end.crowding.overflowed_since(window))
+            && !ends
+                .iter()
+                .any(|end| end.crowding.overflowed_since(window) || end.has_been_mute_since(window))
             && !self.links.is_holding(one, other)
             && !self.links.faulted_since(one, other, window, ignore_one_loss)
     }
@@ -158,6 +179,16 @@ impl History {
     /// Whether a datagram between two nodes has been lost since shortly before `start`.
     pub fn lost_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
         self.links.faulted_since(one, other, start - self.settling, false)
+    }
+
+    /// Whether a forged datagram has seemed to pass between two nodes since shortly before `start`.
+    pub fn forged_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
+        self.links.forged_since(one, other, start - self.settling)
+    }
+
+    /// Takes in a forged datagram, which no check sees.
+    pub fn note_forgery(&mut self, from: NodeId, to: NodeId) {
+        self.links.forge(from, to, self.now);
     }
 
     /// Takes in an observation that the checks have seen.
@@ -171,7 +202,8 @@ impl History {
             }
             Observation::Crashed { node } => self.crashed(node),
             Observation::Wiped { node } => (self[node].wiped, self[node].was_ever_wiped) = (true, true),
-            Observation::Paused { node } => self[node].pause(now),
+            Observation::Paused { node, is_stall } => self[node].pause(is_stall, now),
+            Observation::Muted { node, is_mute } => self[node].mute(is_mute, now),
             Observation::Resumed { node } => self[node].resume(now),
             Observation::Sent(datagram) => self.sent(datagram),
             Observation::Delivered { datagram, .. } => self.delivered(datagram),
@@ -181,6 +213,9 @@ impl History {
             Observation::Emitted { node, event } => self.emitted(node, event),
             Observation::RequestOver(ended) => {
                 self[ended.node].note_end(ended, now);
+                if let Some(peer) = ended.peer {
+                    self.sessions.request_ended(peer, ended);
+                }
                 if let Some(peer) = ended.peer.filter(|_| !ended.inferred) {
                     self.challenges.end_request(ended.node, peer);
                 }
@@ -193,6 +228,7 @@ impl History {
             }
             Observation::Commanded { node, command } => self.commanded(node, command),
             Observation::Woke { .. }
+            | Observation::Synced { .. }
             | Observation::Sampled { .. }
             | Observation::SeenAsking { .. }
             | Observation::LookupOver { .. }
@@ -214,8 +250,8 @@ impl History {
         asker: PeerTag,
         wire_id: Digest,
     ) -> Option<(NodeId, &Request)> {
+        let is_cause = self.is_cause(node, asker, wire_id)?;
         let (asker, responder) = (self.node_of(asker)?, self[node].tag()?);
-        let is_cause = self.is_cause(node, wire_id)?;
         let reported = self[asker].requests.iter().find(|request| is_cause(request));
         let request = reported
             .or_else(|| self[asker].seen_request(responder, wire_id).filter(|seen| is_cause(seen)))?;
@@ -226,9 +262,14 @@ impl History {
     ///
     /// The id on the wire is not enough, since a node may use one twice. The datagram being answered must also have
     /// left after the request began.
-    fn is_cause(&self, node: NodeId, wire_id: Digest) -> Option<impl Fn(&Request) -> bool + use<>> {
+    fn is_cause(
+        &self,
+        node: NodeId,
+        asker: PeerTag,
+        wire_id: Digest,
+    ) -> Option<impl Fn(&Request) -> bool + use<>> {
         let responder = self[node].tag()?;
-        let asked_at = self.handled_by(node).map_or(self.now, |handling| handling.sent_at);
+        let asked_at = self.cause_sent_at(node, asker);
         Some(move |request: &Request| {
             request.peer == responder && request.wire_id == Some(wire_id) && request.started <= asked_at
         })
@@ -260,12 +301,15 @@ impl History {
     }
 
     fn sent(&mut self, datagram: MemberDatagram<'_>) {
-        let MemberDatagram { from, to, label, payload, .. } = datagram;
+        let MemberDatagram { from, to, destination, label, payload, .. } = datagram;
         if label.part > 1 {
             return; // A later part of a reply tells nothing that its first did not.
         }
         let now = self.now;
         self[from].last_sent.insert(to, now);
+        if label.kind == kind::Message && self[from].profile.reports.wire {
+            self[from].unread.insert(to);
+        }
         if self[to].profile.parts_limit.is_some_and(|limit| label.parts > limit) {
             self.requests_mut(to, from).for_each(|request| request.over_parts_limit = true);
         }
@@ -275,12 +319,10 @@ impl History {
             self.handshakes.insert((from, to), Handshake { sent_at: self.now, overtaken: false });
         }
         if label.kind == kind::Challenge {
-            if let Some(entry) = self.entry_mut(from, to) {
-                entry.challenged_at = Some(now);
-            }
+            self.sessions.challenge_sent(from, to, now);
             let opened_at = self.handled_by(from).map_or(now, |handling| handling.sent_at);
             let challenger = self.members.get(from).and_then(Option::as_ref).expect("senders are members");
-            let addressing = self.addressing(from, to);
+            let addressing = self.addressing(from, to, *destination);
             self.challenges.issue(from, challenger, to, Digest::of(payload), addressing, opened_at..now);
         } else if label.kind == kind::Handshake
             && let Some(Handling { from: challenger, challenge: Some(challenge), .. }) = self.handled_by(from)
@@ -290,14 +332,17 @@ impl History {
         }
     }
 
-    /// How the challenge that `node` is sending relates to the last move of `peer`.
-    fn addressing(&self, node: NodeId, peer: NodeId) -> Addressing {
-        let (Some(moved), Some(tag)) = (self[peer].moved, self[peer].tag()) else {
-            return Addressing::default();
-        };
+    /// Where `node` is sending a challenge, and how that relates to the last move of `peer`.
+    fn addressing(&self, node: NodeId, peer: NodeId, destination: SocketAddr) -> Addressing {
+        let (handling, held) =
+            (self.handled_by(node), self[peer].tag().and_then(|tag| self[node].table.get(&tag)));
+        let moved = self[peer].moved;
         Addressing {
-            to_former_address: self.handled_by(node).is_some_and(|handling| handling.sent_at < moved.at),
-            held_former_address: self[node].table.get(&tag).is_some_and(|held| held.seq < moved.seq),
+            destination: canonical(destination),
+            to_former_address: moved
+                .zip(handling)
+                .is_some_and(|(moved, handling)| handling.sent_at < moved.at),
+            held_former_address: moved.zip(held).is_some_and(|(moved, held)| held.seq < moved.seq),
         }
     }
 
@@ -310,8 +355,12 @@ impl History {
 
     fn delivered(
         &mut self,
-        MemberDatagram { from, to, source, label, payload, sent_at }: MemberDatagram<'_>,
+        MemberDatagram { from, to, source, label, payload, sent_at, .. }: MemberDatagram<'_>,
     ) {
+        let sender = &mut self[from];
+        if sender.booted_at < sent_at && sender.addr.is_some_and(|addr| addr != canonical(*source)) {
+            sender.public_addrs.insert(canonical(*source));
+        }
         let challenge = (label.kind == kind::Challenge).then(|| Digest::of(payload));
         let receiver = self.members.get_mut(to).as_mut().expect("receivers are members");
         let handshake = match label.kind {
@@ -325,6 +374,13 @@ impl History {
             && let Some(sender) = self[from].tag()
         {
             self[to].lookups.iter_mut().for_each(|lookup| lookup.heard_from.push(sender));
+        }
+        // A node that does not report the handshakes that it accepts may have accepted this one.
+        if label.kind == kind::Handshake
+            && !self[to].profile.reports.handshakes
+            && let Some(sender) = self[from].tag()
+        {
+            self.note_life(to, sender);
         }
         if !self[to].is_ready() {
             self.links.disturb(from, to, false, self.now);
@@ -347,6 +403,7 @@ impl History {
                 self[node].publish(record, now);
             }
             Event::RequestStarted { request: id, origin, peer, to, ref query, wire_id } => {
+                self[node].active_lookup(origin, now);
                 let (position, requests) = (self.position, &mut self[node].requests);
                 let mut shares_wire_id = false;
                 for other in
@@ -371,7 +428,8 @@ impl History {
             }
             Event::LookupStarted { lookup: id, target, ticket } => {
                 let (position, member) = (self.position, &mut self[node]);
-                let due = member.unpaused(now) + member.profile.lookup_deadline;
+                let active_at = member.unpaused(now);
+                let due = active_at + member.profile.lookup_deadline;
                 let own_size = member.profile.own_lookup_size.filter(|_| ticket.is_none());
                 member.start_lookup(Lookup {
                     id,
@@ -382,20 +440,25 @@ impl History {
                     due,
                     calm: now >= calm,
                     is_commanded: ticket.is_some(),
-                    active_at: now,
+                    active_at,
                     heard_from: Vec::new(),
                     responders: Vec::new(),
+                    answered_distances: Vec::new(),
+                    repeaters: Vec::new(),
                     named: Vec::new(),
                     replies: Vec::new(),
                     named_with_copy: Vec::new(),
                     unanswered: Vec::new(),
+                    renewed_sessions: Vec::new(),
                     answered_on_wire: Vec::new(),
                 });
             }
             Event::Answered { peer, wire_id, ref records } => self.answered(node, peer, wire_id, records),
             Event::HandshakeAccepted { peer } => {
                 self.note_life(node, peer);
-                if let Some(handshake) = self.handled_by(node).and_then(|handling| handling.handshake) {
+                if let Some(handshake) = self.handled_by(node).and_then(|handling| handling.handshake)
+                    && self[handshake.peer].tag() == Some(peer)
+                {
                     self.challenges.spend(node, handshake);
                 }
                 if let Some(peer) = self.node_of(peer) {
@@ -415,7 +478,7 @@ impl History {
 
     /// Adds an answer to the open request that caused it.
     fn answered(&mut self, node: NodeId, asker: PeerTag, wire_id: Digest, records: &RecordTags) {
-        let (Some(asker), Some(is_cause)) = (self.node_of(asker), self.is_cause(node, wire_id)) else {
+        let (Some(asker), Some(is_cause)) = (self.node_of(asker), self.is_cause(node, asker, wire_id)) else {
             return;
         };
         let answer = Answer { at: self.now, boot: self[node].boots, records: records.clone() };

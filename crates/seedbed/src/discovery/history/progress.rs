@@ -1,6 +1,6 @@
 //! How far a request has got. Two bugs that both lose requests usually lose them at different stages.
 //!
-//! Nothing here decides whether a check holds. It only serves to say what led to a violation.
+//! It mostly serves to say what led to a violation.
 
 use super::{History, Request};
 use crate::discovery::observation::{MemberDatagram, Observation};
@@ -16,6 +16,8 @@ pub(crate) struct Progress {
     pub sent: bool,
     /// When a tap first saw this very request leave.
     pub seen_leaving_at: Option<VirtualTime>,
+    /// Any datagram from the peer has arrived.
+    pub heard: bool,
     /// A challenge from the peer has arrived.
     pub challenged: bool,
     /// When the node last sent a handshake.
@@ -66,7 +68,7 @@ impl History {
                     self.sessions.handshake_sent(from, to, now);
                 }
             }
-            Observation::Delivered { datagram, again } => self.progress_on_arrival(datagram, again),
+            Observation::Delivered { datagram, again, .. } => self.progress_on_arrival(datagram, again),
             Observation::Emitted { node, event } => self.progress_on_event(node, event),
             _ => {}
         }
@@ -74,6 +76,7 @@ impl History {
 
     fn progress_on_arrival(&mut self, datagram: MemberDatagram<'_>, again: bool) {
         let (MemberDatagram { from, to, label, sent_at, .. }, now) = (datagram, self.now);
+        self.update(to, from, |progress| progress.heard = true);
         if label.kind == kind::Challenge {
             self.update(to, from, |progress| progress.challenged = true);
         } else if label.kind == kind::Opener {
@@ -89,10 +92,13 @@ impl History {
     fn progress_on_event(&mut self, node: NodeId, event: &Event) {
         let now = self.now;
         match *event {
-            Event::HandshakeAccepted { peer } => {
-                let Some(peer) = self.node_of(peer) else { return };
+            Event::HandshakeAccepted { peer: tag } => {
+                let Some(peer) = self.node_of(tag) else { return };
                 let renews_session = self.sessions.keys_made_at(node, peer) >= Some(self[node].booted_at);
                 self.sessions.handshake_accepted(node, peer, now);
+                if renews_session && self[node].profile.reports.wire {
+                    self[node].lookups.iter_mut().for_each(|lookup| lookup.renewed_sessions.push(tag));
+                }
                 self.update(node, peer, |progress| {
                     progress.first_accepted.get_or_insert(Accepted { at: now, renews_session });
                     progress.handshake_accepted_at = Some(now);

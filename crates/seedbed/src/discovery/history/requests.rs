@@ -50,12 +50,16 @@ pub(crate) struct Lookup {
     /// Whether it began in the calm tail.
     pub calm: bool,
     pub is_commanded: bool,
-    /// When it was last seen to ask or to be answered.
+    /// When it was last seen to ask or to be answered, on its node's unpaused clock.
     pub active_at: VirtualTime,
     /// The peers from which a part of a reply has come. With a tap, it may have been for another request.
     pub heard_from: Vec<PeerTag>,
     /// The peers that have given it a whole reply, with repeats.
     pub responders: Vec<PeerTag>,
+    /// Each of those with each distance that it has answered for.
+    pub(super) answered_distances: Vec<(PeerTag, u16)>,
+    /// A responder for each reply to a request that asked it for nothing new.
+    pub repeaters: Vec<PeerTag>,
     /// The peers that it knows of from the table and from its replies, with repeats.
     pub named: Vec<PeerTag>,
     /// For each of the responders, the part of `named` that it gave.
@@ -64,6 +68,8 @@ pub(crate) struct Lookup {
     pub named_with_copy: Vec<PeerTag>,
     /// The peers that it asked without getting a whole reply.
     pub unanswered: Vec<PeerTag>,
+    /// The peers whose handshakes have renewed a session while it was open. This is kept only for a node with a tap.
+    pub renewed_sessions: Vec<PeerTag>,
     /// The peers whose replies a tap saw reach it.
     pub answered_on_wire: Vec<PeerTag>,
 }
@@ -88,12 +94,33 @@ impl Lookup {
         self.answered_on_wire.push(peer);
     }
 
+    /// Takes back the reply that has just come from `peer`, since the node could not read it.
+    pub(super) fn forget_answer_on_wire(&mut self, peer: PeerTag, unpaused: VirtualTime) {
+        if self.active_at == unpaused && self.answered_on_wire.pop_if(|last| *last == peer).is_some() {
+            self.responders.pop();
+            self.named.truncate(self.replies.pop().map_or(self.named.len(), |reply| reply.start));
+            self.unanswered.push(peer);
+        }
+    }
+
+    fn note_distances(&mut self, &Request { peer, ref query, .. }: &Request) {
+        let distances = if let Query::FindNodes(distances) = query { &distances[..] } else { &[] };
+        let asked = distances.iter().map(|&distance| (peer, distance));
+        if self.responders.contains(&peer)
+            && asked.clone().all(|pair| self.answered_distances.contains(&pair))
+        {
+            self.repeaters.push(peer);
+        }
+        self.answered_distances.extend(asked);
+    }
+
     /// Notes how one of its requests ended.
     pub(super) fn note_reply(&mut self, request: &Request, reply: &Reply) {
         self.heard_from.extend(reply.records().map(|_| request.peer));
         match reply {
             Reply::Complete(records) => {
                 let peers = || records.iter().map(|record| record.peer());
+                self.note_distances(request);
                 let first = self.named.len();
                 self.named.extend(peers().chain([request.peer]));
                 self.replies.push(first..self.named.len());

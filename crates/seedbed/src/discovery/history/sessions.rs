@@ -1,8 +1,12 @@
-//! When each node last shook hands with each peer.
+//! When each node last shook hands with each peer, and when their session last worked.
 
+use super::History;
+use crate::discovery::observation::EndedRequest;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
+use seedbed_node::discovery::Origin;
+use std::net::SocketAddr;
 
 /// When a node last sent a handshake to one peer, and last accepted one from it.
 #[derive(Clone, Copy, Default)]
@@ -12,6 +16,10 @@ struct Handshakes {
     /// Whether the handshake that it sent crossed an opener from the peer. The node may then have dropped those keys,
     /// while the peer goes on using them.
     crossed_opener: bool,
+    /// When the node last challenged the peer.
+    challenged_at: Option<VirtualTime>,
+    /// The start and address of its last request to the peer, if that succeeded.
+    worked: Option<(VirtualTime, SocketAddr)>,
 }
 
 /// The latest handshakes of each node with each peer, in any boot.
@@ -26,6 +34,24 @@ impl Sessions {
 
     pub fn handshake_accepted(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
         self.0.entry((node, peer)).or_default().accepted_at = Some(now);
+    }
+
+    pub fn challenge_sent(&mut self, node: NodeId, peer: NodeId, now: VirtualTime) {
+        self.0.entry((node, peer)).or_default().challenged_at = Some(now);
+    }
+
+    pub fn request_ended(
+        &mut self,
+        peer: NodeId,
+        &EndedRequest { node, request, reply, .. }: &EndedRequest<'_>,
+    ) {
+        let worked = &mut self.0.entry((node, peer)).or_default().worked;
+        if !reply.is_complete() {
+            *worked = None;
+        } else if request.origin != Origin::Upkeep {
+            // A tap gives that origin to a reply that the node may not have read.
+            *worked = Some((request.started, request.to));
+        }
     }
 
     /// Notes that an opener has reached `node`, which `peer` sent at `sent_at`.
@@ -52,5 +78,25 @@ impl Sessions {
 
     fn of(&self, node: NodeId, peer: NodeId) -> Handshakes {
         self.0.get(&(node, peer)).copied().unwrap_or_default()
+    }
+}
+
+impl History {
+    /// When the session of `node` with `peer` last worked, if the node must still have had it at `time`.
+    pub fn session_worked_at(&self, node: NodeId, peer: NodeId, time: VirtualTime) -> Option<VirtualTime> {
+        let handshakes = self.sessions.of(node, peer);
+        let (worked_at, addr) = handshakes.worked?;
+        let lifetime = self[node].profile.session_lifetime.min(self[peer].profile.session_lifetime);
+        // Handshakes may still have been crossing around the time of that request.
+        let was_settled =
+            handshakes.challenged_at.is_none_or(|challenged| challenged + self.settling < worked_at);
+        let is_kept = was_settled
+            && time >= worked_at + self.settling
+            && time - worked_at < lifetime
+            && self[peer].addr == Some(addr)
+            && self.undisturbed(node, peer, worked_at)
+            // A forgery counts as one loss, and draws a challenge even from a node that survives that.
+            && !self.forged_since(node, peer, worked_at);
+        is_kept.then_some(worked_at)
     }
 }

@@ -29,8 +29,6 @@ pub(crate) struct TableEntry {
     pub ponged_at: Option<VirtualTime>,
     /// When the node last had a reason to think that it need not check on the peer.
     pub checked_at: VirtualTime,
-    /// When the node last challenged the peer.
-    pub challenged_at: Option<VirtualTime>,
     /// How many requests in a row have failed. Nodes differ in what counts and in what clears the count, so a check
     /// uses whichever bound is in the node's favour.
     pub failures_least: u32,
@@ -90,20 +88,8 @@ impl Addresses {
 impl History {
     /// Whether the peer has answered the node's ping, and has since given the node no reason to doubt it.
     pub fn is_trusted(&self, node: NodeId, peer: PeerTag, entry: &TableEntry) -> bool {
-        entry.ponged_at.is_some_and(|ponged_at| self.has_answered_since(node, peer, entry, ponged_at))
-    }
-
-    /// Whether the peer answered its last request at its present address, and nothing has disturbed the two since `start`.
-    pub fn has_answered_since(
-        &self,
-        node: NodeId,
-        peer: PeerTag,
-        entry: &TableEntry,
-        start: VirtualTime,
-    ) -> bool {
-        let is_reachable =
-            |peer: NodeId| self[peer].addr == entry.addr && self.undisturbed(node, peer, start);
-        entry.failures_most == 0 && self.node_of(peer).is_some_and(is_reachable)
+        let (Some(peer), Some(ponged_at)) = (self.node_of(peer), entry.ponged_at) else { return false };
+        entry.failures_most == 0 && self[peer].addr == entry.addr && self.undisturbed(node, peer, ponged_at)
     }
 
     pub(super) fn stored(&mut self, node: NodeId, peer: PeerTag, seq: u64, content: Digest) {
@@ -120,7 +106,6 @@ impl History {
             confirmed_at: None,
             ponged_at: None,
             checked_at: now,
-            challenged_at: None,
             failures_least: 0,
             failures_most: 0,
             has_ever_failed: false,
@@ -147,11 +132,5 @@ impl History {
         if let Some(entry) = self[node].table.get_mut(&peer) {
             entry.note_life(now);
         }
-    }
-
-    /// The entry for `peer` in the table of `node`.
-    pub(super) fn entry_mut(&mut self, node: NodeId, peer: NodeId) -> Option<&mut TableEntry> {
-        let tag = self[peer].tag()?;
-        self[node].table.get_mut(&tag)
     }
 }

@@ -10,6 +10,9 @@ use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RequestId};
 use std::net::SocketAddr;
 
+/// How far from the target's distance a lookup's further requests to one peer are taken to go.
+const FOLLOW_UP_REACH: u16 = 2;
+
 /// What a tap has shown of one boot of a node.
 #[derive(Default)]
 pub(crate) struct Wire {
@@ -42,6 +45,10 @@ struct EndedLookup {
 
 struct SeenRequest {
     request: Request,
+    /// Its deadline, on the node's unpaused clock.
+    due: VirtualTime,
+    /// When it was last sent.
+    sent_at: VirtualTime,
     resent: bool,
     answered: bool,
 }
@@ -49,6 +56,17 @@ struct SeenRequest {
 impl Wire {
     pub(super) fn requests_mut(&mut self) -> impl Iterator<Item = &mut Request> {
         self.requests.iter_mut().map(|seen| &mut seen.request)
+    }
+
+    /// Whether a recent request to this peer has had no reply.
+    pub(super) fn awaits(&self, peer: PeerTag) -> bool {
+        self.requests.iter().any(|seen| seen.request.peer == peer && !seen.answered)
+    }
+
+    /// Whether an opener or a request to this peer has been sent at this instant.
+    pub(super) fn has_sent_to(&self, peer: PeerTag, now: VirtualTime) -> bool {
+        self.openers.get(&peer).is_some_and(|series| series.last == now)
+            || self.requests.iter().any(|seen| seen.request.peer == peer && seen.sent_at == now)
     }
 
     fn position(&self, peer: PeerTag, wire_id: Digest) -> Option<usize> {
@@ -61,13 +79,19 @@ impl Wire {
 impl Member {
     pub fn opener_sent(&mut self, peer: PeerTag, now: VirtualTime) {
         let first = self.opening_since(peer, now).unwrap_or(now);
-        let ends_at = self.unpaused(now) + self.profile.settling;
+        let unpaused = self.unpaused(now);
+        let ends_at = unpaused + self.profile.settling;
         self.wire.openers.insert(peer, Series { first, last: now, ends_at });
-        self.lookups.iter_mut().for_each(|lookup| lookup.active_at = now);
+        self.lookups.iter_mut().for_each(|lookup| lookup.active_at = unpaused);
     }
 
     pub fn challenge_sent(&mut self, peer: PeerTag, now: VirtualTime) {
         self.wire.challenges.insert(peer, now);
+        // The tap can read a reply whose session a full cache has dropped. The node challenges that reply at once.
+        if self.crowding.overflowed_since(now - self.profile.settling) {
+            let unpaused = self.unpaused(now);
+            self.lookups.iter_mut().for_each(|lookup| lookup.forget_answer_on_wire(peer, unpaused));
+        }
     }
 
     /// Notes that a request was sent. Says whether it is new, and one that the node does not report itself.
@@ -82,11 +106,19 @@ impl Member {
     ) -> bool {
         self.forget_old(now);
         if let Some(index) = self.wire.position(peer, wire_id) {
-            self.wire.requests[index].resent = true;
+            let seen = &mut self.wire.requests[index];
+            (seen.sent_at, seen.resent) = (now, true);
             return false;
         }
-        let is_open = |wire_id| self.requests.iter().any(|open| open.peer == peer && open.wire_id == wire_id);
-        let (reported, may_be_reported) = (is_open(Some(wire_id)), is_open(None));
+        let reported = self.requests.iter().any(|open| open.peer == peer && open.wire_id == Some(wire_id));
+        let mut may_be_reported = false;
+        for open in self.requests.iter_mut().filter(|open| open.peer == peer) {
+            // An adapter cannot tell a commanded request from an equal one of the node's own, so their ids may be swapped.
+            if !reported && open.query == *query && !matches!(query, Query::FindNodes(_)) {
+                open.wire_id = None;
+            }
+            may_be_reported |= open.wire_id.is_none();
+        }
         let origin = match query {
             _ if reported => None,
             Query::Ping => Some(Origin::Liveness),
@@ -107,7 +139,8 @@ impl Member {
             progress: Progress::default(),
             answers: Vec::new(),
         };
-        self.wire.requests.push(SeenRequest { request, resent: false, answered: false });
+        let due = self.unpaused(now) + self.profile.request_deadline;
+        self.wire.requests.push(SeenRequest { request, due, sent_at: now, resent: false, answered: false });
         !reported
     }
 
@@ -151,17 +184,24 @@ impl Member {
         now: VirtualTime,
     ) -> Option<LookupId> {
         let may_ask = |target: PeerTag| peer.log_distance(target).is_none_or(|far| distances.contains(&far));
-        let mut askers = Vec::new();
-        for lookup in self.lookups.iter_mut().filter(|lookup| may_ask(lookup.target)) {
+        // A lookup may go on to ask a peer that has answered for other distances.
+        let may_follow_up = |lookup: &Lookup| {
+            let far = peer.log_distance(lookup.target).unwrap_or(0);
+            let is_near = |distance: &u16| (1..=FOLLOW_UP_REACH).contains(&distance.abs_diff(far));
+            lookup.responders.contains(&peer) && distances.iter().all(is_near)
+        };
+        let (unpaused, mut askers) = (self.unpaused(now), Vec::new());
+        for lookup in self.lookups.iter_mut().filter(|lookup| may_ask(lookup.target) || may_follow_up(lookup))
+        {
             lookup.unanswered.push(peer);
-            lookup.active_at = now;
+            lookup.active_at = unpaused;
             askers.push(lookup);
         }
         let [lookup] = &askers[..] else { return None };
         let may_be_left_over =
             self.wire.ended_lookups.iter().any(|ended| may_ask(ended.target) && ended.busy.contains(&peer));
         // A request to the target itself looks like the fetch of a record.
-        (lookup.target != peer && !may_be_left_over).then_some(lookup.id)
+        (lookup.target != peer && may_ask(lookup.target) && !may_be_left_over).then_some(lookup.id)
     }
 
     /// When the series of openers to a peer began, if it had not ended by `time`.
@@ -200,6 +240,7 @@ impl Member {
             && !seen.resent
             && !over_parts_limit
             && !has_challenged
+            && !self.may_have_escaped_tap_since(started)
             && !self.wire.requests.iter().any(has_timed_out)
     }
 
@@ -207,7 +248,8 @@ impl Member {
     fn forget_old(&mut self, now: VirtualTime) {
         let is_recent = |time: VirtualTime| now <= time + self.profile.request_deadline;
         self.wire.ended_lookups.retain(|lookup| is_recent(lookup.ended));
-        self.wire.requests.retain(|seen| is_recent(seen.request.started));
+        let unpaused = self.unpaused(now);
+        self.wire.requests.retain(|seen| unpaused <= seen.due);
     }
 
     /// Completes what is known of a lookup that has just ended.
@@ -362,5 +404,58 @@ mod tests {
             .end(ping, complete([]))
             .wait(secs(60))
             .holds();
+    }
+
+    #[test]
+    fn a_reply_that_a_full_cache_could_not_read_does_not_bind() {
+        let challenged = |session_limit| {
+            let mut fixture = Fixture::with(Check::LookupFindsClosest, Profile { session_limit, ..PROFILE });
+            let lookup = fixture.look_up(ADA, BOB);
+            let request = fixture.ask_on_wire(ADA, DEE, towards_bob(DEE));
+            fixture.chat(ADA, DEE).chat(ADA, BOB).reply_on_wire(request, &[CAL]);
+            end_lookup(fixture.emit(ADA, Event::Wire(WireEvent::ChallengeSent { peer: tag(DEE) })), lookup);
+            fixture
+        };
+        challenged(Some(1)).undecided();
+        challenged(Some(2)).fails(LEFT_OUT);
+    }
+
+    #[test]
+    fn a_request_that_is_sent_again_after_a_pause_is_not_a_new_one() {
+        let mut fixture =
+            Fixture::with(Check::LookupSound, Profile { lookup_parallelism: Some(1), ..PROFILE });
+        fixture.look_up(ADA, BOB);
+        let request = fixture.ask_on_wire(ADA, DEE, towards_bob(DEE));
+        fixture.pause(ADA, 2 * REQUEST_DEADLINE).send_on_wire(request, towards_bob(DEE));
+        fixture.ask_on_wire(ADA, CAL, towards_bob(CAL));
+        fixture.holds();
+    }
+
+    #[test]
+    fn a_pause_does_not_excuse_a_lookup_but_a_stall_does() {
+        let halted = |halt: for<'a> fn(&'a mut Fixture, NodeId, std::time::Duration) -> &'a mut Fixture| {
+            let mut fixture =
+                Fixture::with(Check::LookupFindsClosest, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let lookup = fixture.look_up(ADA, BOB);
+            let request = halt(&mut fixture, ADA, millis(1)).ask_on_wire(ADA, DEE, towards_bob(DEE));
+            end_lookup(fixture.reply_on_wire(request, &[CAL]), lookup);
+            fixture
+        };
+        halted(Fixture::pause).fails(LEFT_OUT);
+        halted(Fixture::stall).undecided();
+    }
+
+    #[test]
+    fn a_commanded_ping_may_have_been_given_the_id_of_the_nodes_own() {
+        let unanswered = |own_ping_to| {
+            let mut fixture = Fixture::of(Check::ReplyMatchesRequest);
+            let commanded = fixture.ask_with(Ticket(1), ADA, BOB);
+            fixture.send_on_wire(commanded, Query::Ping).ask_on_wire(ADA, own_ping_to, Query::Ping);
+            let pong = fixture.send(BOB, ADA, kind::Pong, vec![]);
+            fixture.deliver(&pong).end(commanded, complete([]));
+            fixture
+        };
+        unanswered(BOB).undecided();
+        unanswered(CAL).fails("a request took another's reply");
     }
 }

@@ -56,7 +56,7 @@ impl Races {
     pub fn see(&mut self, seen: Observation<'_>, history: &History) {
         match seen {
             Observation::Sent(datagram) => self.sent(datagram, history),
-            Observation::Delivered { datagram, again } => self.delivered(datagram, again, history),
+            Observation::Delivered { datagram, again, .. } => self.delivered(datagram, again, history),
             Observation::Booted { node, .. } => self.count(Race::Restart, history[node].boots > 0),
             Observation::Crashed { node, .. } => self.crashed(node, history),
             _ => {}

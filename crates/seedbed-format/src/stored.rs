@@ -102,6 +102,28 @@ pub(crate) fn shortened(mut entry: Entry) -> Entry {
     entry
 }
 
+impl Entry {
+    /// The entry with each long text or value cut, and the digest of the whole in place of the rest. Entries that differ
+    /// still do.
+    #[must_use]
+    pub fn abridged(mut self) -> Self {
+        const BYTES_MAX: usize = 8 << 10;
+        if let What::Publish(_, bytes, _) = &mut self.what
+            && bytes.len() > BYTES_MAX
+        {
+            let Digest(digest) = Digest::of(bytes);
+            bytes.splice(BYTES_MAX.., digest);
+        }
+        if let What::Command(text) | What::Event(text) | What::Publish(_, _, text) = &mut self.what
+            && text.len() > BYTES_MAX
+        {
+            *text =
+                format!("{}, with the hash {:.16}", clipped_to(text, BYTES_MAX), Digest::of(text.as_bytes()));
+        }
+        self
+    }
+}
+
 /// The last of `entries`, as many as there is room for. Each may quote a node's event.
 pub(crate) fn last_that_fit(mut entries: Vec<Entry>) -> Vec<Entry> {
     const BYTES_MAX: usize = 320 << 10;

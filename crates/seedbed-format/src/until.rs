@@ -6,8 +6,9 @@ use crate::{Failure, Former, Signature};
 
 /// The failure at which an attempt stops. Up to that point, the choice makes no difference to the event log.
 ///
-/// An attempt can go on past a monitor's or a window's failure, and past a node's panic, which is then a crash. Any
-/// other failure ends it, as does [`FAILURES_MAX`](Self::FAILURES_MAX).
+/// An attempt can go on past a monitor's or a window's failure, and past a node's panic, which is then a crash. A failure
+/// of the scenario's own code, such as a missed wait, ends that code, and the attempt once no window is open. Any other
+/// failure ends it at once, as does [`FAILURES_MAX`](Self::FAILURES_MAX).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub enum Until {

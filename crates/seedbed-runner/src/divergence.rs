@@ -7,6 +7,7 @@
 
 use std::ops::Range;
 
+use seedbed_format::encoding::tagged;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Attempt, Divergence, Ending, LogSummary, Side};
 
@@ -19,6 +20,8 @@ const PAIRS: usize = 6;
 const CONTEXT: usize = 20;
 /// Entries kept from the window when the difference does not recur here.
 const UNLOCATED_ENTRIES_MAX: usize = 20_000;
+/// The most bytes that those may take.
+const UNLOCATED_BYTES_MAX: usize = 8 << 20;
 
 /// An attempt, and the event log that it had.
 #[derive(Debug)]
@@ -89,7 +92,13 @@ impl Runner {
                 if logged == divergence.window {
                     let sides = [&mut divergence.first, &mut divergence.second];
                     if let Some(side) = sides.into_iter().find(|side| side.log.hash == one.log_hash) {
-                        side.entries = ones.into_iter().take(UNLOCATED_ENTRIES_MAX).collect();
+                        let mut bytes = 0;
+                        let fits = |entry: &Entry| {
+                            bytes += tagged::encode(entry).len();
+                            bytes <= UNLOCATED_BYTES_MAX
+                        };
+                        side.entries =
+                            ones.into_iter().take(UNLOCATED_ENTRIES_MAX).take_while(fits).collect();
                     }
                 }
                 continue;
@@ -115,8 +124,9 @@ impl Runner {
         let indices = window.start.saturating_sub(CONTEXT as u64)..window.end.saturating_add(CONTEXT as u64);
         let log = Some(Filter { indices, payloads: true, ..Filter::default() });
         let mut entries = Vec::new();
-        let ending =
-            self.attempt_on(on, &Attempt { log, ..attempt.clone() }, &mut |entry| entries.push(entry))?;
+        let ending = self.attempt_on(on, &Attempt { log, ..attempt.clone() }, &mut |entry| {
+            entries.push(entry.abridged())
+        })?;
         Ok((ending, entries))
     }
 }

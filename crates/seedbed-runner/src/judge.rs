@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use seedbed_format::protocol::Usage;
-use seedbed_format::{Attempt, Choices, Ending, Evidence, Extent, Run, Strategy, Trace, Verdict};
+use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Extent, Run, Strategy, Trace, Verdict};
 
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
@@ -85,17 +85,13 @@ impl Runner {
         let ending = self.attempt(&attempt, drop)?;
         let cpu = self.usage.cpu;
 
-        let execution = Execution::new("the run", &attempt, &ending);
         let evidence = match ending.conclusion.failure() {
-            None if self.withheld().is_empty() => Evidence::Passed(execution.log),
-            None => {
-                let again = self.attempt_on(On::Second, &attempt, &mut drop)?;
-                if again.log_hash != ending.log_hash {
-                    on_alarm(&FailureAlarm { check: None, log_hash: ending.log_hash });
-                }
-                let divergence = self.compare(&execution, &Execution::new("its repeat", &attempt, &again))?;
-                divergence.map_or(Evidence::Passed(execution.log), Evidence::Diverged)
-            }
+            None => match self
+                .repeat_if_unguarded(&attempt, &ending, || on_alarm(&FailureAlarm::of_repeat(&ending)))?
+            {
+                Some(divergence) => Evidence::Diverged(divergence),
+                None => Evidence::Passed((&ending).into()),
+            },
             Some(failure) => {
                 let alarm = FailureAlarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
                 on_alarm(&alarm);
@@ -110,6 +106,27 @@ impl Runner {
             }
         };
         Ok(self.judged(self.trace(run, evidence), ending, cpu))
+    }
+
+    /// Repeats an attempt if the kernel withholds a guard, and says how the logs differ. `on_difference` is called
+    /// before that is looked into.
+    pub(crate) fn repeat_if_unguarded(
+        &mut self,
+        attempt: &Attempt,
+        ending: &Ending,
+        on_difference: impl FnOnce(),
+    ) -> Result<Option<Box<Divergence>>, Error> {
+        if self.withheld().is_empty() {
+            return Ok(None);
+        }
+        let again = self.execute(On::Second, attempt, &mut drop)?;
+        if again.log_hash != ending.log_hash {
+            on_difference();
+        }
+        self.compare(
+            &Execution::new("the run", attempt, ending),
+            &Execution::new("its repeat", attempt, &again),
+        )
     }
 
     /// The verdict of `trace`, with the counts of the attempt that went furthest. `cpu` is the share of the run itself.

@@ -6,19 +6,31 @@
 use std::time::Duration;
 
 use seedbed_format::protocol::Limits;
-use seedbed_format::{RaisedLimits, Trace, Until};
+use seedbed_format::{Attempt, RaisedLimits, Trace, Until};
 
 use crate::{Error, Runner};
 
+/// What a replay needs to hold one decision, index it and record it again.
+const DECISION_BYTES: u64 = 512;
+
+/// The memory for an attempt of a run that has this `limit`. A schedule, a survey and a log are seedbed's own needs, so a
+/// run that fits must not lose its replay to them. The last two grow with the run, and get as much again as it has.
+fn memory_for(attempt: &Attempt, limit: u64) -> u64 {
+    let decisions = attempt.choices.schedule().map_or(0, |schedule| schedule.decisions.len() as u64);
+    let description = if attempt.survey.is_some() || attempt.log.is_some() { limit } else { 0 };
+    limit.saturating_add(decisions * DECISION_BYTES).saturating_add(description)
+}
+
 impl Runner {
-    /// The limits on an attempt of this scenario.
-    pub(crate) fn limits(&self, scenario: &str) -> Limits {
+    /// The limits on an attempt.
+    pub(crate) fn limits(&self, attempt: &Attempt) -> Limits {
+        let scenario = &attempt.run.scenario;
         let RaisedLimits { time, memory } = self.raised_limits(scenario);
         let time = self.options.wall_limit.or(time);
         Limits {
             cpu: self.time_limit(scenario).saturating_add(self.extra_cpu),
             stuck: time.unwrap_or(Limits::default().stuck),
-            memory: memory.unwrap_or(self.options.memory_limit),
+            memory: memory_for(attempt, memory.unwrap_or(self.options.memory_limit)),
         }
     }
 

@@ -107,7 +107,7 @@ pub struct Runner {
 impl Runner {
     /// Starts `build`, and learns its scenarios.
     pub fn start(build: &Build, options: Options) -> Result<Self, Error> {
-        let (server, hello) = Server::start(build, &options.wrapper, &options.cancel)?;
+        let (server, hello) = Server::start(build, &options)?;
         let version = server.version();
         let servers = [Some(server), None];
         Ok(Self {
@@ -222,14 +222,14 @@ impl Runner {
         on_entry: &mut dyn FnMut(Entry),
     ) -> Result<Ending, Error> {
         let unshared = matches!(on, On::SecondUnshared) && self.hello.shared.is_some();
-        let mut terms = Terms { limits: self.limits(&attempt.run.scenario), log_filter, unshared };
+        let mut terms = Terms { limits: self.limits(attempt), log_filter, unshared };
         if unshared && !self.shared_functions().is_empty() {
             terms.limits.cpu = terms.limits.cpu.saturating_mul(UNSHARED_SLOWDOWN);
         }
         let slot = usize::from(!matches!(on, On::First));
         let mut server = match self.servers[slot].take().filter(Server::is_alive) {
             Some(server) => server,
-            None => Server::start(&self.build, &self.options.wrapper, &self.options.cancel)?.0,
+            None => Server::start(&self.build, &self.options)?.0,
         };
         let mut progress = Progress::new(self.options.shortest_hang);
         let result = server.execute(&terms, attempt, on_entry, |time| {

@@ -1,18 +1,28 @@
 //! One running copy of a build, which forks a process for each attempt.
 
-use std::ffi::OsString;
+mod channel;
+
 use std::fs;
 use std::io::{self, BufReader};
-use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::process::{Child, Command};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
 
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, AttemptResult, Hello, ProtocolError, Terms, Version};
 use seedbed_format::{Attempt, VirtualTime};
 
-use crate::{Build, Error};
+use self::channel::Channel;
+use crate::{Build, Error, Options};
 
-/// Stops, from any thread, every runner whose [`Options`](crate::Options) hold a clone of it.
+/// How long a build may take to start, at least and by default. It starts in milliseconds, unless a constructor waits.
+const START_MIN: Duration = Duration::from_secs(10);
+const START_DEFAULT: Duration = Duration::from_secs(30);
+/// A build enforces an attempt's limits itself, and reports progress meanwhile. It is given up if it says nothing for this
+/// much longer than those limits.
+const SILENCE_MARGIN: Duration = Duration::from_secs(30);
+
+/// Stops, from any thread, every runner whose [`Options`] hold a clone of it.
 ///
 /// Cancelling cannot be undone: those runners answer [`Error::Cancelled`] from then on.
 #[derive(Clone, Debug, Default)]
@@ -47,30 +57,31 @@ impl Cancel {
 #[derive(Debug)]
 pub(crate) struct Server {
     process: Arc<Mutex<Child>>,
-    requests: ChildStdin,
-    replies: BufReader<ChildStdout>,
+    requests: Channel,
+    replies: BufReader<Channel>,
     version: Version,
 }
 
 impl Server {
-    pub(crate) fn start(
-        build: &Build,
-        wrapper: &[OsString],
-        cancel: &Cancel,
-    ) -> Result<(Self, Hello), Error> {
+    pub(crate) fn start(build: &Build, options: &Options) -> Result<(Self, Hello), Error> {
+        let Options { wrapper, cancel, wall_limit, .. } = options;
+        let unstartable = |error| Error::Unstartable(build.path().into(), error);
+        let patience = wall_limit.map_or(START_DEFAULT, |limit| limit.max(START_MIN));
+        let (requests, stdin) = Channel::new(patience).map_err(unstartable)?;
+        let (replies, stdout) = Channel::new(patience).map_err(unstartable)?;
         let mut words = wrapper.iter().map(AsRef::as_ref).chain([build.path().as_os_str()]);
-        let mut process = Command::new(words.next().expect("the build is always there"))
+        let process = Command::new(words.next().expect("the build is always there"))
             .args(words)
             // A build ignores this. Any other test executable lists its tests instead of running them.
             .arg("--list")
             .env(protocol::SERVE, "1")
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
+            .stdin(stdin)
+            .stdout(stdout)
             .spawn()
-            .map_err(|error| Error::Unstartable(build.path().into(), error))?;
+            .map_err(unstartable)?;
         let mut server = Self {
-            requests: process.stdin.take().expect("stdin is piped"),
-            replies: BufReader::with_capacity(1 << 16, process.stdout.take().expect("stdout is piped")),
+            requests,
+            replies: BufReader::with_capacity(1 << 16, replies),
             process: Arc::new(Mutex::new(process)),
             version: Version::Current,
         };
@@ -88,6 +99,12 @@ impl Server {
                 Some(advice) => Error::Unusable(build.path().into(), io::Error::other(advice)),
                 None => Error::Protocol(build.path().into(), ProtocolError::NotABuild),
             }),
+            Err(ProtocolError::Io(error)) if error.kind() == io::ErrorKind::TimedOut => {
+                let why = format!(
+                    "{error} after it was started; does code that runs before `main` wait for something?"
+                );
+                Err(Error::Protocol(build.path().into(), ProtocolError::Io(io::Error::other(why))))
+            }
             Err(error) => Err(Error::Protocol(build.path().into(), error)),
         }
     }
@@ -114,6 +131,8 @@ impl Server {
         on_entry: &mut dyn FnMut(Entry),
         on_progress: impl FnMut(VirtualTime),
     ) -> Result<AttemptResult, ProtocolError> {
+        let patience = terms.limits.cpu.saturating_add(terms.limits.stuck).saturating_add(SILENCE_MARGIN);
+        (self.requests.patience, self.replies.get_mut().patience) = (patience, patience);
         protocol::send_attempt(&mut self.requests, self.version, terms, attempt)?;
         protocol::receive_result(&mut self.replies, on_entry, on_progress)
     }

@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use seedbed_format::{Digest, Evidence, RunOutcome};
+use seedbed_format::{Digest, Ending, Evidence, RunOutcome};
 use serde::{Deserialize, Serialize};
 
 /// How often a run may hang or die before its verdict is `inconclusive`.
@@ -20,6 +20,11 @@ pub struct FailureAlarm {
 }
 
 impl FailureAlarm {
+    /// The alarm for a pass whose repeat had another event log.
+    pub(crate) fn of_repeat(pass: &Ending) -> Self {
+        Self { check: None, log_hash: pass.log_hash }
+    }
+
     /// Whether a try that did not finish, for this reason, had raised an alarm. Only the text of a reason is stored.
     pub fn is_named_in(reason: &str) -> bool {
         reason.split_once("the check `").is_some_and(|(_, rest)| rest.contains("` failed"))

@@ -46,9 +46,8 @@ impl Stage<'_> {
         let mut sim = ManuallyDrop::new(Sim::new(self));
         sometimes.iter().for_each(|name| sim.sometimes(name, false));
         let played = catch_unwind(AssertUnwindSafe(|| {
-            sim.proceed()?;
-            script(&mut sim)?;
-            sim.finish()
+            _ = sim.proceed().and_then(|()| script(&mut sim)).and_then(|()| sim.finish());
+            sim.outlast_scenario()
         }));
         // A `Stopped` is only a signal: whatever made it has stored the conclusion already.
         if let Some(StrategyError(reason)) = played.as_ref().err().and_then(|panic| panic.downcast_ref()) {
@@ -63,7 +62,7 @@ impl Stage<'_> {
                 nodes: Vec::new(),
                 location: sim.world.host.panic_location(),
             };
-            sim.world.fail(failure);
+            sim.world.fail_for_good(failure, None);
         }
         sim.ending()
     }

@@ -223,3 +223,34 @@ fn no_failure_is_reported_without_a_replay_or_dropped_because_it_does_not_recur(
         assert!(failed < 45 && diverged.count() > 45, "{failed} of 200 failed");
     }
 }
+
+#[test]
+fn a_failure_of_a_run_that_barely_fits_in_memory_is_replayed() {
+    let project = Project::new();
+    let run = |limit: u32| run(&project, &format!("--set restarts=40000 --memory-limit {limit}"));
+    let least = (8..200).step_by(2).find(|&limit| {
+        let said = run(limit);
+        said.status == 100 || said.stderr.contains("the check `says 0` failed")
+    });
+    run(least.unwrap()).exits(100);
+}
+
+/// Misses its wait, and a window then fails or is left open.
+#[seedbed::scenario(params(later = 0))]
+fn misses_a_wait(sim: &mut Sim<Servant>) -> Outcome {
+    let (node, later) = (sim.start("ada", ()), sim.param("later")?);
+    sim.never("says 1", event!(1)).over(..secs(10));
+    sim.never("says 2", event!(2)).over(..);
+    sim.command_within(node, Order::Say(later), secs(5)..secs(6));
+    sim.wait(event!(3)).within(secs(1)).map(drop)
+}
+
+#[test]
+fn a_known_missed_wait_is_green_only_if_the_open_windows_hold() {
+    let project = Project::new();
+    let run = |more: &str| project.run(&format!("misses_a_wait --seed 0 {more}"));
+    list(&project, &run("").exits(100));
+    run("--known known.toml").exits(0).says("Not judged in full: the window \"says 2\"");
+    let said = run("--known known.toml --set later=1").exits(100);
+    replay_all(&project, &said, "--shrunk");
+}

@@ -61,3 +61,10 @@ fn a_limit_on_address_space_is_named_with_its_remedy() {
         Project::new().sh(&line).exits(2).says(&format!("`ulimit {limit} unlimited`"));
     }
 }
+
+#[test]
+fn a_build_that_never_answers_is_given_up() {
+    let project = Project::new();
+    project.sh("printf '#!/bin/sh\\nread line\\n' >silent && chmod +x silent").exits(0);
+    project.sh("seedbed run any --build ./silent --wall-limit 1s").exits(2).says("it was silent for 10s");
+}

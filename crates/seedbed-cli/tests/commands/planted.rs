@@ -212,8 +212,15 @@ fn lucky(sim: &mut Sim<Asker>) -> Outcome {
 fn untaken(sim: &mut Sim<Asker>) -> Outcome {
     if sim.now() > VirtualTime::ZERO {
         sim.sometimes("the branch is taken", true);
+        note_a_retry(sim);
     }
+    #[cfg(not(test))]
+    sim.sometimes("it is compiled out", true);
     Ok(())
+}
+
+fn note_a_retry(sim: &mut Sim<Asker>) {
+    sim.sometimes("a retry completes", true);
 }
 
 /// Fails at any restart, but has none in its first ten seconds. Then it allows them, or declares one.
@@ -240,5 +247,45 @@ fn latecomers(sim: &mut Sim<Asker>) -> Outcome {
     sim.run_for(secs(1))?;
     let (bob, _) = (sim.start("bob", Flaw::None), sim.start("cy", Flaw::None));
     sim.command(ada, sim.view().address(bob));
+    sim.run_for(secs(1))
+}
+
+/// Seed 0 fails after some work, and every other is rejected at once.
+#[seedbed::scenario]
+fn rejects_later_seeds(sim: &mut Sim<Asker>) -> Outcome {
+    if sim.seed() > 0 {
+        return Err(sim.reject("this seed makes no sense"));
+    }
+    (0..100_000_000u32).for_each(|step| _ = std::hint::black_box(step));
+    sim.check("adds up", false)
+}
+
+#[seedbed::scenario(faults = [swap_addresses])]
+fn swapped(sim: &mut Sim<Asker>) -> Outcome {
+    let (ada, _) = (sim.start("ada", Flaw::None), sim.start("bob", Flaw::None));
+    let address = sim.view().address(ada);
+    sim.run_for(secs(60))?;
+    sim.check("stays put", sim.view().address(ada) == address)
+}
+
+/// Every event has a megabyte, and a real coin.
+struct Bulky;
+
+impl Node for Bulky {
+    type Config = ();
+    type Command = ();
+    type Event = String;
+
+    fn boot((): &(), cx: &mut Context<String>) -> Self {
+        (0..25).for_each(|_| cx.emit(&format!("{}{}", "x".repeat(1 << 20), hardware_random())));
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<String>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario]
+fn bulky(sim: &mut Sim<Bulky>) -> Outcome {
+    sim.start("ada", ());
     sim.run_for(secs(1))
 }

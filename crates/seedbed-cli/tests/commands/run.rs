@@ -113,7 +113,10 @@ fn a_kernel_that_withholds_a_guard_is_named_and_every_pass_is_repeated() {
         let mut runner =
             Runner::start(&Build::open(&project.path("build")).unwrap(), Options::default()).unwrap();
         let leaky = Series::new("leaks_and_passes", Seeds::only(1)).run(1);
-        assert_eq!(runner.try_run(&leaky).unwrap().verdict.outcome, RunOutcome::Diverged);
+        for strategy in [leaky.strategy, seedbed_format::Strategy::Exhaustive] {
+            let run = seedbed_format::Run { strategy, ..leaky.clone() };
+            assert_eq!(runner.try_run(&run).unwrap().verdict.outcome, RunOutcome::Diverged);
+        }
     };
     std::thread::spawn(in_a_container).join().unwrap();
 }

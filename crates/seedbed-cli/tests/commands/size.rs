@@ -118,3 +118,13 @@ fn a_huge_message_and_too_many_last_events_are_cut() {
     let kept = Artifact::of_one(shrunk, events.clone()).last_events;
     assert!((1000..events.len() / 2).contains(&kept.len()) && events.ends_with(&kept));
 }
+
+#[test]
+fn a_divergence_among_huge_events_has_a_small_file_that_shows_it() {
+    let project = Project::new();
+    let file =
+        project.path(project.run("bulky --seed 0").exits(107).last("verdict")["artifact"].as_str().unwrap());
+    assert!(file.metadata().unwrap().len() < 1 << 20);
+    let seedbed_format::Evidence::Diverged(found) = Trace::read(&file).unwrap().evidence else { panic!() };
+    assert!(found.at.is_some() && found.first.entries != found.second.entries);
+}

@@ -35,3 +35,11 @@ fn the_log_shows_published_values() {
     let log = project.sh(&format!("seedbed log {file} --to 1s")).exits(0).stdout;
     assert!(log.contains("published role = Leader { term: 1 }\n"), "{log}");
 }
+
+#[test]
+fn a_swap_of_addresses_is_told() {
+    Project::new()
+        .run("swapped --seeds 0..50 --fail-fast")
+        .exits(100)
+        .says("swapped addresses while they were down");
+}

@@ -11,8 +11,9 @@ pub use divergence::{difference, parting};
 #[cfg(feature = "cli")]
 pub(crate) use divergence::{unseen_difference, where_they_differ};
 
-use crate::Status;
 use crate::text::{command, counted, printable, run_title};
+use crate::{Names, Status};
+use seedbed_format::schedule::{Action, Decision, Redeployment, Step};
 use seedbed_format::{Artifact, Evidence, Extent, Failure, FailureSummary, Location, Trace, Vec1};
 use std::path::Path;
 use std::{env, fs};
@@ -133,10 +134,34 @@ fn failure(artifact: &Artifact) -> String {
         ""
     };
     format!(
-        "{text}\n{size} (marked *). Times are virtual.\n{budget}{}\n{}",
+        "{text}\n{size} (marked *). Times are virtual.\n{budget}{}\n{}{}",
         other_instance(artifact),
-        events::tell(artifact)
+        events::tell(artifact),
+        changes_of_address(artifact)
     )
+}
+
+/// A note for each decision that changed a node's address while it was down. The log shows only crashes and boots.
+fn changes_of_address(Artifact { shrunk, .. }: &Artifact) -> String {
+    let names = Names::new(&shrunk.participants);
+    let note = |decision| match decision {
+        Decision::Step(Step { action: Action::Redeploy { node, how, .. }, .. }) => match how {
+            Redeployment::SwapAddresses(other) => Some(format!(
+                "{} and {} swapped addresses while they were down",
+                names.of(node),
+                names.of(other)
+            )),
+            Redeployment::MapAddress => {
+                Some(format!("{} came back with IPv4-mapped addresses", names.of(node)))
+            }
+            Redeployment::Upgrade => None,
+        },
+        _ => None,
+    };
+    let schedule =
+        shrunk.schedule.whole().filter(|_| shrunk.schedule.decisions() <= Artifact::TOLD_DECISIONS_MAX);
+    let notes = schedule.into_iter().flat_map(|schedule| schedule.decisions.stream()).filter_map(note);
+    notes.map(|note| format!("  note: {}\n", printable(&note))).collect()
 }
 
 /// Says so if the shrunk schedule fails among other nodes, or with other values, than the run did.

@@ -97,6 +97,12 @@ impl Runner {
             let endings = self.execute_batch(&batch, &mut helpers)?;
             for (attempt, ending) in batch.iter().zip(&endings) {
                 let Ok(ending) = ending else { continue };
+                let raise = || _ = on_alarm.take().map(|on_alarm| on_alarm(&FailureAlarm::of_repeat(ending)));
+                if ending.conclusion == Conclusion::Passed
+                    && let Some(divergence) = self.repeat_if_unguarded(attempt, ending, raise)?
+                {
+                    return Ok(self.trace(run, Evidence::Diverged(divergence)).into());
+                }
                 findings.add(attempt, ending);
                 if let Some(failure) = ending.conclusion.failure()
                     && let Some(on_alarm) = on_alarm.take()

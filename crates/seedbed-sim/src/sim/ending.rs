@@ -6,6 +6,7 @@ use crate::record::{COUNTED, SEND_TAG};
 use crate::{Launch, View};
 use seedbed_format::schedule::Decisions;
 use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
+use std::cell::Cell;
 use std::time::Duration;
 
 /// The revision of the simulator's rules. Raise it when a change gives old schedules another meaning.
@@ -25,10 +26,7 @@ impl<L: Launch> Sim<L> {
         if self.now() < self.world.scheduler.commands.end {
             self.run_until(self.world.scheduler.commands.end)?;
         }
-        while awaited.get() > 0 {
-            self.advance(TimeLimit::Time(VirtualTime::NEVER), || awaited.get() == 0)?;
-            self.run_for(Duration::ZERO)?;
-        }
+        self.await_alarms(&awaited)?;
         self.monitors.finish(View(&self.world));
         self.monitors.apply_requests(&mut self.world, &mut self.coverage);
         self.dispatch();
@@ -50,6 +48,26 @@ impl<L: Launch> Sim<L> {
         self.proceed()
     }
 
+    /// Judges to their end the windows and deadlines that were open when a failure ended the scenario.
+    pub(crate) fn outlast_scenario(&mut self) -> Outcome {
+        let awaited = self.monitors.alarms.note_scenario_returned();
+        if awaited.get() == 0 || !self.world.resume_without_scenario() {
+            return Ok(());
+        }
+        self.dispatch();
+        self.finish_turn();
+        self.run_for(Duration::ZERO)?;
+        self.await_alarms(&awaited)
+    }
+
+    fn await_alarms(&mut self, awaited: &Cell<usize>) -> Outcome {
+        while awaited.get() > 0 {
+            self.advance(TimeLimit::Time(VirtualTime::NEVER), || awaited.get() == 0)?;
+            self.run_for(Duration::ZERO)?;
+        }
+        Ok(())
+    }
+
     /// A node that boots is always checked, at least for panics and escapes.
     fn checked_nothing(&self) -> bool {
         let view = self.view();
@@ -69,6 +87,9 @@ impl<L: Launch> Sim<L> {
             if count > 0 {
                 coverage.reached.insert(name.into(), count);
             }
+        }
+        if !self.world.failures.has_ended_scenario {
+            coverage.open_windows.clear();
         }
         let extent = self.world.failures.extent(self.world.conclusion.as_ref());
         let conclusion =

@@ -142,7 +142,8 @@ impl<L: Launch> Window<'_, L> {
         if has_old_opener {
             phase = Phase::Scheduled(sim.now());
         }
-        let guard = Guard { name, location, violation, witnesses, length, phase, has_old_opener };
+        let guard =
+            Guard { name, location, is_unjudged: false, violation, witnesses, length, phase, has_old_opener };
         sim.add_check(guard, start, || false);
     }
 }
@@ -156,6 +157,8 @@ struct Guard<E> {
     witnesses: Vec<Test<E>>,
     length: Duration,
     phase: Phase<E>,
+    /// Whether it closed without a witness after a failure had ended the scenario.
+    is_unjudged: bool,
     /// Whether its opener had held before it was added.
     has_old_opener: bool,
 }
@@ -240,6 +243,8 @@ impl<E: Message> Guard<E> {
     fn close(&mut self, review: &mut Review<'_>) {
         self.phase = Phase::Closed;
         match self.complaint(review.view) {
+            // The rest of the scenario might have brought what is missing.
+            Some(_) if review.view.0.failures.has_ended_scenario => self.is_unjudged = true,
             Some((cause, reason)) => self.fail(cause, format!("in the window, {reason}"), Vec::new(), review),
             None => review.log(&self.name, RecordKind::CheckHeld),
         }
@@ -331,5 +336,8 @@ impl<E: Message> Monitor<E> for Guard<E> {
     fn report(&self, coverage: &mut Coverage) {
         let opened = matches!(self.phase, Phase::Open(_) | Phase::Closed);
         *coverage.exercised.entry(self.name.clone()).or_default() += u64::from(opened);
+        if self.is_unjudged || !matches!(self.phase, Phase::Closed) {
+            coverage.open_windows.insert(self.name.clone());
+        }
     }
 }

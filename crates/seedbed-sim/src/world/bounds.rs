@@ -101,7 +101,7 @@ impl World {
     /// Ends the run, since going on would only let the runaway grow.
     #[cold]
     fn fail_bound(&mut self, node: NodeId, cause: &str, excess: &str) {
-        self.fail(Failure {
+        let failure = Failure {
             check: CHECK.into(),
             cause: cause.into(),
             circumstances: Vec::new(),
@@ -109,6 +109,7 @@ impl World {
             message: format!("{} {excess}", self.nodes[node.index()].name),
             nodes: vec![node],
             location: None,
-        });
+        };
+        self.fail_for_good(failure, None);
     }
 }

@@ -19,7 +19,9 @@ pub(crate) struct Failures {
     /// The first failure with each signature, in order.
     distinct: Vec<Distinct>,
     /// Whether one of them was a failure that the scenario's code cannot go on from.
-    has_ended_scenario: bool,
+    pub has_ended_scenario: bool,
+    /// Present if the world itself can go on after that failure. It says whether the attempt is to stop there.
+    stops_with_scenario: Option<bool>,
     /// Whether the attempt stopped at a failure only because it was asked to.
     pub could_go_on: bool,
     /// The hash of the log up to each distinct failure, unless the attempt stops at its first.
@@ -70,7 +72,7 @@ impl Failures {
 }
 
 impl World {
-    /// Ends the run with a failure that it cannot go on from, unless it has ended already.
+    /// Ends the scenario with a failure that its code cannot go on from, unless the run has ended already.
     pub fn fail(&mut self, failure: Failure) {
         self.fail_as(failure, None);
     }
@@ -78,10 +80,31 @@ impl World {
     /// Like [`fail`](Self::fail), for a failure that earlier releases may have called something else.
     pub fn fail_as(&mut self, failure: Failure, former: Option<Former>) {
         if self.conclusion.is_none() {
-            self.record_failure(failure, former);
+            self.failures.stops_with_scenario = Some(self.record_failure(failure, former));
             self.failures.has_ended_scenario = true;
             self.conclusion = self.failures.conclusion();
         }
+    }
+
+    /// Like [`fail`](Self::fail), for a failure that leaves the nodes or the monitors in no state to go on.
+    pub fn fail_for_good(&mut self, failure: Failure, former: Option<Former>) {
+        if self.conclusion.is_none() {
+            self.fail_as(failure, former);
+            self.failures.stops_with_scenario = None;
+        }
+    }
+
+    /// Lets the run go on without its scenario, if a failure has ended only that and the attempt is not to stop there.
+    pub fn resume_without_scenario(&mut self) -> bool {
+        let Some(stops) = self.failures.stops_with_scenario.take().filter(|_| !self.failures.is_full())
+        else {
+            return false;
+        };
+        self.failures.could_go_on = stops;
+        if !stops {
+            self.conclusion = None;
+        }
+        !stops
     }
 
     /// Records a failure that the run can go on from, and ends the run if the attempt is to stop there.
@@ -108,7 +131,7 @@ impl World {
     /// restarted. An escape always ends the run, since it may have left the C library half way through a call.
     pub(super) fn fail_in_turn(&mut self, Handled { id, node, .. }: Handled, failure: Failure) {
         if failure.check != Failure::NO_PANIC {
-            return self.fail(failure);
+            return self.fail_for_good(failure, None);
         }
         self.fail_and_go_on(failure);
         if self.conclusion.is_none() {

@@ -45,6 +45,30 @@ fn windows_fail_once_each_and_a_failed_check_ends_the_run() {
     assert!(!log.iter().any(|entry| matches!(entry.what, What::CheckHeld(_))), "a failed window never holds");
 }
 
+fn misses_a_wait(sim: &mut Sim<Puppet>) -> Outcome {
+    let (ada, bob) = pair(sim);
+    sim.never("ada is calm", raised().on(ada)).over(..secs(5));
+    sim.never("bob is calm", raised().on(bob)).over(..secs(5));
+    sim.never("unwitnessed", raised().on(bob)).witnessed_by(raised().on(bob)).over(..secs(5));
+    sim.never("endless", raised().on(bob)).over(..);
+    sim.command(ada, Command::Set(secs(3), vec![true]));
+    sim.wait(raised().on(bob)).named("bob stirs").within(secs(1)).map(drop)
+}
+
+#[test]
+fn open_windows_are_judged_after_a_missed_wait_and_those_that_cannot_be_are_named() {
+    let (first, start) = play_until(Until::FirstFailure, misses_a_wait);
+    assert!(first.could_go_on && failed_checks(&first) == ["bob stirs"]);
+    let (ending, log) = play_until(Until::End, misses_a_wait);
+    assert_eq!(failed_checks(&ending), ["bob stirs", "ada is calm"]);
+    assert!(
+        log.starts_with(&start)
+            && log.iter().any(|entry| entry.what == What::CheckHeld("bob is calm".into()))
+    );
+    assert_eq!(Vec::from_iter(&ending.coverage.open_windows), ["endless", "unwitnessed"]);
+    assert_eq!(ending.extent, Extent::EndedByFailure);
+}
+
 #[test]
 fn an_attempt_that_stops_earlier_has_the_start_of_the_same_log() {
     let (whole, whole_log) = play_until(Until::End, three_failures);

@@ -4,13 +4,20 @@ use super::links::Quality;
 use super::nodes::{BOOT_GAP, Pauser};
 use super::time::Due;
 use super::turns::Input;
-use super::{Model, Outcome};
+use super::{Model, Outcome, Stop};
 use crate::notes::{Look, NodeLook, marker, note};
 use crate::puppet::Act;
 use crate::script::{Line, Node, Script, check_name};
 
 impl Model<'_> {
     pub(super) fn play(&mut self, script: &Script) -> Outcome {
+        match self.play_lines(script) {
+            Err(Stop::Failed) if self.record.goes_on => self.outlast_scenario(),
+            played => played,
+        }
+    }
+
+    fn play_lines(&mut self, script: &Script) -> Outcome {
         self.queue_timed_steps();
         for (index, line) in script.lines.iter().enumerate() {
             self.line = index;

@@ -25,6 +25,8 @@ pub struct Checks {
     pub watched: BTreeMap<Name, (Condition, Nanos)>,
     /// Whether the scenario has returned.
     pub has_returned: bool,
+    /// Whether a failure ended it instead.
+    pub was_ended: bool,
 }
 
 /// Something that is shown every fact, and may set alarms.
@@ -252,6 +254,18 @@ impl Model<'_> {
         }
         let check = Some(check_name(answers.rule.name));
         self.fail_and_go_on(Failure { line: answers.line, check, cause: Some("unanswered") })
+    }
+
+    /// The section "What a run can go on past" of `docs/several-failures.md`.
+    pub(super) fn outlast_scenario(&mut self) -> Outcome {
+        let end = |checks: &Checks| checks.observers.iter().filter_map(Observer::needs_run_until).max();
+        if end(&self.checks).is_none() {
+            return Ok(());
+        }
+        (self.checks.has_returned, self.checks.was_ended) = (true, true);
+        self.finish_turn()?;
+        while self.step(Limit::Before(end(&self.checks).unwrap_or(0).max(self.now)))? {}
+        Ok(())
     }
 
     /// The section "The end of a run" of `docs/testing.md`.

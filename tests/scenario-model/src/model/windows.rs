@@ -190,7 +190,7 @@ impl Model<'_> {
         } else {
             return self.log_held(held);
         };
-        self.fail_and_go_on(guard.failure(Some(cause)))
+        if self.checks.was_ended { Ok(()) } else { self.fail_and_go_on(guard.failure(Some(cause))) }
     }
 
     /// Whether a condition that has been followed from `since` has a `lasting` rule that cannot have fired yet.

@@ -47,7 +47,7 @@ pub struct Path {
     pub transitions: Vec<Transition>,
     /// The scenario's limits.
     pub limits: SearchLimits,
-    /// When the searched part of the run ended.
+    /// When the last event that the search orders happened.
     pub searched_until: VirtualTime,
     /// The kinds of fault that were allowed in that part, and that a search can place.
     pub faults: BTreeSet<String>,
@@ -62,6 +62,9 @@ pub struct Path {
 pub struct Transition {
     /// The id of the [`Pending`] event.
     pub input: EventId,
+    /// When it happened in this attempt.
+    #[serde(default)]
+    pub time: VirtualTime,
     /// How long it took. Only one that includes a part of the run that is not searched takes any time.
     pub duration: Duration,
     /// What its order can matter to.
@@ -98,6 +101,10 @@ pub struct Choice {
     pub taken: usize,
     /// Whether every option but the first is a fault.
     pub is_fault: bool,
+    /// If times decide it, the pending event that is due later under the first option, and at this very instant under the
+    /// second.
+    #[serde(default)]
+    pub tie: Option<EventId>,
 }
 
 /// An event that is yet to happen, and the times at which it can.
@@ -109,12 +116,21 @@ pub struct Pending {
     pub node: Option<NodeId>,
     /// The input of the transition from which its times count.
     pub anchor: EventId,
+    /// If the user's code may have worked out its deadline from an earlier time, the anchors that it could have instead.
+    #[serde(default)]
+    pub other_anchors: Vec<EventId>,
+    /// Whether it is the timer of a runtime, which rounds its deadlines to milliseconds.
+    #[serde(default)]
+    pub is_rounded: bool,
     /// The soonest that it can happen.
     pub earliest: Duration,
-    /// It must happen by then. `None` if it need never happen.
+    /// It must happen by then, or at once if that has passed when it is created. `None` if it need never happen.
     pub latest: Option<Duration>,
     /// The datagram that it must follow, on a link that keeps order. That can hold it up beyond `latest`.
     pub behind: Option<EventId>,
+    /// Another that it must follow, because a gate has given the two one latency.
+    #[serde(default)]
+    pub also_behind: Option<EventId>,
     /// Its place among the events of one instant.
     pub precedence: Precedence,
     /// How a schedule sets its time.
@@ -127,12 +143,20 @@ impl Pending {
         id: EventId(0),
         node: None,
         anchor: EventId(0),
+        other_anchors: Vec::new(),
+        is_rounded: false,
         earliest: Duration::ZERO,
         latest: Some(Duration::ZERO),
         behind: None,
+        also_behind: None,
         precedence: Precedence::Queue,
         timing: Timing::Fixed,
     };
+
+    /// The datagrams that it must follow.
+    pub fn ahead(&self) -> impl Iterator<Item = EventId> {
+        self.behind.into_iter().chain(self.also_behind)
+    }
 
     /// Whether it is a fault that the search may place.
     pub fn is_fault(&self) -> bool {
@@ -143,6 +167,8 @@ impl Pending {
 /// Events of one instant happen in this order. A schedule can change only the order of those in the queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Precedence {
+    /// The end of something that no entry marks, such as a NAT's mapping, with its id.
+    Expiry(u64),
     /// An alarm, with its monitor, its token and its serial number.
     Alarm(u64, u64, u64),
     /// The time until which the scenario lets the world run.
@@ -225,8 +251,8 @@ impl fmt::Display for SearchSummary {
         }
         write!(
             f,
-            ", in the searched part of the run, which ended by {until}. Each order was tried at one set of times, and \
-             each timer was taken to keep its length. The seed chose random draws and the order of threads."
+            ", in the searched part of the run, which ended by {until}. Each order was tried at one set of times. \
+             The seed chose random draws and the order of threads."
         )
     }
 }

@@ -16,6 +16,8 @@ pub(crate) struct Flight {
     pub receiver: Option<NodeId>,
     /// While it is held, the time before which it may not arrive.
     pub earliest: VirtualTime,
+    /// The same, were no other datagram ahead of it on its link.
+    pub ready: VirtualTime,
     /// When it will arrive, if it travels with the base latency.
     pub base_arrival: Option<VirtualTime>,
     /// When it did arrive, once it has. A paused receiver gets it later.
@@ -67,6 +69,7 @@ impl Flights {
             payload: Vec::new(),
             receiver: address::receiver(&datagram),
             earliest: datagram.sent,
+            ready: datagram.sent,
             base_arrival: None,
             arrival: VirtualTime::NEVER,
             errors_to: None,

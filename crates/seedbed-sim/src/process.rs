@@ -58,6 +58,8 @@ pub struct Program {
     boot: Boot,
     config: Vec<u8>,
     pub(crate) setup: Setup,
+    /// False if a runtime stands between the node and its timers, and may round them.
+    pub(crate) has_exact_timers: bool,
 }
 
 /// Boots a node from its encoded configuration.
@@ -66,7 +68,7 @@ type Boot = fn(&[u8], &mut dyn Port) -> Box<dyn Process>;
 impl Program {
     /// A program whose `boot` gets `config`, encoded with postcard.
     pub fn new(config: &impl Serialize, boot: Boot) -> Self {
-        Self { boot, config: encode(config), setup: Setup::default() }
+        Self { boot, config: encode(config), setup: Setup::default(), has_exact_timers: false }
     }
 
     /// What the host gives each boot before it runs the program.
@@ -108,11 +110,12 @@ impl<N: Node> Launch for N {
     const MAY_BLOCK: bool = false;
 
     fn program(config: N::Config) -> Program {
-        Program::new(&config, |config, port| {
+        let program = Program::new(&config, |config, port| {
             let mut scratch = Vec::with_capacity(64);
             let node = N::boot(&decode(config), &mut Context::new(port, &mut scratch));
             Box::new(NodeProcess { node, scratch })
-        })
+        });
+        Program { has_exact_timers: true, ..program }
     }
 }
 

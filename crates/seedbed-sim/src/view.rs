@@ -79,12 +79,21 @@ impl<'a> View<'a> {
 
     /// The bytes that the node's present boot has allocated and not freed, or 0 if it is down.
     pub fn live_bytes(self, node: NodeId) -> usize {
+        self.note_reading();
         self.0.turns.processes.live_bytes(node)
     }
 
     /// How many timers the node has set that have neither fired nor been cancelled.
     pub fn pending_timers(self, node: NodeId) -> usize {
+        self.note_reading();
         self.0.nodes.timers().of(node).count()
+    }
+
+    /// Tells a search that something is being read which any turn of a node can change, with no entry to show for it.
+    fn note_reading(self) {
+        if let Some(recorder) = &self.0.recorder {
+            recorder.has_read_a_node.set(true);
+        }
     }
 
     /// Whether the node takes part in the run and has booted at least once.

@@ -3,7 +3,8 @@
 //! The search visits each [`Prefix`] of the run once. At each it asks, for every pending event, whether the links allow
 //! that event to come next ([`times`]). If so, it takes the resulting transition from those that are [`known`], or else
 //! makes an attempt to learn it. Every possible run is a chain of such prefixes, so none is left out. The transition
-//! that ends a run is known only after its own prefix, so every distinct run is really executed and judged.
+//! that ends a run is known only after its own prefix, so every distinct run is really executed and judged. An order is
+//! ruled out only if no guess about what a deadline counts from would allow it ([`doubts`]).
 //!
 //! Dynamic partial-order reduction (Flanagan and Godefroid, 2005) would reverse the races of each attempt instead. That
 //! assumes that independent events can always be swapped, which bounded latencies make false. `journal/every-order.md`
@@ -12,12 +13,13 @@
 //! [`Search`] does no I/O. It asks for attempts in batches whose size does not depend on the machine, and reads their
 //! endings in order, so its result is the same on any number of cores.
 
+mod doubts;
 mod judge;
 mod known;
 mod prefix;
 mod times;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::rc::Rc;
 
 use seedbed_format::schedule::Decision;
@@ -26,9 +28,10 @@ use seedbed_format::search::{
 };
 use seedbed_format::{Attempt, Conclusion, Ending, EventId, Run};
 
+use doubts::Doubts;
 use known::Known;
 use prefix::{Name, Prefix, faults_among, outcome};
-use times::{Corrections, Timetable};
+use times::{Corrections, Inquiry, Lessons, Tie, Timetable, nanos, tie};
 
 /// A batch grows with the search, since its attempts cannot learn from each other.
 const BATCH_SIZES: (u64, u64) = (4, 256);
@@ -45,12 +48,17 @@ struct Branch {
     input: EventId,
     /// The options that it takes at its first choices.
     options: Vec<usize>,
-    /// The decisions that select them.
+    /// The decisions and ties that select them.
     decisions: Vec<Decision>,
+    ties: Vec<Tie>,
     /// How many faults the prefix, the input and those options have.
     faults: u32,
     tries: u32,
     corrections: Corrections,
+    /// Whether its attempt only follows its prefix, to learn about deadlines.
+    is_probe: bool,
+    /// What [`Doubts::changes`] was when its attempt was made.
+    changes: u64,
 }
 
 impl Branch {
@@ -60,11 +68,33 @@ impl Branch {
             input,
             options: choices.iter().map(|choice| choice.taken).collect(),
             decisions: decisions_of(choices).collect(),
+            ties: choices.iter().filter_map(|choice| tie(choice, choice.taken)).collect(),
             faults: prefix.faults + u32::from(prefix.event(input).is_fault()) + faults_among(choices),
             tries: 0,
             corrections: Corrections::new(),
+            is_probe: false,
+            changes: 0,
         }
     }
+}
+
+/// What the search does with a branch.
+enum Plan {
+    /// No times allow it.
+    RuleOut,
+    /// It cannot tell whether any do, for this reason.
+    GiveUp(&'static str),
+    /// It leaves something out, for this reason, and plans the branch again.
+    GoOnDespite(&'static str),
+    Take(Rc<Transition>),
+    /// One attempt answers every branch that has the same question.
+    Attempt {
+        question: Name,
+        decisions: Vec<Decision>,
+        is_probe: bool,
+    },
+    /// It needs an attempt that this batch does not have.
+    Postpone,
 }
 
 fn decisions_of(choices: &[Choice]) -> impl Iterator<Item = Decision> {
@@ -78,6 +108,7 @@ pub struct Search {
     is_reduced: bool,
     limits: SearchLimits,
     known: Known,
+    doubts: Doubts,
     visited: HashSet<Name>,
     /// The branches to take, by their number of faults.
     open: BTreeMap<u32, Vec<Branch>>,
@@ -98,6 +129,7 @@ impl Search {
             is_reduced: true,
             limits: SearchLimits::default(),
             known: Known::default(),
+            doubts: Doubts::default(),
             visited: HashSet::new(),
             open: BTreeMap::from([(0, vec![start])]),
             running: Vec::new(),
@@ -116,26 +148,31 @@ impl Search {
     pub fn next_batch(&mut self) -> Vec<Attempt> {
         let size = (self.summary.attempts / BATCH_DIVISOR).clamp(BATCH_SIZES.0, BATCH_SIZES.1);
         let (mut attempts, mut asked, mut postponed) = (Vec::new(), HashSet::new(), Vec::new());
-        while let Some(branch) = self.pop_branch() {
-            let Some(times) = Timetable::new(&branch.prefix, branch.input, &branch.corrections) else {
-                continue;
-            };
+        while let Some(mut branch) = self.pop_branch() {
             let is_spent = self.summary.attempts + attempts.len() as u64 >= self.limits.attempts.max(1);
-            match self.known.get(&branch.prefix, branch.input, &branch.options) {
-                Ok(transition) => self.take(&branch.prefix, transition, branch.options.len()),
-                Err(_) if is_spent && attempts.is_empty() => {
+            let is_wanted = |question| !is_spent && !asked.contains(&question);
+            match self.plan(&branch, is_wanted) {
+                Plan::RuleOut => continue,
+                Plan::GiveUp(gap) => _ = self.summary.gaps.insert(gap.into()),
+                Plan::GoOnDespite(gap) => {
+                    self.summary.gaps.insert(gap.into());
+                    self.push_branch(branch);
+                }
+                Plan::Take(transition) => self.take(&branch.prefix, transition, branch.options.len()),
+                Plan::Postpone if is_spent && attempts.is_empty() => {
                     let limit = self.limits.attempts;
                     self.cut_short(format!("it reached its limit of {limit} attempts"), branch.faults);
                 }
-                Err(question) if is_spent || !asked.insert(question) => postponed.push(branch),
-                Err(_) => {
+                Plan::Postpone => postponed.push(branch),
+                Plan::Attempt { question, mut decisions, is_probe } => {
+                    asked.insert(question);
                     // Of two decisions about one datagram the first counts, so the times go before the options.
-                    let mut decisions = times.into_decisions();
                     decisions.extend(
-                        branch.prefix.transitions.iter().flat_map(|each| decisions_of(&each.choices)),
+                        branch.prefix.transitions.iter().flat_map(|(each, _)| decisions_of(&each.choices)),
                     );
                     decisions.extend(branch.decisions.iter().cloned());
                     attempts.push(Attempt::of_search(self.run.clone(), decisions));
+                    (branch.is_probe, branch.changes) = (is_probe, self.doubts.changes);
                     self.running.push(branch);
                 }
             }
@@ -145,6 +182,43 @@ impl Search {
         }
         postponed.into_iter().rev().for_each(|branch| self.push_branch(branch));
         attempts
+    }
+
+    /// Decides what to do with a branch. `is_wanted` says whether this batch has room for an attempt with some question.
+    fn plan(&self, branch: &Branch, is_wanted: impl Fn(Name) -> bool) -> Plan {
+        let Branch { prefix, input, options, corrections, ties, .. } = branch;
+        let lessons = Lessons { doubts: &self.doubts, corrections, ties };
+        let ask = |question, times: Timetable<'_>, is_probe| match is_wanted(question) {
+            true => Plan::Attempt { question, decisions: times.into_decisions(), is_probe },
+            false => Plan::Postpone,
+        };
+        let hides_a_race = !prefix.hides_no_race.get() && Timetable::might_hide_a_race(prefix, lessons);
+        prefix.hides_no_race.set(!hides_a_race);
+        if !hides_a_race {
+            if let Some(times) = Timetable::new(prefix, *input, lessons) {
+                return match self.known.get(prefix, *input, options) {
+                    Ok(transition) => Plan::Take(transition),
+                    Err(question) => ask(question, times, false),
+                };
+            }
+            if prefix.is_settled.get() || !Timetable::might_allow(prefix, *input, lessons) {
+                return Plan::RuleOut;
+            }
+        }
+        match Timetable::inquire(prefix, lessons) {
+            Inquiry::Probe(times) => ask(prefix.name, *times, true),
+            _ if hides_a_race => {
+                prefix.hides_no_race.set(true);
+                Plan::GoOnDespite(
+                    "it cannot vary the order of two timers of a node that shows only the earlier one",
+                )
+            }
+            Inquiry::Erratic => Plan::GiveUp("a deadline keeps no fixed distance from any earlier event"),
+            Inquiry::Settled => {
+                prefix.is_settled.set(true);
+                Plan::RuleOut
+            }
+        }
     }
 
     /// The latest of the branches with the fewest faults, unless those have more than the batch that is being made.
@@ -197,6 +271,7 @@ impl Search {
                 let mut branch = Branch::new(prefix, transition.input, &transition.choices[..place]);
                 branch.options.push(option);
                 branch.decisions.extend(choice.options[option].clone());
+                branch.ties.extend(tie(choice, option));
                 branch.faults += u32::from(choice.is_fault && option > 0);
                 self.push_branch(branch);
             }
@@ -239,7 +314,7 @@ impl Search {
             return self.cut_short("it found the run too large, and needs `search_within`".into(), 0);
         }
 
-        let mut prefix = Prefix::empty();
+        let (mut prefix, mut times) = (Prefix::empty(), HashMap::new());
         for mut transition in path.transitions {
             if !self.is_reduced {
                 transition.footprint = Footprint::World;
@@ -252,12 +327,16 @@ impl Search {
                 self.take(&Rc::new(prefix.clone()), transition.clone(), 0);
             }
             self.known.insert(&prefix, &transition);
-            prefix.push(transition);
+            times.insert(transition.input, nanos(transition.time.elapsed()));
+            let name = prefix.push(transition.clone());
+            self.doubts.observe(name, &transition, &times);
         }
 
-        if self.known.get(&branch.prefix, branch.input, &branch.options).is_err() {
+        let is_unanswered =
+            branch.is_probe || self.known.get(&branch.prefix, branch.input, &branch.options).is_err();
+        if is_unanswered && self.doubts.changes == branch.changes {
             // Some timer did not move with the turn that set it. The next try goes by where it fell this time.
-            let created = prefix.transitions.iter().flat_map(|transition| &transition.created);
+            let created = prefix.transitions.iter().flat_map(|(transition, _)| &transition.created);
             let fixed = created.filter(|event| event.timing == Timing::Fixed);
             branch.corrections.extend(fixed.map(|event| (event.id, event.clone())));
             branch.tries += 1;

@@ -3,6 +3,7 @@
 //! A transition is named by its input, its choices and the names of the transitions that it depends on. Two orders that
 //! differ only in independent transitions therefore have the same name. No node's state is ever looked at.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::rc::Rc;
@@ -21,8 +22,8 @@ pub(super) fn name_of(parts: impl Hash) -> Name {
 
 #[derive(Clone)]
 pub(super) struct Prefix {
-    /// One of its orders.
-    pub transitions: Vec<Rc<Transition>>,
+    /// One of its orders, with the name of each transition.
+    pub transitions: Vec<(Rc<Transition>, Name)>,
     /// Each pending event, with the name of the transition that created it.
     pending: Vec<(Rc<Pending>, Name)>,
     /// The latest transition that touched the whole world.
@@ -36,6 +37,10 @@ pub(super) struct Prefix {
     /// The sum of its transitions' names, which is the same for all its orders.
     pub name: Name,
     pub faults: u32,
+    /// Whether no attempt that follows it could tell any more about its deadlines.
+    pub is_settled: Cell<bool>,
+    /// Whether its last transition is known to show no timer that could have been due before it.
+    pub hides_no_race: Cell<bool>,
 }
 
 impl Prefix {
@@ -51,6 +56,8 @@ impl Prefix {
             nodes: BTreeMap::new(),
             name: 0,
             faults: 0,
+            is_settled: Cell::new(false),
+            hides_no_race: Cell::new(false),
         }
     }
 
@@ -80,8 +87,8 @@ impl Prefix {
         name_of((own, footprint, shared))
     }
 
-    /// Adds the transition that comes next.
-    pub fn push(&mut self, transition: Rc<Transition>) {
+    /// Adds the transition that comes next, and returns its name.
+    pub fn push(&mut self, transition: Rc<Transition>) -> Name {
         let Transition { input, footprint, .. } = *transition;
         let name = name_of((self.context(input, footprint), outcome(&transition)));
         self.faults += u32::from(self.event(input).is_fault()) + faults_among(&transition.choices);
@@ -100,7 +107,9 @@ impl Prefix {
         if transition.is_last {
             self.pending.clear();
         }
-        self.transitions.push(transition);
+        self.transitions.push((transition, name));
+        (self.is_settled, self.hides_no_race) = Default::default();
+        name
     }
 }
 
@@ -108,7 +117,7 @@ impl Prefix {
 pub(super) fn outcome(transition: &Transition) -> Name {
     let Transition { footprint, choices, created, cancelled, is_last, .. } = transition;
     let taken: Vec<_> = choices.iter().map(|choice| choice.taken).collect();
-    let created: Vec<_> = created.iter().map(|event| (event.id.0, event.anchor.0)).collect();
+    let created: Vec<_> = created.iter().map(|event| event.id.0).collect();
     // The order of this list can depend on the order of independent transitions.
     let cancelled = cancelled.iter().fold(0, |sum: u64, id| sum.wrapping_add(id.0));
     name_of((footprint, taken, created, cancelled, is_last))

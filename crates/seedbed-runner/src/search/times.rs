@@ -3,16 +3,17 @@
 //! Every event has a time. A datagram's lies in a range after its send, a timer's at a fixed distance from the turn that
 //! set it, and dependent events keep their order. All of these say that one time is at least another plus a constant.
 //! Such a system of difference constraints has a solution unless it has a cycle of positive length, and Bellman and
-//! Ford's algorithm finds the earliest one. One rule has two cases, which are tried in turn when it is broken: on a link that
-//! keeps order, a datagram arrives either within its own range or directly after the one ahead of it.
+//! Ford's algorithm finds the earliest one. One rule has several cases, which are tried in turn when it is broken: an event
+//! comes within its own range, or directly after a datagram that is ahead of it, or at once if it is created too late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::search::{Footprint, Pending, Timing};
+use seedbed_format::search::{Choice, Footprint, Pending, Precedence, Timing};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
+use super::doubts::{Doubt, Doubts, Guess, separation};
 use super::prefix::Prefix;
 
 /// Ordered events are kept this many nanoseconds apart where the links allow, and else the next distance. The first
@@ -32,13 +33,52 @@ struct Constraint {
 
 struct Event<'a> {
     pending: &'a Pending,
-    /// The number of its anchor.
+    /// The numbers of its anchor, and of the event whose transition created it.
     anchor: usize,
-    /// A time that it cannot exceed, which lets most impossible orders be rejected early.
+    creator: usize,
+    /// The number of the earliest event from which it keeps a fixed distance.
+    root: usize,
+    /// Times that it cannot precede or exceed, which let most impossible orders be rejected early.
+    least: i64,
     bound: i64,
     /// How long its transition took.
     duration: i64,
 }
+
+/// A pending event, and whether it is due at the very instant of a transition. Otherwise it is due later.
+pub(super) type Tie = (EventId, bool);
+
+/// The tie that an option of a choice stands for, if it does.
+pub(super) fn tie(choice: &Choice, option: usize) -> Option<Tie> {
+    Some((choice.tie?, option > 0))
+}
+
+/// What is known of a branch's deadlines, besides what its prefix says.
+#[derive(Clone, Copy)]
+pub(super) struct Lessons<'a> {
+    pub doubts: &'a Doubts,
+    pub corrections: &'a Corrections,
+    /// The ties that the input's transition is to have, or to lack.
+    pub ties: &'a [Tie],
+}
+
+/// What can be done about the deadlines of a prefix whose anchors are in doubt.
+pub(super) enum Inquiry<'a> {
+    /// The guesses that are left agree, however the prefix is timed.
+    Settled,
+    /// An attempt at these times refutes some of them.
+    Probe(Box<Timetable<'a>>),
+    /// A deadline has moved in a way that no guess explains.
+    Erratic,
+}
+
+static START: Pending = Pending::START;
+/// An event that stands for the moment after a prefix.
+static AFTERWARDS: Pending = {
+    let mut event = Pending::START;
+    (event.id, event.latest, event.precedence) = (EventId(1), None, Precedence::Expiry(0));
+    event
+};
 
 /// The events of a prefix and of the input that is to follow it, with the constraints on their times.
 #[derive(Default)]
@@ -46,8 +86,12 @@ pub(super) struct Timetable<'a> {
     events: Vec<Event<'a>>,
     numbers: BTreeMap<EventId, usize>,
     constraints: Vec<Constraint>,
-    /// Pairs of constraints of which at least one must hold.
-    alternatives: Vec<[Constraint; 2]>,
+    /// Lists of constraints of which at least one must hold.
+    alternatives: Vec<Vec<Constraint>>,
+    /// The events whose guesses could differ.
+    doubtful: Vec<(usize, &'a Doubt)>,
+    /// Whether those may be due at any time that some guess allows.
+    is_loose: bool,
     /// The indices of the constraints that only keep two events in order.
     orderings: Vec<usize>,
     /// The events that have happened, in order.
@@ -64,22 +108,87 @@ pub(super) struct Timetable<'a> {
     times: Vec<i64>,
 }
 
-fn nanos(duration: Duration) -> i64 {
+pub(super) fn nanos(duration: Duration) -> i64 {
     i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX)
 }
 
 impl<'a> Timetable<'a> {
     /// The earliest times at which `input` is the next thing to happen after `prefix`, if there are any.
-    pub fn new(prefix: &'a Prefix, input: EventId, corrections: &'a Corrections) -> Option<Self> {
-        let behind = prefix.event(input).behind;
-        if prefix.pending().any(|event| Some(event.id) == behind) {
-            return None;
+    pub fn new(prefix: &'a Prefix, input: EventId, lessons: Lessons<'a>) -> Option<Self> {
+        Self::of(prefix, lessons, false).then(prefix, input, lessons.ties)
+    }
+
+    /// Whether `input` might come next if some deadline has another anchor than the search takes it to have.
+    pub fn might_allow(prefix: &'a Prefix, input: EventId, lessons: Lessons<'a>) -> bool {
+        let table = Self::of(prefix, lessons, true);
+        prefix.is_settled.set(table.doubtful.is_empty());
+        !table.doubtful.is_empty() && table.then(prefix, input, lessons.ties).is_some()
+    }
+
+    /// Looks for times of the prefix at which the guesses about its deadlines differ.
+    pub fn inquire(prefix: &'a Prefix, lessons: Lessons<'a>) -> Inquiry<'a> {
+        let Some(mut table) = Self::of(prefix, lessons, false).then_nothing() else {
+            // It was visited under a guess that has since been refuted.
+            return Inquiry::Settled;
+        };
+        let (mut differs, mut is_erratic) = (false, false);
+        for (number, doubt) in std::mem::take(&mut table.doubtful) {
+            let (first, apart) = (doubt.guesses[0], separation(table.events[number].pending));
+            is_erratic |= doubt.is_erratic;
+            for &other in doubt.guesses[1..].iter().filter(|_| !doubt.is_erratic) {
+                // Guesses whose times have both passed when the event is created would look the same.
+                let creator =
+                    Guess { anchor: table.events[table.events[number].creator].pending.id, after: 0 };
+                differs |= table.impose(first, [other, creator], apart)
+                    || table.impose(other, [first, creator], apart);
+            }
         }
-        let mut table = Self::default();
-        table.add(&Pending::START);
-        for transition in &prefix.transitions {
+        match (differs, is_erratic) {
+            (true, _) => Inquiry::Probe(Box::new(table)),
+            (false, true) => Inquiry::Erratic,
+            (false, false) => Inquiry::Settled,
+        }
+    }
+
+    /// Whether the prefix ends with a timer, and another that the node then showed might have been due before it.
+    pub fn might_hide_a_race(prefix: &'a Prefix, lessons: Lessons<'a>) -> bool {
+        let Some((last, name)) = prefix.transitions.last() else { return false };
+        if last.created.iter().all(|event| event.node.is_none() || event.other_anchors.is_empty()) {
+            return false;
+        }
+        let Some(mut table) = Self::of(prefix, lessons, false).then_nothing() else { return false };
+        let fired = table.events[table.numbers[&last.input]].pending;
+        let now = Guess { anchor: fired.id, after: 0 };
+        let is_timer = fired.node.is_some() && fired.timing == Timing::Fixed && fired.behind.is_none();
+        last.created.iter().filter(|event| is_timer && event.node == fired.node).any(|event| {
+            let guesses = lessons.doubts.get((*name, event.id)).into_iter().flat_map(|doubt| &doubt.guesses);
+            guesses.into_iter().any(|&guess| table.impose(now, [guess], separation(event)))
+        })
+    }
+
+    /// Has the time of one guess lie this far after those of others, if that is possible. Says whether it is.
+    fn impose<const N: usize>(&mut self, later: Guess, earlier: [Guess; N], apart: i64) -> bool {
+        let count = self.constraints.len();
+        for earlier in earlier {
+            let gap = earlier.after.saturating_sub(later.after).saturating_add(apart);
+            self.require(self.number(earlier.anchor), self.number(later.anchor), gap);
+        }
+        let solution = self.solve(self.times.clone());
+        if solution.is_none() {
+            self.constraints.truncate(count);
+        }
+        solution.map(|times| self.times = times).is_some()
+    }
+
+    /// The constraints of a prefix, whatever follows it.
+    fn of(prefix: &'a Prefix, lessons: Lessons<'a>, is_loose: bool) -> Self {
+        let mut table = Self { is_loose, ..Self::default() };
+        table.add(&START, 0, None);
+        for (transition, name) in &prefix.transitions {
             let number = table.take(transition.input, transition.footprint);
             table.events[number].duration = nanos(transition.duration);
+            let ties = transition.choices.iter().filter_map(|choice| tie(choice, choice.taken));
+            ties.for_each(|tie| table.require_tie(number, tie));
             for id in &transition.cancelled {
                 let cancelled = table.numbers[id];
                 if table.waiting.remove(&cancelled) {
@@ -87,20 +196,61 @@ impl<'a> Timetable<'a> {
                 }
             }
             for event in &transition.created {
-                let corrected =
-                    corrections.get(&event.id).filter(|event| table.numbers.contains_key(&event.anchor));
-                let created = table.add(corrected.unwrap_or(event));
-                table.require(number, created, 0);
+                let doubt = lessons.doubts.get((*name, event.id));
+                let corrected = lessons.corrections.get(&event.id).filter(|corrected| {
+                    let is_refuted =
+                        |doubt: &Doubt| !doubt.is_erratic && doubt.guesses[0].anchor != corrected.anchor;
+                    table.numbers.contains_key(&corrected.anchor) && !doubt.is_some_and(is_refuted)
+                });
+                match corrected.filter(|_| !is_loose) {
+                    Some(corrected) => {
+                        table.add(corrected, number, None);
+                        table.note_doubt(doubt);
+                    }
+                    None => table.add(event, number, doubt),
+                }
             }
         }
-        let last = table.take(input, Footprint::World);
-        table.waiting.clone().into_iter().for_each(|waiting| table.keep_order(last, waiting, 0));
-        table.times = table.solve(vec![0; table.events.len()])?;
-        Some(table)
+        table
+    }
+
+    /// Finds the times at which `input` is the next thing to happen.
+    fn then(mut self, prefix: &Prefix, input: EventId, ties: &[Tie]) -> Option<Self> {
+        if prefix.event(input).ahead().any(|ahead| prefix.pending().any(|event| event.id == ahead)) {
+            return None;
+        }
+        let last = self.take(input, Footprint::World);
+        ties.iter().for_each(|&tie| self.require_tie(last, tie));
+        self.end_with(last)
+    }
+
+    /// Finds the times at which nothing else happens before the prefix is over.
+    fn then_nothing(mut self) -> Option<Self> {
+        self.add(&AFTERWARDS, 0, None);
+        let last = self.take(AFTERWARDS.id, Footprint::World);
+        self.taken.pop();
+        self.end_with(last)
+    }
+
+    fn end_with(mut self, last: usize) -> Option<Self> {
+        self.waiting.clone().into_iter().for_each(|waiting| self.keep_order(last, waiting, 0));
+        self.times = self.solve(vec![0; self.events.len()])?;
+        Some(self)
+    }
+
+    fn number(&self, id: EventId) -> usize {
+        self.numbers.get(&id).copied().unwrap_or(0)
     }
 
     fn require(&mut self, earlier: usize, later: usize, gap: i64) {
         self.constraints.push(Constraint { earlier, later, gap });
+    }
+
+    fn require_tie(&mut self, transition: usize, (event, is_tied): Tie) {
+        match is_tied {
+            true => self.require(self.number(event), transition, 0),
+            false => self.require(transition, self.number(event), 1),
+        }
     }
 
     fn keep_order(&mut self, earlier: usize, later: usize, gap: i64) {
@@ -108,27 +258,59 @@ impl<'a> Timetable<'a> {
         self.require(earlier, later, gap);
     }
 
-    /// Adds an event that has become pending, and returns its number.
-    fn add(&mut self, pending: &'a Pending) -> usize {
-        let number = self.events.len();
-        let anchor = self.numbers.get(&pending.anchor).copied().unwrap_or(0);
-        let latest = pending.latest.map_or(i64::MAX, nanos);
-        let mut bound = self.events.get(anchor).map_or(0, |anchor| anchor.bound).saturating_add(latest);
-        self.require(anchor, number, nanos(pending.earliest));
-        let is_in_time = Constraint { earlier: number, later: anchor, gap: -latest };
-        if let Some(&ahead) = pending.behind.and_then(|id| self.numbers.get(&id)) {
-            self.require(ahead, number, 1);
-            self.alternatives.push([is_in_time, Constraint { earlier: number, later: ahead, gap: -1 }]);
-            bound = bound.max(self.events[ahead].bound.saturating_add(1));
-        } else if pending.latest.is_some() {
-            self.constraints.push(is_in_time);
+    /// Adds an event that the transition of the one numbered `creator` has made pending.
+    fn add(&mut self, pending: &'a Pending, creator: usize, doubt: Option<&'a Doubt>) {
+        let (mut anchor, mut earliest) = (self.number(pending.anchor), nanos(pending.earliest));
+        let mut latest = pending.latest.map_or(i64::MAX, nanos);
+        if let Some(&Guess { anchor: id, after }) = doubt.map(|doubt| &doubt.guesses[0]) {
+            (anchor, earliest, latest) = (self.number(id), after, after);
         }
+        let number = self.events.len();
+        self.events.push(Event { pending, anchor, creator, root: number, least: 0, bound: 0, duration: 0 });
+        self.numbers.insert(pending.id, number);
+        if self.note_doubt(doubt) && self.is_loose {
+            let guesses = doubt.iter().flat_map(|doubt| &doubt.guesses);
+            let times = guesses.flat_map(|guess| {
+                let Event { least, bound, .. } = self.events[self.number(guess.anchor)];
+                [least, bound].map(|time| time.saturating_add(guess.after))
+            });
+            let times: Vec<_> = times.collect();
+            (anchor, earliest, latest) =
+                (0, times.iter().fold(i64::MAX, |a, &b| a.min(b)), times.into_iter().fold(0, i64::max));
+        }
+
+        self.require(anchor, number, earliest);
+        self.require(creator, number, 0);
+        let mut least = self.events[anchor].least.saturating_add(earliest);
+        let mut bound = self.events[anchor].bound.saturating_add(latest);
+        let mut cases = vec![Constraint { earlier: number, later: anchor, gap: -latest }];
+        let could_be_late = self.events[creator].bound > self.events[anchor].least.saturating_add(latest)
+            && (self.events[creator].root != self.events[anchor].root || self.events[creator].least > least);
+        let late = (could_be_late && anchor != creator).then_some((creator, 0));
+        let ahead = pending.ahead().filter_map(|id| Some((*self.numbers.get(&id)?, 1)));
+        for (other, gap) in ahead.chain(late).collect::<Vec<_>>() {
+            self.require(other, number, gap);
+            cases.push(Constraint { earlier: number, later: other, gap: -gap });
+            least = least.max(self.events[other].least.saturating_add(gap));
+            bound = bound.max(self.events[other].bound.saturating_add(gap));
+        }
+        let is_fixed = earliest == latest && cases.len() == 1;
+        let root = if is_fixed { self.events[anchor].root } else { number };
+        self.events[number] = Event { pending, anchor, creator, root, least, bound, duration: 0 };
         if pending.latest.is_some() {
             self.waiting.insert(number);
+            if cases.len() == 1 { self.constraints.extend(cases) } else { self.alternatives.push(cases) }
         }
-        self.events.push(Event { pending, anchor, bound, duration: 0 });
-        self.numbers.insert(pending.id, number);
-        number
+    }
+
+    /// Notes the doubt about the event that was added last, and says so, unless all its guesses move together.
+    fn note_doubt(&mut self, doubt: Option<&'a Doubt>) -> bool {
+        let root = |guess: &Guess| self.events[self.number(guess.anchor)].root;
+        let doubt = doubt.filter(|doubt| {
+            doubt.is_erratic || doubt.guesses.iter().any(|guess| root(guess) != root(&doubt.guesses[0]))
+        });
+        self.doubtful.extend(doubt.map(|doubt| (self.events.len() - 1, doubt)));
+        doubt.is_some()
     }
 
     /// Has a pending event happen after those that it depends on, and returns its number.
@@ -162,11 +344,11 @@ impl<'a> Timetable<'a> {
     /// A solution in which no event comes before its time in `times`.
     fn solve(&mut self, times: Vec<i64>) -> Option<Vec<i64>> {
         let times = self.earliest_times(times)?;
-        let is_broken = |each: &Constraint| times[each.earlier] + each.gap > times[each.later];
-        let Some(&pair) = self.alternatives.iter().find(|pair| pair.iter().all(is_broken)) else {
+        let is_broken = |each: &Constraint| times[each.earlier].saturating_add(each.gap) > times[each.later];
+        let Some(cases) = self.alternatives.iter().find(|cases| cases.iter().all(is_broken)) else {
             return Some(times);
         };
-        pair.into_iter().find_map(|constraint| {
+        cases.clone().into_iter().find_map(|constraint| {
             self.constraints.push(constraint);
             let solution = self.solve(times.clone());
             self.constraints.pop();

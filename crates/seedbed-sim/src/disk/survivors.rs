@@ -67,6 +67,23 @@ impl<'a> Survivors<'a> {
         });
     }
 
+    /// Each way in which one of the kept writes could be [torn](Self::tear).
+    pub fn tears(&self) -> impl Iterator<Item = KeptWrite> {
+        let places =
+            (0..self.operations.len()).filter(|&place| self.lengths[place].is_some() && !self.needed[place]);
+        places.flat_map(|place| {
+            let Operation { id, reach, .. } = self.operations[place];
+            let lengths = match reach {
+                Reach::Data { length, appends: true, .. } => (0..length).step_by(1),
+                Reach::Data { offset, length, .. } => {
+                    (SECTOR - offset % SECTOR..length).step_by(SECTOR as usize)
+                }
+                _ => (0..0).step_by(1),
+            };
+            lengths.map(move |length| KeptWrite { id, length })
+        })
+    }
+
     fn kept(&self) -> impl Iterator<Item = (&Operation, u64)> {
         self.operations
             .iter()

@@ -1,7 +1,7 @@
 //! Forcing a race by script: catching the datagrams that match a pattern, and letting them go.
 
 use super::Sim;
-use crate::world::Treatment;
+use crate::world::{Basis, Treatment};
 use crate::{Datagram, Holds, Launch, Loss, Packets};
 use seedbed_format::NodeId;
 use std::time::Duration;
@@ -118,7 +118,8 @@ impl<L: Launch> Sim<L> {
     pub(super) fn deliver(&mut self, slots: &[u32]) {
         self.action_id();
         for &slot in slots {
-            self.pass_time_for_action(self.world.network.flight(slot).earliest);
+            let flight = self.world.network.flight(slot);
+            self.pass_time_for_action(flight.earliest, Basis::Hold(flight.id));
             self.act_between_turns(|world| world.arrive(slot));
         }
     }

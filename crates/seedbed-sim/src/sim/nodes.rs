@@ -2,6 +2,7 @@
 
 use super::Sim;
 use crate::message::encode;
+use crate::world::Basis;
 use crate::{Group, Launch, Program, Setup};
 use seedbed_format::{NodeId, Signal, VirtualTime};
 use std::fmt::Display;
@@ -166,7 +167,7 @@ impl<L: Launch> Sim<L> {
         let id = self.action_id();
         if self.view().is_present(node) {
             self.finish_pending_work();
-            self.pass_time_for_action(self.world.nodes[node.index()].earliest_boot);
+            self.pass_time_for_action(self.world.nodes[node.index()].earliest_boot, Basis::Crash(node));
             self.act_between_turns(|world| world.boot(node, id));
         }
     }
@@ -232,6 +233,7 @@ impl<L: Launch> Sim<L> {
 
     /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.
     fn boot_if_due(&mut self, node: NodeId) {
+        self.world.record_look_at_boot(node);
         if self.world.nodes.due_boot(node, self.now()).is_some() {
             self.act_between_turns(|world| world.boot_if_due(node));
         }

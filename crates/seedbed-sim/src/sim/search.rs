@@ -3,7 +3,8 @@
 use super::Sim;
 use super::stepping::TimeLimit;
 use crate::Launch;
-use crate::world::Source;
+use crate::world::{Basis, Source};
+use seedbed_format::VirtualTime;
 use seedbed_format::search::{Footprint, Precedence, SearchLimits};
 
 impl<L: Launch> Sim<L> {
@@ -19,8 +20,8 @@ impl<L: Launch> Sim<L> {
     /// places no fault and every datagram takes its link's least latency. It still tries every option of a
     /// [choice](Self::choose) there.
     ///
-    /// Only datagrams that are sent inside the part are varied, so give the commands that start a race inside it. Under
-    /// other strategies this only runs `part`.
+    /// Only datagrams that are sent inside the part are varied, so give the commands that start a race inside it. They
+    /// and the faults that begin in it are varied to their ends, even after the part. Under other strategies this only runs `part`.
     pub fn search_within<T>(&mut self, part: impl FnOnce(&mut Self) -> T) -> T {
         let is_nested = self.begin_searched_part();
         let result = part(self);
@@ -43,13 +44,27 @@ impl<L: Launch> Sim<L> {
 
     /// Tells the recorder that the scenario is about to let time pass.
     pub(super) fn record_limit(&mut self, until: TimeLimit) {
+        let now = self.now();
         let Some(recorder) = &mut self.world.recorder else { return };
-        match until {
-            TimeLimit::Time(end) | TimeLimit::ActionCanHappen(end) => {
-                recorder.set_limit(end, Precedence::Limit, false)
-            }
-            TimeLimit::FixedTime(end) => recorder.set_limit(end, Precedence::Limit, true),
-            TimeLimit::Deadline(end) => recorder.set_limit(end, Precedence::Deadline, false),
+        let (end, precedence, basis) = match until {
+            TimeLimit::Time(end) => (end, Precedence::Limit, Basis::Length),
+            TimeLimit::FixedTime(end) => (end, Precedence::Limit, Basis::Time),
+            TimeLimit::ActionCanHappen(end, basis) => (end, Precedence::Limit, basis),
+            TimeLimit::Deadline(end) => (end, Precedence::Deadline, Basis::Length),
+        };
+        recorder.set_limit(end, precedence, basis, now);
+    }
+
+    /// Tells the recorder of an action whose time has come already. If it could have had to wait, it starts a transition
+    /// all the same, so that every attempt has the same ones.
+    pub(super) fn record_prompt_action(&mut self, time: VirtualTime, basis: Basis) {
+        let could_wait =
+            self.world.recorder.as_ref().is_some_and(|recorder| recorder.could_have_to_wait(basis));
+        if could_wait && self.proceed().is_ok() {
+            let until = TimeLimit::ActionCanHappen(time, basis);
+            self.record_limit(until);
+            self.continue_transition(until);
+            self.record_clock(false);
         }
     }
 
@@ -61,7 +76,7 @@ impl<L: Launch> Sim<L> {
         let Some(recorder) = &mut self.world.recorder else { return false };
         recorder.widen(std::mem::replace(&mut self.monitors.footprint, Footprint::Node));
         // A prompter sees every event, and so does the wait that follows an action.
-        if self.prompting.prompter.is_some() || matches!(until, TimeLimit::ActionCanHappen(_)) {
+        if self.prompting.prompter.is_some() || matches!(until, TimeLimit::ActionCanHappen(..)) {
             recorder.widen(Footprint::Observed);
         }
         recorder.set_alarms(&self.monitors.alarms.pending().collect::<Vec<_>>());

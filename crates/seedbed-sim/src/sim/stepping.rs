@@ -1,6 +1,7 @@
 //! Letting the world move on, one entry of the log at a time. `docs/order.md` has the rules.
 
 use super::{Outcome, Sim};
+use crate::world::Basis;
 use crate::{Launch, View};
 use seedbed_format::{Conclusion, VirtualTime};
 use std::time::Duration;
@@ -10,12 +11,12 @@ use std::time::Duration;
 pub(super) enum TimeLimit {
     /// Everything before this time happens, and no later wait sees it.
     Time(VirtualTime),
-    /// As `Time`, for a time that the scenario did not count from the present.
+    /// As `Time`, for a time that the scenario did not count from the present. It may have passed.
     FixedTime(VirtualTime),
     /// As `Time`, and what is due at that very time happens too.
     Deadline(VirtualTime),
     /// As `Time`, but the next wait still sees the events.
-    ActionCanHappen(VirtualTime),
+    ActionCanHappen(VirtualTime, Basis),
 }
 
 impl<L: Launch> Sim<L> {
@@ -34,22 +35,24 @@ impl<L: Launch> Sim<L> {
     /// # Errors
     /// If a check fails meanwhile.
     pub fn run_until(&mut self, time: VirtualTime) -> Outcome {
-        let limit = if time > self.now() { TimeLimit::FixedTime(time) } else { TimeLimit::Time(self.now()) };
-        self.advance(limit, || false)
+        self.advance(TimeLimit::FixedTime(time), || false)
     }
 
     /// Lets time pass for an action that cannot happen before `time`.
-    pub(super) fn pass_time_for_action(&mut self, time: VirtualTime) {
+    pub(super) fn pass_time_for_action(&mut self, time: VirtualTime, basis: Basis) {
         if time > self.now() {
             // If the run ends meanwhile, the action does nothing.
-            _ = self.advance(TimeLimit::ActionCanHappen(time), || false);
+            _ = self.advance(TimeLimit::ActionCanHappen(time, basis), || false);
+        } else {
+            self.record_prompt_action(time, basis);
         }
     }
 
     /// Lets time pass until `done`, or else for as long as it may.
     pub(super) fn advance(&mut self, until: TimeLimit, done: impl Fn() -> bool) -> Outcome {
         let (end, limit) = match until {
-            TimeLimit::Time(end) | TimeLimit::FixedTime(end) | TimeLimit::ActionCanHappen(end) => (end, end),
+            TimeLimit::Time(end) | TimeLimit::ActionCanHappen(end, _) => (end, end),
+            TimeLimit::FixedTime(end) => (end.max(self.now()), end.max(self.now())),
             TimeLimit::Deadline(end) => (end, end + Duration::from_nanos(1)),
         };
         let is_cut_off = limit > self.give_up_at;
@@ -60,7 +63,7 @@ impl<L: Launch> Sim<L> {
             if done() {
                 return Ok(());
             }
-            if !matches!(until, TimeLimit::ActionCanHappen(_)) {
+            if !matches!(until, TimeLimit::ActionCanHappen(..)) {
                 self.use_up(self.world.log().end());
             }
             if self.world.recorder.is_some() && self.continue_transition(until) {

@@ -25,6 +25,9 @@ impl World {
     pub fn add_node(&mut self, name: String, removable: bool, program: Option<Program>) -> NodeId {
         let node = self.nodes.add(name, program.is_some(), removable, self.timeline.root());
         self.routes.add_node();
+        if let (Some(recorder), Some(program)) = (&mut self.recorder, &program) {
+            recorder.note_program(node, program);
+        }
         self.turns.processes.add(program);
         node
     }
@@ -52,6 +55,7 @@ impl World {
     /// Takes away the node's memory, the rest of its turn and the inputs that wait for it.
     fn end_process(&mut self, node: NodeId, waiting: VecDeque<Waiting>) {
         self.turns.processes.crash(node);
+        self.record_crash(node);
         for unfinished in self.turns.interrupt(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {
             match unfinished {
                 Waiting::RestOfTurn(turn) => self.free_input(turn.input()),
@@ -74,6 +78,7 @@ impl World {
     /// Ends any pause of the node. If the pause put off its boot, it boots.
     pub fn resume_by_script(&mut self, node: NodeId) {
         if self.nodes.resume_by_script(node, &mut self.timeline) {
+            self.record_look_at_boot(node);
             self.boot_if_due(node);
         }
     }
@@ -154,6 +159,8 @@ impl World {
             Action::Redeploy { node, downtime, how } if self.can_redeploy(node, how) => {
                 self.redeploy(node, id, how, Some(downtime));
             }
+            // A replay must have the same ties, so it needs even a step that does nothing.
+            _ if admitted.has_tied => {}
             _ => return,
         }
         self.scheduler.record_step(admitted);

@@ -45,6 +45,7 @@ impl World {
             DiskFault::FailingSyncs => self.nodes.disk(node).fail_syncs_until(end),
         }
         self.timeline.record(id, None, node, decided, RecordKind::DiskFault(fault, duration));
+        self.record_expiry(node, &format!("{fault:?}"), id, end);
     }
 
     /// Syncs the whole disk first, so that no earlier operation can undo the file at a crash.

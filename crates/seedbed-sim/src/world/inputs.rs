@@ -154,6 +154,9 @@ impl World {
     pub(super) fn run_node(&mut self, handled: Handled) -> bool {
         self.plan_stalls(&handled);
         let Handled { id, node, input } = handled;
+        if self.recorder.is_some() {
+            self.record_turn(node, matches!(input, InputKind::Timer(..)));
+        }
         let input = match input {
             InputKind::Boot => Input::Boot,
             InputKind::Datagram(slot) => {
@@ -244,10 +247,13 @@ impl World {
                 // Only the node itself sees its address in the mapped form.
                 let source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
                 let mut datagram = Datagram { from: node, to, source, destination, label, length, sent: now };
-                impairments.translate_source(&mut datagram);
+                let mapping_ends = impairments.translate_source(&mut datagram);
                 let slot = network.start_flight(id, cause, datagram, payload, timeline);
                 if wants_errors {
                     network.report_errors(slot, source.port());
+                }
+                if let Some(end) = mapping_ends.filter(|_| self.recorder.is_some()) {
+                    self.record_expiry(node, &format!("the mapping from {source} to {destination}"), id, end);
                 }
                 self.send(slot, event);
                 self.count_datagram(node, length as usize);
@@ -261,6 +267,9 @@ impl World {
                     Timer { id, cause, peer, deadline: deadline.max(now), token },
                     timeline,
                 );
+                if self.recorder.is_some() {
+                    self.record_timer(node, id, deadline);
+                }
             }
             Effect::CancelTimer(number) => nodes.remove_timer(node, number),
             Effect::Write { name, reach } => {
@@ -301,8 +310,9 @@ impl World {
         if self.scheduler.is_silenced(self.now()) {
             return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);
         }
+        let position = self.log().end();
         if self.network.apply_gates(slot, &self.routes, &mut self.timeline) {
-            return;
+            return self.record_gates(position);
         }
         if self.network.is_lost_on_link(slot) {
             return self.network.lose(slot, Loss::Dropped, false, &mut self.timeline);

@@ -29,7 +29,7 @@ pub(crate) use actions::Prompts;
 pub(crate) use impairments::Lasts;
 pub(crate) use network::Treatment;
 pub(crate) use nodes::Status;
-pub(crate) use search::Source;
+pub(crate) use search::{Basis, Source};
 
 pub use bounds::Bounds;
 
@@ -110,7 +110,7 @@ impl World {
         }
         if let Some(step) = self.scheduler.steps.pop_immediate() {
             self.take_step(step, prompts);
-        } else if !self.take_waiting_input() && !self.give_overdue_command() {
+        } else if !self.take_overdue_input() {
             let Some(due) = self.timeline.advance(limit) else { return false };
             let due = self.scheduler.break_tie(due, &mut self.timeline);
             if self.recorder.is_some() {
@@ -123,6 +123,18 @@ impl World {
             self.conclusion.get_or_insert(Conclusion::Unfinished(reason));
         }
         true
+    }
+
+    /// Gives a node an input that waited for it, or else an overdue command, and says whether there was one.
+    #[inline]
+    fn take_overdue_input(&mut self) -> bool {
+        if self.recorder.is_some()
+            && let Some(node) =
+                self.nodes.next_to_catch_up().or(self.next_overdue_command().map(|(_, node)| node))
+        {
+            self.record_overdue_input(node);
+        }
+        self.take_waiting_input() || self.give_overdue_command()
     }
 
     #[inline]

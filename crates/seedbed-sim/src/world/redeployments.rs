@@ -32,6 +32,9 @@ impl World {
             Redeployment::MapAddress => self.routes.map_address(node),
             Redeployment::Upgrade => {
                 if let Some(program) = self.upgrades.get_mut(&node).and_then(|offered| offered.pop_front()) {
+                    if let Some(recorder) = &mut self.recorder {
+                        recorder.note_program(node, &program);
+                    }
                     self.turns.processes.replace_program(node, program);
                     self.timeline.record(
                         id,

@@ -33,6 +33,7 @@ impl World {
         if !self.scheduler.allowance.faults.contains(Faults::PREEMPT) {
             return;
         }
+        self.record_preemption();
         let mut stalls = self.scheduler.listed_stalls(handled.id).unwrap_or_else(|| {
             let moves = self.consult(|strategy, view, moves| {
                 strategy.before_event(&view.describe_event(handled), view, moves)

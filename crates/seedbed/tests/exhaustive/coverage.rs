@@ -1,30 +1,11 @@
 //! Races whose orders can be counted by hand.
 
-use std::collections::BTreeSet;
-
 use seedbed::prelude::*;
 use seedbed::{Faults, Links, SearchLimits};
 use seedbed_runner::Search;
 
-use crate::node::{Act, Command, Letter, Scribe, history, note, rule};
-use crate::{outcomes, run, runner};
-
-/// The outcomes of a search that must be complete.
-fn searched(scenario: &str, parameters: &[(&str, &str)]) -> BTreeSet<String> {
-    let (outcomes, summary) = outcomes(&mut runner(), Search::new(run(scenario, parameters)));
-    assert!(summary.is_complete(), "{summary}");
-    outcomes
-}
-
-fn set(outcomes: &[&str]) -> BTreeSet<String> {
-    outcomes.iter().map(|&outcome| outcome.into()).collect()
-}
-
-fn note_history(sim: &mut Sim<Scribe>, node: NodeId) -> Outcome {
-    let history = history(sim, node)?;
-    note(sim, &history);
-    Ok(())
-}
+use crate::node::{Act, Command, Letter, Scribe, note_history, rule};
+use crate::{outcomes, run, runner, searched, set};
 
 /// Ada sends Bob the letters, once she is given `!`.
 pub fn letters(sim: &mut Sim<Scribe>, letters: &str) -> (NodeId, NodeId) {

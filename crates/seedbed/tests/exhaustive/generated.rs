@@ -15,13 +15,13 @@ use seedbed_runner::{Runner, Search};
 use crate::node::{Act, Command, Event, Letter, NOTE, Rule, Scribe, history, note, rule};
 use crate::{outcome, outcomes, run, runner};
 
-const LONGEST_FAULT: Duration = millis(40);
+pub const LONGEST_FAULT: Duration = millis(40);
 /// A scenario that needs more attempts than this to enumerate is passed over.
-const ATTEMPTS_MAX: u64 = 1500;
+pub const ATTEMPTS_MAX: u64 = 1500;
 const SAMPLES: u64 = 100;
 
 /// For each node, rules that give a few datagrams and timers in all. Some depend on the order of two inputs.
-fn rules(dice: &mut Dice, nodes: usize) -> Vec<Vec<Rule>> {
+pub fn rules(dice: &mut Dice, nodes: usize) -> Vec<Vec<Rule>> {
     let mut rules = vec![Vec::new(); nodes];
     let mut inputs: Vec<_> = (0..nodes).map(|node| (node, '!')).collect();
     for name in ('a'..).take(3 + dice.below(3) as usize) {
@@ -168,6 +168,16 @@ fn sampler(mut dice: Dice) -> impl Strategy {
     Sampler { sends_before_fault: dice.below(6) as i64, dice, has_begun: false }
 }
 
+/// Seeds, and the outcome that each has under the sampler.
+pub fn samples(runner: &mut Runner, run: &Run) -> Vec<(u64, String)> {
+    let sample = |seed| {
+        let run = Run { seed, strategy: "sampler".parse().unwrap(), ..run.clone() };
+        let attempt = Attempt { until: Until::End, ..Attempt::new(run, Choices::Strategy) };
+        (seed, outcome(&runner.attempt(&attempt, drop).unwrap()))
+    };
+    (0..SAMPLES).map(sample).collect()
+}
+
 /// How the search of one scenario compares.
 #[derive(Debug, PartialEq)]
 enum Comparison {
@@ -189,10 +199,7 @@ fn compare(runner: &mut Runner, number: u64) -> Comparison {
         return Comparison::Incomplete;
     }
 
-    for seed in 0..SAMPLES {
-        let run = Run { seed, strategy: "sampler".parse().unwrap(), ..run.clone() };
-        let attempt = Attempt { until: Until::End, ..Attempt::new(run, Choices::Strategy) };
-        let sampled = outcome(&runner.attempt(&attempt, drop).unwrap());
+    for (seed, sampled) in samples(runner, &run) {
         assert!(reduced.contains(&sampled), "scenario {number}, seed {seed}: the search missed `{sampled}`");
     }
 
@@ -212,8 +219,6 @@ fn compare(runner: &mut Runner, number: u64) -> Comparison {
 }
 
 /// Compares the first `count` scenarios, and returns how many agree.
-///
-/// Hardly any may be incomplete. A few are, because a command boots a node whose boot is due at that very instant.
 fn compare_all(count: u64, threads: u64) -> usize {
     let share = |first| {
         let runner = &mut runner();

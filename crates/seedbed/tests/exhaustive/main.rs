@@ -3,8 +3,12 @@
 
 mod commands;
 mod coverage;
+mod deadlines;
+mod gaps;
 mod generated;
 mod node;
+mod parts;
+mod scripts;
 mod verdicts;
 
 use std::collections::BTreeSet;
@@ -19,6 +23,18 @@ fn runner_with(options: Options) -> Runner {
 
 fn runner() -> Runner {
     runner_with(Options::default())
+}
+
+/// The outcomes of a search that must be complete.
+#[track_caller]
+fn searched(scenario: &str, parameters: &[(&str, &str)]) -> BTreeSet<String> {
+    let (outcomes, summary) = outcomes(&mut runner(), Search::new(run(scenario, parameters)));
+    assert!(summary.is_complete(), "{summary}");
+    outcomes
+}
+
+fn set(outcomes: &[&str]) -> BTreeSet<String> {
+    outcomes.iter().map(|&outcome| outcome.into()).collect()
 }
 
 fn run(scenario: &str, parameters: &[(&str, &str)]) -> Run {

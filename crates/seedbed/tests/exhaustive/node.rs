@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use seedbed::prelude::*;
-use seedbed::{Context, Node, TimerId};
+use seedbed::{Context, Link, Node, TimerId, TokioNode};
 use serde::{Deserialize, Serialize};
 
 seedbed::kinds! { Letter }
@@ -25,6 +25,8 @@ pub struct Rule {
 pub enum Act {
     /// Sends a datagram to the node with this number.
     Send(u8, Input),
+    /// Sends a datagram to the source of the latest one.
+    Reply(Input),
     /// Sets a timer for this many milliseconds.
     Set(u64, Input),
     CancelTimers,
@@ -32,6 +34,10 @@ pub enum Act {
     Publish(Input),
     /// Writes a value, and does not sync it.
     Write(Input),
+}
+
+fn address(node: u8) -> SocketAddr {
+    ([127, 1, 0, node], 9000).into()
 }
 
 pub fn rule(after: impl ToString, act: Act) -> Rule {
@@ -55,6 +61,7 @@ pub struct Scribe {
     /// The values that it found on its disk, and then its inputs.
     history: String,
     timers: Vec<TimerId>,
+    source: SocketAddr,
 }
 
 impl Scribe {
@@ -62,7 +69,8 @@ impl Scribe {
         self.history.push(input);
         for rule in self.rules.iter().filter(|rule| self.history.ends_with(&rule.after)) {
             match rule.act {
-                Act::Send(to, input) => cx.send(([127, 1, 0, to], 9000).into(), &[input as u8], Letter),
+                Act::Send(to, input) => cx.send(address(to), &[input as u8], Letter),
+                Act::Reply(input) => cx.send(self.source, &[input as u8], Letter),
                 Act::Set(length, input) => self.timers.push(cx.set_timer(millis(length), input.into())),
                 Act::CancelTimers => self.timers.drain(..).for_each(|timer| cx.cancel_timer(timer)),
                 Act::Emit(input) => cx.emit(&Event::Emitted(input)),
@@ -80,10 +88,11 @@ impl Node for Scribe {
 
     fn boot(rules: &Vec<Rule>, cx: &mut Context<Event>) -> Self {
         let history = ('X'..='Z').filter(|name| cx.read(&name.to_string()).is_some()).collect();
-        Self { rules: rules.clone(), history, timers: Vec::new() }
+        Self { rules: rules.clone(), history, timers: Vec::new(), source: address(0) }
     }
 
-    fn on_datagram(&mut self, cx: &mut Context<Event>, _: SocketAddr, payload: &[u8]) {
+    fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
+        self.source = from;
         self.handle(cx, payload[0].into());
     }
 
@@ -99,6 +108,55 @@ impl Node for Scribe {
     }
 }
 
+/// A [`Scribe`] on tokio, which shows the simulator only its earliest timer. It neither replies nor writes.
+pub struct AsyncScribe;
+
+impl TokioNode for AsyncScribe {
+    type Config = Vec<Rule>;
+    type Command = Command;
+    type Event = Event;
+
+    async fn run(rules: Vec<Rule>, link: Link<Self>) {
+        let socket = tokio::net::UdpSocket::bind(link.address()).await.unwrap();
+        let (mut history, mut timers, mut payload) = (String::new(), tokio::task::JoinSet::new(), [0]);
+        loop {
+            history.push(tokio::select! {
+                biased;
+                Some(Ok(input)) = timers.join_next() => input,
+                Ok(_) = socket.recv(&mut payload) => payload[0].into(),
+                command = link.command() => match command {
+                    Command::Handle(input) => input,
+                    Command::Report => {
+                        link.emit(&Event::History(history.clone()));
+                        continue;
+                    }
+                },
+            });
+            for rule in rules.iter().filter(|rule| history.ends_with(&rule.after)) {
+                match rule.act {
+                    Act::Send(to, input) => _ = socket.send_to(&[input as u8], address(to)).await.unwrap(),
+                    Act::Set(length, input) => {
+                        let sleep = tokio::time::sleep(millis(length));
+                        timers.spawn(async move {
+                            sleep.await;
+                            input
+                        });
+                    }
+                    Act::CancelTimers => timers = tokio::task::JoinSet::new(),
+                    Act::Emit(input) => link.emit(&Event::Emitted(input)),
+                    Act::Publish(input) => link.publish("latest", &input),
+                    Act::Reply(_) | Act::Write(_) => unreachable!("no scenario asks it to"),
+                }
+            }
+        }
+    }
+}
+
+/// Starts a node with a rule for each pair.
+pub fn start<const N: usize>(sim: &mut Sim<Scribe>, rules: [(Input, Act); N]) -> NodeId {
+    sim.start("node", rules.map(|(after, act)| rule(after, act)).into())
+}
+
 /// Asks a running node for its history.
 pub fn history(sim: &mut Sim<Scribe>, node: NodeId) -> Outcome<String> {
     sim.command(node, Command::Report);
@@ -110,4 +168,10 @@ pub fn history(sim: &mut Sim<Scribe>, node: NodeId) -> Outcome<String> {
 /// Makes the text a part of the attempt's outcome.
 pub fn note(sim: &mut Sim<Scribe>, text: &str) {
     sim.reached(&format!("{NOTE}{text}"));
+}
+
+pub fn note_history(sim: &mut Sim<Scribe>, node: NodeId) -> Outcome {
+    let history = history(sim, node)?;
+    note(sim, &history);
+    Ok(())
 }

@@ -146,9 +146,10 @@ impl Impairments {
         self.0.get(&node)?.find(error)
     }
 
-    /// Takes a datagram out through its sender's NAT, if there is one, which gives it another source.
+    /// Takes a datagram out through its sender's NAT, if there is one, which gives it another source. It then returns the
+    /// time at which the NAT forgets this datagram.
     #[inline]
-    pub fn translate_source(&mut self, datagram: &mut Datagram) {
+    pub fn translate_source(&mut self, datagram: &mut Datagram) -> Option<VirtualTime> {
         let Datagram { from, to, source, destination, sent, .. } = *datagram;
         if let Some(machine) = self.0.get_mut(&from)
             && let Some(nat) = machine.nat()
@@ -156,7 +157,9 @@ impl Impairments {
         {
             let port = machine.mappings.send(nat, source.port(), address::unmapped(destination), sent);
             datagram.source = SocketAddr::new(address::public_ip(from), port);
+            return Some(sent + nat.timeout);
         }
+        None
     }
 
     /// Decides whether a datagram gets through to `to`. If it does so through a NAT, this gives the local port that it reaches.

@@ -40,7 +40,7 @@ impl Network {
     }
 
     #[inline]
-    pub(super) fn latencies_between(&self, link: LinkEnds) -> &Range<Duration> {
+    pub fn latencies_between(&self, link: LinkEnds) -> &Range<Duration> {
         self.qualities.get(&link).map_or(&self.links.latency, |quality| &quality.latency)
     }
 

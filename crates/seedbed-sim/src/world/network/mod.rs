@@ -157,6 +157,7 @@ impl Network {
     /// Holds a datagram back. Whenever it is released, it takes at least `latency`, or the link's least if that is longer.
     pub(super) fn hold(&mut self, slot: u32, latency: Duration, decided: bool, timeline: &mut Timeline) {
         let wanted = timeline.now() + latency.max(self.latencies(slot).start);
+        self.flights[slot].ready = wanted;
         self.flights[slot].earliest = self.earliest_arrival(slot, wanted);
         self.record_at_sender(slot, decided, RecordKind::Hold(slot), timeline);
     }

@@ -90,6 +90,11 @@ impl NodeTable {
             .any(|waiting| !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_)))
     }
 
+    /// The node that has just resumed, if anything still waits for it.
+    pub fn next_to_catch_up(&self) -> Option<NodeId> {
+        self.resumed.filter(|&node| self.is_running(node) && !self[node.index()].waiting.is_empty())
+    }
+
     /// Takes the oldest thing that waited for the node that has just resumed.
     #[inline]
     pub fn pop_waiting(&mut self) -> Option<(NodeId, Waiting)> {

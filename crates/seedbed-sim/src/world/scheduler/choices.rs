@@ -42,6 +42,9 @@ impl Scheduler {
         };
         if let Some(replay) = &self.replay {
             self.offers.add_writes(node, unsynced, |write| replay.kept.contains_key(&write));
+            self.offers.add_tears(node, survivors.tears(), |tear| {
+                replay.kept.get(&tear.id).is_some_and(|listed| listed.length == tear.length)
+            });
         }
         let writes = survivors.kept_writes();
         let keeps_any = !writes.is_empty();

@@ -124,13 +124,18 @@ impl World {
         self.give_overdue_command();
     }
 
-    /// Gives the oldest command whose moment has come and whose node is running, and says whether there was one.
+    /// The place and node of the oldest command whose moment has come and whose node is running.
+    #[inline]
+    pub(in crate::world) fn next_overdue_command(&self) -> Option<(usize, NodeId)> {
+        let nodes = self.scheduler.commands.overdue.iter().map(|&(node, _)| node);
+        nodes.enumerate().find(|&(_, node)| self.nodes.is_running(node))
+    }
+
+    /// Gives that command, and says whether there was one.
     #[inline]
     pub(in crate::world) fn give_overdue_command(&mut self) -> bool {
+        let Some((place, _)) = self.next_overdue_command() else { return false };
         let Commands { overdue, bytes, .. } = &mut self.scheduler.commands;
-        let Some(place) = overdue.iter().position(|&(node, _)| self.nodes.is_running(node)) else {
-            return false;
-        };
         let (node, id) = overdue.remove(place);
         let bytes = bytes.remove(&id).expect("a command is given once");
         self.give_command(node, id, id, &bytes, false);

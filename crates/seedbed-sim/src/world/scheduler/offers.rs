@@ -27,7 +27,12 @@ pub(crate) struct Offers {
 impl Offers {
     fn add(&mut self, options: impl IntoIterator<Item = Option<Decision>>, taken: usize) {
         if self.are_wanted {
-            self.choices.push(Choice { options: options.into_iter().collect(), taken, is_fault: false });
+            self.choices.push(Choice {
+                options: options.into_iter().collect(),
+                taken,
+                is_fault: false,
+                tie: None,
+            });
         }
     }
 
@@ -45,6 +50,28 @@ impl Offers {
         for write in unsynced {
             let writes = vec![KeptWrite { id: write.id, length: write.reach.length() }];
             self.add([None, Some(Decision::Kept { node, writes })], is_kept(write.id).into());
+        }
+    }
+
+    /// Offers to tear one of the kept writes. `tears` has each way of doing so, and `is_listed` knows the one that was taken.
+    pub(super) fn add_tears(
+        &mut self,
+        node: NodeId,
+        tears: impl Iterator<Item = KeptWrite>,
+        is_listed: impl Fn(&KeptWrite) -> bool,
+    ) {
+        if !self.are_wanted {
+            return;
+        }
+        let tears: Vec<_> = tears.take(OPTIONS_MAX as usize).collect();
+        if tears.len() as u64 == OPTIONS_MAX {
+            self.gaps
+                .insert(format!("it tried only the first {OPTIONS_MAX} ways in which a crash tears a write"));
+        }
+        if !tears.is_empty() {
+            let taken = tears.iter().position(is_listed).map_or(0, |place| place + 1);
+            let options = tears.into_iter().map(|tear| Some(Decision::Kept { node, writes: vec![tear] }));
+            self.add([None].into_iter().chain(options), taken);
         }
     }
 
@@ -99,23 +126,30 @@ impl Scheduler {
     /// the schedule puts another event of the same instant first.
     #[inline]
     pub fn break_tie(&mut self, due: Due, timeline: &mut Timeline) -> Due {
-        let Some(replay) = self.replay.as_mut().filter(|replay| !replay.firsts.is_empty()) else {
+        if self.replay.as_ref().is_none_or(|replay| replay.firsts.is_empty()) {
             return due;
-        };
+        }
         let mut tied = vec![due];
         tied.extend(std::iter::from_fn(|| timeline.advance(due.time + TICK)));
-        let ranks = tied
-            .iter()
-            .enumerate()
-            .filter_map(|(place, due)| Some((*replay.firsts.get(&due.unique_id())?, place)));
-        let listed = ranks.min().map(|(_, place)| place);
-        let first = tied.remove(listed.unwrap_or(0));
-        if listed.is_some() && !tied.is_empty() {
-            replay.firsts.remove(&first.unique_id());
+        // These differ between an attempt of a search and the replay of its decisions, so they take no part.
+        let is_rival = |due: &Due| match due.task {
+            Task::Promote | Task::Wake => false,
+            Task::Step(number) => !self.is_copy_of_declared(number),
+            _ => true,
+        };
+        let rivals: Vec<_> = tied.iter().copied().filter(is_rival).collect();
+        let firsts = &mut self.replay.as_mut().expect("it has firsts").firsts;
+        let listed = rivals.iter().filter_map(|&due| Some((*firsts.get(&due.unique_id())?, due))).min();
+        let first = listed.map_or(due, |(_, first)| first);
+        if listed.is_some() && rivals.len() > 1 {
+            firsts.remove(&first.unique_id());
+            let number = |due: &Due| if let Task::Step(number) = due.task { Some(number) } else { None };
+            self.steps.tied.extend(rivals.iter().filter_map(number));
             self.applied.push(Decision::First(first.unique_id()));
             let text = timeline.log.bytes.store(b"the next event to go before the others of its instant");
             timeline.record(first.id, None, NO_NODE, true, RecordKind::Choice(text));
         }
+        tied.remove(tied.iter().position(|&due| due == first).expect("it is one of them"));
         tied.into_iter().for_each(|due| timeline.put_back(due));
         first
     }

@@ -4,7 +4,7 @@ use super::Scheduler;
 use crate::faults::LONGEST_FAULT_DEFAULT;
 use crate::queue::Task;
 use crate::world::timeline::Timeline;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{EventId, VirtualTime};
 use std::collections::VecDeque;
@@ -33,6 +33,8 @@ pub(crate) struct AdmittedStep {
     /// Its action before it was trimmed.
     wanted: Action,
     start: VirtualTime,
+    /// Whether a decision has ordered it with another event of its instant.
+    pub has_tied: bool,
 }
 
 #[derive(Default)]
@@ -44,6 +46,8 @@ pub(crate) struct Steps {
     by_event: FxHashMap<EventId, Vec<u32>>,
     /// Steps that follow the latest event with no delay. They come before everything in the queue.
     immediate: VecDeque<u32>,
+    /// See [`AdmittedStep::has_tied`].
+    pub(super) tied: FxHashSet<u32>,
 }
 
 impl Steps {
@@ -51,6 +55,9 @@ impl Steps {
         let number = self.next_number;
         self.next_number = number.checked_add(1).expect("a run has room for 2^32 steps");
         match step.when {
+            Trigger::At(time) if source == StepSource::Replayed => {
+                timeline.schedule(time, step.id, Task::Step(number))
+            }
             Trigger::At(time) => {
                 // A replay queues the step from the start of the run. If it were due at this instant, the replay could
                 // take it before events that this attempt has handled already.
@@ -92,22 +99,28 @@ impl Steps {
 }
 
 impl Scheduler {
+    /// Whether this is the schedule's copy of a step that the scenario has declared too. The declared one is taken.
+    pub(super) fn is_copy_of_declared(&self, number: u32) -> bool {
+        let (step, source) = &*self.steps.waiting[&number];
+        *source == StepSource::Replayed
+            && self.replay.as_ref().is_some_and(|replay| replay.declared.contains(&step.id))
+    }
+
     /// Takes out the step with this number, and returns as much of it as its source may do now.
     pub fn admit_step(&mut self, number: u32, now: VirtualTime) -> Option<AdmittedStep> {
+        let (is_copy, has_tied) = (self.is_copy_of_declared(number), self.steps.tied.remove(&number));
         let (mut step, source) = *self.steps.waiting.remove(&number).expect("a step is taken once");
         let wanted = step.action.clone();
-        let is_declared = self.replay.as_ref().is_some_and(|replay| replay.declared.contains(&step.id));
         let is_allowed = match source {
             StepSource::Declared | StepSource::Unlisted => true,
-            // The scenario's declaration has added the same step, and that one is taken.
-            StepSource::Replayed if is_declared => false,
+            _ if is_copy => false,
             StepSource::Replayed if self.any_workload && matches!(step.action, Action::Prompt(_)) => true,
             StepSource::LongOutage => self.allows_long_outage(now) && self.allowance.admit(&mut step.action),
             StepSource::Chosen | StepSource::Invented(_) | StepSource::Replayed => {
                 self.allowance.admit(&mut step.action)
             }
         };
-        is_allowed.then_some(AdmittedStep { step, source, wanted, start: now })
+        is_allowed.then_some(AdmittedStep { step, source, wanted, start: now, has_tied })
     }
 
     /// Whether the scenario has asked for long outages, by raising the longest fault, and none is under way.
@@ -120,7 +133,7 @@ impl Scheduler {
     }
 
     /// Records a step that takes effect.
-    pub fn record_step(&mut self, AdmittedStep { step, source, wanted, start }: AdmittedStep) {
+    pub fn record_step(&mut self, AdmittedStep { step, source, wanted, start, .. }: AdmittedStep) {
         if source == StepSource::LongOutage
             && let Action::Restart { downtime: Some(duration), .. }
             | Action::Pause { duration, .. }

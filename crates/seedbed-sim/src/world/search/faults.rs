@@ -1,6 +1,6 @@
 //! The restarts, pauses and partitions that a search may place. Each is a pending event that need never happen.
 
-use super::{PENDING_MAX, Recorder, Source};
+use super::{Described, PENDING_MAX, Recorder, Source};
 use crate::world::World;
 use crate::world::network::TICK;
 use crate::{Dice, Faults};
@@ -28,7 +28,7 @@ impl Recorder {
     pub(super) fn offer_faults(&mut self, world: &World) {
         let mut possible = Vec::new();
         if self.is_searching {
-            self.note_allowed_faults(world);
+            self.note_allowed_faults(world.scheduler.allowance.faults, world);
             possible = possible_faults(world);
         }
         self.cancel(|each| matches!(&each.event.timing, Timing::Fault(action) if !possible.contains(action)));
@@ -36,7 +36,10 @@ impl Recorder {
             let id = EventId(Dice::new(self.anchor.input.0, &format!("{action:?}")).bits());
             let (node, timing) = (only_node(&action), Timing::Fault(action));
             if self.tracked.iter().all(|tracked| tracked.event.timing != timing) {
-                let earliest = world.now() - self.anchor.time + TICK;
+                let mut earliest = world.now() - self.anchor.time;
+                if self.closed_instant == Some(world.now()) {
+                    earliest += TICK;
+                }
                 let event = Pending {
                     id,
                     node,
@@ -46,13 +49,32 @@ impl Recorder {
                     timing,
                     ..Pending::START
                 };
-                self.track(event, Source::Offer, VirtualTime::NEVER);
+                self.track(Described::root(event), Source::Offer, VirtualTime::NEVER);
             }
+        }
+        if self.closed_instant == Some(world.now()) {
+            let due_now = self.tracked.iter().filter(|tracked| tracked.time == world.now());
+            let timers =
+                due_now.filter(|tracked| tracked.is_new && matches!(tracked.source, Source::Queue(_)));
+            let nodes: Vec<_> = timers.filter_map(|tracked| tracked.event.node).collect();
+            nodes.into_iter().for_each(|node| self.note_turns_in_a_row(node, world));
         }
     }
 
-    fn note_allowed_faults(&mut self, world: &World) {
-        let mut allowed = world.scheduler.allowance.faults.difference(UNCOUNTED);
+    /// Notes that the search can place nothing between two turns of this node, as a strategy could.
+    fn note_turns_in_a_row(&mut self, node: NodeId, world: &World) {
+        let could_be_stopped = world.scheduler.allowance.faults.intersects(Faults::RESTART | Faults::PAUSE)
+            && world.nodes[node.index()].latest_turn > self.began_at;
+        if could_be_stopped && self.is_searching && self.faults < self.path.limits.faults {
+            let clause =
+                "it cannot place a fault between two turns that a node takes in a row, as after a pause";
+            self.path.gaps.insert(clause.into());
+        }
+    }
+
+    /// Notes those of these faults that are allowed at a point where they could strike.
+    pub(super) fn note_allowed_faults(&mut self, faults: Faults, world: &World) {
+        let mut allowed = world.scheduler.allowance.faults.intersection(faults).difference(UNCOUNTED);
         if !world.scheduler.has_prompter {
             allowed = allowed.difference(Faults::PROMPT);
         }
@@ -105,10 +127,31 @@ fn possible_faults(world: &World) -> Vec<Action> {
 }
 
 /// Lets the boot, resumption or healing that ends a placed fault come at any time that the scenario allows.
-pub(super) fn end_of_fault(event: Pending, world: &World) -> Pending {
+pub(super) fn end_of_fault(end: Described, world: &World) -> Described {
     let longest = world.scheduler.allowance.longest;
     if longest <= SHORTEST {
-        return event;
+        return end;
     }
-    Pending { earliest: SHORTEST, latest: Some(longest), timing: Timing::EndOfFault, ..event }
+    Described::root(Pending {
+        earliest: SHORTEST,
+        latest: Some(longest),
+        timing: Timing::EndOfFault,
+        ..end.event
+    })
+}
+
+impl World {
+    /// Tells the recorder that a node is about to be given an input that waited, or an overdue command.
+    pub(in crate::world) fn record_overdue_input(&mut self, node: NodeId) {
+        self.with_recorder(|recorder, world| recorder.note_turns_in_a_row(node, world));
+    }
+
+    /// Tells the recorder that a node's threads are about to run while they may be stalled.
+    pub(in crate::world) fn record_preemption(&mut self) {
+        self.with_recorder(|recorder, world| {
+            if recorder.is_searching {
+                recorder.note_allowed_faults(Faults::PREEMPT, world);
+            }
+        });
+    }
 }

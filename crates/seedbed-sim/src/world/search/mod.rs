@@ -2,8 +2,12 @@
 //!
 //! The recorder only watches, so the attempt has the same log as any replay of its schedule. It cuts the run into
 //! transitions, one for each event that falls due, and follows the set of pending events as each transition changes it.
-//! A part of the run that is not searched belongs wholly to the transition before it.
+//! It goes on after a searched part until what that part left open has happened. The rest of the run that is not
+//! searched belongs wholly to the transition before it.
+//!
+//! Whatever else can differ between two runs must be noted as a gap, or the search would wrongly say that it is complete.
 
+mod deadlines;
 mod faults;
 mod sends;
 
@@ -11,10 +15,13 @@ use super::World;
 use crate::monitor::Alarm;
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
-use crate::{Dice, Faults};
+use crate::{Dice, Faults, Program};
+use deadlines::{Anchor, Described, Roots};
 use seedbed_format::search::{Footprint, Path, Pending, Precedence, SearchLimits, Timing, Transition};
 use seedbed_format::{EventId, NodeId, VirtualTime};
-use std::collections::BTreeMap;
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 /// A searched part with more transitions than this, or with more events pending at once, is too large to search.
@@ -33,25 +40,34 @@ pub(crate) enum Source {
     Limit,
     /// Nowhere, since it is a fault that the search may yet place.
     Offer,
+    /// Nowhere, since it only ends something at this node. The number says what.
+    Expiry(NodeId, u64),
+    /// Nowhere, since it only ends the recording that goes on after a searched part.
+    Horizon,
+}
+
+/// What the end of the time that the scenario lets pass counts from.
+#[derive(Clone, Copy)]
+pub(crate) enum Basis {
+    /// The scenario gave a length of time, so probably the present.
+    Length,
+    /// It gave a time, so probably the start of the run.
+    Time,
+    /// The latest crash of this node.
+    Crash(NodeId),
+    /// The send of the held datagram with this id.
+    Hold(EventId),
 }
 
 struct Tracked {
     event: Pending,
+    roots: Rc<Roots>,
     source: Source,
     /// When it is due in this attempt.
     time: VirtualTime,
     /// Whether the present transition created it.
     is_new: bool,
 }
-
-/// The start of a transition, from which the times of pending events count.
-#[derive(Clone, Copy)]
-struct Anchor {
-    input: EventId,
-    time: VirtualTime,
-}
-
-const START: Anchor = Anchor { input: Pending::START.id, time: VirtualTime::ZERO };
 
 pub(crate) struct Recorder {
     path: Path,
@@ -69,8 +85,26 @@ pub(crate) struct Recorder {
     ids: u64,
     /// The position in the log up to which entries have been counted in footprints.
     position: usize,
-    /// The anchor of each deadline for which a node has cancelled a timer.
-    cancelled_timers: BTreeMap<(NodeId, VirtualTime), Anchor>,
+    /// The log's position at which the present transition began.
+    began_at: usize,
+    /// The events that have been described, until the recorder finds them in the queue.
+    expected: BTreeMap<EventId, Described>,
+    boots: BTreeMap<NodeId, deadlines::Boot>,
+    crashes: BTreeMap<NodeId, Anchor>,
+    /// The nodes whose runtime rounds its timers.
+    rounding_nodes: BTreeSet<NodeId>,
+    /// The roots of the earlier transitions whose times the scenario or a monitor could know.
+    known_roots: Roots,
+    /// When the latest event of the queue, or the deadline of a wait, came.
+    latest_event: Option<VirtualTime>,
+    /// The latest instant at which a schedule cannot put a step behind all that has happened.
+    closed_instant: Option<VirtualTime>,
+    /// Whether the order of events that it has not recorded may depend on the times of those that it has.
+    has_drifted: bool,
+    /// How many faults the attempt has had.
+    faults: u32,
+    /// Set when a monitor reads what a node can change without an entry in the log.
+    pub has_read_a_node: Cell<bool>,
     sends: sends::Sends,
 }
 
@@ -78,8 +112,8 @@ impl Recorder {
     fn new() -> Self {
         Self {
             path: Path::default(),
-            present: transition(START.input, Footprint::World),
-            anchor: START,
+            present: transition(Pending::START.id, VirtualTime::ZERO, Footprint::World),
+            anchor: Anchor::start(),
             is_in_fault: false,
             tracked: Vec::new(),
             is_searching: true,
@@ -87,9 +121,30 @@ impl Recorder {
             is_confined: false,
             ids: 0,
             position: 0,
-            cancelled_timers: BTreeMap::new(),
+            began_at: 0,
+            expected: BTreeMap::new(),
+            boots: BTreeMap::new(),
+            crashes: BTreeMap::new(),
+            rounding_nodes: BTreeSet::new(),
+            known_roots: Roots::new(),
+            latest_event: None,
+            closed_instant: None,
+            has_drifted: false,
+            faults: 0,
+            has_read_a_node: Cell::new(false),
             sends: sends::Sends::default(),
         }
+    }
+
+    /// Whether the next event starts a transition.
+    fn is_recording(&self) -> bool {
+        self.is_searching
+            || !self.path.is_lost && self.tracked.iter().any(|tracked| tracked.source == Source::Horizon)
+    }
+
+    /// Notes what a node runs from its next boot on.
+    pub(super) fn note_program(&mut self, node: NodeId, program: &Program) {
+        self.rounding_nodes.extend((!program.has_exact_timers).then_some(node));
     }
 
     pub fn set_limits(&mut self, limits: SearchLimits) {
@@ -101,15 +156,37 @@ impl Recorder {
         self.present.footprint = self.present.footprint.max(footprint);
     }
 
-    /// Notes that the scenario's code has run, and now lets time pass until `time`. A time that the scenario gave as
-    /// such stays where it is when the events before it move.
-    pub fn set_limit(&mut self, time: VirtualTime, precedence: Precedence, is_absolute: bool) {
+    /// Notes that the scenario's code has run, and now lets time pass until `time`, unless that has passed.
+    pub fn set_limit(&mut self, time: VirtualTime, precedence: Precedence, basis: Basis, now: VirtualTime) {
         self.widen(Footprint::World);
         self.cancel(|tracked| tracked.source == Source::Limit);
-        if time != VirtualTime::NEVER {
-            let event = fixed(self.new_id(), if is_absolute { START } else { self.anchor }, time);
-            self.track(Pending { precedence, ..event }, Source::Limit, time);
+        if time == VirtualTime::NEVER {
+            return;
         }
+        let id = self.new_id();
+        let mut limit = match basis {
+            Basis::Length if time == now => self.anchor.fixed(id, time),
+            Basis::Length => self.given(&self.anchor, id, time),
+            Basis::Time => self.given(&Anchor::start(), id, time),
+            Basis::Crash(node) => self.crashes.get(&node).unwrap_or(&Anchor::start()).fixed(id, time),
+            Basis::Hold(datagram) => self.describe_release(id, datagram, time),
+        };
+        limit.event.precedence = precedence;
+        // It comes at once if its time has passed, and then moves with the present.
+        if matches!(basis, Basis::Crash(_) | Basis::Hold(_)) && limit.roots != self.anchor.roots {
+            limit = Described::root(limit.event);
+        }
+        self.track(limit, Source::Limit, time.max(now));
+    }
+
+    /// Whether an action that need not wait in this attempt could have had to at other times.
+    pub fn could_have_to_wait(&self, basis: Basis) -> bool {
+        let is_tied = match basis {
+            Basis::Crash(node) => self.crashes.get(&node).is_none_or(|crash| crash.moves_with(&self.anchor)),
+            Basis::Hold(datagram) => self.sends.release_moves_with(datagram, &self.anchor),
+            Basis::Length | Basis::Time => false,
+        };
+        self.is_recording() && !is_tied
     }
 
     /// Follows the alarms that are set, each with its serial number.
@@ -121,8 +198,10 @@ impl Recorder {
             let source = Source::Alarm(alarm, serial);
             if self.tracked.iter().all(|tracked| tracked.source != source) {
                 let precedence = Precedence::Alarm(alarm.monitor as u64, alarm.token, serial);
-                let event = Pending { precedence, ..fixed(self.new_id(), self.anchor, alarm.time) };
-                self.track(event, source, alarm.time);
+                let id = self.new_id();
+                let mut described = self.given(&self.anchor, id, alarm.time);
+                described.event.precedence = precedence;
+                self.track(described, source, alarm.time);
             }
         }
     }
@@ -135,8 +214,8 @@ impl Recorder {
         EventId(Dice::new(self.ids, "search").bits())
     }
 
-    fn track(&mut self, event: Pending, source: Source, time: VirtualTime) {
-        self.tracked.push(Tracked { event, source, time, is_new: true });
+    fn track(&mut self, Described { event, roots }: Described, source: Source, time: VirtualTime) {
+        self.tracked.push(Tracked { event, roots, source, time, is_new: true });
         self.has_forgotten |= self.tracked.len() > TRACKED_MAX;
         if self.has_forgotten {
             self.tracked.clear();
@@ -150,6 +229,17 @@ impl Recorder {
 
     /// Notes that a pending event is happening. One that has gone stale is not tracked, and starts no transition.
     pub fn begin(&mut self, source: Source, now: VirtualTime) {
+        let is_due_expiry =
+            |each: &&Tracked| matches!(each.source, Source::Expiry(..) | Source::Horizon) && each.time <= now;
+        while let Some(expiry) =
+            self.tracked.iter().filter(is_due_expiry).min_by_key(|each| (each.time, each.event.precedence))
+        {
+            self.begin_one(expiry.source, expiry.time);
+        }
+        self.begin_one(source, now);
+    }
+
+    fn begin_one(&mut self, source: Source, now: VirtualTime) {
         let is_it = |tracked: &Tracked| match source {
             Source::Queue(due) if tracked.source == Source::Offer => tracked.event.id == due.id,
             _ => tracked.source == source,
@@ -159,20 +249,28 @@ impl Recorder {
             self.path.is_lost |= matches!(source, Source::Queue(Due { task: Task::Step(_), .. }));
             return;
         };
-        if self.is_searching
+        if self.is_recording()
             && (self.path.transitions.len() >= TRANSITIONS_MAX || self.tracked.len() > PENDING_MAX)
         {
             (self.path.is_lost, self.is_searching) = (true, false);
         }
-        if !self.is_searching {
+        let Tracked { event: Pending { id, node, precedence, .. }, ref roots, .. } = self.tracked[index];
+        let anchor = Anchor { input: id, time: now, roots: roots.clone() };
+        if precedence >= Precedence::Queue {
+            self.latest_event = Some(now);
+        }
+        if precedence == Precedence::Deadline || !self.is_recording() {
+            self.closed_instant = self.latest_event;
+        }
+        if !self.is_recording() {
+            self.has_drifted |= !anchor.moves_with(&self.anchor);
             return self.cancel(is_it);
         }
-        let event = self.tracked[index].event.clone();
-        let footprint = if event.node.is_some() { Footprint::Node } else { Footprint::World };
-        self.close(transition(event.id, footprint));
-        self.tracked.remove(index);
-        self.anchor = Anchor { input: event.id, time: now };
-        self.is_in_fault = event.is_fault();
+        let footprint = if node.is_some() { Footprint::Node } else { Footprint::World };
+        self.close(transition(id, now, footprint));
+        self.is_in_fault = self.tracked.remove(index).event.is_fault();
+        self.faults += u32::from(self.is_in_fault);
+        (self.anchor, self.began_at) = (anchor, self.position);
         self.path.searched_until = now;
     }
 
@@ -181,43 +279,77 @@ impl Recorder {
             tracked.is_new = false;
             self.present.created.push(tracked.event.clone());
         }
+        if self.present.footprint >= Footprint::Observed {
+            self.known_roots.extend(self.anchor.roots.iter());
+        }
         self.path.transitions.push(std::mem::replace(&mut self.present, next));
     }
 
     /// Starts a part that the scenario wants searched. At the first, all that came before becomes one transition.
     fn begin_part(&mut self, now: VirtualTime) {
         if !std::mem::replace(&mut self.is_confined, true) {
-            self.close(transition(START.input, Footprint::World));
+            let start = Anchor::start();
+            self.close(transition(start.input, start.time, Footprint::World));
             let earlier = std::mem::take(&mut self.path);
             self.path.limits = earlier.limits;
             let choices = earlier.transitions.into_iter().flat_map(|transition| transition.choices);
-            self.present.choices = choices.filter(|choice| !choice.is_fault).collect();
-            self.anchor = START;
+            self.present.choices =
+                choices.filter(|choice| !choice.is_fault && choice.tie.is_none()).collect();
             self.tracked.retain(|tracked| tracked.source != Source::Offer);
-            for Tracked { event, time, is_new, .. } in &mut self.tracked {
-                *event = Pending {
-                    node: event.node,
-                    precedence: event.precedence,
-                    ..fixed(event.id, START, *time)
-                };
-                *is_new = true;
+            for Tracked { event, roots, time, is_new, .. } in &mut self.tracked {
+                let Pending { node, precedence, is_rounded, .. } = *event;
+                *event = Pending { node, precedence, is_rounded, ..start.fixed(event.id, *time).event };
+                (*roots, *is_new) = (start.roots.clone(), true);
             }
+            self.boots.values_mut().for_each(deadlines::Boot::count_from_the_start);
+            self.crashes.clear();
+            self.sends.forget_holds();
+            self.known_roots.clear();
+            (self.anchor, self.closed_instant) = (start, self.latest_event);
+        } else if self.has_drifted {
+            let clause =
+                "the order of events between two searched parts can depend on the times in the first";
+            self.path.gaps.insert(clause.into());
         }
+        self.cancel(|tracked| tracked.source == Source::Horizon);
         self.present.duration = now - self.anchor.time;
         self.is_searching = !self.path.is_lost;
+    }
+
+    /// Ends a searched part. Recording goes on for as long as an event whose time it has varied can be pending. A timer
+    /// that moves with such an event counts only if it is no longer than the longest fault, or that could be for hours.
+    fn end_part(&mut self, world: &World) {
+        self.is_searching = false;
+        self.cancel(|tracked| matches!(tracked.source, Source::Offer | Source::Horizon));
+        let (longest, start) = (world.scheduler.allowance.longest, Anchor::start());
+        let lasts = |Tracked { event, roots, .. }: &Tracked| match event.latest? {
+            latest if latest > event.earliest || event.behind.is_some() => Some(latest),
+            latest => (event.node.is_some() && *roots != start.roots && latest <= longest).then_some(longest),
+        };
+        if let Some(length) = self.tracked.iter().filter_map(lasts).max() {
+            // Datagrams that wait behind each other arrive a nanosecond apart.
+            let (id, time) = (self.new_id(), world.now() + length + Duration::from_millis(1));
+            let mut horizon = self.anchor.fixed(id, time);
+            horizon.event.precedence = Precedence::Expiry(id.0);
+            self.track(horizon, Source::Horizon, time);
+        }
     }
 
     /// Brings the present transition up to date with the world.
     fn catch_up(&mut self, world: &mut World) {
         self.read_log(world);
-        self.drop_stale_events(world);
+        if self.has_read_a_node.take() {
+            self.widen(Footprint::World);
+        }
+        self.cancel(|tracked| matches!(tracked.source, Source::Queue(due) if !is_live(due, world)));
         for due in world.timeline.take_scheduled() {
             if let Some(event) = self.describe(due, world).filter(|_| is_live(due, world)) {
                 self.track(event, Source::Queue(due), due.time);
             }
         }
-        self.present.choices.append(&mut world.scheduler.offers.choices);
-        self.path.gaps.append(&mut world.scheduler.offers.gaps);
+        let choices = &mut world.scheduler.offers.choices;
+        self.faults += choices.iter().filter(|choice| choice.is_fault && choice.taken > 0).count() as u32;
+        self.present.choices.append(choices);
         if self.present.footprint > Footprint::Node {
             self.offer_faults(world);
         }
@@ -245,66 +377,42 @@ impl Recorder {
         self.position = log.end();
     }
 
-    fn drop_stale_events(&mut self, world: &World) {
-        let is_stale =
-            |tracked: &Tracked| matches!(tracked.source, Source::Queue(due) if !is_live(due, world));
-        for Tracked { event, source, time, .. } in self.tracked.iter().filter(|tracked| is_stale(tracked)) {
-            if let Source::Queue(Due { task: Task::Timer(node, _), .. }) = *source {
-                self.cancelled_timers
-                    .insert((node, *time), Anchor { input: event.anchor, time: *time - event.earliest });
-            }
-        }
-        self.cancel(is_stale);
-    }
-
     /// Describes an event that has just been queued, unless it is only the simulator's housekeeping.
-    fn describe(&mut self, due: Due, world: &World) -> Option<Pending> {
-        let event = fixed(due.unique_id(), self.anchor, due.time);
+    fn describe(&mut self, due: Due, world: &World) -> Option<Described> {
+        let event = self.anchor.fixed(due.unique_id(), due.time);
         let event = match due.task {
             Task::Promote | Task::Wake => return None,
             Task::Arrive(slot) => self.describe_arrival(event, slot, world),
-            Task::Timer(node, _) => {
-                // Many nodes cancel their timer in every turn, and set it again for the same deadline.
-                let earlier =
-                    self.cancelled_timers.get(&(node, due.time)).filter(|set| set.time < world.now());
-                Pending { node: Some(node), ..fixed(due.id, *earlier.unwrap_or(&self.anchor), due.time) }
-            }
+            Task::Timer(..) => self.expected.remove(&due.id).expect("the recorder is told of every timer"),
             Task::Command(node) if self.is_searching => {
                 let command = world.scheduler.commands.due_at(due.time, node, due.id)?;
-                let (earliest, latest) =
-                    (command.earliest - self.anchor.time, command.latest - self.anchor.time);
-                Pending {
+                Described::root(Pending {
                     node: Some(node),
-                    earliest,
-                    latest: Some(latest),
+                    earliest: command.earliest - self.anchor.time,
+                    latest: Some(command.latest - self.anchor.time),
                     timing: Timing::Moment(node),
-                    ..event
-                }
+                    ..event.event
+                })
             }
-            Task::Sync(node) | Task::Boot(node) | Task::Resume(node) => Pending { node: Some(node), ..event },
-            _ => event,
+            Task::Step(_) => self.given(&self.anchor, due.id, due.time),
+            Task::Boot(node) if world.nodes[node.index()].boots == 0 => {
+                self.given(&self.anchor, due.id, due.time).at(Some(node))
+            }
+            Task::Sync(node) | Task::Boot(node) | Task::Resume(node) => event.at(Some(node)),
+            Task::PortClosed(node, closed) => {
+                self.note_closed_port(node, closed, world);
+                event
+            }
+            Task::Command(_) | Task::Heal | Task::Restore(_) | Task::EndStall(_) | Task::HoldExpires => event,
         };
         let ends_fault = self.is_in_fault && matches!(due.task, Task::Boot(_) | Task::Resume(_) | Task::Heal);
         Some(if ends_fault && self.is_searching { faults::end_of_fault(event, world) } else { event })
     }
 }
 
-fn transition(input: EventId, footprint: Footprint) -> Transition {
-    let (choices, created, cancelled) = Default::default();
-    Transition { input, duration: Duration::ZERO, footprint, choices, created, cancelled, is_last: false }
-}
-
-/// An event of the queue, at no one node, that is due at `time` and moves only with its anchor.
-fn fixed(id: EventId, anchor: Anchor, time: VirtualTime) -> Pending {
-    let after = time - anchor.time;
-    Pending {
-        id,
-        anchor: anchor.input,
-        earliest: after,
-        latest: Some(after),
-        timing: Timing::Fixed,
-        ..Pending::START
-    }
+fn transition(input: EventId, time: VirtualTime, footprint: Footprint) -> Transition {
+    let (duration, choices, created, cancelled) = Default::default();
+    Transition { input, time, duration, footprint, choices, created, cancelled, is_last: false }
 }
 
 /// Whether a queued event may still do something.
@@ -366,7 +474,7 @@ impl World {
         self.with_recorder(|recorder, world| {
             recorder.widen(Footprint::World);
             recorder.catch_up(world);
-            recorder.is_searching = false;
+            recorder.end_part(world);
         });
     }
 
@@ -377,6 +485,7 @@ impl World {
         recorder.catch_up(self);
         let Recorder { mut path, present, has_forgotten, .. } = *recorder;
         path.is_lost |= has_forgotten;
+        path.gaps.append(&mut self.scheduler.offers.gaps);
         path.transitions.push(Transition { is_last: true, ..present });
         if path.is_lost {
             path.transitions.clear();

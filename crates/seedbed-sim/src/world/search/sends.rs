@@ -1,25 +1,66 @@
 //! What a search may do to a datagram: choose its latency, and drop, delay or copy it.
 
-use super::Recorder;
-use crate::Faults;
+use super::{Anchor, Described, Recorder};
+use crate::record::RecordKind;
 use crate::strategy::{Move, copy_id};
 use crate::world::World;
 use crate::world::network::TICK;
+use crate::{ClosedPort, Faults};
 use seedbed_format::schedule::{Arrival, Decision, Fate};
 use seedbed_format::search::{Choice, Pending, Timing};
-use seedbed_format::{EventId, NodeId};
+use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+/// The faults that are decided when a datagram is sent, and so need no time to pass.
+const AT_A_SEND: Faults = Faults::DROP
+    .union(Faults::DUPLICATE)
+    .union(Faults::DELAY)
+    .union(Faults::DAMAGE)
+    .union(Faults::SPOOF)
+    .union(Faults::MISDELIVER);
+
 #[derive(Default)]
 pub(super) struct Sends {
-    /// The arrivals whose time a schedule can set, until the recorder finds them in the queue.
-    arrivals: BTreeMap<EventId, Pending>,
     /// For each link that keeps order, the latest datagram that was sent on it.
     latest: BTreeMap<(NodeId, NodeId), EventId>,
+    /// For each link and latency, the latest datagram to which a gate gave that latency.
+    latest_delayed: BTreeMap<((NodeId, NodeId), Duration), EventId>,
+    held: BTreeMap<EventId, Held>,
+}
+
+/// What a held datagram must wait for when it is released.
+struct Held {
+    send: Anchor,
+    /// When it has been on its way for long enough.
+    ready: VirtualTime,
+    behind: Option<EventId>,
+}
+
+impl Sends {
+    pub fn release_moves_with(&self, datagram: EventId, anchor: &Anchor) -> bool {
+        self.held.get(&datagram).is_none_or(|held| held.send.moves_with(anchor) && held.behind.is_none())
+    }
+
+    pub fn forget_holds(&mut self) {
+        self.held.clear();
+    }
 }
 
 impl World {
+    /// Tells the recorder what the gates have done with a datagram and its copies, from this position of the log on.
+    pub(in crate::world) fn record_gates(&mut self, position: usize) {
+        self.with_recorder(|recorder, world| {
+            for record in world.log().between(position..world.log().end()) {
+                match record.kind {
+                    RecordKind::Hold(slot) => recorder.note_gated(slot, None, world),
+                    RecordKind::Delay(slot, latency) => recorder.note_gated(slot, Some(latency), world),
+                    _ => {}
+                }
+            }
+        });
+    }
+
     /// Tells the recorder of a datagram that no gate has caught, and of the fates that the schedule has for it.
     pub(in crate::world) fn record_send(&mut self, slot: u32, to: NodeId, moves: &[Move]) {
         let fates =
@@ -30,16 +71,53 @@ impl World {
 }
 
 impl Recorder {
+    /// Notes a datagram to which a gate has given this latency, or else holds.
+    fn note_gated(&mut self, slot: u32, latency: Option<Duration>, world: &World) {
+        let flight = world.network.flight(slot);
+        let link = flight.receiver.map(|to| (flight.datagram.from, to));
+        let ahead = link.and_then(|link| self.sends.latest.get(&link));
+        let behind = ahead.copied().filter(|_| world.network.keeps_order(slot));
+        let Some(latency) = latency else {
+            self.sends
+                .held
+                .insert(flight.id, Held { send: self.anchor.clone(), ready: flight.ready, behind });
+            return;
+        };
+        let also_behind = link.and_then(|link| self.sends.latest_delayed.insert((link, latency), flight.id));
+        let arrival = self.anchor.fixed(flight.id, world.now() + latency).at(flight.receiver);
+        self.expected.insert(flight.id, following(arrival, behind, also_behind));
+    }
+
+    /// Describes the moment at which a held datagram can arrive, which is `time` in this attempt.
+    pub(super) fn describe_release(&self, id: EventId, datagram: EventId, time: VirtualTime) -> Described {
+        match self.sends.held.get(&datagram) {
+            Some(held) => following(held.send.fixed(id, held.ready), held.behind, None),
+            None => Anchor::start().fixed(id, time),
+        }
+    }
+
+    pub(super) fn note_closed_port(&mut self, node: NodeId, closed: ClosedPort, world: &World) {
+        let Some(peer) = world.routes.owner(closed.destination.into()) else { return };
+        if self.is_searching && !world.network.latencies_between((peer, node)).is_empty() {
+            self.path.gaps.insert("it cannot vary how long the news of a closed port takes".into());
+        }
+    }
+
     fn note_send(&mut self, slot: u32, to: NodeId, fates: &[Fate], world: &mut World) {
         let (id, from) = (world.network.flight(slot).id, world.network.flight(slot).datagram.from);
         let keeps_order = world.network.keeps_order(slot);
         let allowed = world.scheduler.allowance.faults.difference(world.network.spared(slot));
         let is_dropped = allowed.contains(Faults::DROP) && fates.contains(&Fate::Drop);
         let behind = if keeps_order && !is_dropped { self.sends.latest.insert((from, to), id) } else { None };
+        let least = world.network.latencies(slot).start;
         if !self.is_searching {
+            if keeps_order {
+                let arrival = self.anchor.fixed(id, world.now() + least).at(Some(to));
+                self.expected.insert(id, following(arrival, behind, None));
+            }
             return;
         }
-        let least = world.network.latencies(slot).start;
+        self.note_allowed_faults(allowed.intersection(AT_A_SEND), world);
         let most = world.network.latencies(slot).end.max(least);
         let longest = world.scheduler.allowance.longest.max(least);
         let can_be_delayed = allowed.contains(Faults::DELAY) && longest > most;
@@ -61,7 +139,7 @@ impl Recorder {
             let (node, earliest, latest) = (Some(to), sent + least, Some(sent + most));
             let event =
                 Pending { id: arrival, node, anchor, earliest, latest, behind, timing, ..Pending::START };
-            self.sends.arrivals.insert(arrival, event);
+            self.expected.insert(arrival, Described::root(event));
         };
         if !is_dropped {
             expect(id, if is_delayed { [most + TICK, longest] } else { [least, most] }, behind);
@@ -72,15 +150,22 @@ impl Recorder {
     }
 
     /// Describes an arrival that has been queued. `as_queued` has the time that it has in this attempt.
-    pub(super) fn describe_arrival(&mut self, as_queued: Pending, slot: u32, world: &World) -> Pending {
-        self.sends.arrivals.remove(&as_queued.id).unwrap_or_else(|| {
-            let flight = world.network.flight(slot);
-            let has_base_latency = flight.base_arrival.is_some() && !world.network.latencies(slot).is_empty();
-            if self.is_searching && has_base_latency && world.network.has_gate_for(slot) {
+    pub(super) fn describe_arrival(&mut self, as_queued: Described, slot: u32, world: &World) -> Described {
+        self.expected.remove(&as_queued.event.id).unwrap_or_else(|| {
+            let receiver = world.network.flight(slot).receiver;
+            if self.is_searching && receiver.is_some() && !world.network.latencies(slot).is_empty() {
                 self.path.gaps.insert("it cannot vary the latency of a datagram that a gate copies".into());
             }
-            Pending { node: flight.receiver, ..as_queued }
+            as_queued.at(receiver)
         })
+    }
+}
+
+/// The same arrival, if it must also follow these datagrams.
+fn following(arrival: Described, behind: Option<EventId>, also_behind: Option<EventId>) -> Described {
+    match behind.or(also_behind) {
+        Some(_) => Described::root(Pending { behind, also_behind, ..arrival.event }),
+        None => arrival,
     }
 }
 
@@ -90,5 +175,5 @@ fn choice_among(faults: &[Option<(Fate, bool)>], decide: impl Fn(Fate) -> Decisi
     let options: Vec<_> =
         [None].into_iter().chain(faults.clone().map(|&(fate, _)| Some(decide(fate)))).collect();
     let taken = faults.clone().position(|&(_, is_taken)| is_taken).map_or(0, |index| index + 1);
-    (options.len() > 1).then_some(Choice { options, taken, is_fault: true })
+    (options.len() > 1).then_some(Choice { options, taken, is_fault: true, tie: None })
 }

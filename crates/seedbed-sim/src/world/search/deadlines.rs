@@ -1,0 +1,205 @@
+//! What each deadline counts from.
+//!
+//! The simulator knows that of the deadlines which it makes itself. One that the user's code gives may have been worked
+//! out from any time which that code could know. A runtime also shows only its earliest timer, so one that it sets may
+//! have been waiting since an earlier turn. Such an event lists every anchor that it could have, and the search finds out
+//! which is right.
+
+use super::{Recorder, Source, Tracked};
+use crate::Dice;
+use crate::queue::Task;
+use crate::world::World;
+use seedbed_format::search::{Choice, Pending, Precedence};
+use seedbed_format::{EventId, NodeId, VirtualTime};
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::time::Duration;
+
+/// A runtime that counts in milliseconds can show one deadline as two that differ by this much.
+const ROUNDING: Duration = Duration::from_millis(2);
+
+/// Events whose times the search sets, or the start of the run.
+pub(super) type Roots = BTreeSet<EventId>;
+
+/// The start of a transition, from which the times of pending events count.
+#[derive(Clone)]
+pub(super) struct Anchor {
+    pub input: EventId,
+    pub time: VirtualTime,
+    /// It keeps a fixed distance from one of these.
+    pub roots: Rc<Roots>,
+}
+
+impl Anchor {
+    pub fn start() -> Self {
+        Self { input: Pending::START.id, time: VirtualTime::ZERO, roots: Rc::new([Pending::START.id].into()) }
+    }
+
+    /// An event of the queue, at no one node, that is due at `time` and moves only with this anchor.
+    pub fn fixed(&self, id: EventId, time: VirtualTime) -> Described {
+        let after = time - self.time;
+        let event =
+            Pending { id, anchor: self.input, earliest: after, latest: Some(after), ..Pending::START };
+        Described { event, roots: self.roots.clone() }
+    }
+
+    /// Whether the distance between the two is the same in every attempt.
+    pub fn moves_with(&self, other: &Self) -> bool {
+        self.input == other.input || self.roots.len() == 1 && self.roots == other.roots
+    }
+}
+
+/// A pending event, and the roots that it will have as an anchor.
+#[derive(Clone)]
+pub(super) struct Described {
+    pub event: Pending,
+    pub roots: Rc<Roots>,
+}
+
+impl Described {
+    /// An event whose time is its own, since it has a range of times or can be held up.
+    pub fn root(event: Pending) -> Self {
+        Self { roots: Rc::new([event.id].into()), event }
+    }
+
+    pub fn at(mut self, node: Option<NodeId>) -> Self {
+        self.event.node = node;
+        self
+    }
+
+    /// The same, if it may instead count from any of these.
+    pub fn or_from(mut self, others: &Roots) -> Self {
+        let all: Roots = self.roots.union(others).copied().collect();
+        if !others.is_empty() && all.len() > 1 {
+            self.event.other_anchors = all.iter().copied().collect();
+            self.roots = Rc::new(all);
+        }
+        self
+    }
+}
+
+/// What the recorder remembers of one boot of a node.
+#[derive(Default)]
+pub(super) struct Boot {
+    /// The transition in which its code last ran. A pause can put off the effects of that turn.
+    turn: Option<Anchor>,
+    /// The roots of its earlier turns, oldest first. A timer from those turns could have stayed hidden until now if it is
+    /// due no sooner than the time that comes with them.
+    earlier_turns: Vec<(VirtualTime, Roots)>,
+    /// The turn that first set a timer for each deadline that has not passed.
+    first_set: BTreeMap<VirtualTime, Anchor>,
+}
+
+impl Boot {
+    /// Makes all that has happened so far part of the run's first transition.
+    pub fn count_from_the_start(&mut self) {
+        self.turn.iter_mut().chain(self.first_set.values_mut()).for_each(|anchor| *anchor = Anchor::start());
+        self.earlier_turns.iter_mut().for_each(|(_, roots)| *roots = [Pending::START.id].into());
+    }
+}
+
+impl Recorder {
+    /// An event that is due at a time which the scenario or a monitor has given.
+    pub(super) fn given(&self, anchor: &Anchor, id: EventId, time: VirtualTime) -> Described {
+        let event = anchor.fixed(id, time);
+        if self.is_recording() { event.or_from(&(&self.known_roots | &self.anchor.roots)) } else { event }
+    }
+
+    /// Notes that a node's code is about to run. `earliest_timer` is the deadline that it showed after its last turn.
+    fn note_turn(&mut self, node: NodeId, earliest_timer: Option<VirtualTime>, now: VirtualTime) {
+        let Boot { turn, earlier_turns, first_set } = self.boots.entry(node).or_default();
+        first_set.retain(|&deadline, _| deadline >= now);
+        let (Some(previous), Some(shown)) = (turn.replace(self.anchor.clone()), earliest_timer) else {
+            return earlier_turns.clear();
+        };
+        let mut roots = Roots::clone(&previous.roots);
+        while let Some((_, older)) = earlier_turns.pop_if(|(hidden_from, _)| *hidden_from <= shown) {
+            roots.extend(older);
+        }
+        earlier_turns.push((shown, roots));
+    }
+
+    fn note_timer(&mut self, node: NodeId, id: EventId, deadline: VirtualTime) {
+        let (is_rounded, is_recording) = (self.rounding_nodes.contains(&node), self.is_recording());
+        let boot = self.boots.entry(node).or_default();
+        let turn = boot.turn.clone().unwrap_or_else(Anchor::start);
+        // Many nodes cancel their timer in every turn, and set it again for the same deadline. That is the likeliest anchor.
+        let anchor = boot.first_set.entry(deadline).or_insert_with(|| turn.clone());
+        let latest = if is_rounded { deadline + ROUNDING } else { deadline };
+        let hiding = boot.earlier_turns.iter().filter(|(hidden_from, _)| *hidden_from <= latest);
+        let mut others: Roots = hiding.flat_map(|(_, roots)| roots).copied().collect();
+        if anchor.input != turn.input {
+            others.extend(turn.roots.iter());
+        }
+        let mut timer = anchor.fixed(id, deadline).at(Some(node));
+        timer.event.is_rounded = is_rounded;
+        self.expected.insert(id, if is_recording { timer.or_from(&others) } else { timer });
+    }
+}
+
+impl World {
+    /// Tells the recorder that a node's code is about to run, perhaps for a timer that has just been removed.
+    pub(in crate::world) fn record_turn(&mut self, node: NodeId, is_timer: bool) {
+        self.with_recorder(|recorder, world| {
+            let deadlines = world.nodes.timers().of(node).map(|timer| timer.deadline);
+            let fired = is_timer.then_some(VirtualTime::ZERO); // It was due before any that can be set now.
+            recorder.note_turn(node, deadlines.chain(fired).min(), world.now());
+        });
+    }
+
+    /// Tells the recorder of a timer as its node gave it, even if its deadline has passed since.
+    pub(in crate::world) fn record_timer(&mut self, node: NodeId, id: EventId, deadline: VirtualTime) {
+        self.with_recorder(|recorder, _| recorder.note_timer(node, id, deadline));
+    }
+
+    /// Tells the recorder that the scenario will boot this node if its boot is due at this very instant.
+    pub fn record_look_at_boot(&mut self, node: NodeId) {
+        self.with_recorder(|recorder, world| {
+            let is_its_boot =
+                |each: &&Tracked| matches!(each.source, Source::Queue(due) if due.task == Task::Boot(node));
+            let mut boots = recorder.tracked.iter().filter(is_its_boot).filter(|boot| !boot.is_new);
+            let Some(boot) = boots.find(|boot| world.nodes.due_boot(node, boot.time) == Some(boot.event.id))
+            else {
+                return;
+            };
+            if recorder.is_recording() && recorder.anchor.time == world.now() {
+                let (taken, tie) = ((boot.time == world.now()).into(), Some(boot.event.id));
+                world.scheduler.offers.choices.push(Choice {
+                    options: vec![None; 2],
+                    taken,
+                    is_fault: false,
+                    tie,
+                });
+            }
+        });
+    }
+
+    /// Tells the recorder that a node has crashed.
+    pub(in crate::world) fn record_crash(&mut self, node: NodeId) {
+        self.with_recorder(|recorder, _| {
+            recorder.boots.remove(&node);
+            recorder.crashes.insert(node, recorder.anchor.clone());
+        });
+    }
+
+    /// Tells the recorder that `what` ends at a node at this time, and no longer when it was last said to. Nothing is
+    /// queued for that, but it matters which of the node's inputs come before it.
+    pub(in crate::world) fn record_expiry(
+        &mut self,
+        node: NodeId,
+        what: &str,
+        cause: EventId,
+        time: VirtualTime,
+    ) {
+        self.with_recorder(|recorder, _| {
+            let source = Source::Expiry(node, Dice::new(0, what).bits());
+            recorder.cancel(|tracked| tracked.source == source);
+            let id = EventId(Dice::new(cause.0, what).bits());
+            let mut expiry = recorder.anchor.fixed(id, time).at(Some(node));
+            expiry.event.precedence = Precedence::Expiry(id.0);
+            if time != VirtualTime::NEVER {
+                recorder.track(expiry, source, time);
+            }
+        });
+    }
+}

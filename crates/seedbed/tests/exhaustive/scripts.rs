@@ -1,0 +1,157 @@
+//! Generated scripts that use every way of making a deadline. Their searches are compared with sampling.
+
+use std::time::Duration;
+
+use seedbed::prelude::*;
+use seedbed::{Action, Dice, Impairment, Links, Nat, NatKind, Packets, SearchLimits, Tokio};
+use seedbed_format::Run;
+use seedbed_runner::Search;
+
+use crate::generated::{ATTEMPTS_MAX, LONGEST_FAULT, rules, samples};
+use crate::node::{AsyncScribe, Command, Event, Scribe, history, note};
+use crate::{outcomes, run, runner};
+
+fn span(dice: &mut Dice) -> Duration {
+    millis(5 * (1 + dice.below(12)))
+}
+
+/// Lets some time pass, in one of the ways that a script has.
+fn pass_time(sim: &mut Sim<Scribe>, dice: &mut Dice, nodes: &[NodeId]) -> Outcome {
+    let (node, length, fixed) = (*dice.pick(nodes).unwrap(), span(dice), VirtualTime::ZERO + span(dice) * 2);
+    let arrival = Packets::any().to(node).delivered();
+    let is_met = match dice.below(7) {
+        0 => return sim.run_for(length),
+        1 => return sim.run_until(fixed),
+        2 => return sim.run_until(sim.now() + length),
+        3 => sim.wait(event!(Event::Emitted(_))).at_most(length)?.is_some(),
+        4 => sim.wait(published("latest", |_: &char| true).lasting(length / 2)).at_most(length)?.is_some(),
+        5 => {
+            let left = VirtualTime::ZERO + millis(150) - sim.now();
+            sim.wait(arrival).at_most(left)?.is_some()
+        }
+        _ => sim.wait(arrival).at_most(length)?.is_some(),
+    };
+    note(sim, &format!("wait {} was met: {is_met}", dice.bits()));
+    Ok(())
+}
+
+/// Does something to one node, and lets time pass before it ends that.
+fn disturb(sim: &mut Sim<Scribe>, dice: &mut Dice, nodes: &[NodeId]) -> Outcome {
+    let (node, length) = (*dice.pick(nodes).unwrap(), span(dice));
+    match dice.below(7) {
+        0 => {
+            sim.pause(node);
+            pass_time(sim, dice, nodes)?;
+            sim.resume(node);
+        }
+        1 => {
+            sim.crash(node);
+            pass_time(sim, dice, nodes)?;
+            sim.restart(node);
+        }
+        2 => {
+            let at = if dice.chance(1, 2) { sim.now() } else { VirtualTime::ZERO + millis(60) };
+            let restart = Action::Restart { node, downtime: Some(length), wiped: false, moved: false };
+            let action = if dice.chance(1, 2) { restart } else { Action::Pause { node, duration: length } };
+            sim.declare(at + span(dice), action);
+        }
+        3 => sim.command(node, Command::Handle('?')),
+        4 => sim.never("an event", event!(Event::Emitted(_)).on(node)).over(length..length + span(dice)),
+        _ => {}
+    }
+    Ok(())
+}
+
+#[seedbed::scenario(params(number = 0))]
+fn script(sim: &mut Sim<Scribe>) -> Outcome {
+    let dice = &mut Dice::new(sim.param("number")?, "script");
+    sim.limit_search(SearchLimits { faults: 1, attempts: ATTEMPTS_MAX });
+    let links = Links { latency: millis(10)..millis(40), keep_order: dice.chance(1, 2), ..Links::default() };
+    sim.set_links(links.clone());
+    sim.set_longest_fault(LONGEST_FAULT);
+    let (count, has_tokio) = (2 + dice.below(2) as usize, dice.chance(1, 4));
+    let start = |rules| match has_tokio {
+        true => sim.start_as::<Tokio<AsyncScribe>>("node", rules),
+        false => sim.start("node", rules),
+    };
+    let nodes: Vec<_> = rules(dice, count).into_iter().map(start).collect();
+    let (node, is_confined) = (*dice.pick(&nodes).unwrap(), dice.chance(1, 3));
+    if dice.chance(1, 8) {
+        sim.impair(node, Impairment::Mtu(20));
+    }
+    if dice.chance(1, 8) {
+        sim.impair(node, Impairment::Nat(Nat { kind: NatKind::FullCone, timeout: span(dice) }));
+    }
+    let gate = dice.chance(1, 4).then(|| sim.hold(Packets::any().to(node).first(1 + dice.below(2))));
+    if dice.chance(1, 4) {
+        sim.delay(Packets::any().to(*dice.pick(&nodes).unwrap()), span(dice));
+    }
+    if is_confined {
+        sim.begin_searched_part();
+    }
+    let faults =
+        [Faults::DROP, Faults::DUPLICATE, Faults::DELAY, Faults::RESTART, Faults::PAUSE, Faults::PARTITION];
+    sim.allow(faults.get(dice.below(18) as usize).copied().unwrap_or(Faults::empty()));
+
+    nodes.iter().for_each(|&node| sim.command(node, Command::Handle('!')));
+    for _ in 0..=dice.below(2) {
+        pass_time(sim, dice, &nodes)?;
+        disturb(sim, dice, &nodes)?;
+    }
+    gate.into_iter().for_each(|gate| sim.release(gate));
+    pass_time(sim, dice, &nodes)?;
+    sim.calm();
+    if is_confined {
+        // The sampler knows nothing of parts, so it is left no choice of latency.
+        sim.set_links(Links { latency: millis(10)..millis(10), ..links });
+        sim.end_searched_part();
+    }
+    sim.run_for(secs(1))?;
+    for &node in &nodes {
+        let history = history(sim, node)?;
+        note(sim, &format!("{} had {history}", node.0));
+    }
+    Ok(())
+}
+
+/// Compares the scripts with these numbers, and returns how many of their searches are complete.
+fn compare_all(count: u64, threads: u64) -> usize {
+    let share = |first| {
+        let runner = &mut runner();
+        let compare = |number: u64| {
+            let run = run("script", &[("number", &number.to_string())]);
+            let (found, summary) = outcomes(runner, Search::new(run.clone()));
+            if !summary.is_complete() {
+                println!("script {number} is not complete: {:?}", summary.gaps);
+                return None;
+            }
+            let sampled = samples(runner, &run);
+            // The seed breaks the ties outside a searched part, so a sample's own seed has the last word.
+            let missed = sampled.into_iter().find(|&(seed, ref sampled)| {
+                !found.contains(sampled)
+                    && !outcomes(runner, Search::new(Run { seed, ..run.clone() })).0.contains(sampled)
+            });
+            Some(missed.map(|(seed, sampled)| format!("script {number}, seed {seed}: {sampled}")))
+        };
+        (first..count).step_by(threads as usize).filter_map(compare).collect::<Vec<_>>()
+    };
+    let complete: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|first| scope.spawn(move || share(first))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    println!("{} of {count} are complete", complete.len());
+    let missed: Vec<_> = complete.iter().flatten().collect();
+    assert!(missed.is_empty(), "{} complete searches lack an outcome: {missed:#?}", missed.len());
+    complete.len()
+}
+
+#[test]
+fn a_complete_search_of_a_script_has_the_outcome_of_every_sample() {
+    assert!(compare_all(40, 2) >= 30);
+}
+
+#[test]
+#[ignore = "takes several core-minutes"]
+fn the_same_holds_of_two_thousand_scripts() {
+    assert!(compare_all(2000, 4) >= 1500);
+}

@@ -1,0 +1,41 @@
+# What a deadline counts from
+
+## The problem
+
+A search solves for the times at which an order can happen, and rules the order out if there are none. So it must know what each deadline
+counts from. It guessed that from one attempt, and a wrong guess ruled out the very attempts that would have corrected it. Testers found twelve
+complete searches that passed a bug in this way: see [S2](bugs/S2-misjudged-deadlines.md), [M1](bugs/M1-paused-turn-and-restart.md) and
+[K2](bugs/K2-hidden-timers-and-tears.md).
+
+## The design
+
+The plan was that the code which makes a deadline says what it counts from, and that everything else is a gap. That holds for the simulator's own
+deadlines. It cannot hold for the user's. `within(deadline - sim.now())` and `within(secs(1))` are one call, and tokio shows only its earliest timer.
+Taken literally, the plan would have made a gap of every wait after a wait, and of every tokio node with two timers.
+
+So such a deadline lists every anchor that it could have, and the search finds out.
+
+| Step | How |
+| --- | --- |
+| Which anchors | For a scenario or monitor, every varied event whose time it could know. For a timer, every earlier turn since which its node has always shown an earlier one. Events that keep a fixed distance count as one |
+| Learning | Each attempt refutes the guesses that put the deadline elsewhere, to 1 ns for a `Node` and to 2 ms for a runtime |
+| Ruling out | An order is ruled out only if it is impossible wherever the guesses put the deadline, or if they agree at all times of its prefix |
+| Otherwise | One more attempt follows the prefix at times that set the guesses apart. If it refutes them all, that is a gap |
+
+Two other ways were weighed on paper. Giving each latency a fingerprint in its nanoseconds would name the anchor in one attempt, but tokio rounds to
+milliseconds. Probing every doubtful deadline as soon as it appears is simpler, but the discovery kit sets an alarm at most events, and nearly none of them matters.
+
+## What it costs
+
+| Search | Before | After |
+| --- | --- | --- |
+| Six held datagrams | 720 attempts | 720 |
+| Two `discv5` nodes, no fault | 144 | 155 |
+| The tutorial's race | 532 | 3,774, of which about 430 set guesses apart. Most of the rest is [S1](bugs/S1-part-ends-too-soon.md) |
+
+The tutorial's race at first became incomplete, with 94 orders that no attempt could bring about. In each, a restart ended at the very instant of a
+command, which then boots the node first. That had made two generated searches incomplete before. It is now a choice that times decide: under one option the boot
+is due at that instant, and under the other strictly later.
+
+tokio remains the weak point. It wakes at multiples of 64 ms on the way to a deadline, and such a wake keeps no fixed distance from anything. A search in which one
+matters says that it is not complete.

@@ -59,7 +59,11 @@ fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
 fn is_bad_fleet_input(cause: &(dyn std::error::Error + 'static)) -> bool {
     let refused = matches!(
         cause.downcast_ref(),
-        Some(ClientError::Rejected(Rejection::Refused(_) | Rejection::BadBuild(_)) | ClientError::Pack(_))
+        Some(
+            ClientError::Rejected(Rejection::Refused(_) | Rejection::BadBuild(_))
+                | ClientError::Pack(_)
+                | ClientError::Refused(_)
+        )
     );
     refused || cause.is::<ConfigError>()
 }

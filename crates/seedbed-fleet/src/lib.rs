@@ -14,6 +14,7 @@ pub mod builds;
 pub mod client;
 pub mod config;
 pub mod coordinator;
+mod descriptors;
 pub mod dispatch;
 mod durable;
 #[cfg(test)]

@@ -1,17 +1,20 @@
 //! What a coordinator syncs, and when. A power cut can take whatever it has not.
 //!
-//! This binary defines `fsync` in the C library's place, to see each call.
+//! This binary defines `fsync`, `fdatasync` and `pwrite64` in the C library's place, to see each call and to
+//! make some fail or hang.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Mutex;
+use std::sync::{Condvar, Mutex};
+use std::time::Duration;
 
-use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
+use seedbed_fleet::config::{self, ClientConfig, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{self, Ledger, LedgerConfig, LedgerPhase};
 use seedbed_fleet::wire::Endpoint;
+use seedbed_fleet::{client, coordinator};
 use tokio::sync::Notify;
 use walkdir::WalkDir;
 
@@ -20,14 +23,68 @@ static SYNCED: Mutex<BTreeMap<PathBuf, BTreeSet<PathBuf>>> = Mutex::new(BTreeMap
 /// Each blob file, and whether its name was durable when its tree next wrote a manifest.
 static BLOBS: Mutex<BTreeMap<PathBuf, Option<bool>>> = Mutex::new(BTreeMap::new());
 static MANIFEST_WRITTEN: Notify = Notify::const_new();
+/// How far each journal had been written when its data was last synced.
+static SYNCED_UP_TO: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new());
+/// How many bytes were last written over the start of each file.
+static WRITTEN_AGAIN: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new());
+static FAULTS: Mutex<BTreeMap<PathBuf, Option<Fault>>> = Mutex::new(BTreeMap::new());
+static FAULTS_CHANGED: Condvar = Condvar::new();
 
 // SAFETY: it has the signature of the function that it replaces.
 #[unsafe(no_mangle)]
 extern "C" fn fsync(file: BorrowedFd) -> libc::c_int {
-    if let Ok(path) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())) {
-        note_sync(path);
+    let path = path_of(file);
+    if !suffers_no_fault(&path) {
+        // SAFETY: this is the calling thread's `errno`.
+        unsafe { *libc::__errno_location() = libc::ENOSPC };
+        return -1;
     }
+    note_sync(path);
     rustix::fs::fsync(file).map_or(-1, |()| 0)
+}
+
+// SAFETY: it has the signature of the function that it replaces.
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(file: BorrowedFd) -> libc::c_int {
+    let path = path_of(file);
+    suffers_no_fault(&path);
+    SYNCED_UP_TO.lock().unwrap().insert(path, rustix::fs::tell(file).unwrap_or(0) as usize);
+    rustix::fs::fdatasync(file).map_or(-1, |()| 0)
+}
+
+// SAFETY: it has the signature of the function that it replaces.
+#[unsafe(no_mangle)]
+extern "C" fn pwrite64(file: BorrowedFd, bytes: *const u8, length: usize, at: i64) -> isize {
+    if at == 0 {
+        WRITTEN_AGAIN.lock().unwrap().insert(path_of(file), length);
+    }
+    // SAFETY: these are the caller's own arguments to the same call.
+    unsafe { libc::syscall(libc::SYS_pwrite64, file.as_raw_fd(), bytes, length, at) as isize }
+}
+
+fn path_of(file: BorrowedFd) -> PathBuf {
+    fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap_or_default()
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fault {
+    Hang,
+    Fail,
+}
+
+/// Makes syncs under `directory` suffer `fault`, or ends that.
+fn set_fault(directory: &Path, fault: Option<Fault>) {
+    FAULTS.lock().unwrap().insert(directory.into(), fault);
+    FAULTS_CHANGED.notify_all();
+}
+
+/// Waits while `path` hangs, and returns whether its sync is to succeed.
+fn suffers_no_fault(path: &Path) -> bool {
+    let fault =
+        |faults: &BTreeMap<PathBuf, Option<Fault>>| path.ancestors().find_map(|it| *faults.get(it)?);
+    let faults =
+        FAULTS_CHANGED.wait_while(FAULTS.lock().unwrap(), |faults| fault(faults) == Some(Fault::Hang));
+    fault(&faults.unwrap()).is_none()
 }
 
 fn note_sync(path: PathBuf) {
@@ -132,4 +189,101 @@ async fn a_blob_files_name_is_durable_before_a_manifest_relies_on_it() {
     }
     assert!(!judged().contains(&false), "{:#?}", BLOBS.lock().unwrap());
     ledger.shut_down().await;
+}
+
+async fn soon<T>(work: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(120), work).await.expect("the test hangs")
+}
+
+fn journals_under(directory: &Path) -> Vec<PathBuf> {
+    paths_under(directory).into_iter().filter(|path| path.extension().is_some_and(|it| it == "jnl")).collect()
+}
+
+/// After a failed sync the page cache may hold what the disk lacks, and syncing again would write none of it.
+#[tokio::test(flavor = "multi_thread")]
+async fn every_journal_is_written_again_before_the_coordinator_votes() {
+    let lone = Lone::new();
+    let ledger = lone.start_on(&lone.config.data).await;
+    ledger.write(ledger::Command::upload(vec![7; 100_000].into()).collect()).await.unwrap();
+    ledger.shut_down().await;
+    let used = |path: &Path| fs::read(path).unwrap().iter().rposition(|&byte| byte != 0).unwrap() + 1;
+    let journals: Vec<_> = journals_under(&lone.root).into_iter().map(|path| (used(&path), path)).collect();
+
+    lone.start_on(&lone.config.data).await.shut_down().await;
+
+    assert_eq!(journals.len(), 2);
+    for (used, path) in journals {
+        assert_eq!(WRITTEN_AGAIN.lock().unwrap().get(&path), Some(&used), "{}", path.display());
+    }
+}
+
+/// It is what shows that a disk which returns later is from a lost history.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaders_first_write_is_synced_in_its_state_before_it_is_answered() {
+    let lone = Lone::new();
+    let ledger = lone.start_on(&lone.config.data).await;
+
+    ledger.write(Vec::new()).await.unwrap();
+
+    let state = journals_under(&lone.root).into_iter().find(|path| !path.ends_with("log/0.jnl")).unwrap();
+    let synced = SYNCED_UP_TO.lock().unwrap()[&state];
+    // This begins the key of the row that names the write's incarnation.
+    let key = [2, 255, 255, 255, 255, 255, 255, 255];
+    assert!(fs::read(state).unwrap()[..synced].windows(key.len()).any(|bytes| bytes == key));
+    ledger.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_recovers_from_a_flush_that_fails_while_writes_wait_for_it() {
+    let lone = Lone::new();
+    let ledger = lone.start_on(&lone.config.data).await;
+    let is_of_the_state =
+        |path: &PathBuf| path.ends_with("blobs") && !path.starts_with(lone.config.data.join("ledger/log"));
+    let blobs = paths_under(&lone.root).into_iter().find(is_of_the_state).unwrap();
+    set_fault(&blobs, Some(Fault::Hang));
+    // Nothing announces that a write is being held up, but the end of the test does not depend on when that is.
+    for command in ledger::Command::upload(vec![7; 100 << 20].into()) {
+        if tokio::time::timeout(Duration::from_secs(1), ledger.write(vec![command])).await.is_err() {
+            break;
+        }
+    }
+
+    set_fault(&blobs, Some(Fault::Fail));
+
+    soon(ledger.phase().wait_for(|phase| matches!(phase, LedgerPhase::DiskFailed { .. }))).await.unwrap();
+    set_fault(&blobs, None);
+    soon(ledger.phase().wait_for(|phase| matches!(phase, LedgerPhase::Leading { .. }))).await.unwrap();
+    ledger.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_whose_disk_hangs_says_so_and_is_retired() {
+    let directory = tempfile::tempdir().unwrap();
+    let host = format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
+    let layout = Layout { coordinators: (17411..17414).map(|port| format!("{host}:{port}")).collect() };
+    let files = config::init(&directory.path().canonicalize().unwrap(), &layout).unwrap();
+    for id in 1..=3 {
+        let (mut config, endpoint) = CoordinatorConfig::load(&files.coordinator(id)).unwrap();
+        config.ledger.retire_seconds = std::num::NonZeroU32::MIN;
+        tokio::spawn(coordinator::run(config, endpoint, std::future::pending()));
+    }
+    let endpoint = ClientConfig::load(&files.client()).unwrap();
+    let find = async |wanted: &dyn Fn(&ledger::LedgerStatus) -> bool| loop {
+        let statuses = client::status(&endpoint).await.into_iter().filter_map(|(_, status)| status.ok());
+        if let Some(status) = statuses.map(|status| status.ledger).find(wanted) {
+            break status.id;
+        }
+    };
+    let hung = soon(find(&|status| matches!(status.phase, LedgerPhase::Following { .. }))).await;
+    let data = files.coordinator(hung).with_extension("");
+
+    set_fault(&data, Some(Fault::Hang));
+    let mut client = client::Client::new(&endpoint);
+    client.never_give_up(drop);
+    soon(client.cancel(ledger::SweepId(1))).await.unwrap_err();
+
+    soon(find(&|status| status.id == hung && matches!(status.phase, LedgerPhase::DiskFailed { .. }))).await;
+    soon(find(&|status| status.retired == Some(hung))).await;
+    set_fault(&data, None);
+    soon(find(&|status| status.id == hung && matches!(status.phase, LedgerPhase::Following { .. }))).await;
 }

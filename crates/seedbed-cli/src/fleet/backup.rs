@@ -2,12 +2,17 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use anyhow::bail;
+use seedbed_fleet::client;
 use seedbed_fleet::config::ClientConfig;
-use seedbed_fleet::ledger::{self, SweepState};
+use seedbed_fleet::ledger::{self, Restored, SweepState};
 use seedbed_report::{say, shell_word};
 
 use super::cluster::{LayoutArgs, say_how_to_start};
+use super::process::stop_signal;
 use super::target::{ClusterArg, SweepArgs};
 
 /// Save every sweep, verdict, trace and build of a running cluster in one file
@@ -22,7 +27,13 @@ pub struct BackupArgs {
 
 impl BackupArgs {
     pub async fn execute(self) -> anyhow::Result<ExitCode> {
-        let bytes = ledger::back_up(&ClientConfig::load(&self.cluster.cluster)?, &self.backup).await?;
+        let endpoint = ClientConfig::load(&self.cluster.cluster)?;
+        let stop = stop_signal()?;
+        let bytes = tokio::select! {
+            () = stop => bail!("interrupted; no backup was written"),
+            Err(refusal) = async { client::require_accepted(&client::status(&endpoint).await) } => bail!(refusal),
+            bytes = ledger::back_up(&endpoint, &self.backup) => bytes?,
+        };
         say(&format!("Wrote {} ({:.1} MiB).", self.backup.display(), bytes as f64 / f64::from(1 << 20)));
         Ok(ExitCode::SUCCESS)
     }
@@ -39,11 +50,29 @@ pub struct RestoreArgs {
 }
 
 impl RestoreArgs {
-    pub fn execute(self) -> anyhow::Result<ExitCode> {
-        let layout = self.new.layout();
-        let (files, sweeps) = ledger::restore(&self.backup, &self.new.directory, &layout)?;
+    pub async fn execute(self) -> anyhow::Result<ExitCode> {
+        let (layout, signal, stop) = (self.new.layout(), stop_signal()?, Arc::new(AtomicBool::new(false)));
+        let (new, stopped) = (layout.clone(), stop.clone());
+        let mut restore = tokio::task::spawn_blocking(move || {
+            ledger::restore(&self.backup, &self.new.directory, &new, &stopped)
+        });
+        let Restored { files, sweeps, settings, has_old_settings } = tokio::select! {
+            restored = &mut restore => restored??,
+            () = signal => {
+                stop.store(true, Ordering::Relaxed);
+                restore.await??
+            }
+        };
         let verdicts: u64 = sweeps.iter().map(|sweep| sweep.totals.saved()).sum();
         say(&format!("Restored {} sweeps with {verdicts} verdicts into a new cluster.", sweeps.len()));
+        let why = match has_old_settings {
+            true => "as the old one had",
+            false => "which keep all of these. The backup does not say what the old one had",
+        };
+        say(&format!(
+            "It has keep_sweeps = {} and keep_days = {}, {why}.",
+            settings.keep_sweeps, settings.keep_days
+        ));
         say_how_to_start(&files, &layout);
         let client = files.client().to_string_lossy().into_owned();
         for sweep in sweeps.iter().filter(|sweep| sweep.state == SweepState::Paused) {

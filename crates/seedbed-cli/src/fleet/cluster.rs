@@ -59,7 +59,7 @@ impl Command {
         match self {
             Self::Init(args) => init(&args),
             Self::Backup(args) => args.execute().await,
-            Self::Restore(args) => args.execute(),
+            Self::Restore(args) => args.execute().await,
             Self::Up(args) => args.execute(json).await,
             Self::Status(args) => args.execute(json).await,
             Self::Issue(args) => args.execute(json),
@@ -95,6 +95,7 @@ impl StatusArgs {
     async fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         let endpoint = ClientConfig::load(&self.cluster.cluster)?;
         let statuses = seedbed_fleet::client::status(&endpoint).await;
+        let accepted = seedbed_fleet::client::require_accepted(&statuses);
         let answers = statuses.iter().filter_map(|(_, status)| status.as_ref().ok());
         let leader = answers.filter(|status| status.load.is_some()).map(|status| status.ledger.clone());
         let leader = leader.max_by_key(|ledger| ledger.term);
@@ -131,6 +132,7 @@ impl StatusArgs {
                 "Coordinator {id} is retired. Until it is back, restart the others only one at a time."
             ));
         }
+        accepted?;
         ensure!(leader.is_some(), "no coordinator leads, so nothing can be saved or read");
         Ok(ExitCode::SUCCESS)
     }

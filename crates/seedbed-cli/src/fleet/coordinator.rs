@@ -33,7 +33,11 @@ impl Args {
         config.data = self.data.unwrap_or(config.data);
         config.metrics = self.metrics.or(config.metrics);
         // A task that panicked would leave a leader that leads nothing. A dead one is replaced.
-        let _logging = Logging::start(|| std::process::abort());
+        let _logging = Logging::start(|| {
+            if !seedbed_fleet::ledger::is_opening_store() {
+                std::process::abort()
+            }
+        });
         // Each worker holds a connection, and the usual soft limit is 1,024 files.
         rlimit::increase_nofile_limit(u64::MAX)?;
         seedbed_fleet::coordinator::run(config, endpoint, stop_signal()?).await?;

@@ -9,12 +9,12 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use seedbed_fleet::client::{Client, ReadUntil};
+use seedbed_fleet::client::{Client, ReadUntil, first_runs};
 use seedbed_fleet::config::ClientConfig;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{ClusterSize, LocalCluster};
 use seedbed_fleet::wire::Endpoint;
-use seedbed_format::{Attempt, Choices, Digest, Plan, Suite, VirtualTime};
+use seedbed_format::{Attempt, Choices, Digest, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Options, Runner};
 
@@ -83,7 +83,7 @@ impl Args {
         let endpoint = self.cluster.as_deref().map(ClientConfig::load).transpose()?;
         let build = self.build.resolve_for_suite(&suite)?;
         suite.check(self.limits.start(&build)?.scenarios())?;
-        self.check_values(suite.plan(), &build)?;
+        self.check_values(&suite, &build)?;
         if !self.detach {
             folder.check_room_for_reports()?;
         }
@@ -124,6 +124,7 @@ impl Args {
             wall_limit,
             memory_limit,
             submitted_at: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs(),
+            always_audited: first_runs(suite.tables().iter().cloned()),
             known: suite.known.clone().into(),
             provenance: build.provenance().clone().into(),
             ..SweepSpec::default()
@@ -144,13 +145,14 @@ impl Args {
     /// Only a scenario knows which values its parameters take, so this starts each table's first run, and
     /// those at the ends of its ranges, and gives them no virtual time. Otherwise a typing mistake would
     /// close runs as inconclusive.
-    fn check_values(&self, plan: &Plan, build: &Build) -> anyhow::Result<()> {
+    fn check_values(&self, suite: &Suite, build: &Build) -> anyhow::Result<()> {
         let mut runner = Runner::start(
             build,
             LimitArgs { wall_limit: Some(CHECK_TIME), ..self.limits.clone() }.options(),
         )?;
         let started = Instant::now();
-        let tables = || (1..).zip(plan.series()).map(|(table, (_, series))| (table, series));
+        let number = |run| 1 + suite.tables().partition_point(|table| table.end <= run);
+        let tables = || suite.plan().series().map(|(runs, series)| (number(runs.start), series));
         let with_values = tables().filter(|(_, series)| !series.settings.is_empty());
         let firsts = with_values.map(|(table, series)| (table, series.run(series.seeds.first())));
         let extremes = tables().flat_map(|(table, series)| series.extremes().map(move |run| (table, run)));

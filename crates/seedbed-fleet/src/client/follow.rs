@@ -52,6 +52,8 @@ pub struct Follower {
     /// The point in history up to which there is nothing more to read, if the last page reached one.
     caught_up: Option<Position>,
     done: bool,
+    /// Whether it is waiting for a paused sweep, and has said so.
+    is_held_up: bool,
     unfinished_given: HashSet<(u64, u64)>,
     unfinished_read: Instant,
 }
@@ -66,6 +68,7 @@ impl Follower {
             given: Vec::new(),
             caught_up: None,
             done: false,
+            is_held_up: false,
             unfinished_given: HashSet::new(),
             unfinished_read: Instant::now(),
         }
@@ -83,8 +86,18 @@ impl Follower {
         };
         let cursor = self.cursor + verdicts.len() as u64;
         let caught_up = (cursor == sweep.totals.saved()).then_some(client.seen);
-        let done =
-            caught_up.is_some() && (self.until == ReadUntil::CaughtUp || sweep.state != SweepState::Open);
+        let has_ended = !matches!(sweep.state, SweepState::Open | SweepState::Paused);
+        let done = caught_up.is_some() && (self.until == ReadUntil::CaughtUp || has_ended);
+        let is_held_up = sweep.state == SweepState::Paused && self.until == ReadUntil::Ended;
+        if !std::mem::replace(&mut self.is_held_up, is_held_up)
+            && is_held_up
+            && let Some(on_delay) = &mut client.on_delay
+        {
+            let id = self.sweep;
+            on_delay(format!(
+                "sweep {id} is paused; waiting for `seedbed resume {id}` or `seedbed cancel {id}`"
+            ));
+        }
 
         let mut update =
             SweepUpdate { sweep, load, verdicts, unfinished: Vec::new(), mismatches: Vec::new() };

@@ -6,6 +6,7 @@
 
 mod follow;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,11 +17,11 @@ use tokio::time::{Instant, timeout, timeout_at};
 pub use follow::{Follower, ReadUntil, SweepUpdate};
 
 use crate::builds::{Glibc, Pack, PackError};
-use crate::ledger::{CHUNK_BYTES, Position, Refusal, Sweep, SweepId, SweepSpec};
+use crate::ledger::{CHUNK_BYTES, Position, Refusal, Sweep, SweepId, SweepSpec, WRITE_BYTES_MAX};
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, CoordinatorStatus, Rejection, RequestEnvelope, Response,
 };
-use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, WireError};
+use crate::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service, WireError, encoded_size};
 
 /// How long a client waits for a leader before it gives up, or says why it is waiting.
 const LEADER_WAIT: Duration = Duration::from_secs(10);
@@ -29,6 +30,10 @@ const STATUS_LIMIT: Duration = Duration::from_secs(3);
 /// these are 2 MiB.
 const CHUNKS_PER_REQUEST: usize = 2;
 const REQUESTS_IN_FLIGHT: usize = 4;
+/// Deleting another sweep of the same build removes the chunks that were sent, so an upload may be needed again.
+const UPLOADS_MAX: usize = 5;
+/// A submission is one write, which adds a little to it.
+const SUBMISSION_BYTES_MAX: usize = WRITE_BYTES_MAX - 1024;
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -79,7 +84,7 @@ impl Client {
     }
 
     /// Stores a build, unless the cluster has it, and creates the sweep `id`, unless it exists.
-    /// The build's digests in `spec` are filled in here, and so are the runs that are always audited.
+    /// The build's digests in `spec` are filled in here, and the first runs of each series join those always audited.
     pub async fn submit(
         &mut self,
         id: SweepId,
@@ -90,27 +95,41 @@ impl Client {
         let pack = Pack::new(executable)?;
         let packed = Bytes::from(pack.bytes());
         let file = Digest::of(&packed);
-        let always_audited = if spec.audits_per_thousand > 0 { first_runs(&plan) } else { Vec::new() };
+        let mut always_audited =
+            [first_runs(plan.series().map(|(runs, _)| runs)), spec.always_audited].concat();
+        always_audited.retain(|_| spec.audits_per_thousand > 0);
+        always_audited.sort_unstable();
+        always_audited.dedup();
         let spec = SweepSpec { build: pack.manifest().digest, build_file: file, always_audited, ..spec };
         let glibc = Glibc::needed_by(executable);
         let submit =
             ClientRequest::Submit { sweep: id, spec, build_file_bytes: packed.len() as u64, glibc, plan };
-        // Asking first finds out whether the build is needed, and costs nothing if it is not.
-        match self.call(submit.clone()).await {
-            Err(ClientError::Rejected(Rejection::Refused(
-                Refusal::MissingChunk { .. } | Refusal::NoSuchFile(_),
-            ))) => {}
-            answered => return answered.map(drop),
+        if encoded_size(&submit) > SUBMISSION_BYTES_MAX {
+            let what =
+                "the suite, with each parameter repeated for every combination and listed seed,".into();
+            return Err(
+                Rejection::from(Refusal::TooLarge { what, limit: SUBMISSION_BYTES_MAX as u64 }).into()
+            );
         }
-        let chunks: Vec<Bytes> = packed.chunks(CHUNK_BYTES).map(|chunk| packed.slice_ref(chunk)).collect();
-        let batches = chunks.chunks(CHUNKS_PER_REQUEST).zip((0..).step_by(CHUNKS_PER_REQUEST));
-        self.call_all(
-            batches
-                .map(|(chunks, first)| ClientRequest::PutChunks { file, first, chunks: chunks.to_vec() })
-                .collect(),
-        )
-        .await?;
+        // Asking first finds out whether the build is needed, and costs nothing if it is not.
+        for _ in 0..UPLOADS_MAX {
+            match self.call(submit.clone()).await {
+                Err(ClientError::Rejected(Rejection::Refused(
+                    Refusal::MissingChunk { .. } | Refusal::NoSuchFile(_),
+                ))) => self.upload(file, &packed).await?,
+                answered => return answered.map(drop),
+            }
+        }
         self.call(submit).await.map(drop)
+    }
+
+    async fn upload(&mut self, file: Digest, contents: &Bytes) -> Result<(), ClientError> {
+        let chunks: Vec<Bytes> =
+            contents.chunks(CHUNK_BYTES).map(|chunk| contents.slice_ref(chunk)).collect();
+        let batches = chunks.chunks(CHUNKS_PER_REQUEST).zip((0..).step_by(CHUNKS_PER_REQUEST));
+        let requests =
+            batches.map(|(chunks, first)| ClientRequest::PutChunks { file, first, chunks: chunks.to_vec() });
+        self.call_all(requests.collect()).await.map(drop)
     }
 
     /// A sweep as it stands, and its plan.
@@ -151,10 +170,15 @@ impl Client {
 
     /// Every sweep, oldest first.
     pub async fn sweeps(&mut self) -> Result<Vec<Sweep>, ClientError> {
-        let ClientReply::Sweeps(sweeps) = self.call(ClientRequest::List).await? else {
-            return Err(UNEXPECTED_REPLY);
-        };
-        Ok(sweeps)
+        let mut sweeps: Vec<Sweep> = Vec::new();
+        loop {
+            let first = sweeps.last().map_or(0, |last| last.number + 1);
+            match self.call(ClientRequest::List(first)).await? {
+                ClientReply::Sweeps(page) if page.is_empty() => return Ok(sweeps),
+                ClientReply::Sweeps(page) => sweeps.extend(page),
+                _ => return Err(UNEXPECTED_REPLY),
+            }
+        }
     }
 
     /// Ends a sweep, keeping its verdicts.
@@ -213,12 +237,12 @@ impl Client {
     }
 }
 
-/// The first runs of each table of the suite. A share of the runs could miss a small table, or a whole small sweep.
-fn first_runs(plan: &Plan) -> Vec<u64> {
+/// The runs to audit whatever the share, which could miss a small table or a whole small sweep: the first of each of
+/// these stretches of a plan.
+pub fn first_runs(stretches: impl IntoIterator<Item = Range<u64>>) -> Vec<u64> {
     const RUNS: usize = 2;
-    const TABLES_MAX: usize = 100;
-    let tables = plan.series().take(TABLES_MAX);
-    tables.flat_map(|(runs, _)| runs.take(RUNS)).collect()
+    const STRETCHES_MAX: usize = 100;
+    stretches.into_iter().take(STRETCHES_MAX).flat_map(|runs| runs.take(RUNS)).collect()
 }
 
 /// What each coordinator says of itself, or why it says nothing.
@@ -228,4 +252,19 @@ pub async fn status(endpoint: &Endpoint) -> Vec<(CoordinatorId, Result<Coordinat
         (id, timeout(STATUS_LIMIT, exchange).await.unwrap_or(Err(WireError::Silent(STATUS_LIMIT))))
     };
     join_all(endpoint.coordinators().map(ask)).await
+}
+
+/// Fails if a majority of the coordinators answered [`status`] by refusing this client's file.
+pub fn require_accepted(
+    statuses: &[(CoordinatorId, Result<CoordinatorStatus, WireError>)],
+) -> Result<(), ClientError> {
+    let refusal = |(id, status): &(_, Result<_, WireError>)| {
+        status
+            .as_ref()
+            .err()
+            .filter(|error| error.is_refusal())
+            .map(|error| format!("  coordinator {id}: {error}"))
+    };
+    let refusals: Vec<_> = statuses.iter().filter_map(refusal).collect();
+    if refusals.len() > statuses.len() / 2 { Err(ClientError::Refused(refusals.join("\n"))) } else { Ok(()) }
 }

@@ -1,8 +1,10 @@
 //! A cluster's private certificate authority.
 //!
-//! Certificates are valid from 1975 to 4096, which keeps a wrong clock from shutting a machine out.
+//! Certificates are valid from 1975 to 4096, and no machine's clock is asked, so a wrong one shuts no machine out.
 
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::wire::{Credentials, Role, authority_name};
 
@@ -22,6 +24,13 @@ impl Authority {
     pub(super) fn load(cluster: &str, certificate: &str, key: &str) -> Result<Authority, rcgen::Error> {
         let issuer = Issuer::new(authority_params(cluster), KeyPair::from_pem(key)?);
         Ok(Authority { certificate: certificate.to_owned(), issuer })
+    }
+
+    /// Whether the certificate is that of the private key, so that what it issues will be accepted.
+    pub(super) fn has_its_key(&self) -> bool {
+        let key = self.issuer.key().public_key_raw();
+        CertificateDer::from_pem_slice(self.certificate.as_bytes())
+            .is_ok_and(|certificate| certificate.windows(key.len()).any(|bytes| bytes == key))
     }
 
     /// The private key, as PEM text.

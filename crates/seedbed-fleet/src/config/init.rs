@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 
 use super::certificates::Authority;
-use super::keys::{AuthorityFile, key_of};
+use super::keys::{AuthorityFile, edit, key_of};
 use super::{ClientConfig, ConfigError, CoordinatorConfig, Membership, SIZES, WorkerConfig};
 use crate::durable;
 use crate::ledger::{Ledger, LedgerSettings};
@@ -64,6 +64,13 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
     }
     let listens = layout.coordinators.iter().map(|address| listen_address(address));
     let listens = listens.collect::<Result<Vec<_>, _>>().map_err(|error| problem(&error))?;
+    // Port 0 stands for any free one.
+    let is_repeated = |at: &usize| {
+        listens[*at].port() != 0 && layout.coordinators[..*at].contains(&layout.coordinators[*at])
+    };
+    if let Some(at) = (0..listens.len()).find(is_repeated) {
+        return Err(problem(&format!("`{}` is the address of two coordinators", layout.coordinators[at])));
+    }
     durable::create_directory(directory).map_err(|error| problem(&error))?;
 
     let id = format!("{:032x}", fastrand::u128(..));
@@ -100,6 +107,15 @@ pub fn init(directory: &Path, layout: &Layout) -> Result<ClusterFiles, ConfigErr
     write_new(&files.client(), &ClientConfig { cluster: client })?;
     durable::sync_directory(directory).map_err(|error| problem(&error))?;
     Ok(files)
+}
+
+/// Makes the coordinator's file at `path` keep the sweeps that `settings` keep.
+pub(crate) fn set_retention(path: &Path, settings: &LedgerSettings) -> Result<(), ConfigError> {
+    edit(path, |file| {
+        file["ledger"]["keep_sweeps"] =
+            toml_edit::value(i64::try_from(settings.keep_sweeps.get()).unwrap_or(i64::MAX));
+        file["ledger"]["keep_days"] = toml_edit::value(i64::from(settings.keep_days));
+    })
 }
 
 /// Where to listen in order to be reached at `address`.

@@ -4,6 +4,7 @@
 //! used to issue another, or to revoke one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::Write;
 use std::path::Path;
 
@@ -42,16 +43,26 @@ pub fn issue(files: &ClusterFiles, holder: Holder, out: &Path) -> Result<KeyId, 
                        a release that wrote none needs a backup and a restore to get one";
         return Err(ConfigError::new(&path, problem));
     }
+    let _lock = lock(files)?;
     let mut record: AuthorityFile = read(&path, "authority.toml")?;
     let (CoordinatorConfig { cluster, .. }, _) = CoordinatorConfig::load(&files.coordinator(1))?;
     let role = match holder {
         Holder::Worker => Role::Worker,
         Holder::Submitter => Role::Submitter,
     };
-    let tls = Authority::load(&cluster.id, &cluster.tls.authority, &record.key)
-        .and_then(|authority| authority.issue(role))
+    let authority = Authority::load(&cluster.id, &cluster.tls.authority, &record.key)
         .map_err(|error| ConfigError::new(&path, error))?;
-    let cluster = Membership { tls, ..cluster };
+    if !authority.has_its_key() {
+        return Err(ConfigError::new(&path, "belongs to another cluster than the files beside it"));
+    }
+    let tls = authority.issue(role).map_err(|error| ConfigError::new(&path, error))?;
+    // A coordinator may reach the others by routes of its own.
+    let first_of_its_kind = if holder == Holder::Worker { files.worker() } else { files.client() };
+    let coordinators = match first_of_its_kind.exists() {
+        true => super::read_membership(&first_of_its_kind)?.coordinators,
+        false => cluster.coordinators.clone(),
+    };
+    let cluster = Membership { tls, coordinators, ..cluster };
     let key = key_of(&path, &cluster)?;
     match holder {
         Holder::Worker => write_new(out, &WorkerConfig::new(cluster))?,
@@ -64,6 +75,7 @@ pub fn issue(files: &ClusterFiles, holder: Holder, out: &Path) -> Result<KeyId, 
 
 /// Adds a key to `cluster.revoked` in every coordinator's file. `which` is the key's id, or a file that holds it.
 pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
+    let _lock = lock(files)?;
     let key = match which.parse() {
         Ok(key) => require_issued(files, key)?,
         Err(_) => revocable_key_in(Path::new(which), files)?,
@@ -72,12 +84,7 @@ pub fn revoke(files: &ClusterFiles, which: &str) -> Result<KeyId, ConfigError> {
     for path in first.coordinators().map(|id| files.coordinator(id)) {
         let revoked: BTreeSet<KeyId> = CoordinatorConfig::load(&path)?.0.cluster.revoked;
         let keys: toml_edit::Array = revoked.union(&[key].into()).map(KeyId::to_string).collect();
-        let text = std::fs::read_to_string(&path).map_err(|error| ConfigError::new(&path, error))?;
-        // The file is edited in place, which keeps the operator's comments.
-        let mut file: toml_edit::DocumentMut =
-            text.parse().map_err(|_| ConfigError::new(&path, "not TOML"))?;
-        file["cluster"]["revoked"] = toml_edit::value(keys);
-        replace(&path, &file.to_string())?;
+        edit(&path, |file| file["cluster"]["revoked"] = toml_edit::value(keys))?;
     }
     Ok(key)
 }
@@ -105,6 +112,20 @@ fn revocable_key_in(path: &Path, files: &ClusterFiles) -> Result<KeyId, ConfigEr
 
 pub(super) fn key_of(path: &Path, membership: &Membership) -> Result<KeyId, ConfigError> {
     Ok(Endpoint::new(membership).map_err(|error| ConfigError::new(path, error))?.key())
+}
+
+/// Changes a file in place, which keeps the operator's comments.
+pub(super) fn edit(path: &Path, change: impl FnOnce(&mut toml_edit::DocumentMut)) -> Result<(), ConfigError> {
+    let text = std::fs::read_to_string(path).map_err(|error| ConfigError::new(path, error))?;
+    let mut file = text.parse().map_err(|_| ConfigError::new(path, "not TOML"))?;
+    change(&mut file);
+    replace(path, &file.to_string())
+}
+
+/// Waits until no other command is changing the cluster's files, and keeps the others waiting while the result lives.
+fn lock(files: &ClusterFiles) -> Result<File, ConfigError> {
+    let locked = File::open(&files.0).and_then(|directory| directory.lock().map(|()| directory));
+    locked.map_err(|error| ConfigError::new(&files.0, error))
 }
 
 /// Replaces a file in one step, since a running process may be reading it. The new file is private to the old one's

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use init::set_retention;
 pub use init::{ClusterFiles, Layout, init};
 pub use keys::{Holder, issue, revoke};
 

@@ -17,7 +17,7 @@ use super::leader::LeaderEvent;
 use super::term::Term;
 use crate::builds::GlibcTooOld;
 use crate::ledger::{
-    CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, SweepId, SweepSpec,
+    CHUNK_BYTES, Command, LedgerError, LedgerView, Position, QueryError, Refusal, SweepId, SweepSpec,
 };
 use crate::protocol::sweeps::{
     ClientReply, ClientRequest, PAGE_LENGTH, Rejection, RequestEnvelope, Response,
@@ -106,8 +106,7 @@ impl Session<'_> {
                 }
                 let load = self.term.load();
                 self.read(move |view| {
-                    let verdicts =
-                        one_reply_of(view.verdicts(sweep, cursor, PAGE_LENGTH)?.into_iter().map(Ok))?;
+                    let verdicts = one_reply_of(view.verdicts_from(sweep, cursor)?.take(PAGE_LENGTH))?;
                     Ok(ClientReply::Verdicts { sweep: view.sweep(sweep)?, verdicts, load })
                 })
                 .await
@@ -127,14 +126,20 @@ impl Session<'_> {
             ClientRequest::Mismatches(sweep) => {
                 self.read(move |view| view.mismatches(sweep, PAGE_LENGTH).map(ClientReply::Mismatches)).await
             }
-            ClientRequest::List => self.read(|view| view.sweeps().map(ClientReply::Sweeps)).await,
+            ClientRequest::List(first) => {
+                self.read(move |view| {
+                    let sweeps = view.sweeps()?.into_iter().filter(|sweep| sweep.number >= first);
+                    one_reply_of(sweeps.map(Ok)).map(ClientReply::Sweeps)
+                })
+                .await
+            }
             ClientRequest::Resume(sweep) => self.change_sweeps(Command::Resume(sweep)).await,
             ClientRequest::Cancel(sweep) => self.change_sweeps(Command::Cancel(sweep)).await,
             ClientRequest::Delete(sweep) => self.change_sweeps(Command::Delete(sweep)).await,
         }
     }
 
-    /// The build is checked first, because workers would retry an unusable one for ever.
+    /// The build is checked before the sweep is made, because workers would retry an unusable one for ever.
     async fn submit(
         &self,
         sweep: SweepId,
@@ -142,15 +147,26 @@ impl Session<'_> {
         build_file_bytes: u64,
         plan: Plan,
     ) -> ReplyResult {
-        self.write(vec![Command::SealFile { file: spec.build_file, bytes: build_file_bytes }]).await?;
-        let pack = self.term.packs.get(spec.build_file).await.map_err(|error| match error.downcast() {
+        let (file, build) = (spec.build_file, spec.build);
+        let command = Command::Submit { sweep, spec, plan };
+        // What can be answered without the build is, since an upload for nothing would take space for an hour.
+        let is_new = move |view: &LedgerView| match view.sweep(sweep) {
+            Err(QueryError::Refused(Refusal::NoSuchSweep(_))) => Ok(true),
+            known => known.map(|_| false),
+        };
+        if !self.term.ledger.read(self.seen, is_new).await?.0 {
+            return self.change_sweeps(command).await;
+        }
+        self.term.ledger.require_room(std::slice::from_ref(&command)).await?;
+        self.write(vec![Command::SealFile { file, bytes: build_file_bytes }]).await?;
+        let pack = self.term.packs.get(file).await.map_err(|error| match error.downcast() {
             Ok(error) => RequestError::Ledger(error),
             Err(error) => Rejection::BadBuild(format!("{error:#}")).into(),
         })?;
-        if pack.manifest().digest != spec.build {
+        if pack.manifest().digest != build {
             return Err(Rejection::BadBuild("it is not the build that the sweep names".into()).into());
         }
-        self.change_sweeps(Command::Submit { sweep, spec, plan }).await
+        self.change_sweeps(command).await
     }
 
     async fn change_sweeps(&self, command: Command) -> ReplyResult {
@@ -172,7 +188,7 @@ impl Session<'_> {
 }
 
 fn chunks(view: &LedgerView, file: Digest, first: u32) -> Result<ClientReply, QueryError> {
-    let count = view.file_len(file)?.unwrap_or(0).div_ceil(CHUNK_BYTES as u64) as u32;
+    let count = view.file_len(file)?.ok_or(Refusal::NoSuchFile(file))?.div_ceil(CHUNK_BYTES as u64) as u32;
     one_reply_of::<Bytes>((first..count).map(|index| view.chunk(file, index))).map(ClientReply::Files)
 }
 

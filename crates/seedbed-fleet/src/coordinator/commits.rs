@@ -11,7 +11,7 @@ use metrics::histogram;
 use tokio::sync::mpsc;
 
 use super::leader::Ticket;
-use crate::ledger::{Command, CommandResult, Ledger, LedgerError};
+use crate::ledger::{Command, CommandResult, Ledger, LedgerError, Refusal};
 use crate::wire::encoded_size;
 
 /// One for each stage of a write: syncing here, sending, syncing at the followers, and applying.
@@ -55,15 +55,49 @@ fn batch(first: Queued, queued: &mut mpsc::UnboundedReceiver<Queued>) -> Vec<Que
 async fn write(ledger: &Ledger, batch: Vec<Queued>) -> impl Iterator<Item = (Ticket, CommandResult)> {
     let (tickets, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let started = Instant::now();
+    let mut refusals = vec![None; commands.len()];
     let answers = loop {
-        match ledger.write(commands.clone()).await {
+        let taken = commands.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
+        match ledger.write(taken.map(|(command, _)| command.clone()).collect()).await {
             Ok((answers, _)) => break answers,
             Err(LedgerError::Refused(refusal)) => break vec![Err(refusal); commands.len()],
+            Err(LedgerError::DiskFull { free_bytes }) => {
+                // Only files are refused. If they waited for room, so would every result behind them.
+                for (command, refusal) in commands.iter().zip(&mut refusals) {
+                    if let Command::PutChunk { .. } = command {
+                        *refusal = Some(Refusal::NoRoom { free_bytes });
+                    }
+                }
+                continue;
+            }
             Err(error) => tracing::debug!("results wait to be saved: {error}"),
         }
         tokio::time::sleep(RETRY_DELAY).await;
     };
     histogram!("seedbed_commit_seconds").record(started.elapsed());
     histogram!("seedbed_commit_commands").record(commands.len() as f64);
-    tickets.into_iter().zip(answers)
+    let mut answers = answers.into_iter();
+    tickets
+        .into_iter()
+        .zip(refusals.into_iter().filter_map(move |refusal| refusal.map(Err).or_else(|| answers.next())))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn on_a_low_disk_files_are_refused_and_hold_up_no_other_result() {
+    use crate::ledger::CommandEffect;
+    use crate::ledger::tests::cluster::{Cluster, soon};
+    use crate::ledger::tests::{LOW_DISKS, noise, pass};
+
+    let cluster = Cluster::new(1).await;
+    LOW_DISKS.lock().unwrap().insert(cluster.data(1), 1000);
+    let chunk = || Command::upload(noise(1, 10)).next().unwrap();
+    let batch = [pass(0), chunk(), pass(1), chunk()].map(|command| (Ticket::default(), command));
+
+    let answers = soon("the answers", write(&cluster.ledger(1), batch.into()))
+        .await
+        .map(|(_, answer)| answer)
+        .collect::<Vec<_>>();
+
+    let (saved, refused) = (Ok(CommandEffect::New), Err(Refusal::NoRoom { free_bytes: 1000 }));
+    assert_eq!(answers, [saved.clone(), refused.clone(), saved, refused]);
 }

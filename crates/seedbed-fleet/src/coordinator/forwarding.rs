@@ -5,9 +5,10 @@
 //! create-if-absent, so the route that a message takes cannot affect a verdict.
 
 use anyhow::bail;
+use tokio::time::timeout;
 
 use crate::ledger::{Ledger, LedgerPhase};
-use crate::wire::{Caller, Connection, Endpoint, Service};
+use crate::wire::{Caller, Connection, Endpoint, QUIET_AFTER, Role, Service};
 
 /// Joins `connection` to the leader that this coordinator follows, until either end hangs up.
 pub(super) async fn forward(
@@ -22,5 +23,25 @@ pub(super) async fn forward(
     let mut onward = endpoint.connect(leader, Service::Forwarded).await?;
     onward.send(&caller).await?;
     tracing::info!("forwarding the {} at {} to coordinator {leader}", caller.role, caller.address);
+    Err(connection.splice(onward).await.into())
+}
+
+/// Serves a backup if this coordinator leads. A follower joins the caller to the leader, unless the caller hangs up
+/// first because it has reached the leader by itself.
+pub(super) async fn serve_backup(
+    ledger: &Ledger,
+    endpoint: &Endpoint,
+    caller: Caller,
+    mut connection: Connection,
+) -> anyhow::Result<()> {
+    let phase = ledger.phase().borrow().clone();
+    let (LedgerPhase::Following { leader }, Role::Submitter) = (phase, caller.role) else {
+        return ledger.serve_backup(connection).await;
+    };
+    if let Ok(hung_up) = timeout(QUIET_AFTER, connection.recv::<()>()).await {
+        return Ok(hung_up?);
+    }
+    let onward = endpoint.connect(leader, Service::Backup).await?;
+    tracing::info!("forwarding the backup at {} to coordinator {leader}", caller.address);
     Err(connection.splice(onward).await.into())
 }

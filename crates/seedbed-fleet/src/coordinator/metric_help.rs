@@ -5,7 +5,11 @@ use metrics::{describe_counter, describe_gauge, describe_histogram};
 /// Registers the descriptions with the installed recorder.
 pub(super) fn describe() {
     describe_gauge!("seedbed_leading", "1 if this coordinator leads, and otherwise 0");
-    describe_gauge!("seedbed_rejoined", "1 if this coordinator has rejoined its cluster, and otherwise 0");
+    describe_gauge!("seedbed_rejoined", "1 if this coordinator leads or hears a leader, and otherwise 0");
+    describe_gauge!(
+        "seedbed_disk_low",
+        "1 if this coordinator's disk is too full for new sweeps, and otherwise 0"
+    );
     describe_gauge!("seedbed_term", "The number of the latest election that this coordinator knows of");
     describe_gauge!(
         "seedbed_log_entries_applied",

@@ -4,6 +4,7 @@
 //! connections until it leads, and are then served by a `Term`. That drives the state machine in
 //! `leader`, which makes every decision about the work. When leadership is lost, the term's tasks and connections end together.
 
+mod admission;
 mod clients;
 mod commits;
 mod forwarding;
@@ -29,11 +30,13 @@ use tokio::time::{sleep, timeout};
 
 use crate::builds::serve_pack;
 use crate::config::CoordinatorConfig;
+use crate::descriptors::DescriptorBudget;
 use crate::ledger::{Leadership, Ledger, LedgerConfig, LedgerPhase};
 use crate::protocol::sweeps::CoordinatorStatus;
 use crate::wire::{
-    Accepted, Caller, Connection, Endpoint, KeyId, LeaderStatus, Listener, Role, SILENCE_MAX, Service,
+    Accepted, Caller, Connection, Endpoint, LeaderStatus, Listener, QUIET_AFTER, Role, SILENCE_MAX, Service,
 };
+use admission::Admission;
 use packs::Packs;
 use replication::Replication;
 use term::Term;
@@ -96,7 +99,10 @@ async fn publish_ledger(coordinator: &Coordinator) {
     loop {
         let status = coordinator.status().ledger;
         gauge!("seedbed_leading").set(u8::from(matches!(status.phase, LedgerPhase::Leading { .. })));
-        gauge!("seedbed_rejoined").set(u8::from(status.phase.has_rejoined()));
+        // A coordinator that is cut off cannot know that it has been retired, but it hears no leader.
+        let takes_part = matches!(status.phase, LedgerPhase::Leading { .. } | LedgerPhase::Following { .. });
+        gauge!("seedbed_rejoined").set(u8::from(takes_part));
+        gauge!("seedbed_disk_low").set(u8::from(status.low_disk.is_some()));
         gauge!("seedbed_term").set(status.term as f64);
         gauge!("seedbed_log_entries_applied").set(status.applied as f64);
         gauge!("seedbed_disk_bytes").set(status.disk_bytes as f64);
@@ -116,13 +122,16 @@ struct Coordinator {
 
 impl Coordinator {
     async fn accept(self: Arc<Self>, mut listener: Listener) {
-        let mut callers = JoinSet::new();
+        let (mut callers, mut admission) =
+            (JoinSet::new(), Admission::new(DescriptorBudget::of_this_process()));
         loop {
             let accepted = listener.accept().await;
-            let (coordinator, Caller { key, address, .. }) = (self.clone(), accepted.caller);
+            let (coordinator, caller) = (self.clone(), accepted.caller);
+            let Some(place) = admission.admit(caller.role, accepted.service) else { continue };
             callers.spawn(async move {
-                if let Err(error) = coordinator.until_revoked(key, coordinator.serve(accepted)).await {
-                    tracing::debug!("the connection from {address} ended: {error:#}");
+                let _place = place;
+                if let Err(error) = coordinator.until_revoked(caller, coordinator.serve(accepted)).await {
+                    tracing::debug!("the connection from {} ended: {error:#}", caller.address);
                 }
             });
             while callers.try_join_next().is_some() {}
@@ -131,12 +140,12 @@ impl Coordinator {
 
     async fn until_revoked(
         &self,
-        key: KeyId,
+        caller: Caller,
         serve: impl Future<Output = anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
         tokio::select! {
             biased;
-            revoked = self.endpoint.revocation_of(key) => Err(revoked.into()),
+            revoked = self.endpoint.revocation_of(caller.key), if caller.role.is_revocable() => Err(revoked.into()),
             served = serve => served,
         }
     }
@@ -151,13 +160,18 @@ impl Coordinator {
                 self.replication.spawn(async move { ledger.serve_peer(peer, connection).await }).await?;
             }
             Service::Builds => serve_pack(connection, async |file| self.packs.get(file).await.ok()).await?,
-            Service::Backup => self.ledger.serve_backup(connection).await?,
+            Service::Backup => {
+                forwarding::serve_backup(&self.ledger, &self.endpoint, caller, connection).await?
+            }
             Service::Status => connection.send(&self.status()).await?,
             Service::Work | Service::Sweeps => self.serve_as_leader(caller, connection).await?,
             Service::Forward => forwarding::forward(&self.ledger, &self.endpoint, caller, connection).await?,
             Service::Forwarded => {
                 let caller: Caller = connection.recv().await?;
-                self.until_revoked(caller.key, self.serve_as_leader(caller, connection)).await?;
+                // The follower may be wrong about who leads. Hanging up makes the caller ask it again.
+                let mut terms = self.term.subscribe();
+                timeout(QUIET_AFTER, async { terms.wait_for(Option::is_some).await.map(drop) }).await??;
+                self.until_revoked(caller, self.serve_as_leader(caller, connection)).await?;
             }
         }
         Ok(())
@@ -196,6 +210,7 @@ impl Coordinator {
         loop {
             let term = terms.borrow_and_update().clone();
             if let Some(term) = term {
+                connection.send(&LeaderStatus::Addresses(self.endpoint.addresses())).await?;
                 connection.send(&LeaderStatus::Leading { term: term.number }).await?;
                 return Ok(term);
             }
@@ -215,7 +230,8 @@ impl Coordinator {
     }
 
     async fn follow_leadership(&self) {
-        let mut leadership = self.ledger.leadership();
+        let (mut leadership, mut phases) = (self.ledger.leadership(), self.ledger.phase());
+        let current_leadership = leadership.clone();
         loop {
             let current = leadership.borrow_and_update().clone();
             let Leadership::Leading { term: number } = current else {
@@ -228,10 +244,15 @@ impl Coordinator {
                 self.term.send_replace(Some(term));
                 background.await;
             };
+            // The phase changes just after the leadership, so it may still be the one from before this term.
+            let follows_another = |phase: &LedgerPhase| {
+                matches!(phase, LedgerPhase::Following { .. }) && *current_leadership.borrow() != current
+            };
 
             tokio::select! {
                 () = lead => {}
                 () = end_of_term(&mut leadership, number) => {}
+                _ = async { phases.wait_for(follows_another).await.map(drop) } => {}
             }
             self.term.send_replace(None);
 

@@ -177,7 +177,7 @@ pub enum Refusal {
     NoVerdict(u64),
     #[error("the trace of run {0} does not match its verdict's checksum")]
     WrongChecksum(u64),
-    #[error("file {0} has not been uploaded")]
+    #[error("file {0} has not been uploaded, or its sweep was deleted")]
     NoSuchFile(Digest),
     #[error("file {file} lacks chunk {index}")]
     MissingChunk { file: Digest, index: u32 },

@@ -6,7 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::Retention;
 use crate::wire::CoordinatorId;
+
+pub(super) const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Which coordinator this is, and where its copy lives.
 #[derive(Clone, Debug)]
@@ -38,6 +41,10 @@ pub struct LedgerSettings {
 }
 
 impl LedgerSettings {
+    pub(super) fn retention(&self) -> Retention {
+        Retention { keep_sweeps: self.keep_sweeps.get(), keep_for: DAY * self.keep_days }
+    }
+
     pub(super) fn retire_after(&self) -> Duration {
         Duration::from_secs(self.retire_seconds.get().into())
     }

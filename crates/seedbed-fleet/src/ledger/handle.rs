@@ -22,10 +22,6 @@ use super::{
 };
 use crate::wire::{ClusterIdentity, Connection, CoordinatorId, Endpoint};
 
-/// Sweeps are refused when less than this much of the disk, or a twentieth of a small one, is free, and files
-/// at a quarter of that. What is left lets running sweeps end, and deletions, which are writes too, be made.
-const RESERVE_BYTES: u64 = 1 << 30;
-
 /// One coordinator's handle on the replicated ledger. Clones are cheap.
 #[derive(Clone)]
 pub struct Ledger(Arc<Replica>);
@@ -87,17 +83,33 @@ impl Ledger {
     pub async fn write(&self, commands: Vec<Command>) -> Result<(Vec<CommandResult>, Position), LedgerError> {
         let any = |test: fn(&Command) -> bool| commands.iter().any(test);
         let incarnation = self.incarnation()?;
-        if any(|command| matches!(command, Command::Submit { .. })) {
-            require_room(&self.0.config.data, 1)?;
-        } else if any(|command| matches!(command, Command::PutChunk { .. })) {
-            require_room(&self.0.config.data, 4)?;
-        }
+        self.require_room(&commands).await?;
         let may_leave_garbage = any(|command| matches!(command, Command::Submit { .. } | Command::Delete(_)));
         let written = propose(&self.0, &incarnation, commands).await?;
         if may_leave_garbage {
             self.0.garbage_due.notify_one();
         }
         Ok(written)
+    }
+
+    /// Fails if the disk is low, and `commands` would store a file or a new sweep.
+    pub async fn require_room(&self, commands: &[Command]) -> Result<(), LedgerError> {
+        let Some(space) = DiskSpace::at(&self.0.config.data).filter(|it| !it.has_room_for_sweeps()) else {
+            return Ok(());
+        };
+        for command in commands {
+            let fits = match *command {
+                Command::PutChunk { .. } => space.has_room_for_files(),
+                Command::Submit { sweep, .. } => {
+                    self.read_local(move |view| Ok(view.sweep(sweep).is_ok())).await?
+                }
+                _ => true,
+            };
+            if !fits {
+                return Err(LedgerError::DiskFull { free_bytes: space.free_bytes });
+            }
+        }
+        Ok(())
     }
 
     /// Answers `question` from a view that includes every write confirmed before this call, by any leader.
@@ -142,6 +154,7 @@ impl Ledger {
     pub fn status(&self) -> LedgerStatus {
         let phase = self.0.phase.borrow().clone();
         let disk_bytes = space_taken_by(&self.0.config.data);
+        let space = DiskSpace::at(&self.0.config.data);
         let mut status = LedgerStatus {
             id: self.0.config.id,
             phase,
@@ -150,6 +163,7 @@ impl Ledger {
             purged: 0,
             disk_bytes,
             retired: None,
+            low_disk: space.filter(|it| !it.has_room_for_sweeps()).map(|it| it.free_bytes),
         };
         let Some(incarnation) = self.0.incarnation() else { return status };
         if let Some(metrics) = incarnation.raft.get().map(Raft::metrics) {
@@ -172,6 +186,11 @@ impl Ledger {
         Ok(incarnation)
     }
 
+    #[cfg(test)]
+    pub(super) fn store(&self) -> Arc<Store> {
+        self.incarnation().unwrap().store.clone()
+    }
+
     fn incarnation(&self) -> Result<Arc<Incarnation>, LedgerError> {
         self.0.incarnation().ok_or(LedgerError::NotLeader)
     }
@@ -188,15 +207,6 @@ async fn ask<T: Send + 'static>(
         Err(QueryError::Store(error)) => Err(error),
     });
     Ok(answer.await.map_err(|_| LedgerError::NotLeader)??)
-}
-
-/// Fails unless the reserve, divided by `divisor`, is free.
-fn require_room(data: &Path, divisor: u64) -> Result<(), LedgerError> {
-    let Some(DiskSpace { total_bytes, free_bytes }) = DiskSpace::at(data) else { return Ok(()) };
-    if free_bytes < RESERVE_BYTES.min(total_bytes / 20) / divisor {
-        return Err(LedgerError::DiskFull { free_bytes });
-    }
-    Ok(())
 }
 
 /// Counts blocks, because a journal has its full length before anything is written to it. Files come and go

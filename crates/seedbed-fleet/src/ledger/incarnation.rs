@@ -1,8 +1,10 @@
 //! One period of a coordinator's service, from opening its store until it closes it again.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use tokio::sync::SetOnce;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::StoreError;
@@ -19,21 +21,35 @@ pub struct Incarnation {
     pub raft: SetOnce<Raft>,
     /// The retirement for which a witness vouched when this incarnation rejoined. It is therefore committed.
     pub vouched: OnceLock<Roster>,
+    /// The roster with which this incarnation rejoined, if two disks were blank. It never vouches for that one.
+    pub doubted: OnceLock<Roster>,
+    /// When it last accepted a leader's entries or heartbeat.
+    pub led_at: Mutex<Option<Instant>>,
     /// Drawn at random, and stored with each of this incarnation's writes; see [`Position`](super::Position).
     pub id: u64,
     pub ended: CancellationToken,
 }
 
 impl Incarnation {
+    pub fn new(store: Arc<Store>) -> Incarnation {
+        let (raft, vouched, doubted, led_at, ended) = Default::default();
+        Incarnation { store, raft, vouched, doubted, led_at, id: fastrand::u64(1..), ended }
+    }
+
+    pub fn disk_hangs(&self) -> bool {
+        self.store.hangs.load(Ordering::Relaxed)
+    }
+
     /// What a survey learns about this disk.
     pub async fn survey(&self) -> Result<DiskSurvey, StoreError> {
         // This is read before the disk, which may be an old copy until the coordinator has rejoined.
         let has_rejoined = self.raft.initialized();
-        let (incarnation, vouched) = (self.id, self.vouched.get().copied());
+        let (incarnation, vouched, doubted) =
+            (self.id, self.vouched.get().copied(), self.doubted.get().copied());
         let survey = move |store: &Store| {
             let (report, history) = store.survey()?;
             let is_committed = vouched == Some(report.roster) || store.applied_roster()? == report.roster;
-            let vouches = has_rejoined && is_committed;
+            let vouches = has_rejoined && is_committed && doubted != Some(report.roster);
             Ok(DiskSurvey { incarnation, report, history, vouches, unsurveyed: Vec::new() })
         };
         self.store.run(survey).await

@@ -4,14 +4,13 @@
 //! acknowledged, and the next incarnation rejoins as it would after a restart. Damaged data is set aside first, and
 //! rejoining then copies sound data from a peer.
 
-use std::sync::{Arc, OnceLock};
+use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ServerState};
-use tokio::sync::SetOnce;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::incarnation::Incarnation;
@@ -24,8 +23,11 @@ use super::{LedgerPhase, StopReason, StoreError, retirement, upkeep};
 use crate::wire::ClusterIdentity;
 
 const REOPEN_INTERVAL: Duration = Duration::from_millis(500);
+/// A disk that hangs must not keep the process from stopping. Stopping at any moment is safe.
+const CLOSE_LIMIT: Duration = Duration::from_secs(30);
 
-/// A leader that no quorum has answered for this long stops claiming to lead. Safety does not depend on it.
+/// A leader that no quorum has answered for this long stops claiming to lead, and a follower that has heard none
+/// stops claiming to follow. Safety does not depend on it.
 pub const QUORUM_SILENCE_MAX: Duration = Duration::from_secs(2);
 
 const PHASE_INTERVAL: Duration = Duration::from_millis(20);
@@ -33,12 +35,37 @@ const PHASE_INTERVAL: Duration = Duration::from_millis(20);
 enum IncarnationEnd {
     Store(StoreError),
     Stopped(StopReason),
+    /// A peer's address leads to a process that the rejoin rule has not checked.
+    Stranger,
+}
+
+thread_local! {
+    static IS_OPENING: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether this thread is opening a store. A panic there means damaged data, and must unwind so that a repair begins.
+pub fn is_opening_store() -> bool {
+    IS_OPENING.get()
 }
 
 impl Replica {
     /// Runs one incarnation after another, until the coordinator must stop.
     pub async fn run(&self) {
-        let stopped = loop {
+        let give_up = async {
+            self.shut_down.cancelled().await;
+            sleep(CLOSE_LIMIT).await;
+            tracing::warn!("stopping although the store has not closed in {CLOSE_LIMIT:?}");
+            StopReason::ShutDown
+        };
+        let stopped = tokio::select! {
+            stopped = self.run_incarnations() => stopped,
+            stopped = give_up => stopped,
+        };
+        self.set_phase(LedgerPhase::Stopped(stopped));
+    }
+
+    async fn run_incarnations(&self) -> StopReason {
+        loop {
             let open = TaskTracker::new();
             let ending = match self.open(open.clone()).await {
                 Ok(store) => self.run_incarnation(store).await,
@@ -47,10 +74,14 @@ impl Replica {
             if let IncarnationEnd::Store(error) = &ending {
                 self.set_phase(LedgerPhase::DiskFailed { reason: error.to_string() });
             }
+            if let IncarnationEnd::Stranger = &ending {
+                self.set_phase(LedgerPhase::Opening);
+            }
             open.close();
             open.wait().await;
             match ending {
                 IncarnationEnd::Stopped(why) => break why,
+                IncarnationEnd::Stranger => {}
                 IncarnationEnd::Store(StoreError::Damaged(what)) if self.is_alone() => {
                     let data = self.config.data.display();
                     break StopReason::UnusableData(format!(
@@ -68,8 +99,7 @@ impl Replica {
                     }
                 }
             }
-        };
-        self.set_phase(LedgerPhase::Stopped(stopped));
+        }
     }
 
     fn is_alone(&self) -> bool {
@@ -84,9 +114,16 @@ impl Replica {
         let data = self.config.data.clone();
         let cluster = self.cluster();
         let changes = self.changes.clone();
-        let opened = tokio::task::spawn_blocking(move || Store::open(&data, &cluster, open, changes));
-        // fjall panics on some kinds of damage.
-        match opened.await.unwrap_or_else(|panic| Err(StoreError::Damaged(panic.to_string()))) {
+        let opened = tokio::task::spawn_blocking(move || {
+            IS_OPENING.set(true);
+            let opened = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+                Store::open(&data, &cluster, open, changes)
+            }));
+            IS_OPENING.set(false);
+            // fjall panics on some kinds of damage.
+            opened.unwrap_or_else(|_| Err(StoreError::Damaged("reading it caused a panic".into())))
+        });
+        match opened.await.unwrap_or_else(|error| Err(StoreError::Failed(error.to_string()))) {
             Ok(store) => Ok(Arc::new(store)),
             Err(StoreError::Unusable(why)) => Err(IncarnationEnd::Stopped(StopReason::UnusableData(why))),
             Err(error) => Err(IncarnationEnd::Store(error)),
@@ -94,15 +131,16 @@ impl Replica {
     }
 
     async fn run_incarnation(&self, store: Arc<Store>) -> IncarnationEnd {
-        let (raft, ended) = (SetOnce::new(), CancellationToken::new());
-        let incarnation =
-            Arc::new(Incarnation { store, raft, vouched: OnceLock::new(), id: fastrand::u64(1..), ended });
+        let incarnation = Arc::new(Incarnation::new(store));
         *self.incarnation.lock().unwrap() = Some(incarnation.clone());
         let ending = tokio::select! {
             biased;
             () = self.shut_down.cancelled() => IncarnationEnd::Stopped(StopReason::ShutDown),
             &by = self.peers.fenced_by.wait() => IncarnationEnd::Stopped(StopReason::Fenced { by }),
             error = incarnation.store.failure.wait() => IncarnationEnd::Store(error.clone()),
+            () = self.peers.stranger_met() => IncarnationEnd::Stranger,
+            error = upkeep::watch_files(&incarnation.store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::keep_revocations(&incarnation.store, &self.peers.endpoint) => IncarnationEnd::Store(error),
             error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),
         };
         *self.incarnation.lock().unwrap() = None;
@@ -111,6 +149,7 @@ impl Replica {
             // An error here only repeats the one that ended this incarnation.
             let _ = raft.shutdown().await;
         }
+        self.peers.unsettle();
         ending
     }
 
@@ -123,7 +162,7 @@ impl Replica {
             Err(error) => return error,
         };
         tokio::select! {
-            error = self.follow_phase(raft, &backoff) => error,
+            error = self.follow_phase(incarnation, raft, &backoff) => error,
             error = upkeep::compact_state(&incarnation.store) => error,
             never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::collect_garbage(self, incarnation) => match never {},
@@ -153,7 +192,12 @@ impl Replica {
     }
 
     /// Keeps the phase, and whether to campaign, up to date until Raft fails.
-    async fn follow_phase(&self, raft: &Raft, backoff: &ElectionBackoff) -> StoreError {
+    async fn follow_phase(
+        &self,
+        incarnation: &Incarnation,
+        raft: &Raft,
+        backoff: &ElectionBackoff,
+    ) -> StoreError {
         let (metrics, mut quorum) = (raft.metrics(), QuorumWatch::default());
         loop {
             let phase = {
@@ -166,11 +210,17 @@ impl Replica {
                 let has_quorum =
                     self.is_alone() || silence.is_some_and(|silence| silence < QUORUM_SILENCE_MAX);
                 quorum.note(silence.filter(|_| !self.is_alone()));
+                // Raft keeps its last leader for as long as no other can be elected.
+                let is_led =
+                    incarnation.led_at.lock().unwrap().is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
                 match (metrics.state, metrics.current_leader) {
+                    _ if incarnation.disk_hangs() => {
+                        LedgerPhase::DiskFailed { reason: "a write hangs".into() }
+                    }
                     (ServerState::Leader, _) if has_quorum => {
                         LedgerPhase::Leading { term: metrics.current_term }
                     }
-                    (ServerState::Follower, Some(leader)) if leader != self.config.id => {
+                    (ServerState::Follower, Some(leader)) if leader != self.config.id && is_led => {
                         LedgerPhase::Following { leader }
                     }
                     _ => LedgerPhase::Electing,

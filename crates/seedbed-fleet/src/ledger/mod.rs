@@ -51,16 +51,17 @@ mod store_error;
 mod stored;
 mod survey;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod upkeep;
 
-pub use backup::{back_up, restore};
+pub use backup::{Restored, back_up, restore};
 pub use command::{
     CHUNK_BYTES, Command, CommandEffect, CommandResult, FILE_BYTES_MAX, INLINE_BYTES_MAX, Refusal,
     WRITE_BYTES_MAX,
 };
 pub use config::{LedgerConfig, LedgerSettings};
 pub use handle::Ledger;
+pub use lifecycle::is_opening_store;
 pub use machine::{LedgerView, QueryError};
 pub(crate) use record::is_repeatable;
 pub use record::{

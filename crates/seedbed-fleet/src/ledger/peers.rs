@@ -8,21 +8,26 @@
 //! a dead process from fencing the live one.
 //!
 //! An old file can still hold a replaced process's address. So a coordinator does not rejoin while it trusts
-//! another boot than a peer does: the two processes could otherwise vote in two majorities.
+//! another boot than a peer does: the two processes could otherwise vote in two majorities. An address can also
+//! change after that. So a boot that was seen to be replaced is never trusted again, and a coordinator that has
+//! rejoined takes on only a boot that has yet to survey it. Meeting any other, a *stranger*, makes it rejoin again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::{RwLock, SetOnce};
+use tokio::sync::{RwLock, SetOnce, watch};
 use tokio::time::Instant;
 
 use super::StoreError;
-use super::raft_types::{AppendRequest, LogId, RaftEntry, Vote, VoteRequest, VoteResponse, payload_bytes};
+use super::raft_types::{
+    AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
+    payload_bytes,
+};
 use super::survey::{Attendance, Boots, DiskReport, DiskSurvey};
-use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
+use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError};
 
 /// How long a call may take, besides the time for its entries at [`SLOWEST_BYTES_PER_SECOND`].
 const CALL_LIMIT: Duration = Duration::from_secs(2);
@@ -53,12 +58,17 @@ pub enum PeerRequest {
     /// Offers the leader's state, which follows in pages if the reply is `Ready`. A second reply ends the call.
     Install(Vote),
     RollCall,
+    /// The leader makes way for a follower.
+    Transfer(TransferRequest),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum PeerReply {
-    Identified,
-    Surveyed(DiskSurvey, Boots),
+    Identified {
+        /// Whether this process has neither rejoined nor surveyed the caller, and so cannot vote unknown to it.
+        is_new: bool,
+    },
+    Surveyed(DiskSurvey, Boots, Vec<KeyId>),
     /// The next entries, read in one view with the report.
     Entries {
         source: DiskReport,
@@ -84,6 +94,7 @@ pub enum PeerReply {
     Present(Attendance),
     /// The caller may copy nothing, since it is not a voter in the peer's log.
     Retired,
+    Transferred(TransferResponse),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -104,14 +115,26 @@ pub struct Peers {
     pub boot: u64,
     /// The first peer to say that this process has been replaced.
     pub fenced_by: SetOnce<CoordinatorId>,
+    standing: watch::Sender<Standing>,
+    has_ever_rejoined: AtomicBool,
     started_at: Instant,
-    endpoint: Endpoint,
+    pub endpoint: Endpoint,
     peers: BTreeMap<CoordinatorId, Peer>,
+}
+
+/// Whether the boots that this process trusts may change freely.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// They may, since rejoining will compare them with the peers'.
+    Rejoining,
+    Settled,
+    MetStranger,
 }
 
 #[derive(Default)]
 struct Peer {
     trusted_boot: Mutex<Option<u64>>,
+    replaced_boots: Mutex<BTreeSet<u64>>,
     /// Held while asking, so that a slow answer cannot overwrite a later one.
     identifying: tokio::sync::Mutex<()>,
     idle: Mutex<Vec<Connection>>,
@@ -129,6 +152,8 @@ impl Peers {
             own_id,
             boot: fastrand::u64(..),
             fenced_by: SetOnce::new(),
+            standing: watch::Sender::new(Standing::Rejoining),
+            has_ever_rejoined: AtomicBool::new(false),
             started_at: Instant::now(),
             endpoint,
             peers,
@@ -141,9 +166,10 @@ impl Peers {
 
     /// Asks `id` what is on its disk, and whom it trusts.
     pub async fn survey(&self, id: CoordinatorId) -> Result<(DiskSurvey, Boots), PeerError> {
-        let PeerReply::Surveyed(survey, boots) = self.call(id, PeerRequest::Survey).await? else {
+        let PeerReply::Surveyed(survey, boots, revoked) = self.call(id, PeerRequest::Survey).await? else {
             return Err(PeerError::Unexpected);
         };
+        self.endpoint.hear_revoked(&revoked);
         self.peers[&id].surveyed.store(true, Ordering::Relaxed);
         Ok((survey, boots))
     }
@@ -163,6 +189,30 @@ impl Peers {
             .iter()
             .filter_map(|(&id, peer)| Some((id, (*peer.trusted_boot.lock().unwrap())?)))
             .collect()
+    }
+
+    /// Refuses strangers from now on, if `is_agreed` approves of the boots that are trusted now.
+    pub fn settle<E>(&self, is_agreed: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
+        self.standing.send_replace(Standing::Settled);
+        is_agreed().inspect_err(|_| self.unsettle())?;
+        self.has_ever_rejoined.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Undoes [`settle`](Self::settle), once Raft has stopped.
+    pub fn unsettle(&self) {
+        self.standing.send_replace(Standing::Rejoining);
+    }
+
+    /// Completes when this coordinator must rejoin again before it can trust a peer.
+    pub async fn stranger_met(&self) {
+        let _met = self.standing.subscribe().wait_for(|now| *now == Standing::MetStranger).await.map(drop);
+    }
+
+    /// This process's answer when `caller` asks who is at its address.
+    pub fn identify_to(&self, caller: CoordinatorId) -> PeerReply {
+        let is_new = self.unsurveyed().contains(&caller) && !self.has_ever_rejoined.load(Ordering::SeqCst);
+        PeerReply::Identified { is_new }
     }
 
     /// The lock that `id`'s requests hold for reading while they may change the disk. A survey by `id` waits for
@@ -190,25 +240,64 @@ impl Peers {
         Ok(PeerCall { connection, peers: self, to })
     }
 
-    /// Whether `boot` is the process that answers at `id`'s address.
+    /// Whether `boot` is the process that answers at `id`'s address, and was never replaced.
     pub async fn is_current(&self, id: CoordinatorId, boot: u64) -> Result<bool, PeerError> {
         let peer = self.peer(id)?;
         let is_trusted = || *peer.trusted_boot.lock().unwrap() == Some(boot);
         if is_trusted() {
             return Ok(true);
         }
+        if peer.replaced_boots.lock().unwrap().contains(&boot) {
+            return Ok(false);
+        }
         let identify = async {
             let _identifying = peer.identifying.lock().await;
             if !is_trusted() {
                 let mut connection = self.endpoint.connect(id, Service::Peer).await?;
                 connection.send(&Stamped { boot: self.boot, message: PeerRequest::Identify }).await?;
-                let current = connection.recv::<Stamped<PeerReply>>().await?.boot;
-                *peer.trusted_boot.lock().unwrap() = Some(current);
+                let current: Stamped<PeerReply> = connection.recv().await?;
+                if !self.trust(
+                    id,
+                    current.boot,
+                    matches!(current.message, PeerReply::Identified { is_new: true }),
+                ) {
+                    // The caller may be the right process, so it must not be told that it has been replaced.
+                    return Err(WireError::Closed);
+                }
                 *peer.idle.lock().unwrap() = vec![connection];
             }
-            Ok(is_trusted())
+            match is_trusted() {
+                // Until it has rejoined, this process may be the one with the wrong address.
+                false if *self.standing.borrow() == Standing::Rejoining => Err(WireError::Closed),
+                is_trusted => Ok(is_trusted),
+            }
         };
         within(CALL_LIMIT, identify).await
+    }
+
+    /// Trusts `boot` as coordinator `id`, in place of any other, if that is safe now.
+    fn trust(&self, id: CoordinatorId, boot: u64, is_new: bool) -> bool {
+        let peer = &self.peers[&id];
+        let (mut trusted, mut replaced) =
+            (peer.trusted_boot.lock().unwrap(), peer.replaced_boots.lock().unwrap());
+        if replaced.contains(&boot) {
+            return false;
+        }
+        if let Some(earlier) = trusted.filter(|&earlier| earlier != boot) {
+            if !is_new && *self.standing.borrow() != Standing::Rejoining {
+                tracing::warn!(
+                    "coordinator {id}'s address leads to another process, which has rejoined without this one"
+                );
+                self.standing.send_replace(Standing::MetStranger);
+                return false;
+            }
+            // Otherwise it is not known which of the two came first.
+            if is_new {
+                replaced.insert(earlier);
+            }
+        }
+        *trusted = Some(boot);
+        true
     }
 
     fn peer(&self, id: CoordinatorId) -> Result<&Peer, PeerError> {

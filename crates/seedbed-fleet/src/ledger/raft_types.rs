@@ -42,6 +42,8 @@ pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type StoredMembership = alias::StoredMembershipOf<Types>;
 pub type AppendRequest = openraft::raft::AppendEntriesRequest<Types>;
 pub type VoteRequest = openraft::raft::VoteRequest<Types>;
+pub type TransferRequest = openraft::raft::TransferLeaderRequest<Types>;
+pub type TransferResponse = openraft::raft::TransferLeaderResponse<Types>;
 pub type VoteResponse = openraft::raft::VoteResponse<Types>;
 
 impl Storable for RaftEntry {}

@@ -49,11 +49,14 @@ impl Replica {
 
     /// This coordinator's answer to a roll call.
     pub fn attendance(&self) -> Attendance {
+        let is_following = matches!(*self.phase.borrow(), LedgerPhase::Following { .. });
         Attendance {
             unsurveyed: self.peers.unsurveyed(),
             silent: self.peers.silent_for(self.config.settings.retire_after()),
             trusted: self.peers.trusted_boots(),
             is_copying: matches!(*self.phase.borrow(), LedgerPhase::Copying { .. }),
+            revoked: self.peers.endpoint.revoked(),
+            could_lead: is_following && self.incarnation().is_some_and(|it| it.store.has_room_for_sweeps()),
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use openraft::LogIdOptionExt;
 use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::incarnation::Incarnation;
 use super::peers::{PeerError, PeerReply, PeerRequest, Stamped, within};
@@ -40,10 +40,10 @@ pub async fn serve(replica: &Replica, from: CoordinatorId, connection: Connectio
             _ => None,
         };
         if let PeerRequest::Identify = request.message {
-            caller.reply(PeerReply::Identified).await?;
+            caller.reply(replica.peers.identify_to(from)).await?;
         } else if !replica.peers.is_current(from, request.boot).await? {
             caller.reply(PeerReply::Fenced).await?;
-        } else if let Some(incarnation) = replica.incarnation() {
+        } else if let Some(incarnation) = replica.incarnation().filter(|it| !it.disk_hangs()) {
             let answer = caller.answer(&incarnation, request.message);
             incarnation.ended.run_until_cancelled(answer).await.ok_or(WireError::Closed)??;
         } else {
@@ -62,17 +62,25 @@ impl Caller<'_> {
     async fn answer(&mut self, incarnation: &Incarnation, request: PeerRequest) -> Result<(), PeerError> {
         let raft = || async { timeout(REJOIN_WAIT, incarnation.raft.wait()).await.map_err(unavailable) };
         let reply = match request {
-            PeerRequest::Identify => PeerReply::Identified,
+            PeerRequest::Identify => self.replica.peers.identify_to(self.from),
             PeerRequest::Survey => {
                 drop(self.replica.peers.serving(self.from)?.write().await);
                 let unsurveyed = self.replica.peers.unsurveyed();
                 let survey = DiskSurvey { unsurveyed, ..incarnation.survey().await? };
-                PeerReply::Surveyed(survey, self.replica.peers.trusted_boots())
+                PeerReply::Surveyed(
+                    survey,
+                    self.replica.peers.trusted_boots(),
+                    self.replica.peers.endpoint.revoked(),
+                )
             }
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance()),
             PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
             PeerRequest::Append(request) => {
-                match raft().await?.append_entries(request).await.map_err(unavailable)? {
+                let appended = raft().await?.append_entries(request).await.map_err(unavailable)?;
+                if !matches!(appended, Err(AppendError::HigherVote(_))) {
+                    *incarnation.led_at.lock().unwrap() = Some(Instant::now());
+                }
+                match appended {
                     Ok(last) => PeerReply::Appended(last),
                     Err(AppendError::HigherVote(vote)) => PeerReply::HigherVote(vote),
                     Err(AppendError::Conflict { log_id, hint }) => {
@@ -86,6 +94,9 @@ impl Caller<'_> {
             PeerRequest::Vote(request) => {
                 PeerReply::Voted(raft().await?.vote(request).await.map_err(unavailable)?)
             }
+            PeerRequest::Transfer(request) => PeerReply::Transferred(
+                raft().await?.handle_transfer_leader(request).await.map_err(unavailable)?,
+            ),
             PeerRequest::Install(vote) => {
                 PeerReply::Installed(self.install(&incarnation.store, raft().await?, vote).await?)
             }

@@ -11,23 +11,25 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::StoreError;
-use super::peers::{PeerError, within};
+use super::peers::PeerError;
 use super::store::{StateStore, StateView, Store};
 use crate::wire::Connection;
 
 const PAGE_BYTES: usize = 1 << 20;
 const PAGES_QUEUED: usize = 2;
-const PAGE_LIMIT: Duration = Duration::from_secs(10);
+/// How long either end may make no progress. A page may take any time on a slow link.
+const STALL_LIMIT: Duration = Duration::from_secs(10);
 
 /// One instant of a generation, which stays on disk while this exists.
 pub struct Snapshot {
     pub view: StateView,
     pub state: Arc<StateStore>,
+    _no_compactions: Arc<()>,
 }
 
 impl Snapshot {
     pub fn of(state: Arc<StateStore>) -> Snapshot {
-        Snapshot { view: state.view(), state }
+        Snapshot { _no_compactions: state.put_off_compactions(), view: state.view(), state }
     }
 }
 
@@ -64,7 +66,7 @@ pub async fn send(
     });
     let write = async move {
         while let Some(page) = queue.recv().await {
-            within(PAGE_LIMIT, connection.send(&page)).await?;
+            connection.sender.send_unless_stalled(&page, STALL_LIMIT).await?;
             store.note_copy();
         }
         Ok(())
@@ -75,7 +77,7 @@ pub async fn send(
 
 /// Receives the next page's rows, or `None` after the last.
 pub async fn receive_rows(connection: &mut Connection) -> Result<Option<Vec<(Bytes, Bytes)>>, PeerError> {
-    Ok(match within(PAGE_LIMIT, connection.recv()).await? {
+    Ok(match connection.receiver.recv_unless_silent(STALL_LIMIT).await? {
         SnapshotPage::Rows(rows) => Some(rows),
         SnapshotPage::End => None,
     })

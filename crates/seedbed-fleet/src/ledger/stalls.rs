@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -16,13 +17,17 @@ const HANG: Duration = Duration::from_secs(5);
 const PULSE: Duration = Duration::from_millis(50);
 
 /// Does a synced write of the log, during which Raft sends and answers nothing, and warns if it is slow.
-pub async fn watch_disk<T>(what: &str, write: impl Future<Output = T>) -> T {
+/// `hangs` is set while it seems that the write will never return.
+pub async fn watch_disk<T>(hangs: &AtomicBool, what: &str, write: impl Future<Output = T>) -> T {
     let (start, mut write) = (Instant::now(), pin!(write));
     let written = match timeout(HANG, &mut write).await {
         Ok(written) => written,
         Err(_) => {
             tracing::warn!("slow disk: {what} has not finished after {} ms", HANG.as_millis());
-            write.await
+            hangs.store(true, Ordering::Relaxed);
+            let written = write.await;
+            hangs.store(false, Ordering::Relaxed);
+            written
         }
     };
     let took = start.elapsed();

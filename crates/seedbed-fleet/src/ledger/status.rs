@@ -48,7 +48,7 @@ pub enum LedgerPhase {
         /// The error.
         reason: String,
     },
-    /// It has rejoined, and knows of no leader that has a quorum.
+    /// It has rejoined, and has not lately heard a leader that has a quorum.
     Electing,
     /// It has rejoined, and follows a leader.
     Following {
@@ -206,6 +206,9 @@ pub struct LedgerStatus {
     pub disk_bytes: u64,
     /// The coordinator that does not vote, according to this one's log.
     pub retired: Option<CoordinatorId>,
+    /// The free bytes of its disk, if they are too few for new sweeps.
+    #[serde(default)]
+    pub low_disk: Option<u64>,
 }
 
 impl LedgerStatus {
@@ -223,15 +226,24 @@ impl LedgerStatus {
 
 impl fmt::Display for LedgerStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "coordinator {}: {}", self.id, self.phase)
+        write!(f, "coordinator {}: {}", self.id, self.phase)?;
+        self.low_disk.map_or(Ok(()), |free| write!(f, "; its disk has only {} MiB free", free >> 20))
     }
 }
 
 #[test]
 fn a_follower_that_lags_or_is_retired_is_not_called_following() {
     let phase = LedgerPhase::Following { leader: 3 };
-    let follower =
-        LedgerStatus { id: 2, phase, term: 1, applied: 1000, purged: 0, disk_bytes: 0, retired: None };
+    let follower = LedgerStatus {
+        id: 2,
+        phase,
+        term: 1,
+        applied: 1000,
+        purged: 0,
+        disk_bytes: 0,
+        retired: None,
+        low_disk: None,
+    };
     let compared = |applied, retired| {
         let mut status = follower.clone();
         status.compare_with(Some(&LedgerStatus { id: 3, applied, retired, ..follower.clone() }));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::history::HistorySummary;
 use super::raft_types::{Ballot, LogId};
 use super::roster::Roster;
-use crate::wire::CoordinatorId;
+use crate::wire::{CoordinatorId, KeyId};
 
 /// The process that one coordinator trusts as each of its peers.
 pub type Boots = BTreeMap<CoordinatorId, u64>;
@@ -52,4 +52,8 @@ pub struct Attendance {
     pub trusted: Boots,
     /// Whether it is copying history, and so will soon need the leader's entries from where that copy ends.
     pub is_copying: bool,
+    /// Whether it follows a leader, and its disk has room for new sweeps.
+    pub could_lead: bool,
+    /// The keys that it refuses.
+    pub revoked: Vec<KeyId>,
 }

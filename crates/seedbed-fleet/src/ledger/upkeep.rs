@@ -15,16 +15,21 @@ use super::raft_types::Proposal;
 use super::replica::{Replica, propose};
 use super::store::Store;
 use super::stored::Storable;
-use super::{Command, CommandEffect, StoreError};
+use super::{Command, CommandEffect, Retention, StoreError};
+use crate::wire::Endpoint;
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
 /// snapshot would be gone by the time that it arrived, and the peer would need another.
 const COPY_GRACE: Duration = Duration::from_secs(3);
+/// The log may always grow to this for the sake of such a copy.
+const COPY_LOG_BYTES: u64 = 64 << 20;
+/// Deleting a sweep removes far more than this in each interval, and saving results far less.
+const STEADY_REMOVAL_BYTES: u64 = 256 << 10;
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const COMPACT_INTERVAL: Duration = Duration::from_millis(500);
 const GARBAGE_INTERVAL: Duration = Duration::from_secs(60);
 const PROBE_INTERVAL: Duration = Duration::from_millis(150);
-const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Keeps the log between half of `log_bytes` and all of it. Each time that half has been applied, it purges
 /// up to where the state was synced the time before, and syncs it again.
@@ -34,7 +39,13 @@ pub async fn purge_log(store: &Store, raft: &Raft, log_bytes: u64) -> Infallible
         sleep(PURGE_INTERVAL).await;
         let synced = raft.metrics().borrow_watched().snapshot.map(|id| id.index);
         let applied_bytes = store.applied_bytes.load(Ordering::Relaxed);
-        if !backlog.is_due(applied_bytes, synced, log_bytes) || store.copied_within(COPY_GRACE) {
+        // A peer that cannot store its copy asks again for ever. A longer log than the state would not help one.
+        let is_put_off = || {
+            store.copied_within(COPY_GRACE)
+                && applied_bytes < COPY_LOG_BYTES.max(log_bytes).max(store.state().disk_bytes())
+                && store.has_room_for_sweeps()
+        };
+        if !backlog.is_due(applied_bytes, synced, log_bytes) || is_put_off() {
             continue;
         }
         backlog.purge(store.applied_bytes.swap(0, Ordering::Relaxed), synced);
@@ -68,7 +79,31 @@ impl Backlog {
     }
 }
 
-/// Compacts the state whenever removals have paused.
+/// Returns once the store's files have been removed or replaced. A write would find that out too, but may be long in
+/// coming.
+pub async fn watch_files(store: &Arc<Store>) -> StoreError {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        if let Err(error) = store.run(Store::check_in_place).await {
+            return error;
+        }
+    }
+}
+
+/// Refuses the keys that the store lists as revoked, and then stores each that is revoked later.
+pub async fn keep_revocations(store: &Arc<Store>, endpoint: &Endpoint) -> Result<Infallible, StoreError> {
+    let mut stored = store.log.view()?.revoked()?;
+    endpoint.hear_revoked(&stored);
+    loop {
+        let revoked = endpoint.revoked();
+        if std::mem::replace(&mut stored, revoked.clone()) != revoked {
+            store.run(move |store| store.log.save_revoked(&revoked)).await?;
+        }
+        sleep(PURGE_INTERVAL).await;
+    }
+}
+
+/// Compacts the state whenever no deletion is under way.
 pub async fn compact_state(store: &Arc<Store>) -> StoreError {
     // An earlier incarnation may have removed files, and then stopped or run out of room.
     if let Err(error) = store.run(|store| store.state().compact_files()).await {
@@ -78,7 +113,7 @@ pub async fn compact_state(store: &Arc<Store>) -> StoreError {
     loop {
         sleep(COMPACT_INTERVAL).await;
         let removed = store.state().removed_bytes();
-        if std::mem::replace(&mut removed_before, removed) == removed
+        if removed.saturating_sub(std::mem::replace(&mut removed_before, removed)) < STEADY_REMOVAL_BYTES
             && let Err(error) = store.run(Store::compact).await
         {
             return error;
@@ -88,7 +123,7 @@ pub async fn compact_state(store: &Arc<Store>) -> StoreError {
 
 /// While leading, writes a `CollectGarbage` every minute, after an election, submission or deletion, and until nothing is left.
 pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> Infallible {
-    let settings = &replica.config.settings;
+    let Retention { keep_sweeps, keep_for } = replica.config.settings.retention();
     let mut counted_to = Instant::now();
     loop {
         let _ = timeout(GARBAGE_INTERVAL, replica.garbage_due.notified()).await;
@@ -96,8 +131,7 @@ pub async fn collect_garbage(replica: &Replica, incarnation: &Incarnation) -> In
         let elapsed = std::mem::replace(&mut counted_to, Instant::now()).elapsed();
         // A longer time means that this process was paused, and so did not lead.
         let elapsed = elapsed.min(2 * GARBAGE_INTERVAL);
-        let keep_for = DAY * settings.keep_days;
-        let command = Command::CollectGarbage { elapsed, keep_for, keep_sweeps: settings.keep_sweeps.get() };
+        let command = Command::CollectGarbage { elapsed, keep_for, keep_sweeps };
         if let Ok((answers, _)) = propose(replica, incarnation, vec![command]).await
             && answers == [Ok(CommandEffect::New)]
         {

@@ -78,8 +78,8 @@ pub enum ClientRequest {
     Unfinished(SweepId, u64),
     /// Audits that did not match: [`ClientReply::Mismatches`].
     Mismatches(SweepId),
-    /// Every sweep, oldest first: [`ClientReply::Sweeps`].
-    List,
+    /// The sweeps from this [number](Sweep::number) on, as many as suit one message: [`ClientReply::Sweeps`].
+    List(u64),
     /// Ends a sweep and keeps its verdicts: [`ClientReply::Done`].
     Cancel(SweepId),
     /// Removes a sweep: [`ClientReply::Done`].

@@ -10,6 +10,9 @@ pub(super) struct Directory {
     pub(super) revoked: BTreeSet<KeyId>,
     /// The addresses in this process's own file, when it was last read.
     own_list: Vec<String>,
+    /// The addresses that were left on a coordinator's word. It may only have changed its own route, to one that this
+    /// process cannot use.
+    earlier: BTreeSet<(CoordinatorId, String)>,
     /// The addresses that each coordinator last said that it uses.
     lists_heard: BTreeMap<CoordinatorId, Vec<String>>,
 }
@@ -20,6 +23,7 @@ impl Directory {
             addresses: membership.coordinators.clone(),
             revoked: membership.revoked.clone(),
             own_list: membership.coordinators.clone(),
+            earlier: BTreeSet::new(),
             lists_heard: BTreeMap::new(),
         }
     }
@@ -39,11 +43,26 @@ impl Directory {
     /// process. Any other difference is left alone, because NAT or a proxy may be the reason for it.
     pub(super) fn hear(&mut self, from: CoordinatorId, list: Vec<String>) {
         let before = self.lists_heard.insert(from, list.clone()).unwrap_or_default();
-        for ((address, old), new) in self.addresses.iter_mut().zip(before).zip(&list) {
-            if *address == old {
+        for (((id, address), old), new) in (1..).zip(&mut self.addresses).zip(before).zip(&list) {
+            if *address == old && old != *new {
                 move_address(address, new);
+                self.earlier.insert((id, old));
             }
         }
+    }
+
+    /// Where else coordinator `id` may still be.
+    pub(super) fn earlier_addresses(&self, id: CoordinatorId) -> Vec<String> {
+        let others =
+            self.earlier.iter().filter(|(of, it)| *of == id && *it != self.addresses[id as usize - 1]);
+        others.map(|(_, address)| address.clone()).collect()
+    }
+
+    /// Returns whether any of the keys is new.
+    pub(super) fn hear_revoked(&mut self, keys: &[KeyId]) -> bool {
+        let before = self.revoked.len();
+        self.revoked.extend(keys);
+        self.revoked.len() > before
     }
 }
 
@@ -65,8 +84,9 @@ mod tests {
     #[test]
     fn a_move_is_followed_but_a_proxy_is_kept_and_a_stale_list_undoes_nothing() {
         let own_list = list(["a", "b", "proxy"]);
-        let (revoked, lists_heard) = Default::default();
-        let mut directory = Directory { addresses: own_list.clone(), own_list, revoked, lists_heard };
+        let (revoked, earlier, lists_heard) = Default::default();
+        let mut directory =
+            Directory { addresses: own_list.clone(), own_list, revoked, earlier, lists_heard };
         directory.hear(1, list(["a", "b", "c"]));
         directory.hear(3, list(["a", "b", "c"]));
 
@@ -74,5 +94,6 @@ mod tests {
         directory.hear(3, list(["a", "b", "c"]));
 
         assert_eq!(directory.addresses, list(["a", "new b", "proxy"]));
+        assert_eq!([1, 2].map(|id| directory.earlier_addresses(id)), [vec![], vec!["b"]]);
     }
 }

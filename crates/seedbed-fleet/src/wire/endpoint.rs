@@ -4,10 +4,13 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use rustix::net::sockopt;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -20,9 +23,12 @@ use super::directory::Directory;
 use super::membership::{Membership, authority_name};
 use super::paced::PacedSocket;
 use super::{ClusterIdentity, Connection, CoordinatorId, Disagreement, KeyId, Role, Service, WireError};
+use crate::descriptors::DescriptorBudget;
 
 /// Long enough for a one-core coordinator that a thousand workers call at once.
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
+/// How long a coordinator's latest address is tried alone, before those that it had earlier.
+const HEAD_START: Duration = Duration::from_millis(250);
 const BACKLOG: u32 = 4096;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -78,6 +84,7 @@ impl Endpoint {
             .map_err(unusable("key"))?;
         server.alpn_protocols = Service::ALL.map(|service| service.protocol().to_vec()).to_vec();
         server.send_tls13_tickets = 0;
+        (client.time_provider, server.time_provider) = (Arc::new(FixedTime), Arc::new(FixedTime));
 
         Ok(Endpoint {
             role,
@@ -124,6 +131,11 @@ impl Endpoint {
         self.directory.borrow().revoked.iter().copied().collect()
     }
 
+    /// Refuses these keys too, which a peer refuses or this process once did.
+    pub(crate) fn hear_revoked(&self, keys: &[KeyId]) {
+        self.directory.send_if_modified(|directory| directory.hear_revoked(keys));
+    }
+
     /// Completes once `key` has been revoked.
     pub async fn revocation_of(&self, key: KeyId) -> WireError {
         let mut directory = self.directory.subscribe();
@@ -142,7 +154,25 @@ impl Endpoint {
     /// Connects to coordinator `id`. Whoever answers must hold that coordinator's certificate.
     pub async fn connect(&self, id: CoordinatorId, service: Service) -> Result<Connection, WireError> {
         let unknown = || WireError::Untrusted(format!("the cluster has no coordinator {id}"));
-        self.dial(&self.address_of(id).ok_or_else(unknown)?, Role::Coordinator(id), service).await
+        let latest = self.address_of(id).ok_or_else(unknown)?;
+        let earlier = self.directory.borrow().earlier_addresses(id);
+        let dial = async |address: String, delay| {
+            if let Some(delay) = delay {
+                sleep(delay).await;
+            }
+            self.dial(&address, Role::Coordinator(id), service).await
+        };
+        let mut calls: FuturesUnordered<_> =
+            earlier.into_iter().map(|it| dial(it, Some(HEAD_START))).collect();
+        calls.push(dial(latest, None));
+        let mut first_error = None;
+        while let Some(called) = calls.next().await {
+            match called {
+                Ok(connection) => return Ok(connection),
+                Err(error) => drop(first_error.get_or_insert(error)),
+            }
+        }
+        Err(first_error.expect("there was a call"))
     }
 
     /// Connects to the worker that serves builds at `address`.
@@ -168,7 +198,20 @@ impl Endpoint {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        Ok(Listener { socket: socket.listen(BACKLOG)?, endpoint: self.clone(), handshakes: JoinSet::new() })
+        let (socket, handshakes_max) =
+            (socket.listen(BACKLOG)?, DescriptorBudget::of_this_process().handshakes);
+        Ok(Listener { socket, endpoint: self.clone(), handshakes: JoinSet::new(), handshakes_max })
+    }
+}
+
+/// Certificates do not expire, so the machine's clock has no say in whether one is valid.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        const IN_2004: Duration = Duration::from_secs(1 << 30);
+        Some(UnixTime::since_unix_epoch(IN_2004))
     }
 }
 
@@ -201,6 +244,7 @@ pub struct Listener {
     socket: TcpListener,
     endpoint: Endpoint,
     handshakes: JoinSet<Option<Accepted>>,
+    handshakes_max: usize,
 }
 
 /// A connection from an authenticated and authorised caller.
@@ -239,7 +283,7 @@ impl Listener {
                         return accepted;
                     }
                 }
-                incoming = self.socket.accept() => match incoming {
+                incoming = self.socket.accept(), if self.handshakes.len() < self.handshakes_max => match incoming {
                     Ok((socket, address)) => {
                         let handshake = within_handshake_limit(admit(self.endpoint.clone(), socket, address));
                         self.handshakes.spawn(async move {
@@ -267,7 +311,8 @@ async fn admit(endpoint: Endpoint, socket: TcpStream, address: SocketAddr) -> Re
     let asked = Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(service.protocol()));
     match asked {
         Some(service) if role.may_use(service) => {
-            let revoked = endpoint.directory.borrow().revoked.get(&key).copied();
+            let revoked =
+                endpoint.directory.borrow().revoked.get(&key).copied().filter(|_| role.is_revocable());
             let connection = greet(&endpoint, Connection::new(stream.into()), revoked).await?;
             Ok(Accepted { connection, caller: Caller { role, key, address }, service })
         }
@@ -332,4 +377,15 @@ async fn greet(
         return Err(Disagreement { ours: ours.clone(), theirs }.into());
     }
     Ok(connection)
+}
+
+#[test]
+fn a_certificate_is_judged_without_the_machines_clock() {
+    let directory = tempfile::tempdir().unwrap();
+    let layout = crate::config::Layout { coordinators: vec!["127.0.0.1:0".into()] };
+    let file = crate::config::init(directory.path(), &layout).unwrap().client();
+    let Endpoint { connector, acceptor, .. } = crate::config::ClientConfig::load(&file).unwrap();
+    for clock in [&connector.config().time_provider, &acceptor.config().time_provider] {
+        assert_eq!(clock.current_time(), FixedTime.current_time());
+    }
 }

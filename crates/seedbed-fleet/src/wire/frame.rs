@@ -103,6 +103,20 @@ impl Sender {
         self.flush().await
     }
 
+    /// Like [`send`](Self::send), but fails once the other end has taken nothing for `limit`.
+    pub async fn send_unless_stalled<T: Serialize>(
+        &mut self,
+        message: &T,
+        limit: Duration,
+    ) -> Result<(), WireError> {
+        self.append(message)?;
+        let stalled = |_| WireError::Silent(limit);
+        for piece in std::mem::take(&mut self.buffer).chunks(READ_BYTES * 4) {
+            timeout(limit, self.stream.write_all(piece)).await.map_err(stalled)??;
+        }
+        timeout(limit, self.flush()).await.map_err(stalled)?
+    }
+
     /// Sends a heartbeat.
     pub async fn beat(&mut self) -> Result<(), WireError> {
         self.buffer.extend(HEARTBEAT);
@@ -193,6 +207,14 @@ impl Receiver {
         }
     }
 
+    /// Like [`recv`](Self::recv), with a limit on silence for this message alone.
+    pub async fn recv_unless_silent<T: DeserializeOwned>(&mut self, limit: Duration) -> Result<T, WireError> {
+        let usual = self.silence_max.replace(limit);
+        let message = self.recv().await;
+        self.silence_max = usual;
+        message
+    }
+
     pub(super) fn silence(&self) -> Silence {
         self.silence.clone()
     }
@@ -274,8 +296,17 @@ impl WireError {
     /// Whether the two ends met and did not accept each other, so that trying again is unlikely to help.
     pub fn is_refusal(&self) -> bool {
         match self {
-            // This is how rustls reports a failed handshake.
-            WireError::Io(error) => error.kind() == std::io::ErrorKind::InvalidData,
+            // Bytes that are not TLS may be a proxy's error page, and an unknown protocol an upgrade that is under way.
+            WireError::Io(error) => match error.get_ref().and_then(|error| error.downcast_ref()) {
+                Some(rustls::Error::InvalidCertificate(_)) => true,
+                Some(rustls::Error::AlertReceived(alert)) => {
+                    use rustls::AlertDescription::{
+                        BadCertificate, CertificateUnknown, DecryptError, UnknownCA,
+                    };
+                    matches!(alert, BadCertificate | CertificateUnknown | DecryptError | UnknownCA)
+                }
+                _ => false,
+            },
             WireError::Untrusted(_) | WireError::Revoked(_) | WireError::Disagreement(_) => true,
             _ => false,
         }

@@ -41,6 +41,8 @@ pub struct LeaderLink<In, Out> {
     notify: mpsc::Sender<(Route, Notice<In, Out>)>,
     notices: mpsc::Receiver<(Route, Notice<In, Out>)>,
     session: Option<(Route, Session<Out>)>,
+    /// Whether that session has delivered a message.
+    has_delivered: bool,
     /// When the last session ended, or the link was made.
     lost_at: Instant,
     coordinators: BTreeMap<CoordinatorId, Contact>,
@@ -68,6 +70,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
             notify,
             notices,
             session: None,
+            has_delivered: false,
             lost_at: Instant::now(),
             coordinators: BTreeMap::new(),
             forwarding_due,
@@ -137,7 +140,10 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
             }
             // Dropping the session hangs up on it.
             Notice::Leading(_) => None,
-            Notice::Message(message) => is_current.then_some(LeaderEvent::Message(message)),
+            Notice::Message(message) => {
+                self.has_delivered |= is_current;
+                is_current.then_some(LeaderEvent::Message(message))
+            }
             Notice::Waiting(obstacle) => {
                 self.note_obstacle(route, obstacle);
                 None
@@ -158,12 +164,15 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize + Send + Sync + 'stat
     fn prefers(&self, route: Route, offered: &Session<Out>) -> bool {
         // Without a session any term is accepted, because a cluster restored from backups starts at an old one.
         let Some((_, current)) = &self.session else { return true };
-        let is_better_route = matches!(route, Route::Direct(_)) || self.is_cut_off();
+        // A client's move begins its reply again. On a direct link that keeps stalling, none would ever arrive.
+        let may_move_back = self.has_delivered || self.service != Service::Sweeps;
+        let is_better_route = (matches!(route, Route::Direct(_)) && may_move_back) || self.is_cut_off();
         offered.term > current.term || (offered.term == current.term && is_better_route)
     }
 
     fn move_to(&mut self, route: Route, session: Session<Out>) {
         let term = session.term;
+        self.has_delivered = false;
         if let Some((_, previous)) = self.session.replace((route, session))
             && previous.term == term
         {

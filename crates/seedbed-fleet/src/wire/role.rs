@@ -33,11 +33,16 @@ impl Role {
         }
     }
 
+    /// Whether this role's keys can be revoked. Coordinators pass revocations on, so one could shut out the others.
+    pub fn is_revocable(self) -> bool {
+        !matches!(self, Role::Coordinator(_))
+    }
+
     /// Whether a caller in this role may use `service`.
     pub fn may_use(self, service: Service) -> bool {
         matches!(
             (self, service),
-            (Role::Coordinator(_), Service::Peer | Service::Forwarded)
+            (Role::Coordinator(_), Service::Peer | Service::Forwarded | Service::Backup)
                 | (Role::Worker, Service::Work | Service::Builds | Service::Forward)
                 | (Role::Submitter, Service::Sweeps | Service::Status | Service::Backup | Service::Forward)
         )
@@ -71,7 +76,7 @@ pub enum Service {
     Forward,
     /// A follower carrying such a session. Its first message is the [`Caller`](super::Caller).
     Forwarded,
-    /// Copying the whole ledger, from the leader.
+    /// Copying the whole ledger, from the leader. A follower carries this there too.
     Backup,
 }
 

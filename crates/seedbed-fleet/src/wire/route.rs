@@ -34,6 +34,8 @@ pub enum LeaderStatus {
         /// The addresses by which it reaches each coordinator, from which a caller learns that one has moved.
         addresses: Vec<String>,
     },
+    /// It is about to say that it leads, and reaches each coordinator by these addresses.
+    Addresses(Vec<String>),
 }
 
 /// A way to the leader. A link has at most one connection on each.
@@ -131,10 +133,12 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
                 LeaderStatus::Leading { term } => break term,
                 LeaderStatus::Waiting(reason) => Obstacle::Other(reason),
                 LeaderStatus::Following { leader, addresses } => {
-                    if let Route::Direct(id) = self.route {
-                        self.endpoint.hear_addresses(id, addresses);
-                    }
+                    self.hear_addresses(addresses);
                     Obstacle::Follows(leader)
+                }
+                LeaderStatus::Addresses(addresses) => {
+                    self.hear_addresses(addresses);
+                    continue;
                 }
             };
             self.tell(Notice::Waiting(obstacle)).await;
@@ -152,6 +156,12 @@ impl<In: DeserializeOwned, Out: Serialize> RouteWatcher<In, Out> {
         tokio::select! {
             ended = sender.forward(&mut queued) => ended,
             ended = read => ended,
+        }
+    }
+
+    fn hear_addresses(&self, addresses: Vec<String>) {
+        if let Route::Direct(id) = self.route {
+            self.endpoint.hear_addresses(id, addresses);
         }
     }
 

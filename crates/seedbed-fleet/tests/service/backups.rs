@@ -3,6 +3,7 @@
 use std::fs;
 
 use seedbed_fleet::client::ReadUntil;
+use seedbed_fleet::config::{self, ConfigError, CoordinatorConfig, Holder};
 use seedbed_fleet::ledger::{self, SweepState};
 use seedbed_fleet::wire::Service;
 use seedbed_format::Digest;
@@ -94,9 +95,56 @@ fn a_damaged_backup_is_refused_and_leaves_nothing_behind() {
             [(&flipped[..], "damaged"), (&sound[..sound.len() - 1], "cut short"), (b"", "not a file from")];
         for (contents, cause) in cases {
             fs::write(&backup, contents).unwrap();
-            let refusal = ledger::restore(&backup, &directory.path().join("new"), &layout(1)).unwrap_err();
+            let refusal =
+                ledger::restore(&backup, &directory.path().join("new"), &layout(1), &Default::default())
+                    .unwrap_err();
+            assert!(refusal.is::<ConfigError>(), "it is bad input");
             assert!(format!("{refusal:#}").contains(cause), "{refusal:#}");
             assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
         }
     });
+}
+
+#[test]
+fn a_restored_cluster_keeps_the_sweeps_that_the_old_one_would_have_kept() {
+    story(async {
+        let directory = tempfile::tempdir().unwrap();
+        let backup = directory.path().join("backup");
+        let old = Cluster::configure(1);
+        let file = fs::read_to_string(old.files.coordinator(1)).unwrap();
+        let file = file.replace("keep_sweeps = 1000", "keep_sweeps = 2000").replace("days = 30", "days = 90");
+        fs::write(old.files.coordinator(1), file).unwrap();
+        let old = old.run(1);
+        old.submit(1).await;
+        ledger::back_up(&old.submitter(), &backup).await.unwrap();
+
+        let new = Cluster::restore(&backup, 3);
+
+        for id in 1..=3 {
+            let settings = CoordinatorConfig::load(&new.files.coordinator(id)).unwrap().0.ledger;
+            assert_eq!((settings.keep_sweeps.get(), settings.keep_days), (2000, 90));
+        }
+
+        // The old cluster's authority cannot issue keys for the new one.
+        fs::copy(old.files.authority(), new.files.authority()).unwrap();
+        let refusal = config::issue(&new.files, Holder::Worker, &directory.path().join("key")).unwrap_err();
+        assert!(refusal.to_string().contains("another cluster"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_restore_goes_through_a_link_and_leaves_nothing_if_it_is_stopped() {
+    let backup = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/released-2.backup");
+    let directory = tempfile::tempdir().unwrap();
+    let [target, link, new] = ["target", "link", "new"].map(|name| directory.path().join(name));
+    fs::create_dir(&target).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+
+    for path in [&link, &new] {
+        assert!(ledger::restore(&backup, path, &layout(3), &true.into()).is_err());
+    }
+    assert_eq!([directory.path(), &target].map(|it| fs::read_dir(it).unwrap().count()), [2, 0]);
+
+    ledger::restore(&backup, &link, &layout(3), &Default::default()).unwrap();
+    assert!(target.join("coordinator-3/ledger").exists() && target.join("client.toml").exists());
 }

@@ -1,4 +1,4 @@
-use seedbed_fleet::builds::Glibc;
+use seedbed_fleet::builds::{Glibc, Pack};
 use seedbed_fleet::client::{ClientError, Follower, ReadUntil};
 use seedbed_fleet::config;
 use seedbed_fleet::ledger::{Refusal, SweepId, SweepSpec, SweepState};
@@ -170,5 +170,75 @@ fn a_worker_whose_key_is_revoked_loses_its_leases() {
             }
         };
         assert!(lost.reason.contains("revoked") && !lost.uses_try, "{lost:?}");
+    });
+}
+
+#[test]
+fn a_suite_that_no_message_could_hold_is_refused_at_once() {
+    story(async {
+        let name = "x".repeat(seedbed_fleet::wire::FRAME_BYTES_MAX);
+        let spec = SweepSpec { name, ..SweepSpec::default() };
+        let submitted = Cluster::configure(1).client().submit(SweepId(1), spec, plan(1), BUILD).await;
+        assert!(matches!(refusal(submitted), Refusal::TooLarge { .. }));
+    });
+}
+
+#[test]
+fn more_sweeps_than_a_message_holds_are_all_listed() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (mut client, spec) =
+            (cluster.client(), SweepSpec { name: "x".repeat(7 << 20), ..SweepSpec::default() });
+        for id in (0..10).map(SweepId) {
+            client.submit(id, spec.clone(), plan(1), BUILD).await.unwrap();
+        }
+        assert!(client.sweeps().await.unwrap().iter().map(|sweep| sweep.id.0).eq(0..10));
+    });
+}
+
+#[test]
+fn a_refused_sweep_uploads_nothing_and_a_deleted_ones_build_is_said_to_be_gone() {
+    story(async {
+        let cluster = Cluster::start(1);
+        let (mut client, id) = (cluster.client(), cluster.submit(1).await);
+        let spec = client.open(id).await.unwrap().0.spec;
+        let other = Pack::new(b"another executable").unwrap().bytes();
+
+        let submitted = client.submit(id, SweepSpec::default(), plan(1), b"another executable").await;
+
+        assert_eq!(refusal(submitted), Refusal::IdTaken(id));
+        let build_file = seedbed_format::Digest::of(&other);
+        let never_stored = client.build(&SweepSpec { build_file, ..spec }).await;
+        assert_eq!(refusal(never_stored), Refusal::NoSuchFile(build_file));
+    });
+}
+
+#[test]
+fn a_follower_waits_for_a_paused_sweep_and_says_so() {
+    story(async {
+        let backup = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/released-2.backup");
+        let cluster = Cluster::restore(&backup, 1);
+        let (mut client, (say, said)) = (cluster.client(), std::sync::mpsc::channel());
+        let paused = client.sweeps().await.unwrap().pop().unwrap().id;
+        client.never_give_up(move |delay| say.send(delay).unwrap());
+        let mut follower = Follower::new(paused, ReadUntil::Ended);
+
+        for _ in 0..2 {
+            assert_eq!(follower.next(&mut client).await.unwrap().unwrap().sweep.state, SweepState::Paused);
+        }
+
+        assert_eq!(said.try_iter().filter(|delay| delay.contains("seedbed resume")).count(), 1);
+    });
+}
+
+#[test]
+fn the_runs_that_a_submitter_names_are_audited_with_each_series_first() {
+    story(async {
+        let cluster = Cluster::start(1);
+        for (audits_per_thousand, expected) in [(1, &[0, 1, 7][..]), (0, &[])] {
+            let spec = SweepSpec { audits_per_thousand, always_audited: vec![1, 7], ..SweepSpec::default() };
+            let id = cluster.submit_with(10, spec).await;
+            assert_eq!(cluster.client().open(id).await.unwrap().0.spec.always_audited, expected);
+        }
     });
 }

@@ -48,11 +48,13 @@ impl Cluster {
     /// Starts a new cluster on a backup.
     pub fn restore(backup: &Path, coordinators: u64) -> Cluster {
         let directory = tempfile::tempdir().unwrap();
-        let (files, _) = ledger::restore(backup, directory.path(), &layout(coordinators)).unwrap();
+        let files = ledger::restore(backup, directory.path(), &layout(coordinators), &Default::default())
+            .unwrap()
+            .files;
         Cluster { running: BTreeMap::new(), files, _directory: directory }.run(coordinators)
     }
 
-    fn run(mut self, coordinators: u64) -> Cluster {
+    pub fn run(mut self, coordinators: u64) -> Cluster {
         for id in 1..=coordinators {
             let (config, endpoint) = CoordinatorConfig::load(&self.files.coordinator(id)).unwrap();
             let (stop, stopped) = oneshot::channel();

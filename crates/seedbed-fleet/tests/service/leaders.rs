@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use seedbed_fleet::client::{ClientError, Follower, ReadUntil, SweepUpdate};
 use seedbed_fleet::config::CoordinatorConfig;
-use seedbed_fleet::ledger::Position;
-use seedbed_fleet::protocol::sweeps::{ClientReply, RequestEnvelope, Response};
+use seedbed_fleet::ledger::{Position, Refusal, SweepId, SweepSpec};
+use seedbed_fleet::protocol::sweeps::{ClientReply, ClientRequest, RequestEnvelope, Response};
 use seedbed_fleet::wire::{
     Connection, CoordinatorId, LeaderEvent, LeaderLink, LeaderStatus, Service, WireError,
 };
 use tokio::time::timeout;
 
-use crate::fixture::{Cluster, story};
+use crate::fixture::{BUILD, Cluster, plan, story};
 
 const POLL: Duration = Duration::from_millis(20);
 
@@ -104,6 +104,7 @@ fn a_worker_and_a_client_that_cannot_reach_the_leader_work_through_a_follower() 
         cluster.worker("a").await.pass(3).await;
 
         assert_eq!(cluster.read(sweep, ReadUntil::Ended).await.verdicts.len(), 3);
+        seedbed_fleet::ledger::back_up(&cluster.submitter(), &cluster.files.0.join("backup")).await.unwrap();
     });
 }
 
@@ -129,5 +130,116 @@ fn a_worker_learns_of_a_new_address_that_only_the_coordinators_files_have() {
             let _event = timeout(POLL, link.next()).await;
         }
         endpoint.connect(leader, Service::Work).await.unwrap();
+    });
+}
+
+#[test]
+fn a_worker_follows_a_move_that_it_hears_of_across_an_election_and_keeps_an_address_that_still_works() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let endpoint = cluster.worker_endpoint();
+        let mut link = TestLink::new(&endpoint, Service::Work);
+        let listen = |id| {
+            let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(id)).unwrap();
+            endpoint.listen(config.listen).unwrap()
+        };
+        let (mut first, mut addresses) = (listen(1), endpoint.addresses());
+        let mut leading = first.accept().await.connection;
+        leading.send(&LeaderStatus::Addresses(addresses.clone())).await.unwrap();
+        leading.send(&LeaderStatus::Leading { term: 1 }).await.unwrap();
+        assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
+        drop(leading);
+
+        let void = TcpListener::bind("127.0.0.1:0").unwrap();
+        addresses[2] = void.local_addr().unwrap().to_string();
+        let mut following = first.accept().await.connection;
+        following.send(&LeaderStatus::Following { leader: 2, addresses: addresses.clone() }).await.unwrap();
+        while endpoint.addresses() != addresses {
+            let _event = timeout(POLL, link.next()).await;
+        }
+
+        drop(link);
+        let mut third = listen(3);
+        tokio::spawn(async move {
+            loop {
+                third.accept().await;
+            }
+        });
+        endpoint.connect(3, Service::Builds).await.unwrap();
+    });
+}
+
+#[test]
+fn a_coordinator_that_does_not_lead_hangs_up_on_a_forwarded_caller() {
+    story(async {
+        let cluster = Cluster::start(3);
+        let leader = cluster.leader().await;
+        let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(leader)).unwrap();
+        let worker = cluster.worker_endpoint();
+        let caller =
+            seedbed_fleet::wire::Caller { role: worker.role(), key: worker.key(), address: config.listen };
+
+        let mut connection = endpoint.connect(leader % 3 + 1, Service::Forwarded).await.unwrap();
+        connection.send(&caller).await.unwrap();
+
+        assert!(connection.recv::<LeaderStatus>().await.is_err());
+    });
+}
+
+#[test]
+fn a_client_leaves_a_follower_for_the_leader_only_after_a_whole_reply() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let (config, endpoint) = CoordinatorConfig::load(&cluster.files.coordinator(2)).unwrap();
+        let mut follower = endpoint.listen(config.listen).unwrap();
+        let mut link = TestLink::new(&cluster.submitter(), Service::Sweeps);
+        let forward = async {
+            let mut direct = follower.accept().await.connection;
+            direct.send(&LeaderStatus::Following { leader: 1, addresses: Vec::new() }).await.unwrap();
+            let mut forwarded = follower.accept().await.connection;
+            forwarded.send(&LeaderStatus::Leading { term: 1 }).await.unwrap();
+            (direct, forwarded)
+        };
+        let (event, (_direct, forwarded)) = tokio::join!(link.next(), forward);
+        assert!(matches!(event, LeaderEvent::Connected(2)));
+        let (reply, mut outbox) = tokio::sync::mpsc::unbounded_channel();
+        let Connection { mut sender, receiver: _receiver } = forwarded;
+        tokio::spawn(async move { sender.forward(&mut outbox).await });
+
+        let offer = async {
+            assert!(lead(&cluster, 1, 1).await.recv::<String>().await.is_err());
+            reply.send("a reply").unwrap();
+        };
+        let (event, ()) = tokio::join!(link.next(), offer);
+
+        assert!(matches!(event, LeaderEvent::Message(_)), "{event:?}");
+        let _leader = lead(&cluster, 1, 1).await;
+        assert!(matches!(link.next().await, LeaderEvent::Connected(1)));
+    });
+}
+
+#[test]
+fn a_build_that_is_deleted_during_its_upload_is_sent_again() {
+    story(async {
+        let cluster = Cluster::configure(1);
+        let serve = async {
+            let (mut connection, mut uploads) = (lead(&cluster, 1, 1).await, 0);
+            loop {
+                let done = Ok((ClientReply::Done, Position::default()));
+                let response: Response = match connection.recv::<RequestEnvelope>().await.unwrap().request {
+                    ClientRequest::Submit { spec, .. } if uploads < 2 => {
+                        Err(Refusal::NoSuchFile(spec.build_file).into())
+                    }
+                    ClientRequest::PutChunks { .. } => done.inspect(|_| uploads += 1),
+                    _ => done,
+                };
+                connection.send(&response).await.unwrap();
+            }
+        };
+        let mut client = cluster.client();
+        tokio::select! {
+            submitted = client.submit(SweepId(1), SweepSpec::default(), plan(1), BUILD) => submitted.unwrap(),
+            () = serve => unreachable!(),
+        }
     });
 }

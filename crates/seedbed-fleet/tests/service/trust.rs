@@ -40,7 +40,7 @@ fn each_role_gets_its_own_services_and_no_others() {
     story(async {
         let cluster = Cluster::configure(3);
         let (_, peer) = CoordinatorConfig::load(&cluster.files.coordinator(2)).unwrap();
-        assert_eq!(admitted(&cluster, &peer).await, [Service::Peer, Service::Forwarded]);
+        assert_eq!(admitted(&cluster, &peer).await, [Service::Peer, Service::Forwarded, Service::Backup]);
         assert_eq!(
             admitted(&cluster, &cluster.worker_endpoint()).await,
             [Service::Work, Service::Builds, Service::Forward]
@@ -191,4 +191,104 @@ fn only_a_workers_or_submitters_key_of_this_cluster_can_be_revoked() {
         config::issue(&ours.files, Holder::Worker, &ours.files.client()).is_err(),
         "nothing is overwritten"
     );
+}
+
+#[test]
+fn revocations_that_are_made_at_the_same_time_all_count() {
+    let cluster = Cluster::configure(3);
+    let files = &cluster.files;
+    std::thread::scope(|scope| {
+        for number in 0..8 {
+            scope.spawn(move || {
+                let key =
+                    config::issue(files, Holder::Worker, &files.0.join(format!("{number}.toml"))).unwrap();
+                config::revoke(files, &key.to_string()).unwrap();
+            });
+        }
+    });
+    for id in 1..=3 {
+        assert_eq!(CoordinatorConfig::load(&files.coordinator(id)).unwrap().0.cluster.revoked.len(), 8);
+    }
+}
+
+#[test]
+fn a_key_that_one_file_has_revoked_stays_revoked_everywhere_whatever_the_files_say_later() {
+    story(async {
+        let cluster = Cluster::configure(3);
+        let paths = [1, 2, 3].map(|id| cluster.files.coordinator(id));
+        let old = paths.clone().map(|path| std::fs::read(path).unwrap());
+        let key = config::revoke(&cluster.files, cluster.files.worker().to_str().unwrap()).unwrap();
+
+        // First only one file lists the key, and then none does.
+        for first_old in [1, 0] {
+            paths.iter().zip(&old).skip(first_old).for_each(|(path, old)| std::fs::write(path, old).unwrap());
+            let stop = tokio_util::sync::CancellationToken::new();
+            let run = |path: &std::path::PathBuf| {
+                let (config, endpoint) = CoordinatorConfig::load(path).unwrap();
+                tokio::spawn(seedbed_fleet::coordinator::run(
+                    config,
+                    endpoint,
+                    stop.clone().cancelled_owned(),
+                ))
+            };
+            let running = paths.each_ref().map(run);
+            let leader = cluster.leader().await;
+
+            let status =
+                seedbed_fleet::client::status(&cluster.submitter()).await.remove(leader as usize - 1).1;
+            assert_eq!(status.unwrap().revoked, [key]);
+            stop.cancel();
+            for task in running {
+                task.await.unwrap().unwrap();
+            }
+        }
+    });
+}
+
+#[test]
+fn an_issued_file_has_the_addresses_of_its_kind_and_not_a_coordinators_own_routes() {
+    let cluster = Cluster::configure(1);
+    let (path, out) = (cluster.files.coordinator(1), cluster.files.0.join("ci.toml"));
+    let address = cluster.submitter().address_of(1).unwrap();
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(&address, "127.0.0.1:9")).unwrap();
+
+    config::issue(&cluster.files, Holder::Submitter, &out).unwrap();
+
+    assert_eq!(ClientConfig::load(&out).unwrap().address_of(1), Some(address));
+}
+
+#[test]
+fn one_address_cannot_be_given_twice() {
+    let layout =
+        Layout { coordinators: ["127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:1"].map(Into::into).into() };
+    let refusal = config::init(tempfile::tempdir().unwrap().path(), &layout).unwrap_err();
+    assert!(refusal.to_string().contains("two coordinators"), "{refusal}");
+}
+
+#[test]
+fn another_cluster_refuses_a_file_but_a_proxys_error_page_and_another_release_do_not() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    story(async {
+        let ours = Cluster::configure(1);
+        let address = ours.submitter().address_of(1).unwrap();
+        let unknown_protocol = [21, 3, 3, 0, 2, 2, 120];
+        let proxy = tokio::net::TcpListener::bind(&address).await.unwrap();
+        for answer in [&b"HTTP/1.1 503 Service Unavailable\r\n\r\n"[..], &unknown_protocol] {
+            let serve = async {
+                let mut socket = proxy.accept().await.unwrap().0;
+                socket.read_u8().await.unwrap();
+                socket.write_all(answer).await.map(|()| socket)
+            };
+            let client = ours.submitter();
+            let (called, _socket) = tokio::join!(client.connect(1, Service::Sweeps), serve);
+            assert!(!called.err().unwrap().is_refusal());
+        }
+        drop(proxy);
+
+        let mut listener = Cluster::configure(1).worker_endpoint().listen(address.parse().unwrap()).unwrap();
+        tokio::spawn(async move { listener.accept().await });
+        let statuses = seedbed_fleet::client::status(&ours.submitter()).await;
+        assert!(matches!(seedbed_fleet::client::require_accepted(&statuses), Err(ClientError::Refused(_))));
+    });
 }

@@ -59,6 +59,8 @@ pub struct Suite {
     pub known: KnownFailures,
     plan: Plan,
     source: Source,
+    /// Each table's runs.
+    tables: Vec<Range<u64>>,
     /// Where each table's names are written.
     names: Vec<Names>,
     known_scenarios: Vec<Spanned<String>>,
@@ -100,13 +102,18 @@ impl Suite {
         let tables = runs.get_ref().as_array().filter(|tables| !tables.is_empty()).ok_or_else(|| {
             source.error(runs.span(), "`runs` must be a list of tables", "write [[runs]], with two brackets")
         })?;
-        let (mut series, mut names) = (Vec::new(), Vec::new());
+        let (mut series, mut names, mut firsts, mut bytes) = (Vec::new(), Vec::new(), Vec::new(), 0);
         for table in tables {
+            source.count_copies(table, &mut bytes)?;
+            firsts.push(series.len());
             let (of_table, names_in_table) = source.series(table, series.len())?;
             series.extend(of_table);
             names.push(names_in_table);
         }
         let plan = Plan::new(series).map_err(|error| SuiteError(format!("{name}: {error}")))?;
+        let starts: Vec<_> = plan.series().map(|(runs, _)| runs.start).chain([plan.len()]).collect();
+        firsts.push(starts.len() - 1);
+        let tables = firsts.windows(2).map(|pair| starts[pair[0]]..starts[pair[1]]).collect();
         let known = source.known_failures(&root)?;
         let known_scenarios = source.known_scenarios(&root)?;
         Ok(Self {
@@ -117,6 +124,7 @@ impl Suite {
             no_default_features,
             known,
             plan,
+            tables,
             names,
             known_scenarios,
             source,
@@ -126,6 +134,11 @@ impl Suite {
     /// The runs that it lists.
     pub fn plan(&self) -> &Plan {
         &self.plan
+    }
+
+    /// The runs of each `[[runs]]` table. In the plan, each cell of a matrix and each listed seed is a series.
+    pub fn tables(&self) -> &[Range<u64>] {
+        &self.tables
     }
 
     /// Checks its names against a build's `scenarios`.

@@ -78,10 +78,13 @@ impl Leader {
         answer: CommandResult,
         context: Context,
     ) -> Result<(), StoreError> {
+        let (Job { sweep, run, .. }, last) = (saving.report.job, saving.commands.len() - 1);
         match answer {
-            Ok(_) if saving.step + 1 < saving.commands.len() => {
-                self.take_step(Saving { step: saving.step + 1, ..saving })
+            // A second verdict is compared with the first even without its file.
+            Err(Refusal::NoRoom { .. }) if found(context.ledger.verdict(sweep, run))?.flatten().is_some() => {
+                self.take_step(Saving { step: last, ..saving })
             }
+            Ok(_) if saving.step < last => self.take_step(Saving { step: saving.step + 1, ..saving }),
             // Another sweep had the same file, and took it along when it was deleted.
             Err(Refusal::MissingChunk { .. } | Refusal::NoSuchFile(_)) if saving.uploads < UPLOADS_MAX => {
                 self.take_step(Saving { step: 0, uploads: saving.uploads + 1, ..saving })

@@ -8,6 +8,7 @@ mod file;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -16,13 +17,14 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::time::{Instant, sleep};
 
 use self::file::{BackupReader, BackupWriter, parent_of};
+use super::config::DAY;
 use super::peers::{PeerError, within};
 use super::raft_types::{Proposal, RaftEntry, founding_entry};
 use super::snapshot::receive_rows;
 use super::store::{StateStore, Store};
 use super::stored::Storable;
-use super::{Command, LedgerView, Sweep, SweepState};
-use crate::config::{self, ClusterFiles, CoordinatorConfig, Layout};
+use super::{Command, LedgerSettings, LedgerView, Retention, Sweep, SweepState};
+use crate::config::{self, ClusterFiles, ConfigError, CoordinatorConfig, Layout};
 use crate::durable::{create_directory, sync_directory};
 use crate::wire::{ClusterIdentity, Connection, Endpoint, Service};
 
@@ -32,6 +34,7 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A backup begins again if its leader is lost, up to this many attempts in all.
 const ATTEMPTS: u32 = 5;
+const INTERRUPTED: &str = "interrupted; nothing was restored";
 
 /// A coordinator's first message to a caller that wants a backup. The pages follow `Ok`.
 pub(super) type BackupOffer = Result<(), String>;
@@ -75,38 +78,90 @@ async fn find_leader(endpoint: &Endpoint) -> anyhow::Result<Connection> {
     }
 }
 
-/// Like [`config::init`], but every coordinator's data directory starts with the contents of `backup`. Returns the
-/// sweeps too. Those that were open are paused, since the old cluster may have finished them.
+/// What [`restore`] has made.
+#[derive(Debug)]
+pub struct Restored {
+    /// The new cluster's files.
+    pub files: ClusterFiles,
+    /// Its sweeps. Those that were open are paused, since the old cluster may have finished them.
+    pub sweeps: Vec<Sweep>,
+    /// The settings that its coordinators were given.
+    pub settings: LedgerSettings,
+    /// Whether the backup said which sweeps the old cluster kept. Otherwise the settings keep all that it has.
+    pub has_old_settings: bool,
+}
+
+/// Like [`config::init`], but every coordinator's data directory starts with the contents of `backup`. If `stop` is
+/// set first, it fails and leaves nothing.
 pub fn restore(
     backup: &Path,
     directory: &Path,
     layout: &Layout,
-) -> anyhow::Result<(ClusterFiles, Vec<Sweep>)> {
+    stop: &AtomicBool,
+) -> anyhow::Result<Restored> {
     let is_free = match fs::read_dir(directory) {
-        Ok(mut entries) => entries.next().is_none(),
+        Ok(mut entries) => entries.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found")),
         Err(error) => error.kind() == ErrorKind::NotFound,
     };
-    ensure!(is_free, "{} is not an empty directory; choose another", directory.display());
-    let cannot_restore = || format!("cannot restore {}", backup.display());
-    BackupReader::open(backup).and_then(BackupReader::verify).with_context(cannot_restore)?;
+    ensure!(is_free, ConfigError::new(directory, "it is not an empty directory; choose another"));
+    let verified = BackupReader::open(backup).and_then(BackupReader::verify);
+    verified.map_err(|error| ConfigError::new(backup, format!("cannot restore it: {error}")))?;
 
-    // The directory appears whole or not at all. A coordinator that started without its data would found an empty
-    // history under the same identity.
-    let directory = &std::path::absolute(directory)?;
+    // One that exists may be a mount point, a link or the working directory, so it is filled and not replaced.
+    let (directory, exists) = (&std::path::absolute(directory)?, directory.exists());
     create_directory(parent_of(directory))?;
-    let staging = tempfile::tempdir_in(parent_of(directory))?;
+    let staging = tempfile::tempdir_in(if exists { directory } else { parent_of(directory) })?;
     let files = config::init(staging.path(), layout)?;
-    let (incarnation, mut sweeps) = (fastrand::u64(1..), Vec::new());
-    for id in (1..).take(layout.coordinators.len()) {
-        let (config, _) = CoordinatorConfig::load(&files.coordinator(id))?;
+    let (incarnation, mut restored) = (fastrand::u64(1..), None);
+    for path in (1..).take(layout.coordinators.len()).map(|id| files.coordinator(id)) {
+        let (config, _) = CoordinatorConfig::load(&path)?;
         fs::remove_dir_all(&config.data)?;
-        sweeps = found_on(backup, &config.data, config.cluster.identity(), incarnation)
-            .with_context(cannot_restore)?;
+        let store = found_on(backup, &config.data, config.cluster.identity(), incarnation, stop)
+            .with_context(|| format!("cannot restore {}", backup.display()))?;
+        let state = store.state().view();
+        let view = LedgerView::new(state.rows());
+        let (settings, has_old_settings) = (settings_for(&view)?, view.retention()?.is_some());
+        config::set_retention(&path, &settings)?;
+        let (files, sweeps) = (ClusterFiles(directory.clone()), view.sweeps()?);
+        restored = Some(Restored { files, sweeps, settings, has_old_settings });
     }
-    fs::rename(staging.path(), directory)
-        .with_context(|| format!("cannot create {}", directory.display()))?;
+    ensure!(!stop.load(Ordering::Relaxed), INTERRUPTED);
+    let published =
+        if exists { move_contents(staging.path(), directory) } else { fs::rename(&staging, directory) };
+    published.with_context(|| format!("cannot create {}", directory.display()))?;
     sync_directory(parent_of(directory))?;
-    Ok((ClusterFiles(directory.clone()), sweeps))
+    Ok(restored.expect("a cluster has a coordinator"))
+}
+
+/// The data directories go first, so that no coordinator's file appears without its data.
+fn move_contents(from: &Path, to: &Path) -> io::Result<()> {
+    let mut entries = fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()?;
+    entries.sort_by_key(|entry| entry.path().is_file());
+    entries.iter().try_for_each(|entry| fs::rename(entry.path(), to.join(entry.file_name())))?;
+    fs::remove_dir(from)?;
+    sync_directory(to)
+}
+
+/// The old leader's settings. A backup from before data format 3 lacks them, so each default that it has outgrown is
+/// lifted.
+pub(super) fn settings_for(view: &LedgerView) -> anyhow::Result<LedgerSettings> {
+    const SWEEPS_UNLIMITED: usize = 1_000_000;
+    const DAYS_UNLIMITED: u32 = 36_500;
+    let mut settings = LedgerSettings::default();
+    if let Some(Retention { keep_sweeps, keep_for }) = view.retention()? {
+        settings.keep_sweeps = keep_sweeps.try_into()?;
+        settings.keep_days = (keep_for.as_secs() / DAY.as_secs()).try_into()?;
+        return Ok(settings);
+    }
+    let ended: Vec<_> = view.sweeps()?.iter().filter_map(|sweep| sweep.ended_at).collect();
+    if ended.len() > settings.keep_sweeps.get() {
+        settings.keep_sweeps = SWEEPS_UNLIMITED.max(ended.len()).try_into()?;
+    }
+    let now = view.clock()?;
+    if ended.iter().any(|&at| now - at > settings.retention().keep_for) {
+        settings.keep_days = DAYS_UNLIMITED;
+    }
+    Ok(settings)
 }
 
 /// Makes one coordinator's data. Every founder must get the same `incarnation`, so that all have the same rows.
@@ -115,20 +170,22 @@ fn found_on(
     data: &Path,
     cluster: ClusterIdentity,
     incarnation: u64,
-) -> anyhow::Result<Vec<Sweep>> {
+    stop: &AtomicBool,
+) -> anyhow::Result<Store> {
     let store = Store::open(data, &cluster, Default::default(), Default::default())?;
     let state = store.new_generation()?;
     let (mut reader, mut read) = (BackupReader::open(backup)?, io::Result::Ok(()));
-    let is_whole =
-        state.fill(std::iter::from_fn(|| reader.next_row().map_err(|error| read = Err(error)).ok()?))?;
+    let rows = std::iter::from_fn(|| reader.next_row().map_err(|error| read = Err(error)).ok()?);
+    let is_whole = state.fill(rows.take_while(|_| !stop.load(Ordering::Relaxed)))?;
     read?;
+    ensure!(!stop.load(Ordering::Relaxed), INTERRUPTED);
     ensure!(is_whole, "some of its rows are missing");
     state.apply(&founding_entries(&state, cluster.coordinators, incarnation)?)?;
     state.sync()?;
     store.install(state.into())?;
     store.log.continue_from(store.applied()?)?;
     store.adopt(cluster)?;
-    Ok(LedgerView::new(store.state().view().rows()).sweeps()?)
+    Ok(store)
 }
 
 /// Two entries that continue a restored `state` from before the first term: one names the new voters, and the other

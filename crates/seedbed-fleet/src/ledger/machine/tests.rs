@@ -583,3 +583,27 @@ fn copies_that_format_2_has_freed_unevenly_are_levelled() {
     assert!(!collect(2, 5));
     assert!(collect(3, 1));
 }
+
+#[test]
+fn a_page_reads_only_the_verdicts_that_are_taken() {
+    let mut ledger = Memory::with_sweep(spec(), 2);
+    ledger.apply_all([pass(0), pass(1)]);
+    ledger.rows.insert(super::schema::verdicts(SWEEP).at(1).bytes, "unreadable".into());
+    assert_eq!(ledger.view().verdicts_from(SWEEP, 0).unwrap().next().unwrap().unwrap().run, 0);
+}
+
+#[test]
+fn an_older_backup_lifts_each_default_that_it_has_outgrown() {
+    let mut ledger = Memory::with_sweep(spec(), 1);
+    let mut settings_after = |commands: Vec<Command>| {
+        ledger.apply_all(commands.into_iter().map(|command| of_format(2, command)));
+        let settings = crate::ledger::backup::settings_for(&ledger.view()).unwrap();
+        (settings.keep_sweeps.get(), settings.keep_days)
+    };
+    let end = |id| [submit(SweepId(id), spec(), 1), Command::Cancel(SweepId(id))];
+    let wait = Command::CollectGarbage { elapsed: 800 * HOUR, keep_for: 9000 * HOUR, keep_sweeps: 2000 };
+
+    assert_eq!(settings_after((100..1100).flat_map(end).collect()), (1000, 30));
+    assert_eq!(settings_after(end(1100).into()), (1_000_000, 30));
+    assert_eq!(settings_after(vec![wait]), (1_000_000, 36_500));
+}

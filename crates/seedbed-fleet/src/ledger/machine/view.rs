@@ -1,6 +1,7 @@
 //! Questions about the ledger, all answered from one instant.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Plan};
@@ -55,8 +56,13 @@ impl<'a> LedgerView<'a> {
     }
 
     /// The leader's settings, unless none has led since data format 3.
-    pub fn retention(&self) -> Result<Option<Retention>, StoreError> {
+    pub(in crate::ledger) fn retention(&self) -> Result<Option<Retention>, StoreError> {
         Ok(self.rows.row(&schema::globals())?.unwrap_or_default().retention)
+    }
+
+    /// How long the cluster has had a leader.
+    pub(in crate::ledger) fn clock(&self) -> Result<Duration, StoreError> {
+        Ok(self.rows.row(&schema::globals())?.unwrap_or_default().clock)
     }
 
     /// One sweep.
@@ -105,8 +111,17 @@ impl<'a> LedgerView<'a> {
     /// Up to `limit` verdicts in the order saved, after the first `cursor`. That order never changes, so a
     /// reader that adds each page's length to its cursor sees every verdict once.
     pub fn verdicts(&self, id: SweepId, cursor: u64, limit: usize) -> Result<Vec<SavedVerdict>, QueryError> {
+        self.verdicts_from(id, cursor)?.take(limit).collect()
+    }
+
+    /// Like [`verdicts`](Self::verdicts), but reads each only when it is asked for.
+    pub fn verdicts_from(
+        &self,
+        id: SweepId,
+        cursor: u64,
+    ) -> Result<impl Iterator<Item = Result<SavedVerdict, QueryError>>, QueryError> {
         self.sweep(id)?;
-        values(self.rows.rows_from(schema::verdicts(id), cursor).take(limit))
+        Ok(self.rows.rows_from(schema::verdicts(id), cursor).map(|row| Ok(row?.1)))
     }
 
     /// One run's verdict, if it has one.

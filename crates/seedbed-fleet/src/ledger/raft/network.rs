@@ -10,7 +10,9 @@ use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
 use super::reachability::Reachability;
 use crate::ledger::peers::{PeerError, PeerReply, PeerRequest, Peers};
-use crate::ledger::raft_types::{AppendRequest, Types, Vote, VoteRequest, VoteResponse};
+use crate::ledger::raft_types::{
+    AppendRequest, TransferRequest, TransferResponse, Types, Vote, VoteRequest, VoteResponse,
+};
 use crate::ledger::roster::Voters;
 use crate::ledger::snapshot::{self, Snapshot};
 use crate::ledger::store::Store;
@@ -104,6 +106,18 @@ impl RaftNetworkV2<Types> for PeerClient {
 
     async fn vote(&mut self, request: VoteRequest, _: RPCOption) -> Result<VoteResponse, RPCError<Types>> {
         self.ask_for_vote(PeerRequest::Vote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferRequest,
+        _: RPCOption,
+    ) -> Result<TransferResponse, RPCError<Types>> {
+        self.require_voters().await?;
+        match self.network.peers.call(self.to, PeerRequest::Transfer(request)).await? {
+            PeerReply::Transferred(response) => Ok(response),
+            _ => Err(PeerError::Unexpected.into()),
+        }
     }
 
     async fn full_snapshot(

@@ -80,7 +80,7 @@ impl RaftLogStorage<Types> for Storage {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let vote = *vote;
         let save = self.run(move |store| store.log.save_vote(vote));
-        self.backoff.while_voting(watch_disk("syncing a vote", save)).await
+        self.backoff.while_voting(watch_disk(&self.store.hangs, "syncing a vote", save)).await
     }
 
     /// Waits for the sync, though openraft would let it return sooner: entries become readable when this
@@ -92,17 +92,28 @@ impl RaftLogStorage<Types> for Storage {
         I::IntoIter: Send,
     {
         let entries: Vec<_> = entries.into_iter().collect();
-        watch_disk("syncing new entries", self.run(move |store| store.log.append(&entries))).await?;
+        watch_disk(
+            &self.store.hangs,
+            "syncing new entries",
+            self.run(move |store| store.log.append(&entries)),
+        )
+        .await?;
         flushed.io_completed(Ok(()));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        watch_disk("truncating the log", self.run(move |store| store.log.truncate_after(last))).await
+        watch_disk(
+            &self.store.hangs,
+            "truncating the log",
+            self.run(move |store| store.log.truncate_after(last)),
+        )
+        .await
     }
 
     async fn purge(&mut self, through: LogId) -> io::Result<()> {
-        watch_disk("purging the log", self.run(move |store| store.log.purge(through))).await
+        watch_disk(&self.store.hangs, "purging the log", self.run(move |store| store.log.purge(through)))
+            .await
     }
 }
 

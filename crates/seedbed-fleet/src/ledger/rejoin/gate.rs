@@ -11,6 +11,8 @@
 //! 3. **Restore the vote** to the highest that any peer holds.
 //! 4. **Copy up to the floor,** even if a leader exists, and only from a peer that is still at or above it.
 //!    After any failure, begin again with a new [`RejoinGate`].
+//! 5. **Survey once more after a copy,** and begin again if a peer has restarted. What was copied may have been lost
+//!    everywhere else while it travelled, and the others may have begun another history.
 //!
 //! One peer may be **skipped**: a retired one, for which a running coordinator, the *witness*, vouches in both rounds,
 //! if that retirement is also the latest roster of the disk that is furthest ahead. See `retirement` for why.
@@ -40,6 +42,8 @@ pub enum RejoinStep {
     RestoreVote(Ballot),
     /// Read more of this peer's history, check it with [`RejoinGate::handle_source`], and store it.
     Copy(CoordinatorId),
+    /// A peer has restarted during a copy. Begin again now.
+    BeginAgain,
     /// Start Raft.
     Open,
 }
@@ -52,6 +56,8 @@ pub struct RejoinGate {
     first_round: BTreeMap<CoordinatorId, DiskSurvey>,
     /// The second round.
     surveys: BTreeMap<CoordinatorId, DiskSurvey>,
+    /// Each peer's incarnation in the round that follows a copy.
+    after_copy: BTreeMap<CoordinatorId, u64>,
     /// The retirement whose coordinator this attempt skips.
     retirement: Option<Roster>,
     /// False once two rounds have failed to justify a skip.
@@ -71,6 +77,7 @@ impl RejoinGate {
             peers: peers.into_iter().collect(),
             first_round: BTreeMap::new(),
             surveys: BTreeMap::new(),
+            after_copy: BTreeMap::new(),
             retirement: None,
             may_skip: true,
             accept_loss,
@@ -90,6 +97,10 @@ impl RejoinGate {
     /// Takes a peer's answer to the latest [`RejoinStep::Survey`]. Returns false if the answer does not count,
     /// because that peer has yet to survey a coordinator that this attempt does not skip.
     pub fn handle_survey(&mut self, peer: CoordinatorId, survey: DiskSurvey) -> bool {
+        if self.awaited().is_empty() {
+            self.after_copy.insert(peer, survey.incarnation);
+            return true;
+        }
         let vouched = self.vouched_by(peer, &survey);
         if self.may_skip && vouched > self.retirement {
             self.start_over(vouched);
@@ -164,8 +175,25 @@ impl RejoinGate {
         match (highest_vote, source) {
             (Some(vote), _) if own.vote < Some(vote) => RejoinStep::RestoreVote(vote),
             (_, Some((floor, peer))) if own.last < Some(floor) => RejoinStep::Copy(peer),
+            _ if own.last != self.own.1.report.last => self.step_after_copy(),
             _ => RejoinStep::Open,
         }
+    }
+
+    fn step_after_copy(&self) -> RejoinStep {
+        let has_restarted =
+            |peer: &_| self.after_copy.get(peer).is_some_and(|&now| now != self.surveys[peer].incarnation);
+        match self.peers_where(|peer| !self.after_copy.contains_key(peer)) {
+            _ if !self.peers_where(has_restarted).is_empty() => RejoinStep::BeginAgain,
+            silent if silent.is_empty() => RejoinStep::Open,
+            silent => RejoinStep::Survey(silent),
+        }
+    }
+
+    /// Whether two disks were blank. Every disk that held a later roster may then be gone, so this coordinator must
+    /// not vouch for its own: one blank disk could skip the other, and neither would stall.
+    pub fn saw_two_blank_disks(&self) -> bool {
+        self.disks().filter(|(_, disk)| disk.report.blank).count() > 1
     }
 
     /// Judges a piece of history that was read in one view with the `source` report. Returns the vote that

@@ -46,6 +46,10 @@ pub async fn rejoin(
             if let Some(retirement) = attempt.gate.retirement().filter(|_| has_rejoined) {
                 incarnation.vouched.get_or_init(|| retirement);
             }
+            if has_rejoined && attempt.gate.saw_two_blank_disks() {
+                let roster = store.run(|store| store.roster(&store.log.view()?)).await?;
+                incarnation.doubted.get_or_init(|| roster);
+            }
             Ok::<_, PeerError>(has_rejoined)
         };
         match attempt.await {
@@ -81,7 +85,7 @@ impl RejoinAttempt<'_> {
         loop {
             let own = self.store.run(|store| store.report(&store.log.view()?)).await?;
             let step = self.gate.poll_step(own);
-            if let (RejoinStep::RestoreVote(_) | RejoinStep::Copy(_) | RejoinStep::Open, Some(why)) =
+            if let (RejoinStep::RestoreVote(_) | RejoinStep::Copy(_), Some(why)) =
                 (&step, self.two_processes())
             {
                 return Ok(self.stall(why));
@@ -101,7 +105,11 @@ impl RejoinAttempt<'_> {
                 RejoinStep::Copy(from) => {
                     agreed = self.copy(from, agreed, own).await?;
                 }
-                RejoinStep::Open => return Ok(true),
+                RejoinStep::BeginAgain => return Err(PeerError::Unexpected),
+                RejoinStep::Open => {
+                    let settled = self.peers.settle(|| self.two_processes().map_or(Ok(()), Err));
+                    return Ok(settled.map_or_else(|why| self.stall(why), |()| true));
+                }
             }
         }
     }

@@ -18,6 +18,7 @@ use super::raft::Raft;
 use super::raft_types::Ballot;
 use super::replica::{Replica, while_leading};
 use super::roster::{Roster, Voters};
+use super::store::DiskSpace;
 use super::survey::Attendance;
 use crate::wire::CoordinatorId;
 
@@ -27,7 +28,7 @@ const ROLL_CALLS_PER_SILENCE: u32 = 40;
 const ROLL_CALLS_PER_RECALL: u32 = 10;
 
 /// Calls the roll for as long as this coordinator runs Raft, and changes the voters if it leads. Followers call it
-/// too, so that they can tell the leader whom they hear.
+/// too, so that they can tell the leader whom they hear. A leader whose disk is low makes way for one that has room.
 pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &Raft) -> Infallible {
     let (peers, silence) = (&replica.peers, replica.config.settings.retire_after());
     let interval = silence / ROLL_CALLS_PER_SILENCE;
@@ -43,6 +44,14 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
         let Some(LeaderState { ballot, roster, holders }) = leading else { continue };
         if std::mem::replace(&mut latest, roster) != roster {
             latest_since = Instant::now();
+        }
+        if let Some((&to, _)) = answers.iter().find(|(id, it)| it.could_lead && roster.voters.includes(**id))
+            && DiskSpace::at(&replica.config.data).is_some_and(|space| !space.has_room_for_files())
+        {
+            tracing::warn!("this disk has too little space left to lead; making way for coordinator {to}");
+            // This fails only when Raft has stopped, which ends this task too.
+            let _ = raft.trigger().transfer_leader(to).await;
+            continue;
         }
         answers.insert(peers.own_id, replica.attendance());
         let coordinators = peers.ids().count() + 1;
@@ -103,6 +112,7 @@ async fn ask_everyone(peers: &Peers) -> BTreeMap<CoordinatorId, Attendance> {
         let Ok(PeerReply::Present(answer)) = peers.call(peer, PeerRequest::RollCall).await else {
             return None;
         };
+        peers.endpoint.hear_revoked(&answer.revoked);
         Some((peer, answer))
     };
     join_all(peers.ids().map(ask)).await.into_iter().flatten().collect()

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
+use openraft::EntryPayload;
 use openraft::LogIdOptionExt;
 
 pub use disk::Disk;
@@ -120,6 +121,13 @@ impl Replica {
         if identity.as_ref().is_some_and(|stored| stored.cluster != cluster) {
             return None;
         }
+        // As in `Store::check_cluster`, a history that is only partly copied shows the size of its cluster too.
+        if let Some(EntryPayload::Membership(founders)) =
+            view.entries(0..1, 0).unwrap().pop().map(|it| it.payload)
+            && super::roster::cluster_size(&founders) != cluster.coordinators
+        {
+            return None;
+        }
         let mut replica = Replica {
             id,
             incarnation,
@@ -223,6 +231,7 @@ impl Replica {
                 self.rejoining = None;
                 self.wait_for_leader(now);
             }
+            RejoinStep::BeginAgain => self.begin_rejoining(now),
             RejoinStep::Stall(_) | RejoinStep::NoHistory | RejoinStep::Fork { .. } => {}
         }
     }

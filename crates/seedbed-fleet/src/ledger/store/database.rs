@@ -12,16 +12,23 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
-use fjall::{CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode, Readable};
+use fjall::{
+    AbstractTree, CompressionType, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
+    Readable,
+};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use twox_hash::XxHash3_64;
 
+use super::anchor::Anchor;
 use super::blob_sync;
-use super::inspect::{find_fatal_damage, list};
+use super::inspect::{self, list};
 use super::journal::cut_torn_write;
+use super::receipt::Receipt;
+use crate::descriptors::DescriptorBudget;
 use crate::durable::sync_directory;
 use crate::ledger::StoreError;
-use crate::ledger::machine::rows::{Rows, Scan, Writes};
+use crate::ledger::machine::rows::{Key, Rows, Scan, Writes};
+use crate::ledger::stored::Storable;
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 const MEMTABLE_BYTES: u64 = 16 << 20;
@@ -31,6 +38,10 @@ const WORKER_THREADS: usize = 3;
 const CACHE_BYTES: u64 = 16 << 20;
 /// The smallest journal that fjall allows. It bounds how much is replayed on opening.
 const JOURNAL_BYTES: u64 = 64 << 20;
+/// fjall holds up a write at 4 sealed memtables or 30 runs in level 0, and never lets it go if its workers have
+/// failed. So writes wait here instead, a little sooner.
+const SEALED_MEMTABLES_MAX: usize = 2;
+const RUNS_MAX: usize = 24;
 
 /// A range of keys that gets a tree of its own, so that compacting one never rewrites another.
 pub struct Tree {
@@ -51,7 +62,7 @@ pub enum Values {
 }
 
 /// When a batch reaches the disk.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Durability {
     /// Before the write returns, and before any view shows it.
     Synced,
@@ -86,7 +97,10 @@ impl Storage for Database {
 pub struct Database {
     /// fjall can show part of a batch that is being written, so readers only get views taken between batches.
     latest: Mutex<DatabaseView>,
-    writing: Mutex<()>,
+    /// Held while writing. It is `None` unless every batch is synced.
+    receipt: Mutex<Option<Receipt>>,
+    anchor: Mutex<Anchor>,
+    durability: Durability,
     shared: Arc<OpenDatabase>,
 }
 
@@ -105,16 +119,21 @@ pub struct DatabaseView {
 }
 
 impl Database {
-    /// Opens or creates the database in `directory`. It holds `open` until its files are closed.
-    pub fn open(directory: &Path, trees: &[Tree], open: TaskTrackerToken) -> Result<Database, StoreError> {
+    /// Opens or creates the database in `directory`. It holds `open` until its files are closed. If all its
+    /// batches have the `durability` of `Synced`, then losing any of them is found to be damage.
+    pub fn open(
+        directory: &Path,
+        trees: &[Tree],
+        durability: Durability,
+        open: TaskTrackerToken,
+    ) -> Result<Database, StoreError> {
         blob_sync::enable_for(directory)?;
-        if let Some(file) = find_fatal_damage(directory)? {
-            return Err(StoreError::Damaged(format!("{} is missing or corrupt", file.display())));
-        }
+        inspect::prepare(directory, durability)?;
         let try_open = || {
             fjall::Database::builder(directory)
                 .worker_threads(WORKER_THREADS)
                 .cache_size(CACHE_BYTES)
+                .max_cached_files(Some(DescriptorBudget::of_this_process().cached_files))
                 .max_journaling_size(JOURNAL_BYTES)
                 .journal_compression(CompressionType::None)
                 .open()
@@ -145,12 +164,17 @@ impl Database {
             Ok((tree.first_tag, database.keyspace(&tree.first_tag.to_string(), || options)?))
         });
         let trees = trees.collect::<Result<_, StoreError>>()?;
-        // fjall does not sync the name of a new tree, nor that of its `blobs/`.
-        let keyspaces = directory.join("keyspaces");
-        list(&keyspaces)?.iter().chain([&keyspaces]).try_for_each(|directory| sync_directory(directory))?;
         let shared = Arc::new(OpenDatabase { trees, database, _open: open });
         let latest = DatabaseView { snapshot: shared.database.snapshot(), shared: shared.clone() };
-        Ok(Database { latest: Mutex::new(latest), writing: Mutex::new(()), shared })
+        let batches = (&latest as &dyn Rows).row(&batches_key())?.unwrap_or(0);
+        let receipt =
+            (durability == Durability::Synced).then(|| Receipt::open(directory, batches)).transpose()?;
+        // fjall does not sync the name of a new tree, nor that of its `blobs/`.
+        let keyspaces = directory.join("keyspaces");
+        let parents = [list(&keyspaces)?, vec![keyspaces, directory.into()]].concat();
+        parents.iter().try_for_each(|directory| sync_directory(directory))?;
+        let anchor = Anchor::new(directory)?.into();
+        Ok(Database { latest: latest.into(), receipt: receipt.into(), anchor, durability, shared })
     }
 
     /// The database after its latest batch.
@@ -170,10 +194,35 @@ impl Database {
                 None => batch.remove(self.shared.tree(&key), &key[..]),
             }
         }
-        let _writing = self.writing.lock().unwrap();
-        batch.commit()?;
+        let mut receipt = self.receipt.lock().unwrap();
+        self.wait_while(|tree| {
+            tree.sealed_memtable_count() >= SEALED_MEMTABLES_MAX || tree.tree.l0_run_count() >= RUNS_MAX
+        })?;
+        if let Some(receipt) = receipt.as_mut().filter(|_| durability == Durability::Synced) {
+            let key = batches_key().bytes;
+            batch.insert(self.shared.tree(&key), &key[..], with_checksum(&key, &receipt.next().encode()));
+            batch.commit()?;
+            self.check_in_place()?;
+            receipt.advance()?;
+        } else {
+            batch.commit()?;
+        }
         self.publish();
         Ok(())
+    }
+
+    /// Waits for fjall's workers, unless they have failed.
+    fn wait_while(&self, is_behind: impl Fn(&Keyspace) -> bool) -> Result<(), StoreError> {
+        while self.shared.trees.iter().any(|(_, tree)| is_behind(tree)) {
+            self.shared.database.persist(PersistMode::Buffer)?;
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        Ok(())
+    }
+
+    /// Fails if what is written would not be found after a restart, because the files were removed or replaced.
+    pub fn check_in_place(&self) -> Result<(), StoreError> {
+        self.anchor.lock().unwrap().check()
     }
 
     /// Fills an empty database from rows in key order, durably, without passing them through its journal.
@@ -198,32 +247,38 @@ impl Database {
     /// Rewrites one tree without its removed rows. Left alone, fjall frees their space only as new rows push the
     /// removals down its levels, which is no help on a disk too full to take any.
     pub fn compact(&self, tree: usize) -> Result<(), StoreError> {
-        let (_, tree) = &self.shared.trees[tree];
+        let (first_tag, tree) = &self.shared.trees[tree];
         self.forget_old_versions()?;
         tree.rotate_memtable()?;
-        while tree.sealed_memtable_count() > 0 {
-            // This fails if the flush has, which would otherwise be awaited for ever.
-            self.sync()?;
-            std::thread::sleep(Duration::from_millis(10));
-        }
+        self.wait_while(|it| it == tree && it.sealed_memtable_count() > 0)?;
         // One compaction only finds out which large values are dead. The next deletes the files that hold nothing
         // else, and each rewrites a few of the files that are partly dead.
-        let mut dead_bytes = u64::MAX;
+        let (mut dead_bytes, latest_write) = (u64::MAX, tree.tree.get_highest_persisted_seqno());
         loop {
             tree.major_compact()?;
             self.forget_old_versions()?;
             let before = std::mem::replace(&mut dead_bytes, tree.fragmented_blob_bytes());
             if dead_bytes == 0 || dead_bytes >= before {
-                return Ok(());
+                break;
             }
         }
+        // fjall keeps a journal until each tree's tables show a later write, and those may just have gone.
+        if tree.tree.get_highest_persisted_seqno() < latest_write {
+            self.seal_memtable(*first_tag)?;
+        }
+        Ok(())
     }
 
     /// fjall lets go of what no view needs only when it seals a memtable, and seals only one that was written.
     fn forget_old_versions(&self) -> Result<(), StoreError> {
-        const UNUSED_KEY: [u8; 2] = [0, u8::MAX];
-        self.write(Writes::from([(UNUSED_KEY.to_vec(), None)]), Durability::Later)?;
-        Ok(self.shared.tree(&UNUSED_KEY).rotate_memtable().map(drop)?)
+        self.seal_memtable(0)
+    }
+
+    /// Removes a key that no row has from the tree that holds `tag`, and has that flushed.
+    fn seal_memtable(&self, tag: u8) -> Result<(), StoreError> {
+        let unused_key = [tag, u8::MAX];
+        self.write(Writes::from([(unused_key.to_vec(), None)]), self.durability)?;
+        Ok(self.shared.tree(&unused_key).rotate_memtable().map(drop)?)
     }
 
     /// The size of one tree's files.
@@ -258,6 +313,11 @@ impl Rows for DatabaseView {
     fn scan(&self, keys: Range<Vec<u8>>) -> Scan<'_> {
         Box::new(self.snapshot.range(self.shared.tree(&keys.start), keys).map(checked_row))
     }
+}
+
+/// How many batches have been synced, for comparison with the [`Receipt`].
+fn batches_key() -> Key<u64> {
+    Key::new(0).with(b"batches")
 }
 
 /// A row's checksum.

@@ -24,18 +24,24 @@ pub fn write(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
 }
 
 /// The cluster that the file in `data` founds. `listed` is the number of coordinators in the configuration.
-pub fn read(data: &Path, listed: usize) -> Result<ClusterIdentity, StoreError> {
+///
+/// Data format 1 wrote no number, and the configuration's may have been edited. Such a file founds nothing, but its
+/// coordinator can still copy a history from its peers.
+pub fn read(data: &Path, listed: usize) -> Result<Option<ClusterIdentity>, StoreError> {
     let text = fs::read_to_string(path(data))?;
     let mut words = text.split_whitespace();
     let id = words.next().unwrap_or_default().to_owned();
+    let advice = format!(
+        "{} does not say how many coordinators the cluster was made with; add that number as its second line",
+        path(data).display()
+    );
     match words.next().map(str::parse) {
-        Some(Ok(coordinators)) => Ok(ClusterIdentity { id, coordinators }),
-        // Data format 1 wrote no number. Peers check the configuration's, but a lone coordinator has none.
-        None if listed > 1 => Ok(ClusterIdentity { id, coordinators: listed }),
-        _ => Err(StoreError::Unusable(format!(
-            "{} does not say how many coordinators the cluster was made with; add that number as its second line",
-            path(data).display()
-        ))),
+        Some(Ok(coordinators)) => Ok(Some(ClusterIdentity { id, coordinators })),
+        None if listed > 1 => {
+            tracing::warn!("{advice}, and restart, unless the others have begun the cluster already");
+            Ok(None)
+        }
+        _ => Err(StoreError::Unusable(advice)),
     }
 }
 

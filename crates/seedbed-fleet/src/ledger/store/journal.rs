@@ -1,15 +1,19 @@
-//! Cutting off a write that a power failure tore.
+//! What must be done to fjall's journals before it can be trusted with them.
 //!
-//! fjall drops an incomplete batch at the end of its journal, but refuses to open if a batch's end reached the
-//! disk and a sector in its middle did not. That batch was never synced, so nothing was acknowledged on it.
-//! Calling it damage would be wrong, and costly: a power cut that tore writes on two coordinators would leave
-//! two blank disks, and stall the cluster.
+//! fjall cuts a journal at the first thing that it cannot read, with no error, whatever follows. It refuses to open
+//! only if a batch's end reached the disk and a sector in its middle did not. Neither answer is always right:
 //!
-//! This reads the journal format of the pinned version of fjall. A test tears a real journal.
+//! - A batch that was torn by a power cut was never synced, so nothing was acknowledged on it. Calling it damage
+//!   would be costly: a power cut that tore writes on two coordinators would leave two blank disks, and stall the
+//!   cluster.
+//! - Where each batch is synced before the next is written, one that has a sound batch after it was not torn.
+//!
+//! This reads the journal format of the pinned version of fjall. Tests tear and damage real journals.
 
 use std::fs::{self, OpenOptions};
 use std::io;
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 
 use twox_hash::XxHash3_64;
 
@@ -25,14 +29,53 @@ const KEY_LENGTH_AT: usize = 11;
 const STORED_LENGTH_AT: usize = 17;
 /// A tag, a checksum of the items, and a magic number.
 const END_BYTES: usize = 1 + 8 + 4;
+const START_TAG: u8 = 1;
+const SEQUENCE_NUMBER_AT: usize = 5;
 const ITEM_TAG: u8 = 2;
+const END_TAG: u8 = 3;
+
+/// The journals in `directory` with their numbers, oldest first.
+pub fn journals(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let number = |path: &Path| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
+    let mut journals: Vec<_> =
+        list(directory)?.into_iter().filter_map(|it| Some((number(&it)?, it))).collect();
+    journals.sort_unstable();
+    Ok(journals)
+}
+
+/// A journal without the zeros that fill its unused end.
+pub fn read_used(path: &Path) -> io::Result<Vec<u8>> {
+    let mut journal = fs::read(path)?;
+    let sectors = journal.chunks(SECTOR_BYTES).rposition(|sector| sector != [0; SECTOR_BYTES]);
+    journal.truncate(sectors.map_or(0, |last| (last + 1) * SECTOR_BYTES));
+    journal.truncate(journal.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1));
+    Ok(journal)
+}
+
+/// Writes a journal's own bytes over it, and syncs them. Linux takes a page to be clean once writing it has failed, so
+/// after a failed sync the page cache holds bytes that the disk lacks, and that no later sync would write.
+pub fn write_again(path: &Path, journal: &[u8]) -> io::Result<()> {
+    let file = OpenOptions::new().write(true).open(path)?;
+    file.write_all_at(journal, 0)?;
+    file.sync_all()
+}
+
+/// Whether a sound batch follows one that is not.
+pub fn has_hole(journal: &[u8]) -> bool {
+    let number_at = |start| field(journal, start + SEQUENCE_NUMBER_AT).map(u64::from_le_bytes);
+    let (mut start, mut latest) = (0, None);
+    while let Some((end, true)) = batch_at(journal, start) {
+        (start, latest) = (end, number_at(start));
+    }
+    // After a crash, some file systems show an older journal's blocks in place of those that were not written.
+    (start..journal.len())
+        .any(|at| matches!(batch_at(journal, at), Some((_, true))) && number_at(at) > latest)
+}
 
 /// Truncates the newest journal in `directory` before its first bad batch, if that has an unwritten sector.
 /// Returns whether it did.
 pub fn cut_torn_write(directory: &Path) -> io::Result<bool> {
-    let number = |path: &Path| path.file_name()?.to_str()?.strip_suffix(".jnl")?.parse::<u64>().ok();
-    let journals = list(directory)?.into_iter().filter_map(|path| Some((number(&path)?, path)));
-    let Some((_, path)) = journals.max() else { return Ok(false) };
+    let Some((_, path)) = journals(directory)?.pop() else { return Ok(false) };
     let journal = fs::read(&path)?;
     let mut start = 0;
     while let Some((end, is_sound)) = batch_at(&journal, start) {
@@ -53,9 +96,7 @@ pub fn cut_torn_write(directory: &Path) -> io::Result<bool> {
 
 /// Where the batch at `start` ends, and whether it matches its checksum.
 fn batch_at(journal: &[u8], start: usize) -> Option<(usize, bool)> {
-    fn field<const N: usize>(journal: &[u8], at: usize) -> Option<[u8; N]> {
-        journal.get(at..)?.first_chunk().copied()
-    }
+    journal.get(start).filter(|&&tag| tag == START_TAG)?;
     let items = start + START_BYTES;
     let mut at = items;
     while *journal.get(at)? == ITEM_TAG {
@@ -64,5 +105,10 @@ fn batch_at(journal: &[u8], start: usize) -> Option<(usize, bool)> {
         at += ITEM_BYTES + key as usize + value as usize;
     }
     let end: [u8; END_BYTES] = field(journal, at)?;
-    Some((at + END_BYTES, end[1..9] == XxHash3_64::oneshot(&journal[items..at]).to_le_bytes()))
+    let checksum = || XxHash3_64::oneshot(&journal[items..at]).to_le_bytes();
+    Some((at + END_BYTES, end[0] == END_TAG && end.ends_with(b"FJL\x03") && end[1..9] == checksum()))
+}
+
+fn field<const N: usize>(journal: &[u8], at: usize) -> Option<[u8; N]> {
+    journal.get(at..)?.first_chunk().copied()
 }

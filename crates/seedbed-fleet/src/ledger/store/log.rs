@@ -17,7 +17,7 @@ use crate::ledger::machine::rows::{Changes, Key};
 use crate::ledger::raft_types::{LogId, RaftEntry, Vote};
 use crate::ledger::roster::Roster;
 use crate::ledger::stored::Storable;
-use crate::wire::ClusterIdentity;
+use crate::wire::{ClusterIdentity, KeyId};
 
 const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];
 
@@ -39,6 +39,7 @@ pub struct DiskIdentity {
 }
 
 impl Storable for LogHead {}
+impl Storable for Vec<KeyId> {}
 impl Storable for DiskIdentity {}
 
 fn identity_key() -> Key<DiskIdentity> {
@@ -68,6 +69,11 @@ fn rosters_key() -> Key<Vec<Roster>> {
     Key::new(5)
 }
 
+/// Every key that this coordinator has refused, so that an old configuration file brings none back.
+fn revoked_key() -> Key<Vec<KeyId>> {
+    Key::new(6)
+}
+
 /// The open log. Only one task at a time may change its entries or its vote.
 pub struct LogStore<S = Database>(pub S);
 
@@ -80,7 +86,7 @@ pub struct LogView<V = DatabaseView> {
 impl LogStore {
     /// Opens or creates the log and checks every entry. Also returns their size.
     pub fn open(directory: &Path, open: TaskTrackerToken) -> Result<(LogStore, u64), StoreError> {
-        let log = LogStore(Database::open(directory, &TREES, open)?);
+        let log = LogStore(Database::open(directory, &TREES, Durability::Synced, open)?);
         let view = log.view()?;
         let (mut previous, mut bytes) = (view.head.purged, 0);
         for row in view.view.scan(entry_key(0).bytes..entry_key(u64::MAX).bytes) {
@@ -169,6 +175,10 @@ impl<S: Storage> LogStore<S> {
         self.change(|changes| changes.put(copying_key(), cluster))
     }
 
+    pub fn save_revoked(&self, keys: &Vec<KeyId>) -> Result<(), StoreError> {
+        self.change(|changes| changes.put(revoked_key(), keys))
+    }
+
     pub fn save_generation(&self, generation: u64) -> Result<(), StoreError> {
         self.change(|changes| changes.put(generation_key(), &generation))
     }
@@ -219,6 +229,10 @@ impl<V: Rows> LogView<V> {
 
     pub fn generation(&self) -> Result<Option<u64>, StoreError> {
         self.rows().row(&generation_key())
+    }
+
+    pub fn revoked(&self) -> Result<Vec<KeyId>, StoreError> {
+        Ok(self.rows().row(&revoked_key())?.unwrap_or_default())
     }
 
     pub fn rosters(&self) -> Result<Vec<Roster>, StoreError> {

@@ -1,27 +1,23 @@
 //! A coordinator's disk.
 //!
-//! ```text
-//! DATA/founder            Written by `init`, and removed by the first start
-//! DATA/ledger/log/        The identity, the vote and the log
-//! DATA/ledger/state-*/    The state; the log names the current one
-//! DATA/damaged/           A ledger that failed a check, kept until its replacement has caught up
-//! ```
-//!
 //! Opening reads and checks everything. After any error, then or later, the store is closed and nothing more
 //! is acknowledged from it.
 
+mod anchor;
 mod blob_sync;
 pub(super) mod database;
 mod founder;
 mod inspect;
 mod journal;
+mod layout;
 pub(super) mod log;
+mod receipt;
 mod state;
 
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -29,6 +25,8 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::sync::{SetOnce, watch};
 use tokio_util::task::TaskTracker;
 
+pub use self::layout::set_aside;
+use self::layout::{LEDGER, LOG};
 pub use self::log::LogView;
 use self::log::{DiskIdentity, LogStore};
 pub use self::state::{StateStore, StateView};
@@ -42,10 +40,6 @@ use super::{Position, StoreError};
 use crate::durable::{create_directory, sync_directory, sync_tree};
 use crate::wire::ClusterIdentity;
 
-const LEDGER: &str = "ledger";
-const DAMAGED: &str = "damaged";
-const LOG: &str = "log";
-
 /// Marks `data` as a founding disk of `cluster`: the only kind that may start without a history.
 pub fn found(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
     if data.join(LEDGER).exists() {
@@ -54,27 +48,35 @@ pub fn found(data: &Path, cluster: &ClusterIdentity) -> io::Result<()> {
     founder::write(data, cluster)
 }
 
-/// Moves a closed, damaged ledger out of the way, which leaves the disk blank.
-pub fn set_aside(data: &Path) -> io::Result<()> {
-    // Data that was set aside earlier has not been replaced yet, so it holds more than this does, and is the one to
-    // keep.
-    if data.join(DAMAGED).exists() {
-        fs::remove_dir_all(data.join(LEDGER))?;
-    } else {
-        fs::rename(data.join(LEDGER), data.join(DAMAGED))?;
-    }
-    sync_directory(data)
-}
-
 /// The size of a file system, and how much of it is free.
 pub struct DiskSpace {
     pub total_bytes: u64,
     pub free_bytes: u64,
 }
 
+/// Sweeps are refused when less than this much of the disk, or a twentieth of a small one, is free, and files
+/// at a quarter of that. What is left lets running sweeps end, and deletions, which are writes too, be made.
+const RESERVE_BYTES: u64 = 1 << 30;
+
 impl DiskSpace {
+    pub fn has_room_for_sweeps(&self) -> bool {
+        self.free_bytes >= self.reserve()
+    }
+
+    pub fn has_room_for_files(&self) -> bool {
+        self.free_bytes >= self.reserve() / 4
+    }
+
+    fn reserve(&self) -> u64 {
+        RESERVE_BYTES.min(self.total_bytes / 20)
+    }
+
     /// `None` if the disk cannot even be asked. The next write will then find out why.
     pub fn at(path: &Path) -> Option<DiskSpace> {
+        #[cfg(test)]
+        if let Some(&free_bytes) = super::tests::LOW_DISKS.lock().unwrap().get(path) {
+            return Some(DiskSpace { total_bytes: u64::MAX, free_bytes });
+        }
         let disk = rustix::fs::statvfs(path).ok()?;
         Some(DiskSpace {
             total_bytes: disk.f_blocks * disk.f_frsize,
@@ -91,6 +93,8 @@ pub struct Store {
     pub applied_bytes: AtomicU64,
     /// The first error, after which the store must be closed.
     pub failure: SetOnce<StoreError>,
+    /// Whether a write of the log has been under way for so long that the disk seems to hang.
+    pub hangs: AtomicBool,
     /// When history was last sent to a peer that is catching up.
     copied_at: Mutex<Option<Instant>>,
     data: PathBuf,
@@ -107,6 +111,7 @@ impl Store {
         open: TaskTracker,
         changes: watch::Sender<Position>,
     ) -> Result<Store, StoreError> {
+        layout::check(data)?;
         let root = data.join(LEDGER);
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
@@ -120,6 +125,7 @@ impl Store {
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
             failure: SetOnce::new(),
+            hangs: AtomicBool::new(false),
             copied_at: Mutex::new(None),
             data: data.to_owned(),
             open,
@@ -137,7 +143,7 @@ impl Store {
         }
         let log = self.log.view()?;
         if log.identity()?.is_none() && log.head.last.next_index() <= 1 {
-            let cluster = founder::read(&self.data, listed)?;
+            let Some(cluster) = founder::read(&self.data, listed)? else { return Ok(()) };
             self.log.append(&[founding_entry(cluster.coordinators)])?;
             self.log.save_identity(&DiskIdentity { format: FORMAT, cluster })?;
         }
@@ -260,6 +266,16 @@ impl Store {
         if self.state().compact(room)? { self.log.compact() } else { Ok(()) }
     }
 
+    pub fn has_room_for_sweeps(&self) -> bool {
+        DiskSpace::at(&self.data).is_none_or(|space| space.has_room_for_sweeps())
+    }
+
+    /// Fails if the files of the log or the state are no longer in the data directory.
+    pub fn check_in_place(&self) -> Result<(), StoreError> {
+        self.log.0.check_in_place()?;
+        self.state().check_in_place()
+    }
+
     /// Tells the watchers of changes where the state now is.
     pub fn announce(&self) -> Result<(), StoreError> {
         self.changes.send_replace(LedgerView::new(self.state().view().rows()).position()?);
@@ -279,7 +295,7 @@ impl Store {
     /// Records that this disk has caught up, and so is blank no more.
     pub fn adopt(&self, cluster: ClusterIdentity) -> Result<(), StoreError> {
         self.log.save_identity(&DiskIdentity { format: FORMAT, cluster })?;
-        remove_if_present(&self.data.join(DAMAGED))
+        Ok(layout::remove_damaged(&self.data)?)
     }
 }
 
@@ -288,12 +304,12 @@ fn open_state(data: &Path, log: &LogStore, open: &TaskTracker) -> Result<StateSt
     let root = &data.join(LEDGER);
     let named = log.view()?.generation()?;
     let generation = named.unwrap_or_else(|| fastrand::u64(..));
-    let directory = StateStore::directory(root, generation);
+    let directory = layout::state(root, generation);
     if named.is_some() && !directory.exists() {
         return Err(StoreError::Damaged(format!("{} is missing", directory.display())));
     }
-    let mut others = inspect::list(root)?;
-    others.retain(|path| path.is_dir() && *path != directory && *path != root.join(LOG));
+    let mut others = layout::states(root)?;
+    others.retain(|path| *path != directory);
     // Only a first start that was cut short leaves a state that no log has named, and a founder's is empty.
     if named.is_none() && !others.is_empty() && !founder::path(data).exists() {
         return Err(StoreError::Damaged("the log is missing".into()));
@@ -309,13 +325,6 @@ fn open_state(data: &Path, log: &LogStore, open: &TaskTracker) -> Result<StateSt
     if named.is_none() {
         log.save_generation(generation)?;
     }
-    others.iter().try_for_each(|path| remove_if_present(path))?;
+    others.iter().try_for_each(fs::remove_dir_all)?;
     Ok(state)
-}
-
-fn remove_if_present(directory: &Path) -> Result<(), StoreError> {
-    match fs::remove_dir_all(directory) {
-        Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
-        _ => Ok(()),
-    }
 }

@@ -1,7 +1,8 @@
 //! The state machine's rows, on disk.
 //!
 //! The state is its own snapshot: a view of it, streamed row by row. It is not synced as it is written, since
-//! the log can always rebuild what is missing, but it is synced before the log is purged.
+//! the log can always rebuild what is missing, but it is synced before the log is purged, and at each leader's first
+//! write.
 //!
 //! A row's checksum cannot show that the row itself is gone, which a damaged journal can cause without any
 //! error. So the state keeps the sum of all its rows' checksums, and compares it whenever it reads them all:
@@ -13,6 +14,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use openraft::EntryPayload;
@@ -23,7 +25,7 @@ use super::database::{Database, DatabaseView, Durability, Tree, Values, checksum
 use crate::ledger::machine::StateMachine;
 use crate::ledger::machine::rows::{Key, Rows, Scan};
 use crate::ledger::machine::schema::tag;
-use crate::ledger::raft_types::{RaftEntry, SnapshotMeta, StoredMembership};
+use crate::ledger::raft_types::{Ballot, RaftEntry, SnapshotMeta, StoredMembership, position_of};
 use crate::ledger::stored::Storable;
 use crate::ledger::{CommandResult, Position, StoreError};
 
@@ -62,6 +64,10 @@ pub struct StateStore {
     pub generation: u64,
     /// For each tree, the size of the rows removed since it was opened or compacted.
     removed_bytes: [AtomicU64; TREES.len()],
+    /// Each snapshot has a clone.
+    snapshots: Arc<()>,
+    /// The leader that made the latest write to be synced as it was applied.
+    synced_leader: Mutex<Option<Ballot>>,
     directory: Directory,
 }
 
@@ -85,14 +91,11 @@ impl Drop for Directory {
 impl StateStore {
     /// Opens or creates one generation under `root`.
     pub fn open(root: &Path, generation: u64, open: TaskTrackerToken) -> Result<StateStore, StoreError> {
-        let path = StateStore::directory(root, generation);
-        let database = Database::open(&path, &TREES, open.clone())?;
+        let path = super::layout::state(root, generation);
+        let database = Database::open(&path, &TREES, Durability::Later, open.clone())?;
         let directory = Directory { path, keep: AtomicBool::new(true), _open: open };
-        Ok(StateStore { database, generation, removed_bytes: Default::default(), directory })
-    }
-
-    pub fn directory(root: &Path, generation: u64) -> PathBuf {
-        root.join(format!("state-{generation:016x}"))
+        let (removed_bytes, snapshots, synced_leader) = Default::default();
+        Ok(StateStore { database, generation, removed_bytes, snapshots, synced_leader, directory })
     }
 
     /// Decides whether this generation stays on disk after it is dropped.
@@ -109,6 +112,20 @@ impl StateStore {
         self.database.sync()
     }
 
+    pub fn check_in_place(&self) -> Result<(), StoreError> {
+        self.database.check_in_place()
+    }
+
+    /// Puts off compactions while the result lives. A view keeps its rows' files, so they would free nothing.
+    pub fn put_off_compactions(&self) -> Arc<()> {
+        self.snapshots.clone()
+    }
+
+    /// The size of its tables and of the files of its large values.
+    pub fn disk_bytes(&self) -> u64 {
+        (0..TREES.len()).map(|tree| self.database.disk_bytes(tree)).sum()
+    }
+
     pub fn removed_bytes(&self) -> u64 {
         self.removed_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum()
     }
@@ -123,14 +140,20 @@ impl StateStore {
     /// on meanwhile. Returns whether it compacted anything.
     pub fn compact(&self, room: impl Fn() -> u64) -> Result<bool, StoreError> {
         let mut has_compacted = false;
+        let is_put_off = || Arc::strong_count(&self.snapshots) > 1;
         // Files go first, which may make room for the rest.
         for (tree, removed_bytes) in self.removed_bytes.iter().enumerate().rev() {
             let (removed, size) = (removed_bytes.load(Ordering::Relaxed), self.database.disk_bytes(tree));
             // Any other tree is rewritten whole, so it waits until the work is at most four times what was removed.
             let is_worthwhile = || removed > size / 4 && size.saturating_sub(removed) < room();
-            if removed > COMPACT_BYTES_MIN && (tree == tree_of(tag::CHUNK) || is_worthwhile()) {
-                removed_bytes.fetch_sub(removed, Ordering::Relaxed);
+            if removed > COMPACT_BYTES_MIN
+                && (tree == tree_of(tag::CHUNK) || is_worthwhile())
+                && !is_put_off()
+            {
                 self.database.compact(tree)?;
+                if !is_put_off() {
+                    removed_bytes.fetch_sub(removed, Ordering::Relaxed);
+                }
                 has_compacted = true;
             }
         }
@@ -173,6 +196,12 @@ impl StateStore {
         }
         writes.insert(head_key().bytes, Some(head.encode()));
         self.database.write(writes, Durability::Later)?;
+        // If the cluster has lost history, an applied write of the new one is what shows that a returning disk is from
+        // the old one. So a leader's first write must outlast a power cut before anyone hears that it is saved.
+        let leader = entries.iter().rfind(|entry| position_of(entry).is_some()).map(|it| it.log_id.leader_id);
+        if leader.is_some() && std::mem::replace(&mut *self.synced_leader.lock().unwrap(), leader) != leader {
+            self.sync()?;
+        }
         Ok(answers)
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -15,7 +16,7 @@ use tokio::task::JoinSet;
 use super::{SWEEP, begin, pass, trace_of};
 use crate::config::{self, CoordinatorConfig, Layout, Membership};
 use crate::ledger::*;
-use crate::wire::{ClusterIdentity, CoordinatorId, Endpoint, Listener, Role};
+use crate::wire::{ClusterIdentity, CoordinatorId, Endpoint, Listener, Reloader, Role};
 
 pub const RUNS: u64 = 1_000_000;
 /// Turns a hang into a failure. No test is meant to come near it.
@@ -47,6 +48,7 @@ impl Cuts {
 pub struct Cluster {
     pub settings: LedgerSettings,
     memberships: Vec<Membership>,
+    reloaders: Mutex<BTreeMap<CoordinatorId, Reloader>>,
     running: Running,
     cut_off: watch::Sender<Cuts>,
     _listeners: JoinSet<()>,
@@ -78,7 +80,15 @@ impl Cluster {
             (1..).zip(sockets).map(|(id, socket)| accept(id, socket, running.clone(), cut_off.clone()));
         let _listeners = listeners.collect();
         let settings = LedgerSettings { log_kib, ..LedgerSettings::default() };
-        let cluster = Cluster { settings, memberships, running, cut_off, _listeners, directory };
+        let cluster = Cluster {
+            settings,
+            memberships,
+            reloaders: Mutex::default(),
+            running,
+            cut_off,
+            _listeners,
+            directory,
+        };
         for id in cluster.ids() {
             Ledger::init(&cluster.data(id), &identity("test", coordinators)).unwrap();
             cluster.start(id);
@@ -125,9 +135,16 @@ impl Cluster {
     /// Starts a coordinator whose file has been edited to say `membership`.
     pub fn start_with(&self, id: CoordinatorId, data: PathBuf, membership: &Membership) -> Ledger {
         let config = LedgerConfig { cluster: "test".into(), id, data, settings: self.settings.clone() };
-        let ledger = Ledger::start(config, Endpoint::new(membership).unwrap());
+        let endpoint = Endpoint::new(membership).unwrap();
+        self.reloaders.lock().unwrap().insert(id, endpoint.reloader());
+        let ledger = Ledger::start(config, endpoint);
         self.running.send_modify(|running| drop(running.insert(id, ledger.clone())));
         ledger
+    }
+
+    /// Makes the running coordinator `id` read a file that says `membership`.
+    pub fn edit_file(&self, id: CoordinatorId, membership: &Membership) {
+        self.reloaders.lock().unwrap()[&id].reload(membership).unwrap();
     }
 
     pub async fn stop(&self, id: CoordinatorId) {

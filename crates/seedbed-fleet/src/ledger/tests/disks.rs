@@ -224,12 +224,12 @@ fn flip_byte(path: &Path, summary: f64) {
     overwrite(path, offset, &[!contents[offset]]);
 }
 
-fn overwrite(path: &Path, offset: usize, bytes: &[u8]) {
+pub fn overwrite(path: &Path, offset: usize, bytes: &[u8]) {
     OpenOptions::new().write(true).open(path).unwrap().write_all_at(bytes, offset as u64).unwrap();
 }
 
 /// A cluster in which coordinator 3 has data in tables, which came from a snapshot, and in journals.
-async fn cluster_with_tables() -> (Cluster, u64) {
+pub async fn cluster_with_tables() -> (Cluster, u64) {
     let cluster = Cluster::with_log_kib(3, 8).await;
     cluster.save(0..500).await;
     let saved = cluster.save_until_purged(500).await;
@@ -316,9 +316,13 @@ async fn a_write_torn_by_a_power_cut_is_not_damage() {
     let cluster = Cluster::new(1).await;
     cluster.save(0..10).await;
     let torn = noise(1000, 20_000);
+    let receipt = cluster.data(1).join("ledger/log/receipt");
+    let before = fs::read(&receipt).unwrap();
     cluster.write(vec![save(SWEEP, 10, RunOutcome::Pass, torn.clone())]).await;
     cluster.stop(1).await;
 
+    // The power fails during the sync, so nothing that follows the sync has happened.
+    fs::write(receipt, before).unwrap();
     let journals = files_under(&cluster.data(1)).into_iter().filter(|path| path.ends_with("0.jnl"));
     let sectors_lost = journals.map(|path| {
         let at = fs::read(&path).unwrap().windows(64).position(|bytes| bytes == &torn[..64]).unwrap();

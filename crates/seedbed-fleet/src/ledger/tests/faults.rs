@@ -208,3 +208,15 @@ async fn the_leader_deletes_sweeps_beyond_the_number_kept() {
     }
     assert!(ledger.read_local(move |view| view.sweep(newer)).await.is_ok());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_hears_no_leader_says_so() {
+    let cluster = Cluster::new(3).await;
+    let [leader, other, survivor] = cluster.roles().await;
+    cluster.until(survivor, |phase| *phase == LedgerPhase::Following { leader }).await;
+
+    cluster.stop(other).await;
+    cluster.stop(leader).await;
+
+    cluster.until(survivor, |phase| *phase == LedgerPhase::Electing).await;
+}

@@ -9,7 +9,7 @@ use crate::ledger::raft_types::founding_entry;
 use crate::ledger::store::Store;
 use crate::ledger::survey::DiskSurvey;
 use crate::ledger::*;
-use crate::wire::{Connection, CoordinatorId, Endpoint, WireError};
+use crate::wire::{Connection, CoordinatorId, Endpoint, Service, WireError};
 
 /// `id`'s file with its list cut or padded to `length`.
 fn listing(cluster: &Cluster, id: CoordinatorId, length: usize) -> Membership {
@@ -155,9 +155,75 @@ async fn an_old_address_does_not_bring_a_replaced_process_back_into_a_majority()
 async fn answer_as_a_replaced_process(mut connection: Connection) -> Result<(), WireError> {
     loop {
         let message = match connection.recv::<Stamped<PeerRequest>>().await?.message {
-            PeerRequest::Survey => PeerReply::Surveyed(DiskSurvey::default(), Default::default()),
-            _ => PeerReply::Identified,
+            PeerRequest::Survey => PeerReply::Surveyed(DiskSurvey::default(), Default::default(), Vec::new()),
+            _ => PeerReply::Identified { is_new: false },
         };
         connection.send(&Stamped { boot: 1, message }).await?;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn founding_disks_of_format_1_do_not_trust_their_files_for_the_clusters_size() {
+    let cluster = Cluster::new(3).await;
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+        cluster.empty_disk(id);
+        fs::create_dir(cluster.data(id)).unwrap();
+        fs::write(cluster.data(id).join("founder"), "test").unwrap();
+    }
+    cluster.ids().for_each(|id| drop(cluster.start(id)));
+    let phase = cluster.until(1, |phase| phase.has_rejoined() || *phase == LedgerPhase::NoHistory).await;
+    assert_eq!(phase, LedgerPhase::NoHistory);
+
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+        fs::write(cluster.data(id).join("founder"), "test\n3").unwrap();
+        cluster.start(id);
+    }
+    cluster.leader().await;
+}
+
+/// Moves coordinator 2's address to a process that has rejoined, while coordinator 3 runs. Returns that process's
+/// endpoint and its task.
+async fn lead_3_to_another_process(cluster: &Cluster) -> (Endpoint, tokio::task::JoinHandle<()>) {
+    let other = Endpoint::new(&cluster.membership(2)).unwrap();
+    let mut socket = other.listen("127.0.0.1:0".parse().unwrap()).unwrap();
+    let mut old_file = cluster.membership(3);
+    old_file.coordinators[1] = socket.address().to_string();
+    cluster.edit_file(3, &old_file);
+    let task = tokio::spawn(async move {
+        loop {
+            tokio::spawn(answer_as_a_replaced_process(socket.accept().await.connection));
+        }
+    });
+    (other, task)
+}
+
+/// What coordinator 3 says to a roll call from that process.
+async fn call_3(from: &Endpoint) -> Result<PeerReply, WireError> {
+    let mut connection = from.connect(3, Service::Peer).await?;
+    connection.send(&Stamped { boot: 1, message: PeerRequest::RollCall }).await?;
+    Ok(connection.recv::<Stamped<PeerReply>>().await?.message)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_never_goes_back_to_it() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    let (replaced, _task) = lead_3_to_another_process(&cluster).await;
+
+    cluster.cut_links(&[(1, 3)]);
+
+    assert!(call_3(&replaced).await.is_err(), "it answered a process that it never checked");
+
+    cluster.until(3, |phase| matches!(phase, LedgerPhase::Surveying { .. })).await;
+    call_3(&replaced).await.unwrap();
+    cluster.cut_links(&[]);
+    cluster.until(3, |phase| matches!(phase, LedgerPhase::TwoProcesses { of: 2, .. })).await;
+    cluster.edit_file(3, &cluster.membership(3));
+    cluster.stop(2).await;
+    cluster.start(2);
+    cluster.assert_saved(3, 10).await;
+    let (replaced, _task) = lead_3_to_another_process(&cluster).await;
+    assert!(matches!(call_3(&replaced).await, Ok(PeerReply::Fenced)));
 }

@@ -1,6 +1,7 @@
 //! Whole ledgers on real disks and sockets, in one process; and the sample commands that all tests share.
 
-mod cluster;
+pub mod cluster;
+mod damage;
 mod disks;
 mod faults;
 mod files;
@@ -10,6 +11,10 @@ mod retirement;
 mod samples;
 mod space;
 
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
 use bytes::Bytes;
 use seedbed_format::{Coverage, Digest, Plan, RunOutcome, Seeds, Series, Verdict};
 
@@ -17,6 +22,9 @@ use super::{Command, PackedVerdict, SweepId, SweepSpec};
 
 pub const SWEEP: SweepId = SweepId(7);
 pub const BUILD: &[u8] = b"a build";
+
+/// The data directories whose disks are to seem large and nearly full, with their free bytes.
+pub static LOW_DISKS: Mutex<BTreeMap<PathBuf, u64>> = Mutex::new(BTreeMap::new());
 
 /// Bytes that depend on `seed` and do not compress.
 pub fn noise(seed: u64, length: usize) -> Bytes {

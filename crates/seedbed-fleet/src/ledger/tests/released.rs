@@ -48,7 +48,10 @@ async fn a_released_backup_restores_whole() {
     let text = fs::read_to_string(sample("released-2.txt")).unwrap();
     let expected = text.split_once('\n').unwrap().1.replace(" open ", " paused ");
 
-    let file = restore(&sample("released-2.backup"), directory.path(), &lone()).unwrap().0.coordinator(1);
+    let file = restore(&sample("released-2.backup"), directory.path(), &lone(), &Default::default())
+        .unwrap()
+        .files
+        .coordinator(1);
 
     let ledger = lead(&CoordinatorConfig::load(&file).unwrap().0, &file).await;
     assert_eq!(ledger.read(Position::default(), describe).await.unwrap().0, expected);

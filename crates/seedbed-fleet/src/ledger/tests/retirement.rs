@@ -131,3 +131,27 @@ async fn a_retired_coordinator_gets_nothing_until_everyone_answers() {
     cluster.cut_off(&[]);
     cluster.assert_saved(5, 20).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_empty_disks_stall_beside_a_copy_from_a_time_of_retirement() {
+    let cluster = impatient_cluster(3).await;
+    cluster.stop(3).await;
+    until_retired(&cluster, Some(3), &[1, 2]).await;
+    cluster.back_up(1).await;
+    cluster.start(3);
+    until_retired(&cluster, None, &[1, 2, 3]).await;
+    cluster.save(10..20).await;
+    for id in cluster.ids() {
+        cluster.stop(id).await;
+    }
+    cluster.roll_back(1);
+    [2, 3].into_iter().for_each(|id| cluster.empty_disk(id));
+    cluster.ids().for_each(|id| drop(cluster.start(id)));
+    cluster.until(1, LedgerPhase::has_rejoined).await;
+
+    cluster.stop(2).await;
+    cluster.start(2);
+
+    let stalled = LedgerPhase::TooManyBlank { blank: vec![3] };
+    assert_eq!(cluster.until(2, |phase| phase.has_rejoined() || *phase == stalled).await, stalled);
+}

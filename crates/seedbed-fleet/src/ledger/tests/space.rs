@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 
 use seedbed_format::{Digest, RunOutcome};
 
-use super::cluster::{Cluster, soon};
-use super::{SWEEP, noise, save, spec, submit};
+use super::cluster::{Cluster, RUNS, soon};
+use super::{LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
+use crate::ledger::snapshot::Snapshot;
 use crate::ledger::store::DiskSpace;
 use crate::ledger::*;
 
@@ -77,8 +78,8 @@ async fn a_disk_that_filled_recovers_and_a_nearly_full_one_gets_its_space_back()
     let free_bytes = || DiskSpace::at(&small).unwrap().free_bytes;
     let ballast = small.join("ballast");
     let leave_free = |bytes: u64| {
-        let mut zeros = io::repeat(0).take(free_bytes() - bytes);
-        io::copy(&mut zeros, &mut File::create(&ballast).unwrap()).unwrap();
+        let mut zeros = io::repeat(0).take(free_bytes().saturating_sub(bytes));
+        let _may_fill_up = io::copy(&mut zeros, &mut File::create(&ballast).unwrap());
     };
     let cluster = Cluster::new(3).await;
     let [_, _, follower] = cluster.roles().await;
@@ -90,7 +91,19 @@ async fn a_disk_that_filled_recovers_and_a_nearly_full_one_gets_its_space_back()
     for (round, (id, free)) in (1..).zip(sweeps) {
         leave_free(free);
         submit_large(&cluster, id).await;
-        cluster.until(follower, |phase| matches!(phase, LedgerPhase::DiskFailed { .. })).await;
+        // A compaction may have made room meanwhile, so more builds follow until the disk has failed.
+        let fill = async {
+            for more in (1..).map(|count| SweepId(id.0 + 1000 * count)) {
+                submit_large(&cluster, more).await;
+                cluster.write(vec![Command::Delete(more)]).await;
+                fs::remove_file(&ballast).unwrap();
+                leave_free(1 << 20);
+            }
+        };
+        tokio::select! {
+            _ = cluster.until(follower, |phase| matches!(phase, LedgerPhase::DiskFailed { .. })) => {}
+            () = fill => {}
+        }
         fs::remove_file(&ballast).unwrap();
         cluster.save(0..round).await;
         cluster.assert_saved(follower, round).await;
@@ -100,4 +113,89 @@ async fn a_disk_that_filled_recovers_and_a_nearly_full_one_gets_its_space_back()
     cluster.write(sweeps.map(|(id, _)| Command::Delete(id)).into()).await;
     soon("the space", poll_until(|| free_bytes() > 5 * BUILD_BYTES)).await;
     cluster.assert_saved(follower, sweeps.len() as u64).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_low_disk_refuses_a_new_sweep_but_not_a_repeated_one() {
+    let cluster = Cluster::new(1).await;
+    LOW_DISKS.lock().unwrap().insert(cluster.data(1), 5 << 20);
+    let ledger = cluster.ledger(1);
+
+    let refused = ledger.write(vec![submit(SweepId(8), spec(), RUNS)]).await;
+
+    assert_eq!(refused, Err(LedgerError::DiskFull { free_bytes: 5 << 20 }));
+    assert_eq!(cluster.write(vec![submit(SWEEP, spec(), RUNS)]).await.0, [Ok(CommandEffect::Repeat)]);
+    assert!(ledger.status().to_string().ends_with("its disk has only 5 MiB free"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_disk_is_low_makes_way_for_one_that_has_room() {
+    let cluster = Cluster::new(3).await;
+    let [leader, low, roomy] = cluster.roles().await;
+
+    LOW_DISKS.lock().unwrap().extend([low, leader].map(|id| (cluster.data(id), 5 << 20)));
+
+    cluster.until(roomy, |phase| matches!(phase, LedgerPhase::Leading { .. })).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_that_asks_for_copies_for_ever_does_not_stop_the_purging() {
+    let cluster = Cluster::with_log_kib(1, 1024).await;
+    let store = cluster.ledger(1).store();
+    let purged = cluster.ledger(1).status().purged;
+    let chunk = Command::upload(noise(1, CHUNK_BYTES)).next().unwrap();
+
+    for _ in 0..100 {
+        store.note_copy();
+        cluster.write(vec![chunk.clone(); 12]).await;
+        if cluster.ledger(1).status().purged > purged {
+            return;
+        }
+    }
+    panic!("it kept 300 MiB of log");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn space_comes_back_after_a_backup_and_beside_other_removals() {
+    let cluster = Cluster::with_log_kib(1, 1024).await;
+    submit_large(&cluster, SweepId(101)).await;
+    let state = cluster.ledger(1).store().state();
+    state.compact_files().unwrap();
+    let backup = Snapshot::of(state.clone());
+    cluster.write(vec![Command::Delete(SweepId(101))]).await;
+    soon("the removal", poll_until(|| state.removed_bytes() > BUILD_BYTES)).await;
+    state.compact(|| u64::MAX).unwrap();
+
+    drop(backup);
+
+    // Each of these saves removes a row, as it takes hold of its file.
+    let save_large_traces = async {
+        for run in (0..).take_while(|_| bytes_in(&cluster.data(1), "blobs") > BUILD_BYTES / 2) {
+            let (trace, worker) = (noise(run, 10), "w".into());
+            let verdict = verdict(RunOutcome::Pass, &trace);
+            cluster.write(Command::upload(trace).collect()).await;
+            cluster.write(vec![Command::Save { sweep: SWEEP, run, verdict, worker, trace: None }]).await;
+        }
+    };
+    soon("the space", save_large_traces).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn journals_go_although_a_compaction_has_emptied_a_tree() {
+    let cluster = Cluster::with_log_kib(1, 1024).await;
+    cluster.save(0..3000).await;
+    let state = cluster.ledger(1).store().state();
+    cluster.write(vec![Command::Delete(SWEEP)]).await;
+    soon("the rows to go", poll_until(|| state.view().rows().scan(vec![13]..vec![13, 255]).next().is_none()))
+        .await;
+    state.compact_all().unwrap();
+    let first = walkdir::WalkDir::new(cluster.data(1)).into_iter().flatten().map(|it| it.into_path());
+    let first: Vec<_> = first.filter(|path| path.ends_with("0.jnl")).collect();
+
+    for id in (101..111).map(SweepId).take_while(|_| first.iter().any(|journal| journal.exists())) {
+        submit_large(&cluster, id).await;
+        cluster.write(vec![Command::Delete(id)]).await;
+    }
+
+    soon("the first journals to go", poll_until(|| !first.iter().any(|journal| journal.exists()))).await;
 }

@@ -54,6 +54,8 @@ pub struct ModelProcess {
     pub unsurveyed: Vec<CoordinatorId>,
     /// The retirement for which a witness vouched when it rejoined.
     pub vouched: Option<Roster>,
+    /// The roster with which it rejoined, if two disks were blank.
+    pub doubted: Option<Roster>,
     /// The seal that it keeps in memory for a peer. Only shortcuts use it.
     pub peers_seal: Option<u64>,
     /// Its disk lost data, and it has not yet caught up.
@@ -71,6 +73,7 @@ impl ModelProcess {
             trusted: Boots::new(),
             unsurveyed: (1..).take(size).filter(|&peer| peer != id).collect(),
             vouched: None,
+            doubted: None,
             peers_seal: None,
             bad: false,
         }

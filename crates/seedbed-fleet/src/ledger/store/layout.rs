@@ -1,0 +1,82 @@
+//! What is in a data directory, and which of it is the store's own to move or remove.
+//!
+//! ```text
+//! DATA/founder            Written by `init`, and removed by the first start
+//! DATA/ledger/log/        The identity, the vote and the log
+//! DATA/ledger/state-*/    The state; the log names the current one
+//! DATA/damaged/           A ledger that failed a check, kept until its replacement has caught up
+//! ```
+//!
+//! Anything else in `ledger` or `damaged` may be another ledger, as when the directory above the right one is given.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use super::inspect::{list, or_empty};
+use crate::durable::sync_directory;
+use crate::ledger::StoreError;
+
+pub const LEDGER: &str = "ledger";
+pub const LOG: &str = "log";
+const DAMAGED: &str = "damaged";
+
+pub fn state(root: &Path, generation: u64) -> PathBuf {
+    root.join(format!("state-{generation:016x}"))
+}
+
+/// The generations of the state in `root`.
+pub fn states(root: &Path) -> io::Result<Vec<PathBuf>> {
+    let generation = |path: &Path| u64::from_str_radix(path.to_str()?.rsplit_once("state-")?.1, 16).ok();
+    let is_state = |path: &PathBuf| {
+        path.file_name().and_then(|name| generation(name.as_ref())).is_some_and(|it| *path == state(root, it))
+    };
+    Ok(list(root)?.into_iter().filter(is_state).collect())
+}
+
+/// Fails, having changed nothing, unless `data` is new or has the form of a data directory.
+pub fn check(data: &Path) -> Result<(), StoreError> {
+    let refuse = |found: &Path, remedy: &str| {
+        let (data, found) = (data.display(), found.display());
+        Err(StoreError::Unusable(format!("{data} is not a data directory, since it has {found}; {remedy}")))
+    };
+    if let Some(state) = states(data)?.first() {
+        return refuse(state, "give the directory above it");
+    }
+    for root in [LEDGER, DAMAGED].map(|name| data.join(name)) {
+        let known = [states(&root)?, vec![root.join(LOG), root.join("lost+found")]].concat();
+        if let Some(foreign) = list(&root)?.into_iter().find(|path| !known.contains(path)) {
+            let remedy =
+                format!("if the data is in {}, give that, and otherwise move this away", root.display());
+            return refuse(&foreign, &remedy);
+        }
+    }
+    Ok(())
+}
+
+/// Moves a closed, damaged ledger out of the way, which leaves the disk blank.
+pub fn set_aside(data: &Path) -> Result<(), StoreError> {
+    check(data)?;
+    // Data that was set aside earlier has not been replaced yet, so it holds more than this does, and is the one to
+    // keep.
+    if list(&data.join(DAMAGED))?.is_empty() {
+        fs::rename(data.join(LEDGER), data.join(DAMAGED))?;
+    } else {
+        remove_ledger(&data.join(LEDGER))?;
+    }
+    Ok(sync_directory(data)?)
+}
+
+/// Removes what was set aside, now that it has been replaced.
+pub fn remove_damaged(data: &Path) -> io::Result<()> {
+    remove_ledger(&data.join(DAMAGED))
+}
+
+/// The log goes first, because a state without one is never taken for sound.
+fn remove_ledger(root: &Path) -> io::Result<()> {
+    [root.join(LOG)].iter().chain(&states(root)?).try_for_each(|path| or_empty(fs::remove_dir_all(path)))?;
+    match fs::remove_dir(root) {
+        Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => Ok(()),
+        removed => or_empty(removed),
+    }
+}

@@ -1,0 +1,179 @@
+//! Damage that the store's library does not report, and data directories that are not what they should be.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+
+use super::cluster::{Cluster, files_under, identity, soon};
+use super::disks::{cluster_with_tables, overwrite};
+use super::pass;
+use crate::ledger::store::Store;
+use crate::ledger::*;
+
+fn open(data: &Path) -> Result<Store, StoreError> {
+    Store::open(data, &identity("test", 1), Default::default(), Default::default())
+}
+
+fn files_named(data: &Path, test: impl Fn(&str) -> bool) -> Vec<PathBuf> {
+    files_under(data).into_iter().filter(|file| test(file.to_str().unwrap())).collect()
+}
+
+fn used_length(journal: &[u8]) -> usize {
+    journal.iter().rposition(|&byte| byte != 0).unwrap() + 1
+}
+
+/// A lone coordinator that has saved 20 verdicts, one at a time, and stopped.
+async fn stopped_alone() -> Cluster {
+    let cluster = Cluster::new(1).await;
+    for run in 0..20 {
+        cluster.save(run..run + 1).await;
+    }
+    cluster.stop(1).await;
+    cluster
+}
+
+/// Makes a copy of `data`, applies `damage` to it, and checks that it no longer opens.
+fn assert_is_found(data: &Path, what: &str, damage: impl FnOnce(&Path)) -> tempfile::TempDir {
+    let copy = tempfile::tempdir().unwrap();
+    let copied = std::process::Command::new("cp").arg("-rT").arg(data).arg(copy.path()).status();
+    assert!(copied.unwrap().success());
+    damage(copy.path());
+    for _ in 0..2 {
+        let opened = open(copy.path()).map(drop);
+        assert!(matches!(opened, Err(StoreError::Damaged(_))), "{what}: {opened:?}");
+    }
+    copy
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hole_in_the_journals_is_damage_and_what_follows_it_is_kept() {
+    let cluster = stopped_alone().await;
+    // A power cut can lose the receipt, and earlier releases wrote none.
+    fs::remove_file(cluster.data(1).join("ledger/log/receipt")).unwrap();
+    let length = |data: &Path| used_length(&fs::read(data.join("ledger/log/0.jnl")).unwrap());
+    for percent in [0, 25, 50, 90] {
+        let copy = assert_is_found(&cluster.data(1), &format!("a hole at {percent}%"), |data| {
+            for journal in files_named(data, |name| name.ends_with(".jnl")) {
+                let at = used_length(&fs::read(&journal).unwrap()) * percent / 100;
+                overwrite(&journal, at / 512 * 512, &[0; 512]);
+            }
+        });
+        assert_eq!(length(copy.path()), length(&cluster.data(1)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn journals_that_lose_their_ends_are_damaged() {
+    let cluster = stopped_alone().await;
+    for lost in [1, 2000, usize::MAX] {
+        assert_is_found(&cluster.data(1), &format!("{lost} bytes lost"), |data| {
+            for journal in files_named(data, |name| name.ends_with(".jnl")) {
+                let contents = fs::read(&journal).unwrap();
+                fs::write(journal, &contents[..used_length(&contents).saturating_sub(lost)]).unwrap();
+            }
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_missing_journal_is_damage() {
+    let cluster = stopped_alone().await;
+    open(&cluster.data(1)).unwrap().state().compact_all().unwrap();
+    for journal in files_named(&cluster.data(1), |name| name.ends_with(".jnl")) {
+        let name = journal.strip_prefix(cluster.data(1)).unwrap();
+        assert_is_found(&cluster.data(1), name.to_str().unwrap(), |data| {
+            fs::remove_file(data.join(name)).unwrap()
+        });
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_flipped_bit_in_any_part_of_a_table_is_damage() {
+    let cluster = stopped_alone().await;
+    let store = open(&cluster.data(1)).unwrap();
+    store.state().compact_all().unwrap();
+    drop(store);
+    // Opening removes the tables that are no longer in use.
+    drop(open(&cluster.data(1)).unwrap());
+    let mut tables =
+        files_named(&cluster.data(1), |name| name.contains("state-") && name.contains("/tables/"));
+    let table = tables.pop().unwrap();
+    let (name, contents) = (table.strip_prefix(cluster.data(1)).unwrap(), fs::read(&table).unwrap());
+    for at in (0..contents.len()).step_by(contents.len() / 12) {
+        let flip = |data: &Path| overwrite(&data.join(name), at, &[contents[at] ^ 0x40]);
+        assert_is_found(&cluster.data(1), &format!("byte {at} of {}", name.display()), flip);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_start_that_was_cut_short_begins_again() {
+    for has_version in [false, true] {
+        let cluster = stopped_alone().await;
+        cluster.empty_disk(1);
+        Ledger::init(&cluster.data(1), &identity("test", 1)).unwrap();
+        let log = cluster.data(1).join("ledger/log");
+        fs::create_dir_all(log.join("keyspaces")).unwrap();
+        File::create(log.join("lock")).unwrap();
+        File::create(log.join("0.jnl")).unwrap().set_len(4096).unwrap();
+        has_version.then(|| File::create(log.join("version")).unwrap());
+
+        open(&cluster.data(1)).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_directory_above_or_below_the_right_one_is_refused_and_left_alone() {
+    let cluster = Cluster::new(3).await;
+    cluster.save(0..10).await;
+    cluster.stop(3).await;
+    for name in ["ledger", "damaged"] {
+        let above = cluster.data(3).with_extension(name);
+        fs::create_dir(&above).unwrap();
+        fs::rename(cluster.data(3), above.join(name)).unwrap();
+        let before = files_under(&above);
+
+        for wrong in [above.clone(), above.join(name).join("ledger")] {
+            let stopped = soon("the refusal", cluster.start_on(3, wrong).stopped()).await;
+            assert!(stopped.to_string().contains("is not a data directory"), "{stopped}");
+        }
+
+        assert_eq!(files_under(&above), before);
+        fs::rename(above.join(name), cluster.data(3)).unwrap();
+    }
+    cluster.start(3);
+    cluster.assert_saved(3, 10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_whose_files_are_removed_acknowledges_nothing_more() {
+    let everything = |data: &Path| fs::rename(data, data.with_extension("gone")).unwrap();
+    let journal = |data: &Path| fs::remove_file(data.join("ledger/log/0.jnl")).unwrap();
+    for remove in [everything, journal] {
+        let cluster = Cluster::new(1).await;
+        remove(&cluster.data(1));
+        assert_eq!(cluster.ledger(1).write(vec![pass(0)]).await, Err(LedgerError::NotLeader));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_coordinator_whose_state_is_removed_copies_it_again() {
+    let (cluster, saved) = cluster_with_tables().await;
+    cluster.assert_saved(3, saved).await;
+    let mut phase = cluster.ledger(3).phase();
+    let journal =
+        files_named(&cluster.data(3), |name| name.contains("state-") && name.ends_with(".jnl")).remove(0);
+
+    fs::rename(journal.parent().unwrap(), cluster.data(3).with_extension("gone")).unwrap();
+
+    soon("the failure", phase.wait_for(|phase| !phase.has_rejoined())).await.unwrap();
+    cluster.assert_saved(3, saved).await;
+}
+
+#[test]
+fn a_second_process_neither_judges_nor_touches_a_store_that_is_open() {
+    let data = tempfile::tempdir().unwrap();
+    let _first = open(data.path()).unwrap();
+    assert_eq!(
+        open(data.path()).map(drop),
+        Err(StoreError::Failed("another process has the data open".into()))
+    );
+}

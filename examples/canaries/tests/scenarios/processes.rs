@@ -99,8 +99,8 @@ fn work(job: &str, link: Link<Blocking<Worker>>) -> String {
                     1
                 }
                 thread::spawn(|| libc::dl_iterate_phdr(Some(pause), ptr::null_mut())).join().unwrap();
-                _ = black_box(Backtrace::force_capture());
             }
+            "backtrace" => _ = black_box(Backtrace::force_capture().to_string()),
             _ => publish_behind_a_lock(link),
         }
     }
@@ -201,7 +201,7 @@ fn a_crash_amid_the_loaders_list_blocks_no_other_node(sim: &mut Workers) -> Outc
     let ada = sim.start("ada", "loader".into());
     sim.run_for(millis(1))?;
     sim.crash(ada);
-    sim.start("bob", "loader".into());
+    sim.start("bob", "backtrace".into());
     sim.wait(event!(_)).within(secs(1)).map(drop)
 }
 

@@ -12,4 +12,7 @@ Status: fixed
 Inline system calls now take the same way as `mmap`, so their memory is the node's own too. A smaller request that is never touched still
 counts, as the manual says.
 
+The first form made `vec![1; 1 << 40]` an abort, and so a failure, where four tests of the command expect the memory limit. A node that
+aborts at the instant of a refusal now ends the attempt for want of memory, as before.
+
 **Test.** `on_linux::`, which also runs on the real kernel, has `huge-request` and `reserved-room`.

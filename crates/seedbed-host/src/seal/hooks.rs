@@ -5,10 +5,10 @@ use std::ffi::{c_int, c_long};
 use syscalls::Sysno;
 
 use super::buffers::writable;
-use super::current;
 use super::fault::refuse;
 use super::interpose::interpose;
 use super::state::is_sealed;
+use super::{current, malloc, stop};
 use crate::entry;
 
 /// The base for which `timespec_get` reads the calendar.
@@ -51,6 +51,9 @@ interpose! {
     }
 
     fn abort() -> () {
+        if malloc::has_just_refused() {
+            stop::out_of_memory();
+        }
         refuse("aborted the process", String::new)
     }
 }

@@ -4,14 +4,17 @@
 //! the C library keeps its own heap: what it allocates differs between releases, and must outlive a
 //! crashed node's memory. Libraries do free and resize through this module, since they may be given a node's block.
 
+use std::cell::Cell;
 use std::ffi::{c_char, c_int};
 use std::sync::atomic::AtomicUsize;
 use std::{mem, ptr};
 
 use seedbed_format::schedule::Point;
+use seedbed_format::{NodeId, VirtualTime};
 
 use super::heap::{Block, Heap};
 use super::interpose::{self, interpose};
+use super::state::seal_state;
 use super::{current, executable};
 use crate::entry::points;
 
@@ -20,12 +23,25 @@ std::arch::global_asm!(".hidden malloc, calloc, posix_memalign, aligned_alloc, m
 /// No node's heap has room for more, so a larger request fails, as it does on a machine that lacks the memory.
 const REQUEST_MAX: usize = 12 << 30;
 
+type Boot = Option<(NodeId, u32)>;
+
+seal_state! {
+    /// The boot that was last refused a request, and when.
+    static REFUSED_AT: Cell<Option<(Boot, VirtualTime)>> = Cell::new(None);
+}
+
+/// Whether the running node has just been refused a request. If it aborts now, it needed that memory.
+pub(super) fn has_just_refused() -> bool {
+    REFUSED_AT.get() == Some((current::NODE.get(), current::NOW.get()))
+}
+
 /// Passes a point, and allocates unless the size is beyond any heap.
 fn grant(size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     points::pass(Point::Allocation);
     if size <= REQUEST_MAX || current::NODE.get().is_none() {
         return allocate();
     }
+    REFUSED_AT.set(Some((current::NODE.get(), current::NOW.get())));
     // SAFETY: the location is this thread's.
     unsafe { *libc::__errno_location() = libc::ENOMEM };
     ptr::null_mut()

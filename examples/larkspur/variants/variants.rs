@@ -1,0 +1,278 @@
+//! The stock scenario on a reference node that reports less, promises only the defaults, or has a switch of `node.patch` on.
+//! `.ci/variants` runs it.
+//!
+//! `reports` lists the optional events that it emits: `all`, `none`, or from `lookup_requests`, `answers`, `handshakes`,
+//! `encryptions` and `table`, joined by commas. A number from 0 to 31 stands for those five as bits.
+//! `profile` is `own`, `honest` (its own, less each promise that those events cannot show) or `default` (its timeouts only).
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use larkspur::{Defects, Larkspur};
+use seedbed::discovery::{
+    Command, DiscoveryConfig, Event, GivenUp, Identity, Network, NodeType, Origin, Profile, Record, Reports,
+    RequestId, Upkeep,
+};
+use seedbed::prelude::*;
+use seedbed_node::{
+    Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, VirtualTime,
+};
+use serde::{Deserialize, Serialize};
+
+seedbed_secp256k1::share!();
+
+#[seedbed::scenario(params(defect = "none", reports = "all", profile = "own", ..Network::STOCK.parameters()))]
+fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
+    let (network, defects): (_, Defects) = (Network::read(sim)?, sim.param("defect")?);
+    let (list, profile): (String, String) = (sim.param("reports")?, sim.param("profile")?);
+    let names = ["lookup_requests", "answers", "handshakes", "encryptions", "table"];
+    let named =
+        |(bit, name): (usize, &str)| u8::from(list == "all" || list.split(',').any(|n| n == name)) << bit;
+    let reports = list.parse().unwrap_or_else(|_| names.into_iter().enumerate().map(named).sum());
+    let session_limit = network.cache_limit(sim);
+    let node = move |identity, bootnodes| larkspur::Config {
+        defects,
+        session_limit,
+        ..larkspur::Config::new(identity, bootnodes)
+    };
+    let node_type = if defects.has(larkspur::Defect::ClockSeq) {
+        NodeType::of::<Variant<1_800_000_000_000>>(move |identity, bootnodes| Config {
+            node: node(identity, bootnodes),
+            reports,
+            profile: profile.clone(),
+        })
+    } else {
+        NodeType::of::<Variant<1>>(move |identity, bootnodes| Config {
+            node: node(identity, bootnodes),
+            reports,
+            profile: profile.clone(),
+        })
+    };
+    network.run(sim, &[node_type])
+}
+
+/// A test for each line, which must pass, or fail the check that it names.
+macro_rules! variants {
+    ($($test:ident: $defect:literal, $reports:literal, $profile:literal $(, $name:ident = $value:literal)* $(=> $check:literal)?;)*) => {$(
+        #[seedbed::test(
+            seeds = 16,
+            params(defect = $defect, reports = $reports, profile = $profile, nodes = 14, $($name = $value,)* ..Network::STOCK.parameters())
+            $(, fails = $check)?
+        )]
+        fn $test(sim: &mut Sim<Variant<1>>) -> Outcome {
+            variant(sim)
+        }
+    )*};
+}
+
+variants! {
+    the_specifications_lookup: "lawful-spec-lookup", "all", "default";
+    a_lookup_that_asks_twice: "lawful-asks-twice", "all", "default";
+    polled_records: "lawful-polls-records", "all", "default";
+    numbers_from_the_clock: "lawful-clock-seq", "all", "own";
+    numbers_from_one: "lawful-seq-from-one", "all", "default";
+    short_lookups: "lawful-short-lookups", "all", "own";
+    no_handshake_events: "none", "lookup_requests,answers,encryptions,table", "honest";
+    no_table: "none", "lookup_requests,answers,handshakes,encryptions", "honest";
+    no_optional_event: "none", "none", "default";
+
+    a_lookup_that_sleeps: "lookup-sleeps", "all", "own", checks = "lookup-sound" => "lookup-sound";
+    a_lookup_that_lingers: "lookup-lingers", "all", "own", checks = "lookup-sound" => "lookup-sound";
+    a_lookup_that_asks_too_many: "lookup-too-parallel", "all", "own", checks = "lookup-sound" => "lookup-sound";
+    an_old_node_that_is_impatient: "old-node-impatient", "all", "own", checks = "delivery-handled" => "delivery-handled";
+    a_young_node_that_is_impatient: "young-node-impatient", "all", "own", checks = "delivery-handled" => "delivery-handled";
+    forgotten_sessions_with_no_table:
+        "forgets-sessions", "handshakes", "honest", checks = "sessions-sound" => "sessions-sound";
+    relayed_records_ignored: "ignores-relayed,lawful-clock-seq", "all", "own", checks = "table-kept" => "table-kept";
+    a_request_that_waits_for_its_timer: "sends-late", "all", "own", checks = "request-ends-once" => "request-ends-once";
+    partial_replies_dropped: "drops-partial-replies", "all", "own", checks = "delivery-handled" => "delivery-handled";
+    peers_never_saved: "never-saves-peers", "all", "own", checks = "upkeep-runs" => "upkeep-runs";
+}
+
+#[derive(Serialize, Deserialize)]
+struct Config<const FIRST_SEQ: u64> {
+    node: larkspur::Config,
+    reports: u8,
+    profile: String,
+}
+
+impl<const FIRST_SEQ: u64> Config<FIRST_SEQ> {
+    fn reports(&self) -> Reports {
+        let [lookup_requests, answers, handshakes, encryptions, table] =
+            std::array::from_fn(|bit| self.reports >> bit & 1 == 1);
+        Reports { lookup_requests, answers, handshakes, encryptions, table, wire: false }
+    }
+}
+
+impl<const FIRST_SEQ: u64> DiscoveryConfig for Config<FIRST_SEQ> {
+    fn profile(&self) -> Profile {
+        let (own, reports) = (self.node.profile(), self.reports());
+        let (table, both) = (reports.table, reports.table && reports.lookup_requests);
+        let gives_up = GivenUp {
+            split_replies: !reports.answers,
+            handshakes: !reports.handshakes,
+            nonces: !reports.encryptions,
+        };
+        match &self.profile[..] {
+            "default" => Profile {
+                request_deadline: own.request_deadline,
+                lookup_deadline: own.lookup_deadline,
+                settling: own.settling,
+                session_limit: own.session_limit,
+                reports,
+                gives_up,
+                ..Profile::DEFAULT
+            },
+            "honest" => Profile {
+                rejoins_within: own.rejoins_within.filter(|_| table),
+                refreshes_records: both,
+                sends_within: own.sends_within.filter(|_| reports.lookup_requests),
+                lookup_recall: if table { own.lookup_recall } else { Profile::DEFAULT.lookup_recall },
+                upkeep: Upkeep {
+                    checks_peers_within: own.upkeep.checks_peers_within.filter(|_| both),
+                    saves_peers: both,
+                    fetches_only_newer: both,
+                    stores_session_peers: table,
+                    adopts_relayed_records: both,
+                    refreshes_when_pinged: table && reports.answers,
+                    withholds_after_failures: own.upkeep.withholds_after_failures.filter(|_| both),
+                    evicts_after_failures: own.upkeep.evicts_after_failures.filter(|_| both),
+                    ..own.upkeep
+                },
+                reports,
+                gives_up,
+                ..own
+            },
+            _ => Profile { reports, ..own },
+        }
+    }
+
+    fn first_record(identity: &Identity, addr: SocketAddr) -> Record {
+        let key = seedbed_discv5::curve::KeyPair::new(identity.secret);
+        let record = seedbed_discv5::record::Record::sign(&key, FIRST_SEQ, addr, &identity.payload);
+        record.expect("the payload fits").to_discovery().expect("it has an address")
+    }
+}
+
+struct Variant<const FIRST_SEQ: u64>(Larkspur, Filter);
+
+struct Filter {
+    reports: Reports,
+    /// The open requests that commands asked for.
+    commanded: BTreeSet<u32>,
+}
+
+impl Filter {
+    fn around<R>(&mut self, cx: &mut Context<Event>, act: impl FnOnce(&mut Context<Event>) -> R) -> R {
+        act(&mut Context::new(&mut Proxy { cx, filter: self }, &mut Vec::new()))
+    }
+
+    fn passes_on(&mut self, event: &Event) -> bool {
+        match *event {
+            Event::RequestStarted { .. } | Event::RequestEnded { .. } if self.reports.lookup_requests => true,
+            Event::RequestStarted { request: RequestId(id), origin, .. } => {
+                matches!(origin, Origin::Command(_)) && self.commanded.insert(id)
+            }
+            Event::RequestEnded { request: RequestId(id), .. } => self.commanded.remove(&id),
+            Event::Answered { .. } | Event::Ponged { .. } => self.reports.answers,
+            Event::HandshakeAccepted { .. } => self.reports.handshakes,
+            Event::Encrypted { .. } => self.reports.encryptions,
+            Event::Stored { .. } | Event::Evicted { .. } => self.reports.table,
+            _ => true,
+        }
+    }
+}
+
+impl<const FIRST_SEQ: u64> Node for Variant<FIRST_SEQ> {
+    type Config = Config<FIRST_SEQ>;
+    type Command = Command;
+    type Event = Event;
+
+    fn boot(config: &Self::Config, cx: &mut Context<Event>) -> Self {
+        let mut filter = Filter { reports: config.reports(), commanded: BTreeSet::new() };
+        Variant(filter.around(cx, |cx| Larkspur::boot(&config.node, cx)), filter)
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
+        self.1.around(cx, |cx| self.0.on_datagram(cx, from, payload));
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<Event>, token: u64) {
+        self.1.around(cx, |cx| self.0.on_timer(cx, token));
+    }
+
+    fn on_synced(&mut self, cx: &mut Context<Event>, token: u64) {
+        self.1.around(cx, |cx| self.0.on_synced(cx, token));
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Event>, command: Command) {
+        self.1.around(cx, |cx| self.0.on_command(cx, command));
+    }
+}
+
+/// A driver that drops the events that the node does not report, and passes everything else on.
+struct Proxy<'a, 'b> {
+    cx: &'a mut Context<'b, Event>,
+    filter: &'a mut Filter,
+}
+
+impl Transport for Proxy<'_, '_> {
+    fn address(&self) -> SocketAddr {
+        self.cx.address()
+    }
+
+    fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
+        self.cx.send(to, payload, label);
+    }
+}
+
+impl Observer for Proxy<'_, '_> {
+    fn emit(&mut self, event: &[u8]) {
+        let event = seedbed::decode(event);
+        if self.filter.passes_on(&event) {
+            self.cx.emit(&event);
+        }
+    }
+
+    fn publish(&mut self, _name: &str, _value: &[u8]) {}
+}
+
+impl Clock for Proxy<'_, '_> {
+    fn now(&self) -> VirtualTime {
+        self.cx.now()
+    }
+
+    fn set_timer(&mut self, deadline: VirtualTime, token: u64, peer: Option<SocketAddr>) -> TimerId {
+        let delay = deadline - self.cx.now();
+        match peer {
+            Some(peer) => self.cx.set_peer_timer(peer, delay, token),
+            None => self.cx.set_timer(delay, token),
+        }
+    }
+
+    fn cancel_timer(&mut self, timer: TimerId) {
+        self.cx.cancel_timer(timer);
+    }
+}
+
+impl Entropy for Proxy<'_, '_> {
+    fn fill_random(&mut self, bytes: &mut [u8]) {
+        bytes.fill_with(|| u8::from_be_bytes(self.cx.random()));
+    }
+}
+
+impl Disk for Proxy<'_, '_> {
+    fn read(&mut self, name: &str) -> Option<&[u8]> {
+        self.cx.read(name)
+    }
+
+    fn write(&mut self, name: &str, value: &[u8]) {
+        self.cx.write(name, value);
+    }
+
+    fn sync(&mut self, token: u64) {
+        self.cx.sync(token);
+    }
+}
+
+impl Memo for Proxy<'_, '_> {}

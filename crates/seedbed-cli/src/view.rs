@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use seedbed_format::log::Filter;
-use seedbed_format::{Evidence, Trace, Which, write_whole};
+use seedbed_format::{Evidence, Trace, VirtualTime, Which, write_whole};
 use seedbed_report::view::{EVENTS_MAX, Excerpt, Timeline, page};
 use seedbed_report::{json, say};
 use seedbed_runner::Runner;
@@ -15,6 +15,9 @@ use crate::args::{BuildArgs, LimitArgs};
 use crate::exit::BadInput;
 use crate::log::SelectionArgs;
 use crate::out::spare_input;
+
+/// The most events of a pass that are read. Wording all of a storm's would outlast the wall limit.
+const PASS_EVENTS_MAX: u32 = 500_000;
 
 /// Write a run as one self-contained HTML page
 ///
@@ -77,9 +80,15 @@ impl Args {
         {
             filter.nodes.clone_from(&long.failure.nodes);
         }
-        // An excerpt looks through the whole log for a failed check's window. A pass has none to find.
-        let filter = Filter { last: failed.is_none().then_some(EVENTS_MAX as u32), ..filter };
         let mut excerpt = Excerpt::new(failed.map(|of| of.failure.check.as_str()), &filter.nodes);
+        if self.selection.is_given() {
+            excerpt = excerpt.chosen(filter.time.clone());
+        }
+        // An excerpt looks through the earlier log for faults and for a failed check's window.
+        let mut filter = Filter { time: VirtualTime::ZERO..filter.time.end, ..filter };
+        if matches!(&trace.evidence, Evidence::Passed(log) if log.events > PASS_EVENTS_MAX.into()) {
+            (filter.last, excerpt) = (Some(PASS_EVENTS_MAX), excerpt.lacking_start(true));
+        }
         let ending = runner.log(trace, which, filter, |entry| excerpt.push(entry))?;
         Ok(match (failed, which) {
             (Some(of), Which::Shrunk) => Timeline::of_failure("shrunk", of, excerpt),

@@ -5,7 +5,8 @@
 mod fixture;
 
 use fixture::{ADA, BOB, Log};
-use seedbed_format::{NodeId, Reproduction};
+use seedbed_format::log::What;
+use seedbed_format::{NodeId, Reproduction, VirtualTime};
 use seedbed_report::view::{Excerpt, Timeline, page};
 use seedbed_report::{Capture, Names};
 use std::fs::{self, File};
@@ -30,9 +31,13 @@ fn main() -> std::io::Result<()> {
     }
     // These are as `seedbed view` writes them for a long log, and with `--from`.
     let trace = fixture::trace("deadline", 1, fixture::failed("deadline", 0));
-    for (name, nodes, from) in
-        [("deadline", &[ADA, BOB][..], 0), ("from-45ms", &[], 45), ("from-1500ms", &[], 1500)]
-    {
+    for (name, nodes, from) in [
+        ("deadline", &[ADA, BOB][..], 0),
+        ("from-32ms", &[], 32),
+        ("from-45ms", &[], 45),
+        ("from-1500ms", &[], 1500),
+        ("chosen-pair", &[ADA, NodeId(2)], 45),
+    ] {
         let shrunk = timeline("shrunk", fixture::missed_deadline(0), &[], from);
         let timelines = [shrunk, timeline("original", fixture::missed_deadline(498), nodes, from)];
         fs::write(
@@ -40,13 +45,33 @@ fn main() -> std::io::Result<()> {
             page(&trace, Path::new("a b.seedbed"), &timelines),
         )?;
     }
-    Ok(())
+    // Shrinking has left out the node that Ada writes to, and she starts the failure's subject while dealing with it.
+    let (mut of, mut log) = fixture::missed_deadline(1);
+    of.participants.truncate(2);
+    of.failure.subject = log
+        .entries
+        .iter()
+        .rfind(|entry| entry.node == Some(ADA) && matches!(entry.what, What::Event(_)))
+        .map(|entry| entry.index);
+    of.failure.message = "one line\nand another".into();
+    for entry in &mut log.entries {
+        if let What::Timer(_, peer) = &mut entry.what {
+            *peer = Some(NodeId(2));
+        }
+    }
+    fs::write(
+        root.join("plain/absent.html"),
+        page(&trace, Path::new("a"), &[timeline("shrunk", (of, log), &[], 0)]),
+    )
 }
 
 /// The timeline of the entries that involve `nodes`, or any node if that is empty, from a time in milliseconds.
 fn timeline(name: &'static str, (of, log): (Reproduction, Log), nodes: &[NodeId], from: u64) -> Timeline {
     let mut excerpt = Excerpt::new(Some(&of.failure.check), nodes);
-    for entry in log.entries.into_iter().filter(|entry| entry.time.0 >= from * 1_000_000) {
+    if from > 0 {
+        excerpt = excerpt.chosen(VirtualTime(from * 1_000_000)..VirtualTime::NEVER);
+    }
+    for entry in log.entries {
         let ends =
             entry.what.datagram().map_or([entry.node; 2], |datagram| [Some(datagram.from), datagram.to]);
         if nodes.is_empty() || ends.iter().any(|end| end.is_none_or(|node| nodes.contains(&node))) {

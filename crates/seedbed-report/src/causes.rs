@@ -2,7 +2,7 @@
 
 use crate::wording::{is_among, separates};
 use seedbed_format::Reproduction;
-use seedbed_format::log::{Entry, Loss, What};
+use seedbed_format::log::{Datagram, Entry, Loss, What};
 use std::collections::{BTreeSet, HashMap};
 
 /// A schedule with at most this many decisions has been shrunk well, so the failure needs each of them.
@@ -47,7 +47,7 @@ impl Causes {
 
     /// Gives the failure its subject, and the faults that mattered. A fault often matters by what it prevents, so no
     /// chain of links leads to it. It counts if shrinking kept it, or if it struck the failure's nodes after the
-    /// subject. Without a subject, the start of the failure's chain stands in.
+    /// subject. Without a subject, the start of the failure's chain stands in. A message in several parts has each as a cause.
     fn explain(&mut self, entries: &[Entry], failed: &Reproduction) {
         let Reproduction { failure, log, .. } = failed;
         self.subject = entries.iter().position(|entry| Some(entry.index) == failure.subject);
@@ -65,8 +65,29 @@ impl Causes {
             entry.decided && has_few_decisions(failed)
                 || at > start && is_fault(entry) && is_among(entry, &failure.nodes)
         };
+        if let Some(last) = self.links[end].and_then(|at| last_part(entries, &self.links, at)) {
+            let others = (start..last).filter(|&at| is_of_one_message(&entries[at], &entries[last]));
+            self.factors[last].extend(others);
+        }
         self.factors[end] = (0..end).filter(|at| Some(*at) == self.subject || mattered(at)).collect();
     }
+}
+
+/// The delivery of a part of a message, if the entry at `at` is one or came of one.
+fn last_part(entries: &[Entry], links: &[Option<usize>], at: usize) -> Option<usize> {
+    let input = if matches!(entries[at].what, What::Event(_)) { links[at]? } else { at };
+    matches!(&entries[input].what, What::Deliver(datagram) if datagram.label.parts > 1).then_some(input)
+}
+
+/// Whether two entries deliver parts that their receiver may take for one message, even from two boots of the sender.
+fn is_of_one_message(one: &Entry, other: &Entry) -> bool {
+    let message = |entry: &Entry| match entry.what {
+        What::Deliver(Datagram { from, to, label, .. }) if label.parts > 1 => {
+            Some((from, to, label.kind, label.request))
+        }
+        _ => None,
+    };
+    message(one) == message(other)
 }
 
 /// Whether shrinking left few decisions. Where it left many, most have nothing to do with the failure.

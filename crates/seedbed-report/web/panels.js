@@ -68,16 +68,20 @@ function listEvents(id, timeline, indexes) {
  * @param {Place} place
  */
 function describeGaps({ timeline, scope }) {
-  const { leftOut, selectedNodes, nodes, nodeOptions } = timeline;
+  const { leftOut, selectedNodes, nodes, nodeOptions, timeOptions } = timeline;
   const gaps = byId("gaps");
   gaps.replaceChildren(leftOut.join(" "));
   const pair = scope.show === "pair" ? [...new Set(scope.pair)] : [];
   const missing = selectedNodes.length > 0 ? pair.filter((node) => !selectedNodes.includes(node)) : [];
-  if (missing.length > 0) {
+  const options = pair.map((node) => nodeOptions[node]);
+  // A page of other nodes too may have had no room for all of this pair's events.
+  const isOfOthersToo = selectedNodes.length === 0 || selectedNodes.some((node) => !pair.includes(node));
+  if (pair.length > 0 && !options.includes(null) && (missing.length > 0 || isOfOthersToo)) {
     const names = missing.map((node) => nodes[node]).join(" and ");
     const what = missing.length === 2 ? `the traffic between ${names}` : `the timers, events and faults of ${names}`;
-    const command = [gaps.dataset.view, ...pair.map((node) => nodeOptions[node])].join(" ");
-    gaps.append(" ", withText("b", `It leaves out ${what}.`), " To see them, run ", withText("code", command, "command"));
+    const command = [gaps.dataset.view, ...options, ...timeOptions, `--out=pair-${pair.join("-")}.html`].join(" ");
+    if (missing.length > 0) gaps.append(" ", withText("b", `It leaves out ${what}.`));
+    gaps.append(" For a page of this pair, run ", withText("code", command, "command"));
   }
   gaps.hidden = leftOut.length === 0;
 }

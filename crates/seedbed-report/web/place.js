@@ -14,6 +14,14 @@
 const FEW_NODES = 5;
 
 /**
+ * Whether the nodes that the page was made for have anything to do with each other in this timeline.
+ * @param {Timeline} timeline
+ */
+function hasChosenTraffic({ chosenPair, events }) {
+  return chosenPair !== null && events.some(({ node, peer }) => chosenPair.every((end) => end === node || end === peer));
+}
+
+/**
  * The place that a fragment names. Whatever it leaves out or gets wrong takes its default.
  * @param {Timeline[]} timelines
  * @param {string} fragment
@@ -22,7 +30,10 @@ const FEW_NODES = 5;
 function parsePlace(timelines, fragment) {
   const query = new URLSearchParams(fragment.replace(/^#/, ""));
   const timeline =
-    timelines.find(({ name }) => name === query.get("schedule")) ?? timelines.find(({ events }) => events.length > 0) ?? timelines[0];
+    timelines.find(({ name }) => name === query.get("schedule")) ??
+    timelines.find(hasChosenTraffic) ??
+    timelines.find(({ events }) => events.length > 0) ??
+    timelines[0];
   const eventNamed = (/** @type {string} */ key) => {
     const index = timeline.events.findIndex(({ position }) => String(position) === query.get(key));
     return index < 0 ? lastOfInterest(timeline) : index;
@@ -33,6 +44,7 @@ function parsePlace(timelines, fragment) {
   const narrow = active.size > FEW_NODES && timeline.concerned.length > 0;
   /** @type {Scope} */
   let scope = { show: narrow ? "concerned" : "all" };
+  if (timeline.chosenPair) scope = { show: "pair", pair: timeline.chosenPair };
   if (show === "all" || show === "concerned") scope = { show };
   if (show === "causes") scope = { show, of: eventNamed("of") };
   if (show === "pair" && pair.length === 2 && !pair.includes(-1)) scope = { show, pair };

@@ -28,7 +28,9 @@
  * @property {string} message The failure's message, which differs from one schedule to the other.
  * @property {string[]} leftOut Sentences that say what the page lacks of the log. There are none if it holds it all.
  * @property {string[]} nodes
- * @property {string[]} nodeOptions For each node, the option of `seedbed view` that selects it, quoted for a shell.
+ * @property {(string | null)[]} nodeOptions For each node that takes part, the option of `seedbed view` that selects it, quoted for a shell.
+ * @property {string[]} timeOptions The options that chose the page's stretch of time.
+ * @property {[number, number] | null} chosenPair The one or two nodes that the page was made for, if the reader chose them.
  * @property {number[]} concerned Indexes of the nodes that the failure names.
  * @property {number[]} selectedNodes Indexes of the nodes whose events the page holds. Empty means all.
  * @property {LogEvent[]} events
@@ -124,6 +126,8 @@ function matches({ events }, query) {
 function isAmong(timeline, index, nodes) {
   const { kind, node, peer, cause, sides } = timeline.events[index];
   if ((kind === "event" || kind === "heal") && cause !== null) return isAmong(timeline, cause, nodes);
+  // The page lacks this partition's start, so it may have separated anyone.
+  if (kind === "heal") return false;
   if (sides) return sides.filter((side) => nodes.some((each) => side.includes(each))).length >= Math.min(nodes.length, 2);
   if (node === null) return true;
   const areNamed = [node, peer ?? node].map((end) => nodes.includes(end));
@@ -137,9 +141,9 @@ function isAmong(timeline, index, nodes) {
  * @param {boolean} withRoutine
  */
 function pickRows(timeline, scope, withRoutine) {
-  // A partition is routine if it spares the failure's nodes, but it may still matter to another pair.
+  // A partition that spares the failure's nodes is routine, and so is traffic for a node that was left out. A pair needs both.
   const isWanted = (/** @type {LogEvent} */ { kind, routine }) =>
-    withRoutine || !routine || (scope.show === "pair" && (kind === "partition" || kind === "heal"));
+    withRoutine || !routine || (scope.show === "pair" && kind !== "event" && kind !== "publish");
   const wanted = timeline.events.flatMap((event, index) => (isWanted(event) ? [index] : []));
   const among = (/** @type {number[]} */ nodes) => wanted.filter((index) => isAmong(timeline, index, nodes));
   switch (scope.show) {
@@ -147,8 +151,12 @@ function pickRows(timeline, scope, withRoutine) {
       return wanted;
     case "causes":
       return [...causesOf(timeline, scope.of)];
-    case "pair":
-      return among([...new Set(scope.pair)]);
+    case "pair": {
+      // A node may have emitted the failure's subject while it dealt with an outsider.
+      const { subject, events } = timeline;
+      const isTheirs = subject !== null && scope.pair.some((node) => node === events[subject].node);
+      return [...among([...new Set(scope.pair)]), ...(isTheirs ? [subject] : [])];
+    }
     case "concerned":
       return [...causesOf(timeline, timeline.focus ?? -1), ...among(timeline.concerned)];
   }

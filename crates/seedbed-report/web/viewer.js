@@ -13,10 +13,10 @@ let place;
 /** @type {Diagram} */
 let diagram;
 /**
- * Where the reader last was in each timeline.
- * @type {Map<Timeline, Place>}
+ * The fragment of the reader's last place in each timeline, by its name. The history keeps them through a reload.
+ * @type {Map<string, string>}
  */
-const lastPlaces = new Map();
+const lastPlaces = new Map(history.state);
 /**
  * The events from which the reader has gone to a cause, the latest last, so that those steps can be retraced.
  * @type {number[]}
@@ -32,6 +32,7 @@ function layOut(next) {
   if (timeline !== place?.timeline) {
     for (const select of pairSelects) select.replaceChildren(...timeline.nodes.map((name) => withText("option", name)));
     trail = [];
+    byId("found").textContent = "";
   }
   place = next;
   const rows = [...new Set([...pickRows(timeline, scope, routine), selected])].filter((index) => index >= 0);
@@ -57,8 +58,8 @@ function layOut(next) {
 function showSelection() {
   const [top, bottom] = diagram.edges(place.selected);
   scroller.scrollTop = Math.min(Math.max(scroller.scrollTop, bottom + ROW - scroller.clientHeight), top - ROW);
-  lastPlaces.set(place.timeline, place);
-  history.replaceState(null, "", fragmentOf(place));
+  lastPlaces.set(place.timeline.name, fragmentOf(place));
+  history.replaceState([...lastPlaces], "", fragmentOf(place));
   describeEvent(place);
   redraw();
 }
@@ -136,7 +137,7 @@ function followSelectedPair() {
 
 /** @param {Timeline} timeline */
 function switchTo(timeline) {
-  go(lastPlaces.get(timeline) ?? parsePlace(timelines, `schedule=${timeline.name}`));
+  go(parsePlace(timelines, lastPlaces.get(timeline.name) ?? `schedule=${timeline.name}`));
 }
 
 function toggleRoutine() {

@@ -37,8 +37,12 @@ struct Finding {
 
 pub(super) fn render(sweep: &SweepResults<'_>) -> String {
     let tally = sweep.tally;
-    let totals = tally.totals_after_audits();
+    let mut totals = tally.totals_after_audits();
+    // A red count of failures would contradict a green status.
+    let known = tally.known_runs().min(totals.fail);
+    totals.fail -= known;
     let totals = totals.by_outcome().map(|(outcome, count)| (outcome.to_string(), count));
+    let known = (known > 0).then(|| ("known".into(), known));
     let finding = |example: &Example, title, subtitle| Finding {
         status: example.status(),
         known: None,
@@ -76,7 +80,7 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         style: concat!(include_str!("../../web/page.css"), include_str!("../../web/report.css")),
         sweep,
         tally,
-        totals: totals.into_iter().chain([("pending".into(), tally.pending())]).collect(),
+        totals: totals.into_iter().chain(known).chain([("pending".into(), tally.pending())]).collect(),
         findings,
         plots: sweep.plots.draw(tally.planned, sweep.elapsed),
     };

@@ -10,12 +10,19 @@ use std::ops::Range;
 /// The most events that a page holds of one log: a few megabytes, which open at once.
 pub const EVENTS_MAX: usize = 10_000;
 
-/// Collects the end of a log of any length, and the windows of one check from all of it.
+/// Collects the end of a log of any length, the faults that are in force when that part begins, and the windows of one
+/// check from all of it.
 #[derive(Debug, Default)]
 pub struct Excerpt {
     check: Option<String>,
     /// The nodes whose entries it is given. Empty means all.
     pub(super) nodes: Vec<NodeId>,
+    /// The time that the reader asked for, if the reader chose the time or the nodes.
+    pub(super) choice: Option<Range<VirtualTime>>,
+    /// Whether it is not given the log from its beginning.
+    lacks_start: bool,
+    /// The partitions, pauses, crashes and stalls that began before the first entry, and had not ended by then.
+    pub(super) standing: Vec<Entry>,
     pub(super) entries: VecDeque<Entry>,
     pub(super) windows: Vec<Range<VirtualTime>>,
 }
@@ -25,6 +32,18 @@ impl Excerpt {
     /// that is empty.
     pub fn new(check: Option<&str>, nodes: &[NodeId]) -> Self {
         Self { check: check.map(String::from), nodes: nodes.into(), ..Self::default() }
+    }
+
+    /// The same excerpt, for a reader who chose its nodes and this time. It must be given the earlier entries too.
+    #[must_use]
+    pub fn chosen(self, time: Range<VirtualTime>) -> Self {
+        Self { choice: Some(time), ..self }
+    }
+
+    /// The same excerpt, if it may not be given the log's first entries.
+    #[must_use]
+    pub fn lacking_start(self, lacks_start: bool) -> Self {
+        Self { lacks_start, ..self }
     }
 
     /// Takes the log's next entry.
@@ -40,10 +59,30 @@ impl Excerpt {
             }
             _ => {}
         }
-        if self.entries.len() == EVENTS_MAX {
-            self.entries.pop_front();
+        if self.choice.as_ref().is_some_and(|time| entry.time < time.start) {
+            return self.pass_over(entry);
+        }
+        if self.entries.len() == EVENTS_MAX
+            && let Some(oldest) = self.entries.pop_front()
+        {
+            self.pass_over(oldest);
         }
         self.entries.push_back(entry);
+    }
+
+    /// Notes what an entry that comes before the page's first has begun or ended.
+    fn pass_over(&mut self, entry: Entry) {
+        match entry.what {
+            What::Heal | What::EndOfStall(_) => self.standing.retain(|fault| fault.id != entry.id),
+            What::Resume => {
+                self.standing.retain(|fault| fault.node != entry.node || fault.what != What::Pause)
+            }
+            What::Boot(_) | What::Crash => self.standing.retain(|fault| fault.node != entry.node),
+            _ => {}
+        }
+        if matches!(entry.what, What::Partition { .. } | What::Pause | What::Crash | What::Stall { .. }) {
+            self.standing.push(entry);
+        }
     }
 
     /// The same excerpt, after it has taken `entries`.
@@ -56,10 +95,13 @@ impl Excerpt {
     pub(super) fn stored_in(artifact: &Artifact) -> Self {
         let (entries, failure) = (&artifact.last_events, &artifact.shrunk.failure);
         let has_gaps = entries.array_windows().any(|[entry, next]| entry.index + 1 != next.index);
-        Self::new(Some(&failure.check), if has_gaps { &failure.nodes } else { &[] }).with(entries)
+        let lacks_start = entries.first().is_some_and(|first| first.time > VirtualTime::ZERO);
+        Self::new(Some(&failure.check), if has_gaps { &failure.nodes } else { &[] })
+            .lacking_start(lacks_start)
+            .with(entries)
     }
 
-    /// A sentence that says which part of `log` this is, unless it is the whole.
+    /// What says which part of `log` this is, unless it is the whole.
     pub(super) fn extent(&self, log: &LogSummary, names: &Names) -> Option<String> {
         let (held, all) = (self.entries.len() as u64, counted(log.events, "event"));
         let (Some(first), Some(last)) = (self.entries.front(), self.entries.back()) else {
@@ -69,7 +111,14 @@ impl Excerpt {
             if self.nodes.is_empty() { String::new() } else { format!(" of {},", names.list(&self.nodes)) };
         (held < log.events).then(|| {
             let (held, start, end) = (grouped(held), first.time, last.time);
-            format!("This page holds {held} of this log's {all}: those{whose} from {start} to {end}.")
+            let earlier = match (self.lacks_start, self.standing.len() as u64) {
+                (true, _) => " A fault that began earlier may not be drawn.".into(),
+                (false, 0) => String::new(),
+                (false, count) => format!(" It adds {} in force by then.", counted(count, "fault")),
+            };
+            format!(
+                "This page holds {held} of this log's {all}: those{whose} from {start} to {end}.{earlier}"
+            )
         })
     }
 }

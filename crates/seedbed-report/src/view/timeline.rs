@@ -25,7 +25,9 @@ pub struct Timeline {
     message: String,
     left_out: Vec<String>,
     nodes: Vec<String>,
-    node_options: Vec<String>,
+    node_options: Vec<Option<String>>,
+    time_options: Vec<String>,
+    chosen_pair: Option<[usize; 2]>,
     concerned: Vec<usize>,
     selected_nodes: Vec<usize>,
     events: Vec<Event>,
@@ -119,7 +121,9 @@ impl Timeline {
         let concerned = failed.map_or(&[][..], |failed| &failed.failure.nodes);
         let names = Names::new(participants).listing_first(concerned);
         let left_out = excerpt.extent(log, &names).into_iter().collect();
-        let entries = Vec::from(excerpt.entries);
+        let mut entries = excerpt.standing;
+        entries.retain(|_| !excerpt.entries.is_empty());
+        entries.extend(excerpt.entries);
         let mentioned = entries.iter().flat_map(|entry| [entry.node, peer(entry)]).flatten();
         let nodes: BTreeSet<_> = mentioned.chain(participants.iter().map(|node| node.id)).collect();
         let lanes: BTreeMap<_, _> = nodes.iter().copied().zip(0..).collect();
@@ -160,8 +164,17 @@ impl Timeline {
             nodes: nodes.iter().map(|&node| names.of(node)).collect(),
             node_options: nodes
                 .iter()
-                .map(|&node| shell_word(&format!("--node={}", names.of(node))))
+                .map(|&node| {
+                    (!names.is_absent(node)).then(|| shell_word(&format!("--node={}", names.of(node))))
+                })
                 .collect(),
+            time_options: excerpt.choice.as_ref().map(time_options).unwrap_or_default(),
+            chosen_pair: match excerpt.nodes[..] {
+                _ if excerpt.choice.is_none() => None,
+                [one] => lanes.get(&one).map(|&lane| [lane; 2]),
+                [one, other] => lanes.get(&one).zip(lanes.get(&other)).map(|(&one, &other)| [one, other]),
+                _ => None,
+            },
             concerned: lanes_of(concerned),
             selected_nodes: lanes_of(&excerpt.nodes),
             events: (0..entries.len()).map(event).collect(),
@@ -189,6 +202,13 @@ fn difference_note(at: u64, side: &Side, other: &Side, names: &Names) -> String 
         format!("In {}: {}", printable(&side.description), clipped(&what, TEXT_LENGTH_MAX))
     };
     format!("The first difference.\n{}\n{}", line(side, own, others), line(other, others, own))
+}
+
+/// The options of `seedbed view` that choose this time.
+fn time_options(time: &Range<VirtualTime>) -> Vec<String> {
+    let ends = [("from", time.start, VirtualTime::ZERO), ("to", time.end, VirtualTime::NEVER)];
+    let given = ends.into_iter().filter(|(_, time, default)| time != default);
+    given.map(|(name, time, _)| format!("--{name}={}ns", time.0)).collect()
 }
 
 /// Microseconds, since JavaScript cannot count a long run's nanoseconds exactly.

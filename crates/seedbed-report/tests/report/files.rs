@@ -81,3 +81,23 @@ fn the_totals_of_the_page_add_up_although_audits_differ() {
     let page = written("report.html", "plain");
     assert!(page.contains("<dt>pass</dt><dd>91</dd>") && page.contains("<dt>diverged</dt><dd>4</dd>"));
 }
+
+#[test]
+fn the_page_counts_known_failures_apart() {
+    use seedbed_format::{KnownFailure, KnownFailures};
+
+    let folder = tempfile::tempdir().unwrap();
+    let trace = crate::fixture::trace("race", 0, crate::fixture::failed("race", 0));
+    let (mut verdict, _) = trace.verdict();
+    verdict.extent = seedbed_format::Extent::Whole;
+    let entry =
+        KnownFailure { group: verdict.failures[0].signature().group(), reason: "old".into(), scenario: None };
+    let output = Output { sweep: None, json: false, folder: Some(folder.path().into()) };
+    let mut reporter = Reporter::start(Tally::new(1).with_known(KnownFailures(vec![entry])), output);
+    reporter
+        .verdict(seedbed_report::Saved { number: 0, run: &trace.run, verdict: &verdict, artifact: None })
+        .unwrap();
+    reporter.finish().unwrap();
+    let page = std::fs::read_to_string(folder.path().join("report.html")).unwrap();
+    assert!(page.contains("<dt>fail</dt><dd>0</dd>") && page.contains("<dt>known</dt><dd>1</dd>"));
+}

@@ -36,12 +36,12 @@ test("a pair whose traffic is not on the page gets the command that shows it", a
   assert.match(await page.locator("#gaps").innerText(), /leaves out the timers, events and faults of n7\./);
   await page.locator("#pair-1").selectOption("n300");
   assert.match(await page.locator("#gaps").innerText(), /leaves out the traffic between n7 and n300\./);
-  assert.match(await page.locator("#gaps code").innerText(), /^seedbed view 'a b.seedbed' '?--node=n7'? '?--node=n300'?$/);
+  assert.match(await page.locator("#gaps code").innerText(), /^seedbed view 'a b.seedbed' '?--node=n7'? '?--node=n300'? --out=pair-7-300.html$/);
 });
 
 test("a page that starts late says so, and keeps boot numbers and an outage that had begun", async (t) => {
   const page = await open(t, "plain/from-45ms.html");
-  assert.match(await page.locator("#gaps").innerText(), /those from 0\.050000s to 1\.010000s\. It leaves out event 4, which the failure is about/);
+  assert.match(await page.locator("#gaps").innerText(), /those from 0\.050000s to 1\.010000s\. It adds 1 fault in force by then\. It leaves out event 4, which the failure is about/);
   assert.equal(await page.locator(".row.deliver .who").textContent(), "bob#2 -> ada");
   assert.equal(await page.locator("#diagram .outage.crash").count(), 1);
 });
@@ -92,4 +92,54 @@ test("the legend explains every mark and line that the diagram draws", async (t)
       .evaluateAll((shapes) => shapes.flatMap((shape) => [...shape.classList]));
     for (const style of new Set(drawn)) assert.ok((await page.locator(`#legend svg .${style}`).count()) > 0, style);
   }
+});
+
+test("a page that starts inside a partition draws it, and only a pair that it separated sees it heal", async (t) => {
+  const page = await open(t, "plain/from-32ms.html");
+  assert.equal(await page.locator("#diagram .wall").count(), 1);
+  const other = await open(t, "plain/from-32ms.html", "#schedule=original&show=pair&node=n3&node=n4");
+  assert.equal(await other.locator(".row.heal").count(), 0);
+});
+
+test("a page of a stretch of time gives the command for a pair, in that time", async (t) => {
+  const page = await open(t, "plain/from-45ms.html", "#schedule=original&show=pair&node=n3&node=n4");
+  assert.match(await page.locator("#gaps code").innerText(), /--node=n4'? --from=45000000ns --out=pair-3-4.html$/);
+});
+
+test("a page that was made for a pair opens on it, in the schedule that has its traffic", async (t) => {
+  const page = await open(t, "plain/chosen-pair.html");
+  assert.equal(await button(page, "Original").getAttribute("aria-pressed"), "true");
+  assert.deepEqual(await lanes(page), ["ada", "n2"]);
+  assert.ok((await rows(page)).includes("Ping delivered"));
+});
+
+test("a pair has its datagrams even if one of the two was left out", async (t) => {
+  const page = await open(t, "plain/absent.html", "#show=pair&node=ada&node=node+2");
+  assert.ok((await rows(page)).includes("Ping sent"));
+});
+
+test("a pair has the failure's subject, whatever its node was dealing with", async (t) => {
+  const page = await open(t, "plain/absent.html", "#show=pair&node=ada&node=bob");
+  assert.ok((await rows(page)).includes("emitted RequestStarted req=799"));
+});
+
+test("a message keeps its lines", async (t) => {
+  const page = await open(t, "plain/absent.html");
+  assert.equal(await page.locator("#message").innerText(), "one line\nand another");
+});
+
+test("the causes of a failure at a reply's last part include its other parts", async (t) => {
+  const page = await open(t, "plain/failure.html", "#show=causes");
+  assert.ok((await rows(page)).includes("Nodes req=7 part 2/3 delivered"));
+});
+
+test("the place in the other schedule outlasts a reload, and a count of matches does not outlast a switch", async (t) => {
+  const page = await open(t, "plain/failure.html", "#schedule=original&show=pair&node=ada&node=n490");
+  await page.keyboard.press("s");
+  await page.reload();
+  await page.locator("#search").fill("Nodes");
+  await page.keyboard.press("Enter");
+  await button(page, "Original").click();
+  assert.deepEqual(await lanes(page), ["ada", "n490"]);
+  assert.equal(await page.locator("#found").textContent(), "");
 });

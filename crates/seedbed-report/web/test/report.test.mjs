@@ -7,7 +7,7 @@ import { assertHostileTextIsInert, open, samples } from "./fixture.mjs";
 test("the totals count audit mismatches as diverged, and both plots are drawn", async (t) => {
   const page = await open(t, "plain/report.html");
   assert.match(await page.locator("h1").innerText(), /DIVERGED 100 runs/);
-  assert.deepEqual(await page.locator("#totals dd").allTextContents(), ["94", "3", "4", "1", "1"]);
+  assert.deepEqual(await page.locator("#totals dd").allTextContents(), ["91", "3", "4", "1", "1"]);
   assert.match(await page.locator("#reached").innerText(), /reply-whole\s+49\s+49/);
   for (const plot of [0, 1]) {
     const shape = await page.locator("figure").nth(plot).locator(".shape").last().boundingBox();

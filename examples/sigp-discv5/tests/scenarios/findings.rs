@@ -200,3 +200,48 @@ fn a_request_in_order_behind_its_handshake_succeeds(sim: &mut Sim<Discv5>) -> Ou
     let reply = request_behind_handshake(sim, false)?;
     sim.check("the request succeeds", reply.is_complete())
 }
+
+/// Ada's farthest bucket is full, and one of its peers has died and failed a request. A newcomer then calls.
+fn newcomer_after_failure(sim: &mut Sim<Discv5>, was_direct: bool) -> Outcome {
+    let node = Config::for_run(sim, 64, 1);
+    let mut sim = Kit::new(sim);
+    let ada = sim.start("ada", &node);
+    let others: Vec<_> = (1..64).map(|number| sim.start(&format!("n{number}"), &node)).collect();
+    sim.run_for(secs(1))?;
+    let is_far = |other: &NodeId| (sim.record(*other).id.0[0] ^ sim.record(ada).id.0[0]) >= 0x80;
+    let far: Vec<_> = others.into_iter().filter(is_far).collect();
+    for &peer in &far[..16] {
+        let ping = sim.ping(ada, peer);
+        sim.wait(ping.ok()).within(secs(1))?;
+    }
+    sim.run_for(secs(1))?;
+    let (dead, newcomer) = (far[0], far[16]);
+    sim.crash(dead);
+    if was_direct {
+        sim.ping(ada, dead);
+    } else {
+        let target = sim.record(dead).id;
+        sim.look_up(ada, target);
+    }
+    sim.run_for(secs(10))?;
+
+    let tag = sim.record(dead).id.tag();
+    let is_evicted = move || event!(Event::Evicted { peer } if *peer == tag).on(ada);
+    let accepted = event!(Event::HandshakeAccepted { .. }).on(ada);
+    sim.ping(newcomer, ada);
+    sim.wait(accepted).within(secs(1))?;
+    match was_direct {
+        true => sim.never("the peer is replaced", is_evicted()).during(secs(75)),
+        false => sim.wait(is_evicted()).within(secs(75)).map(drop),
+    }
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_peer_that_failed_a_lookup_gives_way_to_a_newcomer(sim: &mut Sim<Discv5>) -> Outcome {
+    newcomer_after_failure(sim, false)
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_peer_that_failed_only_a_direct_request_keeps_its_place(sim: &mut Sim<Discv5>) -> Outcome {
+    newcomer_after_failure(sim, true)
+}

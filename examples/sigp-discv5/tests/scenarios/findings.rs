@@ -221,7 +221,8 @@ fn newcomer_after_failure(sim: &mut Sim<Discv5>, was_direct: bool) -> Outcome {
         sim.ping(ada, dead);
     } else {
         let target = sim.record(dead).id;
-        sim.look_up(ada, target);
+        let lookup = sim.look_up(ada, target);
+        sim.wait(lookup).within(secs(30))?;
     }
     sim.run_for(secs(10))?;
 

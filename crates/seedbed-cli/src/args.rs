@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Setting, Suite, Trace, Which};
+use seedbed_format::{Recipe, Setting, Suite, Trace, Which};
 use seedbed_report::say;
 use seedbed_runner::{Build, Error, Features, Options, Runner, Target};
 
@@ -62,14 +62,29 @@ impl BuildArgs {
 
     /// Opens or compiles the build, taking what the user left out from `default`, such as a suite's package.
     pub fn resolve_or(&self, default: Target) -> Result<Build, Error> {
+        self.resolve_as(default, &Recipe::default())
+    }
+
+    /// The same, compiled by `recipe` as far as the user did not choose otherwise.
+    pub fn resolve_as(&self, default: Target, recipe: &Recipe) -> Result<Build, Error> {
         if let Some(path) = &self.build {
             return Build::open(path);
         }
         // A test target's name belongs to its package.
         let same_package = self.package.is_none() || self.package == default.package;
         let test = self.test.clone().or(default.test.filter(|_| same_package));
-        Target { package: self.package.clone().or(default.package), test, ..default }
-            .compile_with(&self.features())
+        let recipe = self.amend(recipe, default.package.as_deref());
+        Target { package: self.package.clone().or(default.package), test, ..default }.compile_as(&recipe)
+    }
+
+    /// A recipe for `package`, with the user's choices. Features belong to their package.
+    pub fn amend(&self, recipe: &Recipe, package: Option<&str>) -> Recipe {
+        let is_other = self.package.as_deref().zip(package).is_some_and(|(chosen, own)| chosen != own);
+        if is_other || self.chooses_features() {
+            Recipe { features: self.features().flags(), packages: None, profile: recipe.profile.clone() }
+        } else {
+            recipe.clone()
+        }
     }
 
     /// Opens or compiles the build for a suite. Its features count unless the user chose any, or another package.

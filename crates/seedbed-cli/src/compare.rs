@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
-use seedbed_format::{Digest, Plan, Provenance, RaisedLimits, Run, Trace};
+use seedbed_format::{Digest, Parameter, Plan, Provenance, RaisedLimits, Run, Trace};
 use seedbed_report::{Comparison, Search, Subject, SweepFolder, SweepRecord, Trial, json, say};
 use seedbed_runner::{Build, Runner};
 
@@ -50,14 +50,22 @@ impl Args {
     /// Whether the failure in `file` also happens with the build and the parameters of another sweep.
     fn fails_on(&self, file: &Path, sweep: &SweepFolder, search: Search) -> anyhow::Result<bool> {
         let mut trace = Trace::read(file)?;
+        if search == Search::Wide
+            && let Some(own) = Build::beside(file, &trace)?
+        {
+            Runner::start(&own, self.limits.options())?.measure_luck(&mut trace)?;
+        }
         let subject = &sweep.record.subject;
         let build = Build::kept_in(&sweep.path, subject.build.parse()?)?;
         let build = build.with_context(|| format!("it is not in {}", sweep.path.join("builds").display()))?;
         if let Some(parameters) = nearest_parameters(&subject.plan, &trace.run) {
             // A schedule belongs to one network and workload, so in another its passing would say nothing about the code.
-            ensure!(search == Search::Wide || parameters == trace.run.parameters, "its parameters differ");
+            let is_alike = differences(&parameters, &trace.run.parameters) == 0;
+            ensure!(search == Search::Wide || is_alike, "its parameters differ");
             trace.run.parameters = parameters;
         }
+        let (own, other) = (trace.limits, subject.limits);
+        trace.limits = RaisedLimits { time: own.time.max(other.time), memory: own.memory.max(other.memory) };
         let mut runner = Runner::start(&build, self.limits.options())?;
         Ok(match search {
             Search::Close => runner.fails_in_same_race(&trace)?,
@@ -86,8 +94,13 @@ fn open(folder: &Path) -> Result<SweepFolder, BadInput> {
 /// scenario, the one that agrees with `run` most is taken.
 fn nearest_parameters(plan: &Plan, run: &Run) -> Option<BTreeMap<String, String>> {
     let series = plan.series().filter(|(_, series)| series.scenario == run.scenario);
-    series.map(|(_, series)| series.run(run.seed).parameters).min_by_key(|parameters| {
-        let names = parameters.keys().chain(run.parameters.keys());
-        names.filter(|&name| parameters.get(name) != run.parameters.get(name)).count()
-    })
+    series
+        .map(|(_, series)| series.run(run.seed).parameters)
+        .min_by_key(|it| differences(it, &run.parameters))
+}
+
+/// How far apart two runs' parameters are. Sharing changes no run, and earlier releases left it out of their files.
+fn differences(one: &BTreeMap<String, String>, other: &BTreeMap<String, String>) -> usize {
+    let names = one.keys().chain(other.keys()).filter(|&name| name != Parameter::SHARING);
+    names.filter(|&name| one.get(name) != other.get(name)).count()
 }

@@ -34,7 +34,9 @@ fn status(cause: &(dyn std::error::Error + 'static)) -> Option<u8> {
         return Some(match error {
             Error::NoScenario(_) => NOTHING_SELECTED,
             Error::Compile(_) => BUILD_FAILED,
-            Error::Unfinished(_) | Error::Unconfirmed(..) => Status::Inconclusive.code(),
+            Error::Unfinished(_) | Error::Unconfirmed(..) | Error::Undecided(_) => {
+                Status::Inconclusive.code()
+            }
             Error::LogMismatch { .. } | Error::ScheduleMismatch => Status::Diverged.code(),
             Error::Input(_)
             | Error::Unusable(..)

@@ -24,7 +24,16 @@ impl Args {
         let mut trace = Trace::read(&self.file)?;
         let build = self.build.resolve_for(&self.file, &trace)?;
         let origin = origin(&build, &trace)?;
-        Runner::start(&build, Options::default())?.restore(&mut trace, Which::Shrunk)?;
+        let mut runner = Runner::start(&build, Options::default())?;
+        runner.restore(&mut trace, Which::Shrunk)?;
+        if build.digest() == trace.build {
+            runner.measure_luck(&mut trace)?;
+        }
+        if trace.artifact().and_then(|artifact| artifact.luck).is_some_and(|luck| luck.is_too_rare()) {
+            say(
+                "warning: this failure needs such rare random values that its schedule will be stale once it passes",
+            );
+        }
         let package = Package::find(origin.package.as_deref())?;
         let kept = Regressions::of(package.directory(), &origin.target).keep(&trace)?;
         say(&format!(

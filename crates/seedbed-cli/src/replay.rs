@@ -5,13 +5,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::ensure;
-use seedbed_format::{Ending, Evidence, RunOutcome, Trace};
+use seedbed_format::{Ending, Evidence, Recipe, RunOutcome, Trace, Which};
 use seedbed_report::json::{self, ReplayLine};
 use seedbed_report::{Status, difference, say, story};
 use seedbed_runner::{Adapted, Build, FailureAlarm, Package, Runner, Target};
 
 use crate::args::{SetArgs, TraceArgs, origin};
-use crate::exit::BadInput;
+use crate::exit::{self, BadInput};
 use crate::out::{save_as, spare_input};
 
 const EXAMPLES: &str = "\
@@ -27,6 +27,10 @@ Examples:
 const GOOD: u8 = 0;
 const BAD: u8 = 1;
 const SKIP: u8 = 125;
+const ABORT: u8 = 128;
+
+const UNKNOWN_FEATURES: &str = "the file does not say which features its build had, and the default ones may hide its bug; \
+    give --features, or --package to confirm the default ones";
 
 /// Replay a trace or artifact, with the build that made it
 #[derive(clap::Args)]
@@ -36,7 +40,7 @@ pub struct Args {
     #[arg(long)]
     adapt: bool,
     /// Like --adapt --shrunk, with the exit statuses of `git bisect run`: 1 if the code has this very bug, 125 if that
-    /// cannot be tested, and otherwise 0
+    /// cannot be told, 128 if the file cannot be used, and otherwise 0
     #[arg(long)]
     bisect: bool,
     /// Leave out the decision with this number. The first that a story or a log marks with * is number 1
@@ -54,7 +58,11 @@ pub struct Args {
 impl Args {
     pub fn execute(self, json: bool) -> anyhow::Result<ExitCode> {
         if self.bisect {
-            return self.bisect();
+            // Git would take the usual status of an error for a bad commit.
+            return self.bisect().or_else(|error| {
+                exit::report(&error);
+                Ok(ABORT.into())
+            });
         }
         if self.adapt {
             return self.adapt(json);
@@ -134,8 +142,8 @@ impl Args {
         let TraceArgs { file, limits, .. } = &self.stored;
         let mut trace = Trace::read(file)?;
         spare_input(file, self.out.as_deref(), "--out")?;
-        let changed = self.changed_build(&trace)?;
-        self.restore(&mut trace, &changed)?;
+        let Changed { build: changed, recipe, is_guessed } = self.changed_build(&trace)?;
+        self.consult_own_build(&mut trace, &changed, self.stored.which())?;
         let (mut runner, which, changes) =
             (limits.start(&changed)?, self.stored.which(), self.changes(&trace));
         let adapted = if self.without.is_empty() {
@@ -144,7 +152,9 @@ impl Args {
             runner.adapt_without(&trace, which, &changes, &self.without)?
         };
         if let Some(out) = &self.out {
-            save_as(out, &runner.adapted_trace(&trace, &changes, &adapted)?, &changed)?;
+            let saved = runner.adapted_trace(&trace, &changes, &adapted)?;
+            let recipe = saved.recipe.clone().or(recipe).filter(|_| saved.outcome() == RunOutcome::Fail);
+            save_as(out, &Trace { recipe, ..saved }, &changed)?;
         }
 
         let recorded =
@@ -160,6 +170,10 @@ impl Args {
                 say("The stored schedule no longer has its failure, but this one near it does.");
                 (failing.outcome().to_string(), failing.outcome().into(), ending)
             }
+            Adapted::Pass(ending) if is_guessed => {
+                say(&format!("STALE nothing failed, but {UNKNOWN_FEATURES}."));
+                ("stale".into(), Status::Inconclusive, ending)
+            }
             Adapted::Pass(ending) => {
                 say("PASS every decision of the schedule took effect, and every check held.");
                 ("pass".into(), Status::Passed, ending)
@@ -170,8 +184,8 @@ impl Args {
             }
             Adapted::Stale(ending, why) => {
                 say(&format!(
-                    "STALE nothing failed, but the schedule may not have formed its race: {why}. No schedule near it \
-                     fails in the same way. Run the scenario over many seeds to confirm the fix."
+                    "STALE the failure did not happen, but the schedule does not show a fix: {why}. No schedule near it \
+                     was seen to fail in the same way. Run the scenario over many seeds to confirm the fix."
                 ));
                 ("stale".into(), Status::Inconclusive, ending)
             }
@@ -188,9 +202,15 @@ impl Args {
     fn bisect(&self) -> anyhow::Result<ExitCode> {
         let mut trace = Trace::read(&self.stored.file)?;
         ensure!(trace.outcome() == RunOutcome::Fail, BadInput("only a failure can be bisected".into()));
-        trace.run.parameters.extend(self.changes(&trace));
-        let has_bug = |build| Ok(self.stored.limits.start(&build)?.can_reproduce(&trace)?);
-        let (status, text) = match self.changed_build(&trace).and_then(has_bug) {
+        let mut has_bug = || {
+            let Changed { build, is_guessed, .. } = self.changed_build(&trace)?;
+            self.consult_own_build(&mut trace, &build, Which::Shrunk)?;
+            trace.run.parameters.extend(self.changes(&trace));
+            let has_bug = self.stored.limits.start(&build)?.can_reproduce(&trace)?;
+            ensure!(has_bug || !is_guessed, UNKNOWN_FEATURES);
+            Ok(has_bug)
+        };
+        let (status, text) = match has_bug() {
             Ok(true) => (BAD, "FAIL this code has the failure".into()),
             Ok(false) => (GOOD, "PASS neither the schedule nor any near it has the failure".into()),
             Err(error) => (SKIP, format!("INCONCLUSIVE this code cannot be tested: {error:#}")),
@@ -205,13 +225,18 @@ impl Args {
         settings.iter().map(|(name, set)| (name.clone(), set.value(name, trace.run.seed))).collect()
     }
 
-    /// Regenerates a schedule that is stored as its digest. Changed code would make other decisions.
-    fn restore(&self, trace: &mut Trace, changed: &Build) -> anyhow::Result<()> {
-        let (TraceArgs { file, limits, shrunk, .. }, which) = (&self.stored, self.stored.which());
-        if trace.digested(which).is_none() || changed.digest() == trace.build {
-            return Ok(());
+    /// Asks the failure's own build for what changed code cannot tell: how much luck the failure needs, and a schedule
+    /// that is stored as its digest.
+    fn consult_own_build(&self, trace: &mut Trace, changed: &Build, which: Which) -> anyhow::Result<()> {
+        let TraceArgs { file, limits, shrunk, .. } = &self.stored;
+        let own =
+            if changed.digest() == trace.build { Some(changed.clone()) } else { Build::beside(file, trace)? };
+        if let Some(own) = own {
+            let mut runner = Runner::start(&own, limits.options())?;
+            runner.restore(trace, which)?;
+            return Ok(runner.measure_luck(trace)?);
         }
-        let Some(original) = Build::beside(file, trace)? else {
+        if trace.digested(which).is_some() && !self.bisect {
             let or = if *shrunk { "" } else { ", or add --shrunk" };
             return Err(BadInput(format!(
                 "the schedule was too long to store, and only build {:.12} can regenerate it, which is not in \
@@ -220,31 +245,45 @@ impl Args {
                 file.display()
             ))
             .into());
-        };
-        Ok(limits.start(&original)?.restore(trace, which)?)
+        }
+        Ok(())
     }
 
-    /// The code as it is now, compiled as the failure's build was, so that cargo reuses what it has.
+    /// The code as it is now, compiled as the failure's build was, since the bug may need its features or its profile.
     /// Away from that code, the kept build will do for changing parameters.
-    fn changed_build(&self, trace: &Trace) -> anyhow::Result<Build> {
+    fn changed_build(&self, trace: &Trace) -> anyhow::Result<Changed> {
         let TraceArgs { file, build, .. } = &self.stored;
-        let Some(kept) = Build::beside(file, trace)?.filter(|_| build.build.is_none()) else {
-            if !build.is_given() {
-                say("note: the failure's build is not beside it, so this project is compiled, optimised");
-            }
-            return Ok(build.resolve()?);
+        if build.build.is_some() {
+            return Ok(Changed { build: build.resolve()?, recipe: None, is_guessed: false });
+        }
+        let kept = Build::beside(file, trace)?;
+        let origin = kept.as_ref().map(|kept| origin(kept, trace)).transpose()?;
+        let target = origin.clone().map(Target::from).unwrap_or_default();
+        let package = Package::find(build.package.as_deref().or(target.package.as_deref()));
+        let only_sets = !self.bisect && !build.is_given() && !self.set.settings().is_empty();
+        if let Some(kept) = kept.filter(|_| only_sets && package.is_err()) {
+            say("note: using the build that made the file; run this in its project to try changed code");
+            return Ok(Changed { build: kept, recipe: trace.recipe.clone(), is_guessed: false });
+        }
+        let guess = || {
+            let profile =
+                origin.and_then(|it| it.debug.then_some("test").or(it.release.then_some("release")));
+            Recipe { profile: profile.map(String::from), ..Recipe::default() }
         };
-        let target = Target::from(origin(&kept, trace)?);
-        let package = Package::find(target.package.as_deref());
-        if !build.chooses_features() && package.as_ref().is_ok_and(|package| !package.features.is_empty()) {
-            say("note: compiling the default features; if the failure's build had others, add --features");
-        }
-        if build.is_given() || self.set.settings().is_empty() || package.is_ok() {
-            return Ok(build.resolve_or(target)?);
-        }
-        say("note: using the build that made the file; run this in its project to try changed code");
-        Ok(kept)
+        let is_guessed = trace.recipe.is_none() && !build.is_given() && package?.has_features_around;
+        let recipe = trace.recipe.clone().unwrap_or_else(guess);
+        let compiled = build.resolve_as(target.clone(), &recipe)?;
+        let recipe = Some(build.amend(&recipe, target.package.as_deref())).filter(|_| !is_guessed);
+        Ok(Changed { build: compiled, recipe, is_guessed })
     }
+}
+
+/// The build on which a failure is tried.
+struct Changed {
+    build: Build,
+    recipe: Option<Recipe>,
+    /// Whether the failure's build may have had other features, so that a pass shows nothing.
+    is_guessed: bool,
 }
 
 fn failed_check(ending: &Ending) -> Option<&str> {

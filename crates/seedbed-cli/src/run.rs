@@ -106,10 +106,12 @@ impl Args {
             Subject { limits, ..subject(SystemTime::now(), build.digest(), build.provenance(), &plan) };
         let mut reporter =
             Reporter::start(tally, Output { sweep: None, json, folder: folder.for_reports() }).about(subject);
-        let uncalled = options.uncalled.clone();
+        let (uncalled, planned, mut has_failed_fast) = (options.uncalled.clone(), plan.len(), false);
+        let stopping = jobs.clone();
         let ended =
             execute_until_stopped(jobs, &build, options, plan, &mut reporter, |reporter, number, judged| {
                 let JudgedRun { verdict, trace, unfinished, .. } = &judged;
+                has_failed_fast |= stopping.stops_at(&judged);
                 unfinished.iter().for_each(|reason| reporter.unfinished(number, reason));
                 let wanted = self.traces || verdict.outcome != RunOutcome::Pass;
                 let file = wanted.then(|| folder.save(&judged, &build)).transpose()?;
@@ -119,6 +121,9 @@ impl Args {
                 }
                 Ok(())
             })?;
+        if (ended == Ended::Interrupted || has_failed_fast) && reporter.tally().totals().done() < planned {
+            reporter.stop_early();
+        }
         uncalled.warnings().iter().for_each(|warning| reporter.say(warning));
         if self.out.is_none() {
             build.prune(folder.path());

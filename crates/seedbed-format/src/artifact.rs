@@ -34,6 +34,25 @@ pub struct Artifact {
     /// The followers of this failure, in a version 2 file. They had no artifacts of their own then.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub consequences: Vec<Failure>,
+    /// How much the shrunk schedule owes to the nodes' random values. It is measured when a failure is kept or adapted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub luck: Option<Luck>,
+}
+
+/// How often a schedule had its failure again when the nodes drew other random values.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Luck {
+    /// How often it failed.
+    pub failures: u32,
+    /// How often it was tried.
+    pub tries: u32,
+}
+
+impl Luck {
+    /// Whether so few tries failed that the odds are unknown, and no number of passes confirms a fix.
+    pub fn is_too_rare(self) -> bool {
+        self.failures < 3
+    }
 }
 
 /// A schedule, and the failure that it produces.
@@ -116,6 +135,7 @@ impl Artifact {
             is_out_of_budget: false,
             is_follower: false,
             consequences: Vec::new(),
+            luck: None,
         }
     }
 

@@ -40,6 +40,14 @@ pub struct Attempt {
     /// Whether an exhaustive search wants [`Ending::path`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_path: bool,
+    /// Unless it is 0, the nodes draw other random values than the seed gives them. Events keep their ids. No trace
+    /// holds this, so such an attempt is evidence only.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub random_salt: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 impl Attempt {
@@ -55,6 +63,7 @@ impl Attempt {
             control: None,
             until: Until::FirstFailure,
             wants_path: false,
+            random_salt: 0,
         }
     }
 }

@@ -124,33 +124,58 @@ impl Reproduction {
     /// One bug can usually be reached by several kinds of fault, so this splits bugs as well as telling them apart. A
     /// kit's check and a panic say enough by themselves. Version 1 failures keep the groups that their verdicts have.
     pub(crate) fn circumstances(&self) -> Vec<String> {
-        let Failure { check, circumstances, location, .. } = &self.failure;
-        let is_own_check = location.is_some()
-            && ![Failure::NO_PANIC, Failure::NO_ESCAPE, Failure::NO_DEADLOCK].contains(&check.as_str());
-        let need = self.needed_fault().filter(|_| is_own_check && self.rules > 0);
-        circumstances.iter().cloned().chain(need.map(String::from)).collect()
+        self.failure.circumstances.iter().cloned().chain(self.needed_fault().map(String::from)).collect()
     }
 
-    /// Losses, delays, pauses and partitions can stand in for each other, so they are left unsaid.
-    fn needed_fault(&self) -> Option<&'static str> {
-        let mut need = None;
-        for decision in &self.schedule.whole()?.decisions {
-            match decision {
-                Decision::Step(Step { action: Action::Restart { .. } | Action::Redeploy { .. }, .. }) => {
-                    return Some(AFTER_RESTART);
-                }
-                Decision::Datagram { fate: Fate::Duplicate(_), .. } => need = Some(AFTER_DUPLICATE),
-                Decision::Datagram { fate: Fate::Damage(_) | Fate::Forge(..), .. } => {
-                    return Some(AFTER_FORGERY);
-                }
-                Decision::Step(Step {
-                    action: Action::Impair { impairment: Impairment::Skew(_), .. },
-                    ..
-                }) => return Some(WITH_SKEW),
-                _ => {}
+    /// Whether its failure has the signature of the one in `other`, under today's name or a former one.
+    pub fn fails_like(&self, other: &Self) -> bool {
+        other.is_like(&self.failure, self.former.as_ref(), self.rules)
+    }
+
+    /// The same for a failure of a build with these rules. Version 1 recorded no circumstances.
+    pub fn is_like(&self, failure: &Failure, former: Option<&Former>, rules: u32) -> bool {
+        let is_named = |check: &String, cause: &String| {
+            (check, cause) == (&self.failure.check, &self.failure.cause)
+                || self
+                    .former
+                    .as_ref()
+                    .is_some_and(|own| rules < self.rules && (check, cause) == (&own.check, &own.cause))
+        };
+        (is_named(&failure.check, &failure.cause)
+            || former.is_some_and(|former| self.rules < rules && is_named(&former.check, &former.cause)))
+            && (self.rules == 0 || rules == 0 || failure.circumstances == self.failure.circumstances)
+    }
+
+    /// Whether its group depends on the kind of fault that it needs.
+    pub fn is_grouped_by_need(&self) -> bool {
+        let Failure { check, location, .. } = &self.failure;
+        self.rules > 0
+            && location.is_some()
+            && ![Failure::NO_PANIC, Failure::NO_ESCAPE, Failure::NO_DEADLOCK].contains(&check.as_str())
+    }
+
+    /// The [need](Decision::need) that its group names, if it names one. Any other need outranks a duplicate.
+    pub fn needed_fault(&self) -> Option<&'static str> {
+        let schedule = self.schedule.whole().filter(|_| self.is_grouped_by_need())?;
+        schedule.decisions.iter().filter_map(Decision::need).min_by_key(|&need| need == AFTER_DUPLICATE)
+    }
+}
+
+impl Decision {
+    /// The circumstance of a failure that needs this decision. Losses, delays, pauses and partitions can stand in for
+    /// each other, so they are left unsaid.
+    pub fn need(&self) -> Option<&'static str> {
+        match self {
+            Self::Step(Step { action: Action::Restart { .. } | Action::Redeploy { .. }, .. }) => {
+                Some(AFTER_RESTART)
             }
+            Self::Datagram { fate: Fate::Duplicate(_), .. } => Some(AFTER_DUPLICATE),
+            Self::Datagram { fate: Fate::Damage(_) | Fate::Forge(..), .. } => Some(AFTER_FORGERY),
+            Self::Step(Step { action: Action::Impair { impairment: Impairment::Skew(_), .. }, .. }) => {
+                Some(WITH_SKEW)
+            }
+            _ => None,
         }
-        need
     }
 }
 

@@ -38,7 +38,7 @@ mod until;
 mod v1;
 mod verdict;
 
-pub use artifact::{Artifact, Divergence, Reproduction, Side, Which};
+pub use artifact::{Artifact, Divergence, Luck, Reproduction, Side, Which};
 pub use attempt::{
     Attempt, Checkpoint, Choices, Conclusion, Control, Coverage, Ending, Failure, Horizon, Location,
     Participant, Sending, Sketch, Survey, Workload,
@@ -51,7 +51,7 @@ pub use group::{BadGroupId, Former, GroupId, Signature};
 pub use log::{EventId, NodeId};
 pub use measurement::{Measurement, Unit};
 pub use plan::{Plan, Series, TooManyRuns};
-pub use provenance::Provenance;
+pub use provenance::{Provenance, Recipe};
 pub use run::{Parameter, Run, Strategy};
 pub use schedule::Schedule;
 pub use seedbed_node::{Kind, Label, VirtualTime};

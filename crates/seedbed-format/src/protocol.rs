@@ -131,8 +131,14 @@ pub struct BuildOrigin {
     pub package: Option<String>,
     /// The name of the test target's crate.
     pub target: String,
-    /// Whether debug assertions were on.
+    /// Whether plain `cargo test` compiled it, with debug assertions.
     pub debug: bool,
+    /// Whether `cargo test` compiled it without them, as `--release` does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub release: bool,
+    /// Cargo's flags that chose its features, if one of seedbed's commands compiled it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub features: Option<Vec<String>>,
 }
 
 /// A part of the seal that needs the kernel's consent. It displays as a sentence for the user.

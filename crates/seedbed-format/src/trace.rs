@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::encoding::compact;
 use crate::protocol::Limits;
 use crate::{
-    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, Extent, FailureSummary, Reproduction, Run,
-    RunOutcome, Schedule, Strategy, Vec1, Verdict, VirtualTime, Which,
+    Artifact, Checkpoint, Coverage, Digest, Divergence, Ending, Extent, FailureSummary, Recipe, Reproduction,
+    Run, RunOutcome, Schedule, Strategy, Vec1, Verdict, VirtualTime, Which,
 };
 
 /// The file of one run. That of a failed or diverged run is its artifact.
@@ -36,6 +36,9 @@ pub struct Trace {
     /// The limits that executing it again may need.
     #[serde(default, skip_serializing_if = "RaisedLimits::is_none")]
     pub limits: RaisedLimits,
+    /// How the build of a failure was compiled, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recipe: Option<Recipe>,
 }
 
 /// Those of a run's limits that the user set above the usual ones.
@@ -112,6 +115,7 @@ impl Trace {
             schedule: None,
             extent: Extent::Unknown,
             limits: RaisedLimits::default(),
+            recipe: None,
         }
     }
 
@@ -165,10 +169,14 @@ impl Trace {
         Some(self.with_evidence(evidence))
     }
 
-    /// A trace of the same run, with the same limits, that has other evidence.
+    /// A trace of the same run, with the same limits and recipe, that has other evidence.
     #[must_use]
     pub fn with_evidence(&self, evidence: Evidence) -> Self {
-        Self { limits: self.limits, ..Self::new(self.build, self.run.clone(), evidence) }
+        Self {
+            limits: self.limits,
+            recipe: self.recipe.clone(),
+            ..Self::new(self.build, self.run.clone(), evidence)
+        }
     }
 
     /// The file of the failure at `index`, for the run whose file is `path`. The first failure's is the run's own, and

@@ -17,15 +17,24 @@ pub struct Registered {
     pub wall_limit: Option<Duration>,
     pub package: Option<&'static str>,
     pub module: &'static str,
-    /// Whether plain `cargo test` compiled it. The runner's optimised builds have debug assertions too.
-    pub debug: bool,
+    pub has_assertions: bool,
+    /// Whether one of seedbed's commands compiled it.
+    pub is_optimised: bool,
+    /// The flags for features that such a command gave to cargo.
+    pub features: Option<&'static str>,
 }
 
 impl Registered {
     fn listing(&self) -> ScenarioListing {
         let Scenario { name, parameters, .. } = (self.scenario)();
         let target = self.module.split("::").next().unwrap_or_default().into();
-        let origin = BuildOrigin { package: self.package.map(Into::into), target, debug: self.debug };
+        let origin = BuildOrigin {
+            package: self.package.map(Into::into),
+            target,
+            debug: self.has_assertions && !self.is_optimised,
+            release: !self.has_assertions && !self.is_optimised,
+            features: self.features.map(|flags| flags.split_whitespace().map(Into::into).collect()),
+        };
         ScenarioListing {
             name: name.into(),
             parameters: parameters(),
@@ -54,7 +63,9 @@ macro_rules! register {
                 wall_limit: $wall_limit,
                 package: ::core::option_env!("CARGO_PKG_NAME"),
                 module: ::core::module_path!(),
-                debug: ::core::cfg!(debug_assertions) && ::core::option_env!("SEEDBED_OPTIMISED").is_none(),
+                has_assertions: ::core::cfg!(debug_assertions),
+                is_optimised: ::core::option_env!("SEEDBED_OPTIMISED").is_some(),
+                features: ::core::option_env!("SEEDBED_FEATURES"),
             };
         };
     };

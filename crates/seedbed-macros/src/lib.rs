@@ -8,11 +8,11 @@ mod sometimes;
 mod strategy;
 
 use proc_macro::TokenStream;
-use proc_macro2::TokenStream as Tokens;
+use proc_macro2::{TokenStream as Tokens, TokenTree};
 use quote::{ToTokens, format_ident, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
-use syn::{Error, ItemFn, Result};
+use syn::{Attribute, Error, ItemFn, Meta, Result};
 
 use options::Options;
 
@@ -76,7 +76,14 @@ fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
     let fails = options
         .fails
         .map_or(quote!(::core::option::Option::None), |check| quote!(::core::option::Option::Some(#check)));
+    // A test that is left to the night still guards against its kept regressions.
+    let regressions = attributes.iter().any(may_ignore).then(|| {
+        let conditions = attributes.iter().filter(|attribute| attribute.path().is_ident("cfg"));
+        let regressions = regressions_test(&test, &function, &fails);
+        quote!(#(#conditions)* #regressions)
+    });
     Ok(quote! {
+        #regressions
         #[::core::prelude::v1::test]
         #(#attributes)*
         fn #ident() {
@@ -96,19 +103,31 @@ fn as_scenario(options: Options, function: ItemFn) -> Result<Tokens> {
         ));
     }
     let (registration, test) = (register(&options, &function), describe(&options));
-    let regressions = format_ident!("kept_regressions_of_{}", function.sig.ident.unraw());
-    Ok(quote! {
-        #function
-        #registration
+    let regressions = regressions_test(&test, &function, &quote!(::core::option::Option::None));
+    Ok(quote!(#function #registration #regressions))
+}
+
+/// A test that tries only the kept regressions of a scenario.
+fn regressions_test(test: &Tokens, function: &ItemFn, fails: &Tokens) -> Tokens {
+    let name = format_ident!("kept_regressions_of_{}", function.sig.ident.unraw());
+    quote! {
         #[::core::prelude::v1::test]
-        fn #regressions() {
-            #test.run_regressions();
+        fn #name() {
+            #test.run_regressions(#fails);
         }
-    })
+    }
+}
+
+fn may_ignore(attribute: &Attribute) -> bool {
+    let is_ignore = |token| matches!(token, TokenTree::Ident(word) if word == "ignore");
+    match &attribute.meta {
+        Meta::List(list) if list.path.is_ident("cfg_attr") => list.tokens.clone().into_iter().any(is_ignore),
+        meta => meta.path().is_ident("ignore"),
+    }
 }
 
 fn describe(Options { name, .. }: &Options) -> Tokens {
-    quote!(::seedbed::harness::Test { scenario: #name })
+    quote!(::seedbed::harness::Test { scenario: #name, compiled_in: ::core::option_env!("CARGO_MANIFEST_DIR") })
 }
 
 fn register(options: &Options, function: &ItemFn) -> Tokens {

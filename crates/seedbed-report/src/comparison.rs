@@ -9,7 +9,7 @@ mod share;
 use crate::record::{GroupRecord, SweepRecord};
 use crate::text::{command, counted, grouped, printable};
 use crate::{ComparedMeasurement, Status, Subject};
-use hidden::HiddenBug;
+use hidden::{HiddenBug, Untried};
 use seedbed_format::{GroupId, Signature};
 use serde::Serialize;
 use share::Share;
@@ -77,6 +77,7 @@ pub struct ComparedGroup {
     reason: Option<String>,
     trial: Option<Trial>,
     hidden_bug: Option<HiddenBug>,
+    untried: Option<Untried>,
     artifact: Option<String>,
 }
 
@@ -84,6 +85,8 @@ pub struct ComparedGroup {
 #[derive(Debug)]
 pub struct Comparison {
     subjects: [Subject; 2],
+    /// How many runs of the new sweep may have failures that it does not list.
+    unjudged_runs: u64,
     /// The new groups first, then those that are gone, then those whose size changed, then the rest.
     pub groups: Vec<ComparedGroup>,
     /// The percentiles of each cell. They never affect the status.
@@ -106,19 +109,29 @@ impl Comparison {
                 Some(file) => try_example(file.clone(), other, Search::Wide),
                 None => Trial::Untried("the group has no artifact".into()),
             });
-            let hidden_bug = HiddenBug::find(group.id, [old, new], &mut try_example);
+            let (hidden_bug, untried) = HiddenBug::find(group.id, [old, new], &mut try_example);
             let file = hidden_bug.as_ref().map(|bug| bug.example.clone()).or(file);
-            ComparedGroup::new(group, [&old.record, &new.record], trial, hidden_bug, file)
+            ComparedGroup {
+                untried,
+                ..ComparedGroup::new(group, [&old.record, &new.record], trial, hidden_bug, file)
+            }
         };
         let mut groups: Vec<_> = in_new.chain(only_in_old.map(|group| (group, old))).map(compare).collect();
         groups.sort_by_key(|group| (group.status, !group.size_changed));
         let measurements = ComparedMeasurement::all(&old.record.measurements, &new.record.measurements);
-        Self { subjects: [old, new].map(|sweep| sweep.record.subject.clone()), groups, measurements }
+        let subjects = [old, new].map(|sweep| sweep.record.subject.clone());
+        Self { subjects, unjudged_runs: new.record.unjudged_runs(), groups, measurements }
     }
 
     /// How the command should exit.
     pub fn status(&self) -> Status {
-        if self.count(Change::New) > 0 { Status::Failed } else { Status::Passed }
+        if self.count(Change::New) > 0 {
+            Status::Failed
+        } else if self.unjudged_runs > 0 || self.groups.iter().any(ComparedGroup::is_in_doubt) {
+            Status::Inconclusive
+        } else {
+            Status::Passed
+        }
     }
 
     fn count(&self, change: Change) -> usize {
@@ -135,12 +148,11 @@ impl ComparedGroup {
         file: Option<PathBuf>,
     ) -> Self {
         let (before, after) = (old.group(group.id), new.group(group.id));
-        let was_listed = old.known.0.iter().any(|entry| entry.group == group.id);
         let status = match (before, after) {
             _ if hidden_bug.is_some() => Change::New,
             _ if trial == Some(Trial::Fails) => Change::Still,
-            (None, _) if !was_listed => Change::New,
-            (_, None) => Change::Gone,
+            (None, _) if !old.lists(group) => Change::New,
+            (_, None) if trial == Some(Trial::Passes) => Change::Gone,
             _ => Change::Still,
         };
         // Runs of a scenario that never has the group would only dilute its share.
@@ -163,8 +175,15 @@ impl ComparedGroup {
             reason: group.known.clone(),
             trial,
             hidden_bug,
+            untried: None,
             artifact: file.map(|file| file.to_string_lossy().into_owned()),
         }
+    }
+
+    /// Whether its status rests on examples that could not be tried.
+    fn is_in_doubt(&self) -> bool {
+        let may_be_gone = self.runs == 0 && matches!(self.trial, Some(Trial::Untried(_)));
+        may_be_gone || self.untried.as_ref().is_some_and(|untried| untried.may_hide_bug)
     }
 }
 
@@ -212,6 +231,11 @@ impl fmt::Display for ComparedGroup {
                 old.total,
             )?;
         }
+        if let Some(Untried { examples, reason, may_hide_bug }) = &self.untried {
+            let (count, total) = (examples.count, counted(examples.total, "example"));
+            let so = if *may_hide_bug { ", so a new bug may share this group" } else { "" };
+            writeln!(f, "  {count} of {total} were not tried on the other build{so}: {}", printable(reason))?;
+        }
         match &self.artifact {
             Some(file) if self.status == Change::New || self.size_changed => {
                 writeln!(f, "  {} --shrunk", printable(&command("replay", file.as_ref())))
@@ -229,6 +253,10 @@ impl fmt::Display for Comparison {
         self.groups.iter().try_for_each(|group| writeln!(f, "{group}"))?;
         let [new, gone, still] = [Change::New, Change::Gone, Change::Still].map(|change| self.count(change));
         let resized = self.groups.iter().filter(|group| group.status == Change::Still && group.size_changed);
+        if self.unjudged_runs > 0 {
+            let runs = counted(self.unjudged_runs, "run");
+            writeln!(f, "The new sweep did not judge {runs} to the end, so it may lack some groups.")?;
+        }
         let word = self.status().word();
         write!(f, "{word} {new} new, {gone} gone, {still} still there ({} changed in size)", resized.count())
     }
@@ -238,7 +266,7 @@ impl fmt::Display for Comparison {
 mod tests {
     use super::*;
     use proptest::prelude::*;
-    use seedbed_format::Plan;
+    use seedbed_format::{KnownFailure, Plan};
     use serde_json::{Value, json};
 
     /// A sweep whose one group is known, and has twenty examples that are named by their numbers.
@@ -262,6 +290,7 @@ mod tests {
                 version: 2,
                 status: None,
                 cut_short: Default::default(),
+                unfinished: 0,
                 subject,
                 runs,
                 groups,
@@ -301,6 +330,38 @@ mod tests {
             (&untried, &misses),
         ] {
             assert_eq!(compared(of_old, of_new)["status"], "still", "{of_old:?}, {of_new:?}");
+        }
+    }
+
+    #[test]
+    fn examples_that_were_not_tried_are_told_and_are_no_pass_if_they_could_show_a_new_bug() {
+        for (count, status) in [(0, Status::Passed), (2, Status::Passed), (20, Status::Inconclusive)] {
+            let comparison = Comparison::new(&sweep("old"), &sweep("new"), |file, _, _| {
+                let number: usize = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
+                if file.starts_with("new") && number < count {
+                    Trial::Untried("no build".into())
+                } else {
+                    Trial::Fails
+                }
+            });
+            assert_eq!(
+                (comparison.status(), comparison.to_string().contains("no build")),
+                (status, count > 0)
+            );
+        }
+    }
+
+    #[test]
+    fn a_group_is_new_unless_the_old_list_had_it_for_its_scenario() {
+        for (scenario, status) in [("network", Status::Passed), ("another", Status::Failed)] {
+            let mut old = sweep("old");
+            let group = old.record.groups.remove(0).id;
+            old.record.known.0.push(KnownFailure {
+                group,
+                reason: "later".into(),
+                scenario: Some(scenario.into()),
+            });
+            assert_eq!(Comparison::new(&old, &sweep("new"), |_, _, _| Trial::Passes).status(), status);
         }
     }
 

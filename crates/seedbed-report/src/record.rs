@@ -57,6 +57,9 @@ pub struct SweepRecord {
     /// How many runs of each scenario failed and were not judged to their end, so that they may have had more failures.
     #[serde(default)]
     pub cut_short: BTreeMap<String, u64>,
+    /// How many runs are pending, inconclusive or diverged.
+    #[serde(default)]
+    pub unfinished: u64,
     /// When it began, and what it tested.
     #[serde(flatten)]
     pub subject: Subject,
@@ -83,6 +86,9 @@ pub struct GroupRecord {
     /// The id of its followers' wide group, if it has followers.
     #[serde(default)]
     pub wide_id: Option<GroupId>,
+    /// Every other id that covers its smallest example in a list of known failures.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub covering_ids: Vec<GroupId>,
     /// What its failures share.
     #[serde(flatten)]
     pub signature: Signature,
@@ -92,7 +98,7 @@ pub struct GroupRecord {
     pub known: Option<String>,
     /// The name of its smallest example's file, which is beside the record.
     pub artifact: Option<PathBuf>,
-    /// The names of the files of its first runs.
+    /// The names of the files of a sample of its runs. Version 1 has its first runs.
     #[serde(default)]
     pub examples: Vec<PathBuf>,
 }
@@ -103,11 +109,12 @@ impl SweepRecord {
         let groups = tally.groups.sorted().into_iter().map(|group| GroupRecord {
             id: group.id,
             wide_id: group.wide_id,
+            covering_ids: group.smallest.failure.iter().flat_map(|it| it.covering_groups()).skip(1).collect(),
             signature: group.signature.clone(),
             runs: group.runs_by_scenario.clone(),
             known: group.known.clone(),
             artifact: name(&group.smallest.artifact),
-            examples: group.first_runs.values().filter_map(|example| name(&example.artifact)).collect(),
+            examples: group.sample.values().filter_map(|file| file.file_name()).map(PathBuf::from).collect(),
         });
         let runs = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.totals.pass + of.totals.fail));
         let cut_short = tally.scenarios.iter().map(|(name, of)| (name.clone(), of.shortfalls));
@@ -115,6 +122,7 @@ impl SweepRecord {
             version: VERSION,
             status: Some(tally.status().code()),
             cut_short: cut_short.filter(|&(_, runs)| runs > 0).collect(),
+            unfinished: tally.pending() + tally.totals.inconclusive + tally.totals.diverged,
             subject,
             runs: runs.collect(),
             groups: groups.collect(),
@@ -134,6 +142,17 @@ impl SweepRecord {
         });
         record
             .map_err(|error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
+    }
+
+    /// Whether its list of known failures covers a group of another sweep, in every scenario that has the group.
+    pub(crate) fn lists(&self, group: &GroupRecord) -> bool {
+        let ids = || [&group.id].into_iter().chain(&group.covering_ids);
+        group.runs.keys().all(|scenario| ids().any(|&id| self.known.find(scenario, id).is_some()))
+    }
+
+    /// How many of its runs have no verdict of `pass` or `fail`, or were not judged to their end.
+    pub(crate) fn unjudged_runs(&self) -> u64 {
+        self.unfinished + self.cut_short.values().sum::<u64>()
     }
 
     pub(crate) fn group(&self, id: GroupId) -> Option<&GroupRecord> {

@@ -108,6 +108,11 @@ impl Reporter {
         self.progress.update(&self.tally);
     }
 
+    /// See [`Tally::stop_early`].
+    pub fn stop_early(&mut self) {
+        self.tally.stop_early();
+    }
+
     /// See [`Tally::audits`].
     pub fn audits(&mut self, audits: Audits) {
         self.tally.audits(audits);

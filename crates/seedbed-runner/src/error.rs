@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use seedbed_format::protocol::ProtocolError;
 use seedbed_format::{Digest, ReadError};
 
-use crate::FailureAlarm;
+use crate::{FailureAlarm, Staleness};
 
 /// Why a run, a replay or a compilation did not produce its result.
 #[derive(Debug, thiserror::Error)]
@@ -14,6 +14,9 @@ pub enum Error {
     /// An attempt hung or died, for this reason. The runner is still usable, and the run may be tried again.
     #[error("the attempt did not finish: {0}")]
     Unfinished(String),
+    /// A stored failure did not happen on another build, but that does not show that the build lacks its bug.
+    #[error("the failure's schedule shows nothing: {0}")]
+    Undecided(Staleness),
     /// The run with this seed cannot pass, and [`Jobs::stop_at_alarm`](crate::Jobs::stop_at_alarm) left it at that.
     #[error("in seed {0}, {1}; the run was neither replayed nor shrunk")]
     Unconfirmed(u64, FailureAlarm),

@@ -23,7 +23,7 @@ pub struct Jobs {
     /// The failures at which `fail_fast` does not stop.
     pub known: KnownFailures,
     /// Whether to end with [`Error::Unconfirmed`] as soon as any run fails a check, and with [`Error::Unfinished`] as
-    /// soon as one hangs. Nothing is then replayed, shrunk or tried again, and `known` excuses no failure.
+    /// soon as one hangs. No failure is then replayed, shrunk or tried again, and `known` excuses none.
     pub stop_at_alarm: bool,
     /// No run starts after this long, except the first. Those that have started are finished.
     pub time_limit: Option<Duration>,
@@ -71,9 +71,10 @@ impl Jobs {
                 let Some(run) = plan.run(index) else { return Ok(()) };
                 let judged = if self.stop_at_alarm {
                     // The collector cancels this try, and every other, once it has the error.
-                    runner.try_run_with_alarm(&run, |alarm| {
+                    let judged = runner.try_run_with_alarm(&run, |alarm| {
                         _ = sender.send(Err(Error::Unconfirmed(run.seed, alarm.clone())));
-                    })?
+                    })?;
+                    repeats.check(&mut runner, index, judged, None)?
                 } else {
                     repeats.run(&mut runner, index, &run)?
                 };
@@ -118,7 +119,8 @@ impl Jobs {
         })
     }
 
-    fn stops_at(&self, judged: &JudgedRun) -> bool {
+    /// Whether no further run starts after this one.
+    pub fn stops_at(&self, judged: &JudgedRun) -> bool {
         self.fail_fast && !self.known.accepts(&judged.trace.run.scenario, &judged.verdict)
     }
 }

@@ -7,7 +7,9 @@
 use std::time::Duration;
 
 use seedbed_format::protocol::Usage;
-use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, Extent, Run, Strategy, Trace, Verdict};
+use seedbed_format::{
+    Attempt, Choices, Divergence, Ending, Evidence, Extent, Recipe, Run, Strategy, Trace, Verdict,
+};
 
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
@@ -146,7 +148,10 @@ impl Runner {
 
     pub(crate) fn trace(&self, run: &Run, evidence: Evidence) -> Trace {
         let limits = self.raised_limits(&run.scenario);
-        Trace { limits, ..Trace::new(self.build.digest(), run.clone(), evidence) }
+        let origin = self.scenario(&run.scenario).ok().filter(|_| matches!(evidence, Evidence::Failed(_)));
+        let features = origin.and_then(|listing| listing.origin.features.clone());
+        let recipe = features.map(|features| Recipe { features, ..Recipe::default() });
+        Trace { limits, recipe, ..Trace::new(self.build.digest(), run.clone(), evidence) }
     }
 
     /// Goes on past the failure at which `attempt` stopped, and confirms that one and the later ones.

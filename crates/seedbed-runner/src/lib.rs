@@ -42,7 +42,7 @@ mod tries;
 mod uncalled;
 
 pub use build::Build;
-pub use cargo::{Features, Package, Target};
+pub use cargo::{Features, Package, Target, recipe_of_this_test};
 pub use dispute::{Dispute, DisputeRole};
 pub use error::Error;
 pub use jobs::Jobs;

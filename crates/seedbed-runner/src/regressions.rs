@@ -28,9 +28,14 @@ impl Regressions {
         Self { directory: package_directory.join(DIRECTORY).join(target) }
     }
 
+    /// Whether a package has a directory for them.
+    pub fn exist_in(package_directory: &Path) -> bool {
+        package_directory.join(DIRECTORY).is_dir()
+    }
+
     /// Keeps a failure's shrunk schedule, and returns the new file's path. The original schedule,
     /// which can be a thousand times larger, is left out. A digested schedule must first be
-    /// [restored](crate::Runner::restore), since the file will outlive its build.
+    /// [restored](crate::Runner::restore) and its [luck measured](crate::Runner::measure_luck), since the file will outlive its build.
     pub fn keep(&self, trace: &Trace) -> Result<PathBuf, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to keep"))?;
         let evidence = Evidence::failed(Artifact { original: artifact.shrunk.clone(), ..artifact.clone() });

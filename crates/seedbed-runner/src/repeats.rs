@@ -48,6 +48,17 @@ impl Repeats {
         } else {
             (runner.run(run)?, None)
         };
+        self.check(runner, index, judged, repeat)
+    }
+
+    /// Repeats the run at `index` if it has passed and is chosen, unless its `repeat` is given.
+    pub(crate) fn check(
+        &self,
+        runner: &mut Runner,
+        index: u64,
+        judged: JudgedRun,
+        repeat: Option<Ending>,
+    ) -> Result<JudgedRun, Error> {
         let micros = judged.verdict.cpu.as_micros() as u64;
         let spent = Duration::from_micros(self.spent_micros.fetch_add(micros, Ordering::Relaxed) + micros);
         if index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR {

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use seedbed_format::Trace;
+use seedbed_report::SweepRecord;
 use serde_json::Value;
 
 use crate::fixture::{Project, Said};
@@ -92,6 +94,34 @@ fn a_timed_run_counts_the_seeds_that_it_started() {
     assert_eq!((&summary["planned"], &summary["pending"]), (&verdicts.len().into(), &0.into()));
     let said = night(&project, "out", "--for 1h --seeds 0..3 --set takes_late=false").exits(0);
     assert_eq!(said.last("summary")["pass"], 3);
+}
+
+#[test]
+fn a_timed_run_that_is_interrupted_has_a_pending_run() {
+    let project = Project::new();
+    // The first line of JSON shows that the command is running, and so is ready for the signal.
+    let run = "seedbed run polls --build ./build --set takes_late=false --for 1h --jobs 1 --out out --json";
+    project
+        .sh(&format!("mkfifo lines; {run} >lines & {{ read line; kill $!; cat; }} <lines; wait $!"))
+        .exits(1);
+    assert!(fs::read_to_string(project.path("out/summary.md")).unwrap().starts_with("## INCONCLUSIVE"));
+    project.sh("seedbed compare out out").exits(106).says("did not judge 1 run");
+}
+
+#[test]
+fn a_timed_run_that_fails_fast_calls_no_sometimes_unmet() {
+    let said = Project::new().run("untaken_and_red --seeds 0..20 --for 1h --fail-fast").exits(100);
+    assert_eq!(said.last("summary")["unmet"], serde_json::json!([]));
+}
+
+#[test]
+fn the_examples_of_a_group_are_a_sample_of_all_its_runs() {
+    let project = Project::new();
+    project.run("untaken_and_red --seeds 0..60 --out out").exits(100);
+    let record = SweepRecord::read(&project.path("out")).unwrap();
+    let seed = |name| Trace::read(&project.path("out").join(name)).unwrap().run.seed;
+    let seeds = Vec::from_iter(record.groups[0].examples.iter().map(seed));
+    assert!(seeds.len() == 20 && seeds.iter().filter(|&&seed| seed >= 20).count() >= 10, "{seeds:?}");
 }
 
 #[test]

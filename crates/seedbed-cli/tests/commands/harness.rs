@@ -163,7 +163,7 @@ fn fails_is_not_met_by_a_check_that_judged_nothing_and_another_failure_is_saved(
 }
 
 #[test]
-fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
+fn a_kept_failure_is_quiet_once_fixed_and_is_red_when_stale_or_damaged() {
     let project = Project::new();
     let caught = Trace::read(&project.path(project.catch("").1)).unwrap();
     // Changing a parameter of the kept run stands in for changing the code.
@@ -177,7 +177,7 @@ fn a_kept_failure_is_quiet_once_fixed_and_speaks_up_when_stale_or_damaged() {
     };
     after_setting("fixed", "false").exits(RED).says("is back");
     assert!(!after_setting("fixed", "true").exits(0).stderr.contains("stale"));
-    after_setting("asks", "false").exits(0).says("is stale: 1 of its decisions found no event");
+    after_setting("asks", "false").exits(RED).says("is stale: 1 of its decisions found no event");
     after_setting("retired", "1").exits(RED).says("`duplicate` has no parameter `retired`");
 
     fs::write(project.path("seedbed-regressions/commands/cut.seedbed"), "seed").unwrap();

@@ -3,6 +3,7 @@
 use std::fs;
 
 use seedbed_format::Trace;
+use seedbed_format::log::What;
 use seedbed_runner::Regressions;
 
 use crate::fixture::Project;
@@ -38,6 +39,22 @@ fn an_old_schedule_that_passes_is_stale() {
 }
 
 #[test]
+fn a_schedule_of_other_rules_confirms_a_fix_only_if_its_events_come_as_they_did() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    let adapt = |trace: &Trace| {
+        fs::write(project.path("old"), trace.encode()).unwrap();
+        project.sh("seedbed replay old --adapt --shrunk --build ./build --set fixed=true")
+    };
+    let artifact = trace.artifact_mut().unwrap();
+    (artifact.shrunk.rules, artifact.original.rules) = (1, 1);
+    adapt(&trace).exits(0);
+    let events = &mut trace.artifact_mut().unwrap().last_events;
+    events.iter_mut().rfind(|entry| matches!(entry.what, What::Deliver(_))).unwrap().time.0 += 1;
+    adapt(&trace).exits(106).says("another release");
+}
+
+#[test]
 fn an_old_regression_still_catches_its_bug_and_is_never_a_silent_pass() {
     let project = Project::new();
     let unchanged = project.path("seedbed-regressions/commands/old.seedbed");
@@ -53,6 +70,6 @@ fn an_old_regression_still_catches_its_bug_and_is_never_a_silent_pass() {
     Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
     project
         .test("", "kept_regressions_of_long")
-        .exits(0)
+        .exits(101)
         .says("is stale: it was recorded by another release");
 }

@@ -26,37 +26,72 @@ pub(super) struct HiddenBug {
     pub example: PathBuf,
 }
 
+/// The examples that could not be tried on the other build.
+#[derive(Debug, Serialize)]
+pub(super) struct Untried {
+    /// How many of both sweeps' examples.
+    pub examples: Share,
+    /// The reason for the first.
+    pub reason: String,
+    /// Whether they might have shown a new bug.
+    pub may_hide_bug: bool,
+}
+
+/// What became of one sweep's examples on the other's build.
+#[derive(Default)]
+struct Tried {
+    missed: Vec<PathBuf>,
+    /// Why each that could not be tried was not.
+    untried: Vec<String>,
+    total: u64,
+}
+
+impl Tried {
+    /// The misses among the examples that were tried.
+    fn misses(&self) -> Share {
+        Share { count: self.missed.len() as u64, total: self.total - self.untried.len() as u64 }
+    }
+}
+
 impl HiddenBug {
     /// Tries each sweep's examples of a group on the other's build.
     pub fn find(
         group: GroupId,
         [old, new]: [&SweepFolder; 2],
         try_example: &mut impl FnMut(PathBuf, &SweepFolder, Search) -> Trial,
-    ) -> Option<Self> {
-        if old.record.subject.build == new.record.subject.build {
-            return None;
-        }
+    ) -> (Option<Self>, Option<Untried>) {
         let examples = [old, new].map(|sweep| Some(&sweep.record.group(group)?.examples));
-        let [Some(old_examples), Some(new_examples)] = examples else { return None };
-        let mut misses = |examples: &[PathBuf], own: &SweepFolder, other: &SweepFolder| {
-            let (mut missed, mut total) = (Vec::new(), 0);
+        let [Some(old_examples), Some(new_examples)] = examples else { return (None, None) };
+        if old.record.subject.build == new.record.subject.build {
+            return (None, None);
+        }
+        let mut try_all = |examples: &[PathBuf], own: &SweepFolder, other: &SweepFolder| {
+            let mut tried = Tried { total: examples.len() as u64, ..Tried::default() };
             for file in examples.iter().map(|name| own.path.join(name)) {
                 match try_example(file.clone(), other, Search::Close) {
-                    Trial::Untried(_) => continue,
-                    Trial::Passes => missed.push(file),
+                    Trial::Untried(why) => tried.untried.push(why),
+                    Trial::Passes => tried.missed.push(file),
                     Trial::Fails => {}
                 }
-                total += 1;
             }
-            (Share { count: missed.len() as u64, total }, missed.into_iter().next())
+            tried
         };
-        let (only_on_new, example) = misses(new_examples, new, old);
-        let example = example?;
-        let (only_on_old, _) = misses(old_examples, old, new);
-        only_on_new.exceeds(only_on_old, STANDARD_ERRORS).then_some(Self {
-            only_on_new,
-            only_on_old,
-            example,
-        })
+        let of_new = try_all(new_examples, new, old);
+        if of_new.missed.is_empty() && of_new.untried.is_empty() {
+            return (None, None);
+        }
+        let of_old = try_all(old_examples, old, new);
+        let (only_on_new, only_on_old) = (of_new.misses(), of_old.misses());
+        if only_on_new.exceeds(only_on_old, STANDARD_ERRORS) {
+            let found =
+                of_new.missed.into_iter().next().map(|example| Self { only_on_new, only_on_old, example });
+            return (found, None);
+        }
+        // At worst, every untried example of the new sweep would have missed, and none of the old one's.
+        let worst = Share { count: only_on_new.count + of_new.untried.len() as u64, total: of_new.total };
+        let may_hide_bug = worst.exceeds(Share { total: of_old.total, ..only_on_old }, STANDARD_ERRORS);
+        let reasons = [of_new.untried, of_old.untried].concat();
+        let examples = Share { count: reasons.len() as u64, total: of_new.total + of_old.total };
+        (None, reasons.into_iter().next().map(|reason| Untried { examples, reason, may_hide_bug }))
     }
 }

@@ -5,7 +5,7 @@
 use super::saved::Saved;
 use crate::Status;
 use crate::text::{clipped, command, counted, grouped, shell_word, within};
-use seedbed_format::{FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
+use seedbed_format::{Digest, FailureSummary, GroupId, KnownFailures, Run, RunOutcome, Signature, Trace};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ use std::time::Duration;
 pub(super) const MESSAGE_MAX: usize = 2000;
 /// The most groups that are kept. Without a limit, a cause that includes a name or a time would make one for each run.
 const GROUPS_MAX: usize = 1000;
-/// How many of a group's runs are kept for its list.
+/// How many of a group's runs are kept for its list, and for its sample.
 const LISTED_MAX: usize = 20;
 
 /// A run that did not pass.
@@ -130,6 +130,8 @@ pub(crate) struct FailureGroup {
     pub smallest: Example,
     /// Its runs with the lowest numbers, by number.
     pub first_runs: BTreeMap<u64, Example>,
+    /// The files of a sample of its runs, by a hash of the run's number. A suite's first runs are all of one table.
+    pub sample: BTreeMap<Digest, PathBuf>,
 }
 
 impl FailureGroup {
@@ -205,6 +207,7 @@ impl FailureGroups {
             refused_id: None,
             smallest: Example::of(saved, index),
             first_runs: BTreeMap::new(),
+            sample: BTreeMap::new(),
         });
         // A group that is red shows only the runs that make it so.
         if reason.is_none() && group.known.take().is_some() {
@@ -218,6 +221,12 @@ impl FailureGroups {
         }
         group.runs += 1;
         *group.runs_by_scenario.entry(saved.run.scenario.clone()).or_default() += 1;
+        if let Some(path) = saved.artifact {
+            group.sample.insert(Digest::of(&saved.number.to_le_bytes()), Trace::failure_path(path, index));
+        }
+        if group.sample.len() > LISTED_MAX {
+            group.sample.pop_last();
+        }
         if reason.is_some() && group.known.is_none() {
             group.known_runs += 1;
             return Some(group);

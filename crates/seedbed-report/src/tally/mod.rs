@@ -132,9 +132,15 @@ impl Tally {
         Self { planned, ..Self::default() }
     }
 
-    /// A tally of as many runs as it is given, for when time decides their number. None is ever pending.
+    /// A tally of as many runs as it is given, for when time decides their number. None is pending, unless it is
+    /// [stopped early](Self::stop_early).
     pub fn open_ended() -> Self {
         Self { is_open_ended: true, ..Self::default() }
+    }
+
+    /// Notes that the runs were stopped before their time was up, so that at least one more was due.
+    pub fn stop_early(&mut self) {
+        self.planned += u64::from(self.is_open_ended);
     }
 
     /// Stops an unmet `sometimes` from counting, for when one seed of a larger sweep is run again.

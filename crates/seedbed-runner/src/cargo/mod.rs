@@ -1,19 +1,21 @@
 //! Asks cargo for the test target that holds a package's scenarios.
 
 mod blocks;
+mod invocation;
 mod profile;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::{env, fs};
 
 use seedbed_format::protocol::{BuildOrigin, ProtocolError};
-use seedbed_format::{Provenance, suggest};
+use seedbed_format::{Provenance, Recipe, suggest};
 use serde::Deserialize;
 
 use crate::{Build, Error, Options, Runner};
 use blocks::Blocks;
+pub use invocation::recipe_of_this_test;
 
 /// A test target of this name is taken to hold the scenarios, which saves compiling the others.
 const USUAL_TARGET: &str = "scenarios";
@@ -30,7 +32,7 @@ pub struct Target {
 }
 
 impl From<BuildOrigin> for Target {
-    fn from(BuildOrigin { package, target, debug }: BuildOrigin) -> Self {
+    fn from(BuildOrigin { package, target, debug, .. }: BuildOrigin) -> Self {
         Self { package, test: Some(target), debug }
     }
 }
@@ -47,11 +49,14 @@ pub struct Features {
 }
 
 impl Features {
-    fn flags(&self) -> Vec<&str> {
+    /// Cargo's flags. They have no spaces, and do not depend on how a list was written.
+    pub fn flags(&self) -> Vec<String> {
         let switches =
             [(self.all_features, "--all-features"), (self.no_default_features, "--no-default-features")];
         let switches = switches.into_iter().filter_map(|(is_on, flag)| is_on.then_some(flag));
-        self.features.iter().flat_map(|list| ["--features", list]).chain(switches).collect()
+        let names = self.features.iter().flat_map(|list| list.split(',')).flat_map(str::split_whitespace);
+        let names = BTreeSet::from_iter(names).into_iter().map(|name| format!("--features={name}"));
+        names.chain(switches.map(String::from)).collect()
     }
 }
 
@@ -73,6 +78,9 @@ pub struct Package {
     /// Where its workspace is compiled to.
     #[serde(skip)]
     target_directory: PathBuf,
+    /// Whether any member of its workspace has features.
+    #[serde(skip)]
+    pub has_features_around: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -80,6 +88,8 @@ struct CargoTarget {
     name: String,
     kind: Vec<String>,
     test: bool,
+    #[serde(default)]
+    src_path: PathBuf,
 }
 
 #[derive(Deserialize)]
@@ -96,6 +106,7 @@ struct Compiled {
     profile: CargoProfile,
     features: Vec<String>,
     executable: PathBuf,
+    manifest_path: Option<PathBuf>,
 }
 
 #[derive(Deserialize)]
@@ -131,8 +142,9 @@ impl Package {
                 })
             }
         };
+        let has_features_around = packages.iter().any(|package| !package.features.is_empty());
         found
-            .map(|package| Self { workspace_root, target_directory, ..package.clone() })
+            .map(|package| Self { workspace_root, target_directory, has_features_around, ..package.clone() })
             .map_err(Error::Input)
     }
 
@@ -144,6 +156,12 @@ impl Package {
     /// Whether one of its targets is a crate of this name.
     pub fn has_crate(&self, name: &str) -> bool {
         self.targets.iter().any(|target| target.name.replace('-', "_") == name)
+    }
+
+    /// The root source file of each of its targets whose crate has this name.
+    pub fn crate_roots<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Path> {
+        let named = self.targets.iter().filter(move |target| target.name.replace('-', "_") == name);
+        named.map(|target| target.src_path.as_path())
     }
 
     /// The git commit that is checked out around it, if there is one.
@@ -201,6 +219,13 @@ impl Target {
 
     /// Compiles it with these features.
     pub fn compile_with(&self, features: &Features) -> Result<Build, Error> {
+        let profile = self.debug.then(|| "test".into());
+        self.compile_as(&Recipe { profile, features: features.flags(), packages: None })
+    }
+
+    /// Compiles it as another build was compiled. The recipe's profile counts, and not [`debug`](Self::debug).
+    pub fn compile_as(&self, recipe: &Recipe) -> Result<Build, Error> {
+        invocation::check(recipe)?;
         let package = Package::find(self.package.as_deref())?;
         let selection = match &self.test {
             Some(test) => package.select(test)?,
@@ -210,14 +235,22 @@ impl Target {
         command
             .args(["test", "--no-run", "--message-format=json-render-diagnostics"])
             .stderr(Stdio::inherit());
-        command.args(["--package", &package.name]).args(selection).args(features.flags());
-        if !self.debug {
+        match &recipe.packages {
+            Some(flags) => {
+                command.args(flags).arg("--manifest-path").arg(package.workspace_root.join("Cargo.toml"))
+            }
+            None => command.args(["--package", &package.name]),
+        };
+        command.args(selection).args(&recipe.features);
+        if let Some(profile) = &recipe.profile {
+            command.arg(format!("--profile={profile}"));
+        } else {
             let blocks = Blocks::read(&package.metadata, || package.packages_used())?;
             blocks.configure(&mut command, &package.target_directory)?;
             let manifest = package.workspace_manifest()?;
             command.args(profile::flags(&blocks.profile_suffix(), &manifest, |name| env::var(name).ok()));
-            // The build reads this as it is compiled, and reports it in `BuildOrigin::debug`.
-            command.env("SEEDBED_OPTIMISED", "1");
+            // The build reads these as it is compiled, and reports them in its `BuildOrigin`.
+            command.env("SEEDBED_OPTIMISED", "1").env("SEEDBED_FEATURES", recipe.features.join(" "));
         }
         let output = output(&mut command)?;
         if !output.status.success() {
@@ -226,10 +259,12 @@ impl Target {
 
         let mut builds = Vec::new();
         let messages = output.stdout.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
-        for compiled in messages.flatten().filter(|compiled| compiled.profile.test) {
+        let is_ours =
+            |it: &Compiled| it.manifest_path.as_ref().is_none_or(|path| *path == package.manifest_path);
+        for compiled in messages.flatten().filter(|compiled| compiled.profile.test && is_ours(compiled)) {
             let mut build = Build::open(&compiled.executable)?;
             build.provenance = Provenance { commit: package.commit(), features: Some(compiled.features) };
-            if holds_scenarios(&build)? {
+            if build.holds_scenarios()? {
                 builds.push((compiled.target.name, build));
             }
         }
@@ -249,11 +284,14 @@ impl Target {
     }
 }
 
-fn holds_scenarios(build: &Build) -> Result<bool, Error> {
-    match Runner::start(build, Options::default()) {
-        Ok(runner) => Ok(!runner.scenarios().is_empty()),
-        Err(Error::Protocol(_, ProtocolError::NotABuild)) => Ok(false),
-        Err(error) => Err(error),
+impl Build {
+    /// Whether it has any scenario. An ordinary test executable has none.
+    pub fn holds_scenarios(&self) -> Result<bool, Error> {
+        match Runner::start(self, Options::default()) {
+            Ok(runner) => Ok(!runner.scenarios().is_empty()),
+            Err(Error::Protocol(_, ProtocolError::NotABuild)) => Ok(false),
+            Err(error) => Err(error),
+        }
     }
 }
 

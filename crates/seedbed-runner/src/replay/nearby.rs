@@ -5,35 +5,35 @@
 //!
 //! 1. the schedule itself, going on past any other failure;
 //! 2. the schedule with its decisions passed to similar datagrams, and with its steps moved a little;
-//! 3. new schedules among the same nodes;
-//! 4. the run's seed, with all its nodes.
+//! 3. new schedules among the same nodes, from the run's own strategy, so that they have only faults that its test makes;
+//! 4. the same under other seeds;
+//! 5. the run's seed, with all its nodes.
 //!
 //! Only a failure of the same group counts. The budget is counted in events, so the result is the same on every machine.
-
-use std::time::Duration;
+//! An attempt that hangs or dies ends the search with [`Error::Unfinished`].
 
 use fastrand::Rng;
-use seedbed_format::log::{Entry, What};
 use seedbed_format::protocol::Version;
-use seedbed_format::schedule::{Decision, Step, Trigger};
+use seedbed_format::schedule::Decision;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, Failure, Reproduction, Run, Schedule, Sending, Sketch, Strategy,
-    Until, VirtualTime,
+    Attempt, Choices, Conclusion, Ending, Extent, Failure, Schedule, Strategy, Until, VirtualTime, Workload,
 };
 
+use super::Staleness;
+use super::wanted::Wanted;
+use crate::confirm::replay_of;
+use crate::later_failures::extent_of;
 use crate::runner::On;
-use crate::{Error, Runner};
+use crate::{Error, Runner, Search};
 
 /// How many events may be spent on moving the schedule.
 const MOVING_EVENTS: u64 = 50_000;
-/// How many events may be spent on new schedules.
+/// How many events may be spent on new schedules. Other seeds get half as many again.
 const SEARCH_EVENTS: u64 = 500_000;
 /// The same, for a brief search.
 const BRIEF_SEARCH_EVENTS: u64 = 100_000;
 /// What starting an attempt costs, in events.
 const ATTEMPT_COST: u64 = 600;
-/// How much later than the stored failure an attempt may fail.
-const EXTRA_TIME: Duration = Duration::from_secs(6);
 
 /// How far a search goes.
 #[derive(Clone, Copy, PartialEq)]
@@ -46,44 +46,60 @@ pub(super) enum Reach {
     Full,
 }
 
-/// A stored failure, as the source of the attempts that look for it.
-struct Wanted<'a> {
-    run: &'a Run,
-    stored: &'a Reproduction,
-    schedule: &'a Schedule,
-    /// The datagrams that were sent under the schedule, as far as the artifact has them.
-    sends: Vec<Sending>,
+/// What an attempt is charged.
+pub(super) fn cost(ending: &Ending) -> u64 {
+    ending.events + ATTEMPT_COST
 }
 
 impl Runner {
-    /// A replay of `run` that fails as `artifact` did, if the search finds one.
+    /// A replay that has the wanted failure, if the search finds one.
     pub(super) fn search_near(
         &mut self,
-        run: &Run,
-        artifact: &Artifact,
+        wanted: &Wanted<'_>,
         reach: Reach,
     ) -> Result<Option<Attempt>, Error> {
-        let stored = &artifact.shrunk;
-        // Of a schedule that was too long to store, only the network of all nodes is left to search.
-        let schedule = &stored.schedule.whole().cloned().unwrap_or_default();
-        let wanted = Wanted {
-            run,
-            stored,
-            schedule,
-            sends: artifact.last_events.iter().filter_map(sending).collect(),
-        };
-        let mut rng = Rng::with_seed(run.seed);
-        let itself = std::iter::once(wanted.attempt(Choices::Recorded(schedule.clone())));
-        let moved = itself.chain((0..).map(|step| wanted.moved(step, &mut rng)));
-        let mut found = self.first_failing(&wanted, moved, MOVING_EVENTS)?;
-        if found.is_none() && reach != Reach::Moved {
-            let budget = if reach == Reach::Full { SEARCH_EVENTS } else { BRIEF_SEARCH_EVENTS };
-            found = self.first_failing(&wanted, (1..).map(|salt| wanted.new_schedule(salt)), budget)?;
+        let mut rng = Rng::with_seed(wanted.run.seed);
+        let moved = std::iter::once(wanted.itself()).chain((0..).map(|step| wanted.moved(step, &mut rng)));
+        let mut found = self.first_failing(wanted, moved, MOVING_EVENTS)?;
+        if found.is_some() || reach == Reach::Moved {
+            return Ok(found);
+        }
+        let budget = if reach == Reach::Full { SEARCH_EVENTS } else { BRIEF_SEARCH_EVENTS };
+        if wanted.run.strategy == Strategy::Exhaustive {
+            return self.search_again(wanted, budget);
+        }
+        found = self.first_failing(wanted, (1..).map(|salt| wanted.new_schedule(salt)), budget)?;
+        // A schedule that no strategy had a part in owes everything to its seed.
+        let is_of_strategy =
+            |decision: &Decision| matches!(decision, Decision::Datagram { .. } | Decision::Step(_));
+        if found.is_none() && (reach == Reach::Full || !wanted.schedule.decisions.iter().any(is_of_strategy))
+        {
+            found = self.first_failing(wanted, (1..).map(|number| wanted.other_seed(number)), budget / 2)?;
         }
         if found.is_none() && reach == Reach::Full {
-            found = self.first_failing(&wanted, [wanted.whole_run()], 0)?;
+            found = self.first_failing(wanted, [wanted.whole_run()], 0)?;
         }
         Ok(found)
+    }
+
+    /// What keeps the stored schedule from getting as far as its failure, which it no longer has.
+    pub(super) fn obstacle(&mut self, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+        let time = wanted.stored.log.time;
+        let so_far = self.try_near(&Attempt { give_up_at: time, ..wanted.itself() })?;
+        let Conclusion::Failed(failures) = &so_far.conclusion else {
+            return Ok(match so_far.conclusion {
+                Conclusion::Unfinished(why) if so_far.time < time => Some(Staleness::Unfinished(why)),
+                _ => None,
+            });
+        };
+        // A panic is a crash too, and may take the schedule's events with it.
+        let has_crashed = failures.iter().any(|failure| failure.check == Failure::NO_PANIC);
+        let came_after_others = wanted.stored.until != Until::FirstFailure && so_far.time >= time;
+        let goes_on = came_after_others || {
+            let whole = self.try_near(&Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() })?;
+            extent_of(&whole) == Extent::Whole && !(has_crashed && whole.unmatched > 0)
+        };
+        Ok((!goes_on).then(|| Staleness::Preempted(failures.last().check.clone())))
     }
 
     /// Executes attempts until one has the wanted failure or they have used `budget` events. Returns its replay.
@@ -93,34 +109,101 @@ impl Runner {
         attempts: impl IntoIterator<Item = Attempt>,
         budget: u64,
     ) -> Result<Option<Attempt>, Error> {
-        let (signature, mut spent) = (wanted.stored.failure.signature(), 0);
+        let mut spent = 0;
         for attempt in attempts {
-            let attempt = self.as_understood(attempt);
-            let ending = match self.execute(On::First, &attempt, &mut drop) {
-                // An attempt that hangs takes a whole time limit, and the next is likely to hang too.
-                Err(Error::Unfinished(_)) => break,
-                other => other?,
+            let ending = self.try_near(&attempt)?;
+            spent += cost(&ending);
+            let is_stored = attempt.choices.schedule().is_some();
+            let found = if is_stored {
+                self.replay_if_wanted(wanted, &attempt, ending)
+            } else {
+                self.same_group(wanted, &attempt, ending, &mut spent)?
             };
-            if let Conclusion::Rejected(why) = ending.conclusion {
-                return Err(Error::Input(why));
-            }
-            let failures = ending.conclusion.earlier_failures().iter().chain(ending.conclusion.failure());
-            if let Some(found) = failures.map(Failure::signature).find(|found| signature.matches(found))
-                && let Some(schedule) = ending.schedule
-            {
-                let replay = Attempt::new(wanted.run.clone(), Choices::Recorded(schedule));
-                return Ok(Some(self.as_understood(Attempt { until: Until::Failure(found), ..replay })));
-            }
-            spent += ending.events + ATTEMPT_COST;
-            if spent >= budget {
-                break;
+            if found.is_some() || spent >= budget {
+                return Ok(found);
             }
         }
         Ok(None)
     }
 
+    /// Repeats the start of an exhaustive search, which knows the test's limits.
+    fn search_again(&mut self, wanted: &Wanted<'_>, budget: u64) -> Result<Option<Attempt>, Error> {
+        let (mut search, mut spent) = (Search::new(wanted.run.clone()), 0);
+        while let batch = search.next_batch()
+            && !batch.is_empty()
+            && spent < budget
+        {
+            let mut endings = Vec::new();
+            for attempt in &batch {
+                let ending = self.try_near(attempt)?;
+                spent += cost(&ending);
+                if wanted.failure_in(&ending).is_some()
+                    && let found @ Some(_) = self.same_group(wanted, attempt, ending.clone(), &mut spent)?
+                {
+                    return Ok(found);
+                }
+                endings.push(Ok(ending));
+            }
+            search.learn(endings);
+        }
+        Ok(None)
+    }
+
+    /// The replay of a new schedule, if its failure is of the wanted group. Such a schedule has stray faults, so where the
+    /// group names a needed fault, it must fail without the other kinds, and not without that one.
+    fn same_group(
+        &mut self,
+        wanted: &Wanted<'_>,
+        attempt: &Attempt,
+        mut ending: Ending,
+        spent: &mut u64,
+    ) -> Result<Option<Attempt>, Error> {
+        let Some(needs) = wanted.needs().filter(|_| wanted.failure_in(&ending).is_some()) else {
+            return Ok(self.replay_if_wanted(wanted, attempt, ending));
+        };
+        let mut without = |ending: &Ending, is_unwanted: &dyn Fn(&str) -> bool| {
+            let schedule = ending.schedule.clone().unwrap_or_default();
+            // The scenario's checks may rely on a fault that it declares.
+            let is_declared = |decision: &Decision| matches!((&ending.workload, decision), (Some(Workload::Declared { steps, .. }), Decision::Step(step)) if steps.contains(&step.id));
+            let is_kept =
+                |decision: &Decision| is_declared(decision) || !decision.need().is_some_and(is_unwanted);
+            let decisions: Vec<_> = schedule.decisions.stream().filter(is_kept).collect();
+            if decisions.len() == schedule.decisions.len() {
+                return Ok(None);
+            }
+            let choices = Choices::Recorded(Schedule { decisions: decisions.into(), ..schedule });
+            let (until, horizon) = (Until::Failure(wanted.stored.failure.signature()), ending.horizon());
+            let fewer =
+                self.try_near(&Attempt { choices, until, horizon, wants_path: false, ..attempt.clone() })?;
+            *spent += cost(&fewer);
+            Ok::<_, Error>(Some(fewer))
+        };
+        ending = without(&ending, &|need| !needs.contains(need))?.unwrap_or(ending);
+        if let Some(needed) = wanted.stored.needed_fault().filter(|_| wanted.failure_in(&ending).is_some())
+            && let fewer = without(&ending, &|need| need == needed)?
+            && fewer.map_or_else(|| !has_need(&ending, needed), |fewer| wanted.failure_in(&fewer).is_some())
+        {
+            return Ok(None);
+        }
+        Ok(self.replay_if_wanted(wanted, attempt, ending))
+    }
+
+    /// The replay of `attempt` up to its failure with the wanted signature, if it had one.
+    fn replay_if_wanted(&self, wanted: &Wanted<'_>, attempt: &Attempt, ending: Ending) -> Option<Attempt> {
+        let until = Until::Failure(wanted.failure_in(&ending)?.signature());
+        Some(self.as_understood(replay_of(&attempt.run, ending.schedule?, until)))
+    }
+
+    fn try_near(&mut self, attempt: &Attempt) -> Result<Ending, Error> {
+        let ending = self.execute(On::First, &self.as_understood(attempt.clone()), &mut drop)?;
+        match ending.conclusion {
+            Conclusion::Rejected(why) => Err(Error::Input(why)),
+            _ => Ok(ending),
+        }
+    }
+
     /// The attempt without what a build of version 1 would refuse, if this is one.
-    fn as_understood(&self, attempt: Attempt) -> Attempt {
+    pub(super) fn as_understood(&self, attempt: Attempt) -> Attempt {
         match self.version() {
             Version::First => Attempt { until: Until::FirstFailure, horizon: None, ..attempt },
             _ => attempt,
@@ -128,75 +211,6 @@ impl Runner {
     }
 }
 
-impl Wanted<'_> {
-    fn attempt(&self, choices: Choices) -> Attempt {
-        Attempt {
-            until: Until::Failure(self.stored.failure.signature()),
-            horizon: self.stored.horizon,
-            give_up_at: self.stored.log.time + EXTRA_TIME,
-            ..Attempt::new(self.run.clone(), choices)
-        }
-    }
-
-    /// Whether the scenario's checks may rely on its nodes and steps. Correct code might fail if those were changed.
-    fn has_declared_workload(&self) -> bool {
-        self.stored.horizon.is_some()
-    }
-
-    /// The schedule, made later by a few milliseconds at first and by any amount up to a second afterwards.
-    fn moved(&self, step: u64, rng: &mut Rng) -> Attempt {
-        const EACH_MILLISECOND_UP_TO: u64 = 20;
-        let (by, slack) = match step {
-            0..=EACH_MILLISECOND_UP_TO => (Duration::from_millis(step), Duration::from_millis(100)),
-            _ => (span(rng), 4 * span(rng)),
-        };
-        let mut schedule = self.schedule.clone();
-        if !self.has_declared_workload() {
-            for decision in schedule.decisions.iter_mut() {
-                if let Decision::Step(Step {
-                    when: Trigger::At(at) | Trigger::InPlaceOf { at, .. }, ..
-                }) = decision
-                {
-                    *at = *at + by;
-                }
-            }
-        }
-        let sends = self.sends.iter().map(|send| Sending { at: send.at + by, ..*send }).collect();
-        let keep_arrivals = step > EACH_MILLISECOND_UP_TO && rng.bool();
-        self.attempt(Choices::Sketched(Sketch { schedule, sends, slack, keep_arrivals, drop_others: false }))
-    }
-
-    /// The guided strategy on the schedule's network. Every second attempt goes on twice as long, and so on.
-    fn new_schedule(&self, salt: u64) -> Attempt {
-        let absent = if self.has_declared_workload() { Vec::new() } else { self.schedule.absent.clone() };
-        let network = Schedule { absent, latency: self.schedule.latency, ..Schedule::default() };
-        let attempt = self.attempt(Choices::Search { network, salt });
-        Attempt {
-            run: Run { strategy: Strategy::Guided, ..self.run.clone() },
-            horizon: None,
-            give_up_at: attempt.give_up_at + EXTRA_TIME * ((1 << salt.trailing_zeros()) - 1),
-            ..attempt
-        }
-    }
-
-    fn whole_run(&self) -> Attempt {
-        Attempt { horizon: None, give_up_at: VirtualTime::NEVER, ..self.attempt(Choices::Strategy) }
-    }
-}
-
-/// From an eighth of a millisecond to a second, with each doubling as likely as any other.
-fn span(rng: &mut Rng) -> Duration {
-    let least = 125 << rng.u32(..13);
-    Duration::from_micros(rng.u64(least..2 * least))
-}
-
-fn sending(entry: &Entry) -> Option<Sending> {
-    let What::Send(datagram, _) = &entry.what else { return None };
-    Some(Sending {
-        id: entry.id,
-        from: datagram.from,
-        to: datagram.to?,
-        label: datagram.label,
-        at: entry.time,
-    })
+fn has_need(ending: &Ending, need: &str) -> bool {
+    ending.schedule.iter().flat_map(|schedule| schedule.decisions.iter()).any(|it| it.need() == Some(need))
 }

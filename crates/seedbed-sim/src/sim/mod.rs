@@ -93,6 +93,7 @@ impl<L: Launch> Sim<L> {
         let mut world = World::new(root, scenario.faults, strategy, host);
         world.conclusion = error.map(|error| Conclusion::Rejected(error.0));
         world.failures.until.clone_from(&attempt.until);
+        world.turns.processes.set_random_salt(attempt.random_salt);
         world.allow(scenario.faults);
         world.timeline.wake_strategy_at(VirtualTime::ZERO);
         let mut sim = Self {

@@ -9,8 +9,8 @@ use std::sync::OnceLock;
 use std::thread;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{Seeds, suggest};
-use seedbed_runner::{Build, Options, Runner};
+use seedbed_format::{Recipe, Seeds, suggest};
+use seedbed_runner::{Build, Options, Runner, recipe_of_this_test};
 
 use super::kept::Kept;
 use super::warn;
@@ -28,6 +28,8 @@ pub(super) struct Environment {
     pub build: Build,
     /// Of each scenario, by name.
     pub origins: BTreeMap<String, BuildOrigin>,
+    /// How cargo compiled the build, if it has also started it.
+    pub recipe: Option<Recipe>,
     pub kept: Kept,
     /// Where artifacts go.
     pub out: PathBuf,
@@ -40,12 +42,12 @@ pub(super) struct Environment {
 
 impl Environment {
     /// Reads it once, so that the executable is hashed once and each warning is given once.
-    pub fn get() -> Result<&'static Self, &'static String> {
+    pub fn get(compiled_in: Option<&str>) -> Result<&'static Self, &'static String> {
         static ENVIRONMENT: OnceLock<Result<Environment, String>> = OnceLock::new();
-        ENVIRONMENT.get_or_init(|| Self::read().map_err(|error| error.to_string())).as_ref()
+        ENVIRONMENT.get_or_init(|| Self::read(compiled_in).map_err(|error| error.to_string())).as_ref()
     }
 
-    fn read() -> Result<Self, Box<dyn std::error::Error>> {
+    fn read(compiled_in: Option<&str>) -> Result<Self, Box<dyn std::error::Error>> {
         for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
             if name.starts_with("SEEDBED_") && !VARIABLES.contains(&name.as_str()) {
                 warn(&format!("warning: tests do not read {name}; {}", suggest(&name, VARIABLES)));
@@ -62,7 +64,8 @@ impl Environment {
             out: target.unwrap_or(Path::new("target")).join("seedbed"),
             build,
             origins: runner.scenarios().iter().map(|one| (one.name.clone(), one.origin.clone())).collect(),
-            kept: Kept::read(&runner)?,
+            recipe: recipe_of_this_test(),
+            kept: Kept::read(&runner, compiled_in)?,
             seed: variable(SEED, Seeds::parse_one)?,
             seeds: variable(SEEDS, str::parse)?,
             jobs: variable(JOBS, str::parse)?.unwrap_or(cores.min(JOBS_DEFAULT_MAX)),

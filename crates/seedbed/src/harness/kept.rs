@@ -1,13 +1,14 @@
 //! The package's kept regressions, sorted into those that this build tries and those that nothing would, and its
 //! known failures.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::env;
 use std::path::{Path, PathBuf};
 
 use seedbed_format::{KnownFailures, Trace};
 use seedbed_runner::{Error, Package, Regressions, Runner};
 
+use super::siblings::has_no_scenario;
 use super::warn;
 
 #[derive(Default)]
@@ -18,11 +19,13 @@ pub(super) struct Kept {
     pub untried: Vec<String>,
     /// Every entry names its scenario.
     pub known: KnownFailures,
+    /// Whether each of the other targets that has files is known to have no scenario.
+    is_bare: BTreeMap<String, bool>,
 }
 
 impl Kept {
-    pub fn read(runner: &Runner) -> Result<Self, Error> {
-        let directory = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR").unwrap_or_default());
+    pub fn read(runner: &Runner, compiled_in: Option<&str>) -> Result<Self, Error> {
+        let directory = package_directory(compiled_in);
         let ours: BTreeSet<_> = runner.scenarios().iter().map(|scenario| &scenario.origin.target).collect();
         let (mut kept, mut foreign) = (Self::default(), Vec::new());
         for target in &ours {
@@ -90,10 +93,17 @@ impl Kept {
             let why =
                 format!("there is no test target `{target}`. If it was renamed, rename its directory too");
             self.complain(file, &why);
-        } else if let Ok(Trace { run, .. }) = Trace::read(file)
-            && runner.scenario(&run.scenario).is_ok()
-        {
-            // A target that has lost its last scenario has no test left to complain.
+            return;
+        }
+        let Ok(Trace { run, .. }) = Trace::read(file) else { return };
+        // A target that has lost its last scenario has no test left to complain.
+        if *self.is_bare.entry(target.into()).or_insert_with(|| has_no_scenario(package, target)) {
+            let why = format!(
+                "the test target `{target}` has no scenario. If `{}` has moved, move the file to its target's directory",
+                run.scenario
+            );
+            self.complain(file, &why);
+        } else if runner.scenario(&run.scenario).is_ok() {
             warn(&format!(
                 "warning: the kept regression {} is left to the test target `{target}`. If `{}` has moved here, \
                  move the file too.",
@@ -106,6 +116,21 @@ impl Kept {
     fn complain(&mut self, file: &Path, why: &str) {
         self.untried.push(untried(file, why));
     }
+}
+
+/// Where the package is. Cargo and nextest say so. An executable that is started by itself looks where it was compiled,
+/// and then, if it has been moved to another machine, in the current directory.
+fn package_directory(compiled_in: Option<&str>) -> PathBuf {
+    let compiled_in = compiled_in.map(PathBuf::from).filter(|directory| directory.is_dir());
+    env::var_os("CARGO_MANIFEST_DIR").map(PathBuf::from).or(compiled_in).unwrap_or_else(|| {
+        if !Regressions::exist_in(Path::new("")) {
+            warn(
+                "warning: kept regressions are not tried, if there are any, because the package's directory is not \
+                 here. Start the tests in it, or name it in CARGO_MANIFEST_DIR.",
+            );
+        }
+        PathBuf::new()
+    })
 }
 
 /// The complaint about a file that no test tries.

@@ -6,20 +6,18 @@
 
 mod environment;
 mod kept;
+mod regressions;
+mod siblings;
 
-use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::ops::Range;
 
 use seedbed_format::protocol::BuildOrigin;
-use seedbed_format::{
-    Artifact, FailureSummary, GroupId, Parameter, Plan, Seeds, Series, Strategy, Trace, Which,
-};
+use seedbed_format::{Artifact, GroupId, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
 use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
-use seedbed_runner::{Adapted, Error, Jobs, JudgedRun, Options, Runner};
+use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 
 use environment::Environment;
-use kept::Kept;
 pub use seedbed_host::{linkme, register};
 pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
 
@@ -51,6 +49,8 @@ pub fn parameters<const N: usize>(lists: [Vec<Parameter>; N]) -> Vec<Parameter> 
 pub struct Test {
     /// The scenario's name.
     pub scenario: &'static str,
+    /// The directory of its package, when it was compiled.
+    pub compiled_in: Option<&'static str>,
 }
 
 /// Why a test is red, as it is shown.
@@ -66,7 +66,7 @@ impl Test {
     /// Tries the kept regressions and then the seeds. With `fails`, expects a seed to fail that check.
     /// `path` is the test function's, starting with its crate.
     pub fn run(self, path: &str, seeds: Range<u64>, strategy: Strategy, fails: Option<&str>) {
-        conclude(|environment| {
+        conclude(self, |environment| {
             let declared =
                 Seeds::new(seeds).ok_or_else(|| Red("error: a test needs at least one seed".into()))?;
             let seeds = environment.seed.map(Seeds::only).or(environment.seeds).unwrap_or(declared);
@@ -92,62 +92,8 @@ impl Test {
     }
 
     /// Tries the kept regressions only.
-    pub fn run_regressions(self) {
-        conclude(|environment| self.try_regressions(environment, None));
-    }
-
-    /// A regression may fail the check `fails`, as the test's seeds should.
-    fn try_regressions(self, environment: &Environment, fails: Option<&str>) -> Result<(), Red> {
-        let Kept { regressions, untried, .. } = &environment.kept;
-        if !untried.is_empty() {
-            return Err(Red(untried.join("\n")));
-        }
-        for (file, trace) in regressions.iter().filter(|(_, trace)| trace.run.scenario == self.scenario) {
-            let mut runner = Runner::start(&environment.build, Options::from_environment())?;
-            let name = file.display();
-            match runner.adapt(trace, Which::Shrunk, &BTreeMap::new()) {
-                Ok(Adapted::Pass(_)) => {}
-                Ok(Adapted::Stale(_, why)) => warn(&format!(
-                    "warning: the kept regression {name} is stale: {why}, so it may no longer force its race. Undo \
-                     its fix for a moment and keep a fresh failure in its place, or delete it."
-                )),
-                Ok(Adapted::Fail(_, again)) => {
-                    self.judge_regression(environment, &again, fails, &format!("kept regression {name}"))?;
-                }
-                Ok(Adapted::FailNearby(_, again)) => {
-                    let name = format!("kept regression {name}, under a schedule near it,");
-                    self.judge_regression(environment, &again, fails, &name)?;
-                }
-                Err(Error::Input(why)) => {
-                    return Err(Red(kept::untried(
-                        file,
-                        &format!("{why}. Let the scenario accept it again"),
-                    )));
-                }
-                Err(error) => return Err(Red(format!("error: the kept regression {name}: {error}"))),
-            }
-        }
-        Ok(())
-    }
-
-    /// Judges the trace of a kept regression that did not pass. It is red, unless its failure is expected or known.
-    fn judge_regression(
-        self,
-        environment: &Environment,
-        trace: &Trace,
-        fails: Option<&str>,
-        name: &str,
-    ) -> Result<(), Red> {
-        if let Some(artifact) = trace.artifact() {
-            if fails.is_some_and(|check| FailureSummary::from(artifact).is_of(check)) {
-                return Ok(());
-            }
-            if let Some(entry) = environment.kept.known.entry_for(self.scenario, &artifact.into()) {
-                warn(&format!("KNOWN {} is in the {name} too: {}", entry.group, entry.reason));
-                return Ok(());
-            }
-        }
-        Err(Red(format!("The {name} is back.\n\n{}", self.tell(environment, trace)?)))
+    pub fn run_regressions(self, fails: Option<&str>) {
+        conclude(self, |environment| self.try_regressions(environment, fails));
     }
 
     /// Runs seeds in order, up to the first that neither passes nor has known failures only.
@@ -243,8 +189,14 @@ impl Test {
 
     /// Saves a trace with this build, and returns its story.
     fn tell(self, environment: &Environment, trace: &Trace) -> Result<String, Red> {
-        let saved = environment.build.save_with(trace, &environment.out);
-        environment.build.prune(&environment.out);
+        let trace = &Trace { recipe: trace.recipe.clone().or(environment.recipe.clone()), ..trace.clone() };
+        self.tell_with(environment, &environment.build, trace)
+    }
+
+    /// The same with another build.
+    fn tell_with(self, environment: &Environment, build: &Build, trace: &Trace) -> Result<String, Red> {
+        let saved = build.save_with(trace, &environment.out);
+        build.prune(&environment.out);
         match saved {
             Ok(file) => Ok(story(trace, Some(&file))),
             Err(error) => {
@@ -255,16 +207,24 @@ impl Test {
 
     fn rerun(self, environment: &Environment, path: &str, seed: u64) -> String {
         let BuildOrigin { package, debug, .. } = &environment.origins[self.scenario];
-        let release = if *debug { "" } else { " --release" };
-        let package = package.as_ref().map(|name| format!(" --package {name}")).unwrap_or_default();
+        let guess = Recipe { profile: (!debug).then(|| "release".into()), ..Recipe::default() };
+        let Recipe { profile, features, packages } = environment.recipe.clone().unwrap_or(guess);
+        let profile = profile.filter(|name| name != "test").map(|name| match name.as_str() {
+            "release" => "--release".into(),
+            _ => format!("--profile={name}"),
+        });
+        let own = || package.iter().flat_map(|name| ["--package".into(), name.clone()]).collect();
+        let flags = profile.into_iter().chain(packages.unwrap_or_else(own)).chain(features);
+        let flags = String::from_iter(flags.map(|flag| format!(" {}", shell_word(&flag))));
         let test = path.split_once("::").map_or(path, |(_crate, test)| test);
-        format!("SEEDBED_SEED={seed} cargo test{release}{package} -- --exact {}", shell_word(test))
+        format!("SEEDBED_SEED={seed} cargo test{flags} -- --exact {}", shell_word(test))
     }
 }
 
 /// Fails the test if `body` does. The panic hook is skipped, since its backtrace would be of this file.
-fn conclude(body: impl FnOnce(&Environment) -> Result<(), Red>) {
-    let result = Environment::get().map_err(|error| Red(format!("error: {error}"))).and_then(body);
+fn conclude(test: Test, body: impl FnOnce(&Environment) -> Result<(), Red>) {
+    let result =
+        Environment::get(test.compiled_in).map_err(|error| Red(format!("error: {error}"))).and_then(body);
     if let Err(Red(text)) = result {
         eprintln!("{}", without_ci_commands(&text));
         std::panic::resume_unwind(Box::new(text));

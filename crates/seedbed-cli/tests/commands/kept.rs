@@ -1,0 +1,37 @@
+//! Kept regressions that no ordinary test would try.
+
+use seedbed_format::Trace;
+use seedbed_runner::Regressions;
+
+use crate::fixture::Project;
+
+/// libtest's status when a test fails.
+const RED: i32 = 101;
+
+#[test]
+fn a_kept_failure_whose_target_has_lost_its_last_scenario_is_red() {
+    let project = Project::new();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    trace.run.scenario = "its_own".into();
+    Regressions::of(&project.path(""), "other").keep(&trace).unwrap();
+    project.sh("mkdir tests && touch -d @1 tests/other.rs && cargo test --no-run --test other").exits(0);
+    let test = "ln -f build target/debug/deps && target/debug/deps/build --nocapture --exact planted::lucky";
+    project.sh(test).exits(RED).says("the test target `other` has no scenario");
+    // An executable that is older than its source says nothing.
+    project.sh(&format!("touch -d tomorrow tests/other.rs && {test}")).exits(0);
+}
+
+#[test]
+fn the_kept_failures_of_an_ignored_test_are_tried() {
+    let project = Project::new();
+    project.sh(project.test("", "red").offered("keep")).exits(0);
+    project.sh("./build --nocapture planted::kept_regressions_of_red").exits(RED).says("is back");
+}
+
+#[test]
+fn an_executable_that_is_started_without_cargo_looks_in_its_own_package() {
+    let project = Project::new();
+    project.sh(project.test("", "red").offered("keep")).exits(0);
+    // The current directory is not where it was compiled, so the file here is not its own.
+    project.test("env -u CARGO_MANIFEST_DIR", "kept_regressions_of_red").exits(0);
+}

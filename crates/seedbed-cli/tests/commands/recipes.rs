@@ -1,0 +1,64 @@
+//! Changed code is compiled as the failure's build was, since a bug may need its features or its profile.
+
+use std::fs;
+
+use seedbed_format::{Recipe, Trace};
+
+use crate::fixture::Project;
+
+/// A project whose `./cargo` stands in for the compiler. It notes its arguments in `asked`, and gives `./build`.
+fn project() -> Project {
+    let project = Project::new();
+    let compiled = r#"{"target":{"name":"x","kind":["test"],"test":true},"profile":{"test":true},"features":[],"executable":"build"}"#;
+    let cargo = env!("CARGO");
+    let script = format!(
+        "#!/bin/sh\n[ $1 = test ] || exec '{cargo}' \"$@\"\necho \"$@ $SEEDBED_FEATURES\" >asked\necho '{compiled}'"
+    );
+    fs::write(project.path("script"), script).unwrap();
+    let features = "printf '[features]\\nstrict = []' >> Cargo.toml";
+    project
+        .sh(&format!("install script cargo && mkdir tests && touch tests/commands.rs && {features}"))
+        .exits(0);
+    project
+}
+
+#[test]
+fn a_failure_of_cargo_test_is_tried_again_with_its_packages_features_and_profile() {
+    let project = project();
+    // A shell called `cargo` is the test's parent, with the script `test` and cargo's flags as its arguments.
+    fs::write(
+        project.path("test"),
+        "release/deps/build --include-ignored --nocapture --exact planted::red; exit",
+    )
+    .unwrap();
+    project.sh("mkdir -p release/deps bin && ln build release/deps && ln -s /bin/sh bin/cargo").exits(0);
+    let said = project.sh("bin/cargo test --workspace -F strict").exits(101);
+    assert!(
+        said.offered("rerun").contains("cargo test --release --workspace '--features=strict' --"),
+        "{said:?}"
+    );
+
+    project.sh(&format!("CARGO=./cargo {} --adapt", said.offered("replay"))).exits(100);
+    let asked = fs::read_to_string(project.path("asked")).unwrap();
+    for flag in ["--workspace", "--features=strict", "--profile=release"] {
+        assert!(asked.contains(flag) && !asked.contains("--package"), "{asked}");
+    }
+}
+
+#[test]
+fn a_pass_confirms_nothing_while_the_features_of_the_failure_are_unknown() {
+    let project = project();
+    let file = project.catch("").1;
+    let replay =
+        |how: &str| project.sh(&format!("CARGO=./cargo seedbed replay {file} --set fixed=true {how}"));
+    replay("--adapt --shrunk").exits(106).says("which features");
+    replay("--bisect").exits(125).says("which features");
+    replay("--adapt --shrunk --package seedbed-cli").exits(0);
+
+    let recipe = Some(Recipe { features: vec!["--features=strict".into()], ..Recipe::default() });
+    let trace = Trace { recipe, ..Trace::read(&project.path(&file)).unwrap() };
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    replay("--adapt --shrunk").exits(0);
+    // Once for cargo, and once for the build to report.
+    assert_eq!(fs::read_to_string(project.path("asked")).unwrap().matches("--features=strict").count(), 2);
+}

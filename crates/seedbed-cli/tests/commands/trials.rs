@@ -1,0 +1,382 @@
+//! A stored failure on changed code fails, passes or cannot tell, and nothing takes the third for a pass. The parameter
+//! `code` stands in for the code: it names the bugs and harmless edits that the node has.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+use seedbed_format::Trace;
+use seedbed_runner::Regressions;
+use serde::{Deserialize, Serialize};
+
+use crate::fixture::{Project, Said};
+
+kinds! { Ask, Part }
+
+/// libtest's status when a test fails.
+const RED: i32 = 101;
+const SUM: u8 = 3;
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Command {
+    /// Asks a peer for its two parts, which add up to `SUM`.
+    Ask(SocketAddr),
+    /// Sends a peer a note without a label.
+    Note(SocketAddr),
+    /// Saves a record and its index.
+    Save,
+    /// Draws an id.
+    Mint,
+    Tidy,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Event {
+    Sum(u8),
+    Tidied,
+    Wrong,
+}
+
+struct Peer {
+    code: String,
+    parts: Vec<u8>,
+    has_restarted: bool,
+    noted_at: Option<VirtualTime>,
+}
+
+impl Peer {
+    fn has(&self, name: &str) -> bool {
+        self.code.split(',').any(|each| each == name)
+    }
+
+    fn take_part(&mut self, cx: &mut Context<Event>, part: u8) {
+        let is_copy = self.parts.contains(&part);
+        assert!(!(is_copy && self.has("panics-at-copy")));
+        if self.parts.len() < 2 && (!is_copy || self.has("counts-copy")) {
+            self.parts.push(part);
+            if self.parts.len() == 2 || (part == 2 && self.has("ends-at-part-2")) {
+                let has_forgotten = self.has_restarted && self.has("forgets");
+                cx.emit(&Event::Sum(if has_forgotten { 0 } else { self.parts.iter().sum() }));
+            }
+        }
+    }
+}
+
+impl Node for Peer {
+    type Config = String;
+    type Command = Command;
+    type Event = Event;
+
+    fn boot(code: &String, cx: &mut Context<Event>) -> Self {
+        if cx.read("index").is_some() && cx.read("record").is_none() {
+            cx.emit(&Event::Wrong);
+        }
+        let has_restarted = cx.read("booted").is_some();
+        cx.write("booted", b"1");
+        cx.sync(0);
+        Self { code: code.clone(), parts: Vec::new(), has_restarted, noted_at: None }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Event>, command: Command) {
+        match command {
+            Command::Ask(peer) => {
+                self.parts.clear();
+                cx.send(peer, &[0], Ask);
+            }
+            Command::Note(peer) => {
+                if self.has("greets") {
+                    cx.send(peer, b"hello", Label::NONE);
+                }
+                cx.send(peer, if self.has("longer-note") { b"note, v2" } else { b"note" }, Label::NONE);
+            }
+            Command::Save => {
+                let names = ["statistics", "record", "index"];
+                names[usize::from(!self.has("counts-saves"))..].iter().for_each(|name| cx.write(name, b"1"));
+                cx.sync(0);
+            }
+            Command::Mint => {
+                if self.has("draws-more") {
+                    cx.random::<8>();
+                }
+                if cx.random::<1>()[0] < 4 && self.has("mishandles-small-id") {
+                    cx.emit(&Event::Wrong);
+                }
+            }
+            Command::Tidy => {
+                assert!(!self.has("panics-in-command"));
+                while self.has("hangs") {
+                    std::hint::spin_loop();
+                }
+                if !self.has("stays-silent") {
+                    cx.emit(&Event::Tidied);
+                }
+            }
+        }
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
+        assert!(!self.has("panics-in-datagram"));
+        match *payload {
+            [0] => {
+                for part in if self.has("swaps-parts") { [2, 1] } else { [1, 2] } {
+                    cx.send(from, &[part], Label::new(Part).part(part, 2));
+                }
+            }
+            [part] => self.take_part(cx, part),
+            [b'n', ..] => {
+                let since = cx.now() - *self.noted_at.get_or_insert(cx.now());
+                if since > millis(200) && self.has("takes-late-note") {
+                    cx.emit(&Event::Wrong);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+fn pair(sim: &mut Sim<Peer>) -> Outcome<(NodeId, SocketAddr)> {
+    let code: String = sim.param("code")?;
+    let (ada, bob) = (sim.start("ada", code.clone()), sim.start("bob", code));
+    sim.never("nothing is wrong", event!(Event::Wrong)).over(..);
+    sim.never("the sum is right", event!(Event::Sum(sum) if *sum != SUM)).over(..);
+    Ok((ada, sim.view().address(bob)))
+}
+
+/// Shrinking leaves one client. With the others put back, its command has another id, and so have its datagrams.
+#[seedbed::scenario(faults = [duplicate], params(code = "", check = "the sum is right", roll_call = false))]
+fn crowd(sim: &mut Sim<Peer>) -> Outcome {
+    let (code, check): (String, String) = (sim.param("code")?, sim.param("check")?);
+    let server = sim.start("server", code.clone());
+    let start = |number| sim.background(format!("client{number}"), || code.clone(), VirtualTime::ZERO);
+    let clients = Vec::from_iter((0..8).filter_map(start));
+    sim.never(&check, event!(Event::Sum(sum) if *sum != SUM)).over(..);
+    clients.iter().for_each(|&client| sim.command(client, Command::Ask(sim.view().address(server))));
+    sim.run_for(secs(3))?;
+    let has_roll_call: bool = sim.param("roll_call")?;
+    sim.check("all are here", !has_roll_call || clients.len() == 8)
+}
+
+#[seedbed::scenario(faults = [duplicate, restart], params(code = ""))]
+fn sums(sim: &mut Sim<Peer>) -> Outcome {
+    let (ada, bob) = pair(sim)?;
+    for _ in 0..8 {
+        if sim.view().is_up(ada) {
+            sim.command(ada, Command::Ask(bob));
+        }
+        sim.run_for(millis(500))?;
+    }
+    Ok(())
+}
+
+/// One step of each kind, a second apart. `how` says what else happens.
+#[seedbed::scenario(params(code = "", how = ""))]
+fn steps(sim: &mut Sim<Peer>) -> Outcome {
+    let ((ada, bob), how) = (pair(sim)?, sim.param::<String>("how")?);
+    sim.command(ada, Command::Tidy);
+    sim.wait(event!(Event::Tidied)).named("it is tidy").within(secs(1))?;
+    sim.run_for(secs(1))?;
+    match how.as_str() {
+        "order" | "any" => {
+            let gate = sim.hold(packet!(Part));
+            sim.command(ada, Command::Ask(bob));
+            sim.wait(gate.caught(2)).within(secs(1))?;
+            if how == "order" {
+                sim.release_in_any_order(gate);
+            } else {
+                while sim.release_any(gate).is_some() {}
+            }
+        }
+        "crash" => {
+            sim.command(ada, Command::Save);
+            sim.restart(ada);
+        }
+        "mint" => sim.command(ada, Command::Mint),
+        _ => {
+            sim.allow(Faults::DUPLICATE);
+            sim.command(ada, Command::Note(bob));
+        }
+    }
+    sim.run_for(secs(3))
+}
+
+#[seedbed::scenario(params(code = ""))]
+fn two_panics(sim: &mut Sim<Peer>) -> Outcome {
+    let (ada, bob) = pair(sim)?;
+    sim.command(ada, Command::Ask(bob));
+    sim.run_for(secs(2))?;
+    sim.command(ada, Command::Tidy);
+    sim.run_for(secs(1))
+}
+
+/// The claim is that so many questions survive any one loss.
+#[seedbed::scenario(faults = [drop], params(questions = 1))]
+fn one_loss(sim: &mut Sim<Peer>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", String::new()), sim.start("bob", String::new()));
+    let answer = sim.watch(event!(Event::Sum(_)));
+    for _ in 0..sim.param("questions")? {
+        sim.command(ada, Command::Ask(sim.view().address(bob)));
+        sim.run_for(millis(500))?;
+    }
+    sim.wait(answer).within(secs(1)).map(drop)
+}
+
+#[seedbed::scenario]
+fn untaken_and_red(sim: &mut Sim<Peer>) -> Outcome {
+    sim.sometimes("the branch is taken", false);
+    sim.check("it is green", false)
+}
+
+/// The artifacts of the first failures of a run.
+fn failures(project: &Project, arguments: &str, count: usize) -> Vec<String> {
+    let mut failed = project.run(arguments).exits(100).all("verdict");
+    failed.retain(|verdict| verdict["outcome"] == "fail");
+    failed.sort_by_key(|verdict| verdict["run"].as_u64());
+    failed[..count].iter().map(|verdict| verdict["artifact"].as_str().unwrap().into()).collect()
+}
+
+fn failure(project: &Project, arguments: &str) -> String {
+    failures(project, &format!("{arguments} --seeds 0..2000 --fail-fast"), 1).remove(0)
+}
+
+fn adapt(project: &Project, file: &str, set: &str) -> Said {
+    project.sh(&format!("seedbed replay {file} --adapt --shrunk --build ./build --set {set}"))
+}
+
+fn bisect(project: &Project, file: &str, code: &str) -> i32 {
+    project
+        .sh(&format!("seedbed replay {file} --bisect --wall-limit 2s --build ./build --set code={code}"))
+        .status
+}
+
+/// Keeps a failure, and tries it on other code.
+fn regression(project: &Project, file: &str, code: &str) -> Said {
+    let kept = project.sh(&format!("seedbed keep {file} --json")).exits(0).last("kept");
+    let kept = kept["path"].as_str().unwrap();
+    let mut trace = Trace::read(kept.as_ref()).unwrap();
+    trace.run.parameters.insert("code".into(), code.into());
+    fs::write(kept, trace.encode()).unwrap();
+    project.test_at("", &format!("trials::kept_regressions_of_{}", trace.run.scenario))
+}
+
+/// Lists the group of a failure as known to the tests.
+fn list_as_known(project: &Project, file: &str) {
+    let trace = Trace::read(&project.path(file)).unwrap();
+    let (group, scenario) = (trace.artifact().unwrap().group(), &trace.run.scenario);
+    let path = Regressions::of(&project.path(""), "commands").known_path();
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, format!("[[known]]\ngroup = '{group}'\nreason = 'later'\nscenario = '{scenario}'"))
+        .unwrap();
+}
+
+#[test]
+fn another_failure_is_excused_only_if_it_comes_from_the_nodes_that_were_left_out() {
+    let project = Project::new();
+    for file in failures(&project, "crowd --seeds 0..100 --set code=counts-copy", 4) {
+        adapt(&project, &file, "code=panics-at-copy").exits(100);
+        adapt(&project, &file, "check=renamed").exits(100);
+        adapt(&project, &file, "code= --set roll_call=true --out fixed").exits(0);
+        project.sh("seedbed replay fixed").exits(0);
+    }
+}
+
+#[test]
+fn a_decision_that_now_names_another_thing_confirms_no_fix() {
+    let project = Project::new();
+    for (how, bug, edit) in [
+        ("order", "ends-at-part-2", "swaps-parts"),
+        ("any", "ends-at-part-2", "swaps-parts"),
+        ("crash", "", "counts-saves"),
+        ("note", "takes-late-note", "greets"),
+    ] {
+        let file = failure(&project, &format!("steps --set how={how} --set code={bug}"));
+        for which in ["--shrunk", ""] {
+            let line =
+                format!("seedbed replay {file} --adapt {which} --build ./build --set code={bug},{edit}");
+            assert_ne!(project.sh(&line).status, 0, "{how} {which}");
+        }
+        assert_eq!(bisect(&project, &file, &format!("{bug},{edit}")), 1, "{how}");
+        if !bug.is_empty() {
+            adapt(&project, &file, "code=longer-note").exits(0);
+            adapt(&project, &file, &format!("code={edit}")).exits(106).says("now ");
+        }
+    }
+}
+
+#[test]
+fn a_failure_that_needs_a_random_value_outlives_another_draw_but_not_its_fix() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
+    assert_ne!(adapt(&project, &file, "code=mishandles-small-id,draws-more").status, 0);
+    assert_eq!(bisect(&project, &file, "mishandles-small-id,draws-more"), 1);
+    adapt(&project, &file, "code=draws-more").exits(0);
+    regression(&project, &file, "mishandles-small-id,draws-more").exits(RED);
+    regression(&project, &file, "draws-more").exits(0);
+
+    let (_, mut trace) = Regressions::of(&project.path(""), "commands").load().unwrap().remove(0);
+    let luck = trace.artifact_mut().unwrap().luck.as_mut().unwrap();
+    assert!(luck.tries > 10 * luck.failures, "{luck:?}");
+    luck.failures = 0;
+    fs::write(project.path("rare"), trace.encode()).unwrap();
+    adapt(&project, "rare", "code=").exits(106).says("rare random values");
+}
+
+#[test]
+fn a_bug_that_needs_another_fault_is_not_the_stored_one() {
+    let project = Project::new();
+    let [copy, restart] =
+        ["counts-copy", "forgets"].map(|bug| failure(&project, &format!("sums --set code={bug}")));
+    assert_eq!(["forgets", "forgets,counts-copy"].map(|code| bisect(&project, &copy, code)), [0, 1]);
+    assert_eq!(["counts-copy", "forgets,counts-copy"].map(|code| bisect(&project, &restart, code)), [0, 1]);
+    list_as_known(&project, &copy);
+    regression(&project, &restart, "counts-copy").exits(0);
+    regression(&project, &restart, "forgets,counts-copy").exits(RED).says("is back");
+}
+
+#[test]
+fn a_failure_without_circumstances_is_not_one_that_has_some() {
+    let project = Project::new();
+    let [command, datagram] = ["command", "datagram"]
+        .map(|place| failure(&project, &format!("two_panics --set code=panics-in-{place}")));
+    assert_eq!(bisect(&project, &command, "panics-in-datagram"), 0);
+    list_as_known(&project, &datagram);
+    regression(&project, &command, "panics-in-datagram").exits(0).says("KNOWN");
+    regression(&project, &command, "panics-in-datagram,panics-in-command").exits(RED).says("is back");
+}
+
+#[test]
+fn code_that_never_gets_as_far_as_the_failure_is_neither_good_nor_rid_of_it() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set code=takes-late-note --out old");
+    let codes = ["", "takes-late-note", "takes-late-note,hangs", "takes-late-note,stays-silent"];
+    assert_eq!(codes.map(|code| bisect(&project, &file, code)), [0, 1, 125, 125]);
+    assert_eq!(bisect(&project, "mistyped", ""), 128);
+    project.sh(&format!("rm Cargo.toml && mkdir elsewhere && cd elsewhere && seedbed replay ../{file} --bisect --set code=")).exits(125);
+
+    project.run("steps --seed 0 --set code=takes-late-note,hangs --wall-limit 500ms --out new").exits(106);
+    let said = project.sh("seedbed compare old new --wall-limit 2s --json").exits(106).says("was not tried");
+    assert_eq!(said.last("group")["status"], "still");
+}
+
+#[test]
+fn a_regression_that_a_known_failure_keeps_from_its_race_is_red() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set code=takes-late-note");
+    list_as_known(&project, &failure(&project, "steps --set code=stays-silent"));
+    regression(&project, &file, "takes-late-note,stays-silent")
+        .exits(RED)
+        .says("fails before it gets as far");
+}
+
+#[test]
+fn a_pass_is_repeated_without_shrinking_too() {
+    Project::new().test("SEEDBED_SHRINK=false", "leaks_and_passes").exits(RED).says("DIVERGED");
+}
+
+#[test]
+fn the_search_near_a_schedule_has_no_more_faults_than_its_test() {
+    let project = Project::new();
+    project.run("one_loss --strategy exhaustive --set questions=2").exits(0);
+    for file in failures(&project, "one_loss --strategy exhaustive --seeds 0..3", 3) {
+        adapt(&project, &file, "questions=2").exits(0);
+    }
+}

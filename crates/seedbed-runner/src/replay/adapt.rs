@@ -1,0 +1,260 @@
+//! Trying a stored failure on code or parameters that may have changed.
+//!
+//! A trial fails, passes or cannot tell. That nothing failed is not enough for a pass: the schedule must have been
+//! followed as far as its failure, and must still mean what it meant.
+
+use std::collections::BTreeMap;
+
+use seedbed_format::protocol::Version;
+use seedbed_format::{
+    Artifact, Attempt, Choices, Conclusion, Ending, Evidence, Run, Schedule, StoredSchedule, Trace, Until,
+    VirtualTime, Which,
+};
+
+use super::excuse::Excuse;
+use super::nearby::Reach;
+use super::wanted::Wanted;
+use super::{Staleness, only_failures};
+use crate::confirm::{Confirmed, replay_of};
+use crate::shrink::Separation;
+use crate::{Error, Runner};
+
+/// What became of a failure's schedule under changed code or parameters.
+#[derive(Clone, Debug)]
+pub enum Adapted {
+    /// A check fails, or the two executions differ, as the trace of the changed build shows.
+    Fail(Ending, Box<Trace>),
+    /// The schedule no longer has its failure, but one near it does, as the trace shows.
+    FailNearby(Ending, Box<Trace>),
+    /// Every decision took effect, and every check held, or does with the nodes and steps that were left out.
+    Pass(Ending),
+    /// Nothing was seen to fail, but that does not show a fix.
+    Stale(Ending, Staleness),
+}
+
+impl Runner {
+    /// Applies a failure's schedule to this build, whichever it is, with some parameters changed. If the failure
+    /// does not happen, searches near the schedule for one of the same group.
+    ///
+    /// Unless this is the trace's own build, that build must first [restore](Self::restore) a digested schedule, and
+    /// should [measure the failure's luck](Self::measure_luck).
+    pub fn adapt(
+        &mut self,
+        trace: &Trace,
+        which: Which,
+        changes: &BTreeMap<String, String>,
+    ) -> Result<Adapted, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
+        let run = self.changed_run(trace, changes)?;
+        let wanted = Wanted::new(&run, artifact);
+        let applied = match self.apply(trace, artifact, which, &run)? {
+            Adapted::Pass(ending) => match self.doubt_about_pass(trace, which, &wanted)? {
+                Some(why) => Adapted::Stale(ending, why),
+                None => Adapted::Pass(ending),
+            },
+            other => other,
+        };
+        let reach = match &applied {
+            Adapted::Pass(_) => Reach::Brief,
+            Adapted::Stale(..) => Reach::Full,
+            Adapted::Fail(_, failing)
+                if failing.artifact().is_some_and(|it| !it.shrunk.fails_like(artifact.get(which))) =>
+            {
+                Reach::Full
+            }
+            Adapted::Fail(..) | Adapted::FailNearby(..) => return Ok(applied),
+        };
+        let found = match (self.search_near(&wanted, reach), applied) {
+            (Ok(Some(found)), _) => found,
+            (Err(Error::Unfinished(why)), Adapted::Pass(ending)) => {
+                return Ok(Adapted::Stale(ending, Staleness::Unfinished(why)));
+            }
+            (Ok(None) | Err(Error::Unfinished(_)), applied) => return Ok(applied),
+            (Err(error), _) => return Err(error),
+        };
+        Ok(match self.execute_twice(&found, "the schedule near it")? {
+            (ending, Evidence::Passed(_)) => Adapted::Stale(ending, Staleness::Unrepeated),
+            (ending, evidence) => Adapted::FailNearby(ending, Box::new(self.trace(&found.run, evidence))),
+        })
+    }
+
+    /// What speaks against a fix, although one of the trace's schedules fits and passes.
+    fn doubt_about_pass(
+        &mut self,
+        trace: &Trace,
+        which: Which,
+        wanted: &Wanted<'_>,
+    ) -> Result<Option<Staleness>, Error> {
+        // Only the shrunk schedule's events are stored, so only that one can show that an id now names another thing.
+        if which == Which::Original
+            && trace.digested(Which::Shrunk).is_none()
+            && let Adapted::Stale(
+                _,
+                why @ (Staleness::OtherDatagram { .. }
+                | Staleness::OtherPlace
+                | Staleness::OtherChoice { .. }),
+            ) = self.apply(trace, wanted.artifact, Which::Shrunk, wanted.run)?
+        {
+            return Ok(Some(why));
+        }
+        self.doubt_about_luck(trace, wanted)
+    }
+
+    /// Like [`adapt`](Self::adapt), without the decisions that have these numbers, counted from 1. It tries that
+    /// schedule alone, since one near it might put the decisions back.
+    pub fn adapt_without(
+        &mut self,
+        trace: &Trace,
+        which: Which,
+        changes: &BTreeMap<String, String>,
+        numbers: &[u64],
+    ) -> Result<Adapted, Error> {
+        let mut artifact =
+            trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?.clone();
+        let schedule = self.schedule(trace, artifact.get(which))?;
+        let count = schedule.decisions.len() as u64;
+        if let Some(number) = numbers.iter().find(|&number| !(1..=count).contains(number)) {
+            return Err(Error::Input(format!(
+                "there is no decision {number}; the schedule has {count}, and the first is number 1"
+            )));
+        }
+        let kept = schedule.decisions.stream().zip(1..).filter(|(_, number)| !numbers.contains(number));
+        let decisions = kept.map(|(decision, _)| decision).collect();
+        artifact.get_mut(which).schedule = StoredSchedule::Whole(Schedule { decisions, ..schedule });
+        let run = self.changed_run(trace, changes)?;
+        self.apply(trace, &artifact, which, &run)
+    }
+
+    /// An ordinary trace of what an adaptation of `trace` with these changes executed.
+    pub fn adapted_trace(
+        &mut self,
+        trace: &Trace,
+        changes: &BTreeMap<String, String>,
+        adapted: &Adapted,
+    ) -> Result<Trace, Error> {
+        let ending = match adapted {
+            Adapted::Fail(_, failing) | Adapted::FailNearby(_, failing) => return Ok(*failing.clone()),
+            Adapted::Pass(ending) | Adapted::Stale(ending, _) => ending,
+        };
+        // These are the decisions that took effect, with the declared steps that the failure never reached.
+        let Some(schedule) = ending.schedule.clone() else {
+            return Err(Error::Input("the build does not report the schedule of a pass".into()));
+        };
+        let run = self.changed_run(trace, changes)?;
+        let replay = Attempt::new(run.clone(), Choices::Recorded(schedule.clone()));
+        let (_, evidence) = self.execute_twice(&replay, "the adapted schedule")?;
+        let schedule = matches!(evidence, Evidence::Passed(_)).then_some(schedule);
+        Ok(Trace { schedule, ..self.trace(&run, evidence) })
+    }
+
+    pub(super) fn changed_run(
+        &mut self,
+        trace: &Trace,
+        changes: &BTreeMap<String, String>,
+    ) -> Result<Run, Error> {
+        self.adopt_limits(trace);
+        let mut run = trace.run.clone();
+        run.parameters.extend(changes.clone());
+        self.check_names(&run.scenario, run.parameters.keys())?;
+        Ok(run)
+    }
+
+    /// Whether this build has the bug of a trace's failure, as far as its shrunk schedule and a search near that show.
+    /// Failures of other groups do not count. If that cannot be told, the error is [`Error::Undecided`].
+    pub fn can_reproduce(&mut self, trace: &Trace) -> Result<bool, Error> {
+        self.fails_within(trace, Reach::Full)
+    }
+
+    /// The same under its shrunk schedule, with at most the timing changed.
+    pub fn fails_in_same_race(&mut self, trace: &Trace) -> Result<bool, Error> {
+        self.fails_within(trace, Reach::Moved)
+    }
+
+    fn fails_within(&mut self, trace: &Trace, reach: Reach) -> Result<bool, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
+        let run = self.changed_run(trace, &BTreeMap::new())?;
+        let wanted = Wanted::new(&run, artifact);
+        let mut fails = || {
+            if self.search_near(&wanted, reach)?.is_some() {
+                return Ok(true);
+            }
+            let doubt = match self.obstacle(&wanted)? {
+                None if reach == Reach::Full => self.doubt_about_luck(trace, &wanted)?,
+                obstacle => obstacle,
+            };
+            match doubt {
+                None => Ok(false),
+                Some(Staleness::OtherValues) => Ok(true),
+                Some(why) => Err(Error::Undecided(why)),
+            }
+        };
+        fails().map_err(|error| match error {
+            Error::Unfinished(why) => Error::Undecided(Staleness::Unfinished(why)),
+            other => other,
+        })
+    }
+
+    /// Every failure that the shrunk schedule of `trace` has on this build, each shrunk and so in its own group. If the
+    /// schedule is stale, or they keep it from getting as far as its own failure, the error is [`Error::Undecided`].
+    pub fn failures_under(&mut self, trace: &Trace) -> Result<Vec<Trace>, Error> {
+        let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
+        let run = self.changed_run(trace, &BTreeMap::new())?;
+        let wanted = Wanted::new(&run, artifact);
+        if let Some(why) = self.obstacle(&wanted)? {
+            return Err(Error::Undecided(why));
+        }
+        let whole = Attempt { until: Until::End, give_up_at: VirtualTime::NEVER, ..wanted.itself() };
+        let ending = self.attempt(&whole, drop)?;
+        if let Some(why) = self.staleness(artifact, Which::Shrunk, &whole, &ending)? {
+            return Err(Error::Undecided(why));
+        }
+        let Conclusion::Failed(failures) = ending.conclusion else { return Ok(Vec::new()) };
+        let mut traces = Vec::new();
+        for (place, failure) in failures.iter().enumerate() {
+            let attempt = Attempt { until: Until::reaching(failure, place > 0), ..whole.clone() };
+            let ending = self.attempt(&attempt, drop)?;
+            if self.excuse(&attempt, &ending, &artifact.shrunk)? != Excuse::None {
+                continue;
+            }
+            let mut separation = Separation { budget: self.options.shrink_budget, ..Separation::default() };
+            let evidence = match self.confirm(&attempt, &ending, Some(&mut separation))? {
+                Confirmed::Failure(artifact) => Evidence::failed(*artifact),
+                Confirmed::Diverged(divergence) => Evidence::Diverged(divergence),
+            };
+            traces.push(self.trace(&run, evidence));
+        }
+        Ok(traces)
+    }
+
+    /// Executes `run` under one of the schedules of `artifact`, which is the first of `trace`.
+    fn apply(
+        &mut self,
+        trace: &Trace,
+        artifact: &Artifact,
+        which: Which,
+        run: &Run,
+    ) -> Result<Adapted, Error> {
+        let recorded = artifact.get(which);
+        let schedule = self.schedule(trace, recorded)?;
+        let horizon = recorded.horizon.filter(|_| self.version() != Version::First);
+        let attempt = Attempt { horizon, ..replay_of(run, schedule.clone(), recorded.until.clone()) };
+        let (ending, evidence) = self.execute_twice(&attempt, "the adapted schedule")?;
+        self.print_attempt(&attempt, Some(ending.log_hash))?;
+        let passed = match &evidence {
+            // A build of version 1 reports only the schedule of a failure.
+            Evidence::Passed(_) => {
+                Ending { schedule: ending.schedule.clone().or(Some(schedule)), ..ending.clone() }
+            }
+            Evidence::Failed(_) => match self.excuse(&attempt, &ending, recorded)? {
+                Excuse::LeftOut(whole) => *whole,
+                Excuse::Unclear(whole, why) => return Ok(Adapted::Stale(*whole, why)),
+                Excuse::None => return Ok(Adapted::Fail(ending, Box::new(self.trace(run, evidence)))),
+            },
+            _ => return Ok(Adapted::Fail(ending, Box::new(self.trace(run, evidence)))),
+        };
+        Ok(match self.staleness(artifact, which, &attempt, &ending)? {
+            Some(why) => Adapted::Stale(passed, why),
+            None => Adapted::Pass(passed),
+        })
+    }
+}

@@ -1,0 +1,76 @@
+//! Whether a check that fails under a shrunk schedule does so only because the schedule leaves things out.
+//!
+//! While the bug ended every attempt early, the shrinker could not learn which nodes and declared steps the later
+//! checks need. So correct code may fail one of those.
+
+use seedbed_format::log::Filter;
+use seedbed_format::schedule::{Action, Decision, Step};
+use seedbed_format::{Attempt, Choices, Conclusion, Ending, Failure, Horizon, Reproduction, Schedule};
+
+use super::Staleness;
+use crate::{Error, Runner};
+
+/// The checks that correct code passes whatever is left out.
+const UNCONDITIONAL: [&str; 3] = [Failure::NO_PANIC, Failure::NO_ESCAPE, Failure::NO_DEADLOCK];
+
+/// What to make of a failure under an adapted schedule. An ending is the pass of the schedule with everything put back.
+#[derive(PartialEq)]
+pub(super) enum Excuse {
+    /// The failure counts.
+    None,
+    /// It comes from what the schedule leaves out.
+    LeftOut(Box<Ending>),
+    /// It may come from that, or from the schedule's faults.
+    Unclear(Box<Ending>, Staleness),
+}
+
+impl Runner {
+    /// Judges the failure at which `adapted`, a replay of `own`, stopped.
+    pub(super) fn excuse(
+        &mut self,
+        adapted: &Attempt,
+        ending: &Ending,
+        own: &Reproduction,
+    ) -> Result<Excuse, Error> {
+        let (Some(schedule), Some(failure)) = (adapted.choices.schedule(), ending.conclusion.failure())
+        else {
+            return Ok(Excuse::None);
+        };
+        // The shrinker saw every check hold up to the schedule's own failure.
+        let is_later = ending.time > own.log.time;
+        let is_conditional = (&failure.check, &failure.cause) != (&own.failure.check, &own.failure.cause)
+            && !UNCONDITIONAL.contains(&failure.check.as_str());
+        if !is_later || !is_conditional || adapted.horizon.is_none() {
+            return Ok(Excuse::None);
+        }
+        let whole = Attempt {
+            choices: Choices::Recorded(Schedule { absent: Vec::new(), ..schedule.clone() }),
+            horizon: Some(Horizon::default()),
+            log: Some(Filter { indices: 0..0, ..Filter::default() }),
+            ..adapted.clone()
+        };
+        let whole = Box::new(self.attempt(&whole, drop)?);
+        if whole.conclusion != Conclusion::Passed {
+            return Ok(Excuse::None);
+        }
+        if whole.unmatched <= ending.unmatched {
+            return Ok(Excuse::LeftOut(whole));
+        }
+        // What was put back changed the ids of events, so it may pass only because the faults missed them.
+        let decisions = schedule.decisions.stream().filter(is_workload).collect();
+        let calm = Attempt {
+            choices: Choices::Recorded(Schedule { decisions, ..schedule.clone() }),
+            ..adapted.clone()
+        };
+        let without_faults = self.attempt(&calm, drop)?;
+        Ok(if without_faults.conclusion.failure().is_some_and(|it| it.signature() == failure.signature()) {
+            Excuse::LeftOut(whole)
+        } else {
+            Excuse::Unclear(whole, Staleness::LeftOut(failure.check.clone()))
+        })
+    }
+}
+
+fn is_workload(decision: &Decision) -> bool {
+    matches!(decision, Decision::Choice { .. } | Decision::Step(Step { action: Action::Prompt(_), .. }))
+}

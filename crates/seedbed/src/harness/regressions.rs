@@ -1,0 +1,124 @@
+//! Trying a scenario's kept regressions. One that fails is red, and so is one that no longer guards anything.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use seedbed_format::schedule::{Decision, Point};
+use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
+use seedbed_runner::{Adapted, Build, Error, Options, Runner, Staleness, Target};
+
+use super::environment::Environment;
+use super::kept::{self, Kept};
+use super::{Red, Test, warn};
+
+/// One kept regression, and the test that tries it.
+struct Regression<'a> {
+    test: Test,
+    environment: &'a Environment,
+    /// The check that it may fail, as the test's seeds should.
+    fails: Option<&'a str>,
+    file: &'a Path,
+    trace: &'a Trace,
+    artifact: &'a Artifact,
+}
+
+impl Test {
+    pub(super) fn try_regressions(self, environment: &Environment, fails: Option<&str>) -> Result<(), Red> {
+        let Kept { regressions, untried, .. } = &environment.kept;
+        if !untried.is_empty() {
+            return Err(Red(untried.join("\n")));
+        }
+        for (file, trace) in regressions.iter().filter(|(_, trace)| trace.run.scenario == self.scenario) {
+            let artifact = trace.artifact().ok_or_else(|| Red(kept::untried(file, "it holds no failure")))?;
+            let regression = Regression { test: self, environment, fails, file, trace, artifact };
+            match regression.find_fault() {
+                Ok(None) => {}
+                Ok(Some(red)) => return Err(red),
+                Err(Error::Undecided(why)) => return Err(regression.stale(&why)),
+                Err(Error::Input(why)) => {
+                    return Err(Red(kept::untried(
+                        file,
+                        &format!("{why}. Let the scenario accept it again"),
+                    )));
+                }
+                Err(error) => {
+                    return Err(Red(format!("error: the kept regression {}: {error}", file.display())));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Regression<'_> {
+    /// Why it turns its test red, if it does.
+    fn find_fault(&self) -> Result<Option<Red>, Error> {
+        let build = self.build()?;
+        let mut runner = Runner::start(&build, Options::from_environment())?;
+        let (again, place) = match runner.adapt(self.trace, Which::Shrunk, &BTreeMap::new())? {
+            Adapted::Pass(_) => return Ok(None),
+            Adapted::Stale(_, why) => return Err(Error::Undecided(why)),
+            Adapted::Fail(_, again) => (again, ""),
+            Adapted::FailNearby(_, again) => (again, ", under a schedule near it,"),
+        };
+        if let Some(failed) =
+            again.artifact().filter(|failed| failed.shrunk.fails_like(&self.artifact.shrunk))
+        {
+            // Its schedule is not shrunk, so the kept one says better which fault it needs.
+            let is_excused = self.excuses(self.artifact) || self.excuses(failed);
+            return Ok((!is_excused).then(|| self.red(&build, &again, &format!("{place} is back"))));
+        }
+        let may_be_excused =
+            self.fails.is_some() || !self.environment.kept.known.of_scenario(self.test.scenario).0.is_empty();
+        let others = match again.artifact() {
+            Some(_) if may_be_excused => runner.failures_under(self.trace)?,
+            _ => vec![*again],
+        };
+        let new = others.iter().find(|other| !other.artifact().is_some_and(|failed| self.excuses(failed)));
+        Ok(new.map(|other| self.red(&build, other, " fails in another way")))
+    }
+
+    /// This executable, unless the schedule preempts a thread between basic blocks. Only seedbed's own builds have those points.
+    fn build(&self) -> Result<Build, Error> {
+        let origin = &self.environment.origins[self.test.scenario];
+        let mut decisions =
+            self.artifact.shrunk.schedule.whole().into_iter().flat_map(|it| it.decisions.iter());
+        let needs_blocks =
+            decisions.any(|it| matches!(it, Decision::Stall { stall, .. } if stall.point == Point::Block));
+        if !needs_blocks || origin.features.is_some() {
+            return Ok(self.environment.build.clone());
+        }
+        let features = self.trace.recipe.iter().flat_map(|recipe| recipe.features.clone()).collect();
+        Target::from(origin.clone()).compile_as(&Recipe { features, ..Recipe::default() })
+    }
+
+    /// Whether a failure is expected or known.
+    fn excuses(&self, artifact: &Artifact) -> bool {
+        let failure = FailureSummary::from(artifact);
+        if self.fails.is_some_and(|check| failure.is_of(check)) {
+            return true;
+        }
+        let entry = self.environment.kept.known.entry_for(self.test.scenario, &failure);
+        let name = self.file.display();
+        entry
+            .inspect(|it| {
+                warn(&format!("KNOWN {} is in the kept regression {name} too: {}", it.group, it.reason))
+            })
+            .is_some()
+    }
+
+    fn red(&self, build: &Build, trace: &Trace, what: &str) -> Red {
+        let recipe = trace.recipe.clone().or(self.environment.recipe.clone());
+        let story = self.test.tell_with(self.environment, build, &Trace { recipe, ..trace.clone() });
+        let story = story.unwrap_or_else(|Red(text)| text);
+        Red(format!("The kept regression {}{what}.\n\n{story}", self.file.display()))
+    }
+
+    fn stale(&self, why: &Staleness) -> Red {
+        Red(format!(
+            "error: the kept regression {} is stale: {why}. It cannot show that its bug is gone. Undo its fix for a \
+             moment and keep a fresh failure in its place, or delete the file.",
+            self.file.display()
+        ))
+    }
+}

@@ -385,6 +385,11 @@ pub struct Coverage {
     pub search: Option<SearchSummary>,
 }
 
+impl Coverage {
+    /// The situation in which code has asked the processor for a number that no other execution gets.
+    pub const HARDWARE_ENTROPY: &str = "the processor's entropy";
+}
+
 /// A conversation among a few nodes, described so that it can be had without the others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {

@@ -28,11 +28,10 @@ impl Checker for LookupFindsClosest {
 fn judge(node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History, findings: &mut Findings) {
     let member = &history[node];
     let Profile { request_deadline, lookup_deadline, .. } = member.profile;
-    // Waiting on dead nodes can use up a lookup's time. It need start no request that could end after its deadline.
-    if member.unpaused(history.now) + request_deadline >= lookup.due && !lookup.unanswered.is_empty() {
+    if member.has_run_out_of_time(lookup, history.now) {
         return;
     }
-    // So can faults, and a node's own clock runs on while it is paused.
+    // Faults can use up its time too, and a node's own clock runs on while it is paused.
     if !lookup.calm && history.now + request_deadline >= lookup.started + lookup_deadline {
         return;
     }

@@ -30,6 +30,7 @@ impl Checker for LookupRecall {
         if let Observation::LookupOver { node, lookup, found } = seen
             && lookup.calm
             && lookup.is_commanded
+            && !history[node].has_run_out_of_time(lookup, history.now)
             && Rule::LookupRecall.judges(&history[node].profile)
         {
             self.add(node, lookup, found, history);
@@ -137,5 +138,18 @@ mod tests {
         let mut fixture = lookups(BOB, &[BOB, DEE]);
         look_up_often(&mut fixture, &[DEE]);
         fixture.fails(MISSED);
+    }
+
+    #[test]
+    fn a_lookup_whose_time_ran_out_on_dead_nodes_does_not_count() {
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.store(ADA, DEE, 1).store(DEE, BOB, 1).calm();
+        for lookup in (0..64).map(LookupId) {
+            fixture.emit(ADA, Event::LookupStarted { lookup, ticket: Some(Ticket(1)), target: tag(BOB) });
+            let request = fixture.ask_for(lookup, ADA, CAL);
+            fixture.end(request, Reply::Missing).wait(LOOKUP_DEADLINE - REQUEST_DEADLINE);
+            fixture.emit(ADA, Event::LookupEnded { lookup, found: records([]) });
+        }
+        fixture.undecided();
     }
 }

@@ -264,6 +264,13 @@ impl Member {
             || self.wire.has_sent_to(peer, now)
     }
 
+    /// Whether waiting on dead nodes may have used up a lookup's time. It need start no request that could end after
+    /// its deadline.
+    pub fn has_run_out_of_time(&self, lookup: &Lookup, now: VirtualTime) -> bool {
+        self.unpaused(now) + self.profile.request_deadline >= lookup.due
+            && (!lookup.unanswered.is_empty() || !self.profile.reports.shows_lookup_requests())
+    }
+
     /// Notes that a lookup has made a request or ended one, if `origin` is an open lookup, and returns it.
     pub(super) fn active_lookup(&mut self, origin: Origin, now: VirtualTime) -> Option<&mut Lookup> {
         let unpaused = self.unpaused(now);

@@ -11,5 +11,5 @@ Status: fixed
 **Fix.** The run is marked as cut short, and the reason names the check, so a list of known failures gives 106. A later failure whose repeat has
 another log is a divergence. It costs nothing.
 
-**Test.** `no_failure_is_reported_without_a_replay_or_dropped_because_it_does_not_recur` for the divergence. The tester's case was wrong before and is
-right now.
+**Test.** `a_later_failure_whose_replay_dies_is_named`, and `no_failure_is_reported_without_a_replay_or_dropped_because_it_does_not_recur`. The tester's case was
+right after this fix. [K43](K43-replay-needs-memory.md) then let its replay finish, which broke a control that expects it not to; a copy accepts either.

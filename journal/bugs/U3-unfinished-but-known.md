@@ -18,8 +18,11 @@ failure. It may be only the result of the lines that never ran, such as a `heal`
 cannot be judged soundly, and the report names their windows instead. A missing witness might have been brought by the rest of the scenario. A window
 with no end has none to be judged to. And after an escape, a runaway or a panic in the scenario's code, the process may be half way through a call.
 
+The first version named only those. The tester's case stayed wrong: its window ran to its end and held, because the line that provokes the violation came after
+the missed wait. So the report names every window that outlasted the scenario without a violation.
+
 It costs one more execution for a run that misses a wait while a window is open, and long runs are now followed to their end.
 
 **Test.** `a_known_failure_does_not_excuse_a_run_that_later_dies`, `a_failure_long_after_a_known_one_is_found_and_the_counts_are_of_the_whole_run`,
-`a_known_missed_wait_is_green_only_if_the_open_windows_hold`, and `open_windows_are_judged_after_a_missed_wait_and_those_that_cannot_be_are_named`.
+`a_known_missed_wait_is_green_only_if_the_open_windows_hold`, and `open_windows_are_judged_after_a_missed_wait_and_those_that_hold_are_named`.
 The independent model of scenarios has the new rule too.

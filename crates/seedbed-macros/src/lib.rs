@@ -3,6 +3,7 @@
 
 #![forbid(unsafe_code)]
 
+mod helpers;
 mod options;
 mod sometimes;
 mod strategy;
@@ -70,6 +71,9 @@ fn as_test(options: Options, mut function: ItemFn) -> Result<Tokens> {
     let (test, path) = (describe(&options), ident.to_string());
     let seeds = options.seeds.map_or(quote!(::seedbed::harness::SEEDS_DEFAULT), |seeds| quote!(#seeds));
     let strategy = match options.strategy {
+        _ if options.has_two_strategies => quote! {
+            ::core::option::Option::None.expect("`exhaustive` is a strategy, so give only one of it and `strategy`")
+        },
         Some(name) => strategy::name_of(&name),
         None => quote!(::core::default::Default::default()),
     };
@@ -133,7 +137,8 @@ fn describe(Options { name, .. }: &Options) -> Tokens {
 fn register(options: &Options, function: &ItemFn) -> Tokens {
     let Options { name, faults, parameters, inherited, sometimes: declared, .. } = options;
     let ident = &function.sig.ident;
-    let found = sometimes::names(function.block.to_token_stream());
+    let found =
+        sometimes::names(function.block.to_token_stream().into_iter().chain(helpers::of(function)).collect());
     let body = quote_spanned! {function.sig.span()=>
         |stage| stage.play_expecting(&[#(#declared,)* #(#found),*], #ident)
     };

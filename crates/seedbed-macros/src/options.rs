@@ -23,6 +23,8 @@ pub(crate) struct Options {
     pub faults: Vec<TokenStream>,
     /// The name of a built-in strategy, or of a function that has `#[seedbed::strategy]`.
     pub strategy: Option<Ident>,
+    /// Whether both `exhaustive` and `strategy` are given. That turns this test red, and leaves the others to run.
+    pub has_two_strategies: bool,
     /// Names and defaults.
     pub parameters: Vec<(String, Expr)>,
     /// Lists of parameters that are declared elsewhere.
@@ -46,9 +48,7 @@ impl Options {
                 return Err(meta.error(format!("`{key}` is given twice")));
             }
             let is_strategy = |key: &String| key == "strategy" || key == "exhaustive";
-            if is_strategy(&key) && given.iter().any(is_strategy) {
-                return Err(meta.error("`exhaustive` is a strategy, so give only one of it and `strategy`"));
-            }
+            options.has_two_strategies |= is_strategy(&key) && given.iter().any(is_strategy);
             options.set(&key, &meta)?;
             given.push(key);
             Ok(())
@@ -147,12 +147,4 @@ mod tests {
         assert_eq!(error(quote!(seeds = 3, seeds = 4)), "`seeds` is given twice");
         assert_eq!(error(quote!(params(nodes = 1, nodes = 2))), "`nodes` is declared twice");
     }
-}
-
-#[cfg(test)]
-#[::core::prelude::v1::test]
-fn a_test_has_one_strategy() {
-    let parse = |options| Options::parse(options, &Ident::new("test", Span::call_site())).is_ok();
-    assert!(parse(quote!(exhaustive, seeds = 2)));
-    assert!(!parse(quote!(exhaustive, strategy = pct)) && !parse(quote!(strategy = pct, exhaustive)));
 }

@@ -76,25 +76,33 @@ impl Jobs {
                     })?;
                     repeats.check(&mut runner, index, judged, None)?
                 } else {
-                    repeats.run(&mut runner, index, &run)?
+                    match repeats.run(&mut runner, index, &run) {
+                        // An earlier seed may yet fail, and then this one would not have been run with one job.
+                        Err(error) if self.fail_fast => {
+                            next.store(plan.len(), Ordering::Relaxed);
+                            return sender.send(Ok((index, Err(error)))).map_err(|_| Error::Cancelled);
+                        }
+                        other => other?,
+                    }
                 };
                 runner.print_run(&judged.trace)?;
                 if self.stops_at(&judged) {
                     next.store(plan.len(), Ordering::Relaxed);
                 }
-                sender.send(Ok((index, judged))).map_err(|_| Error::Cancelled)?;
+                sender.send(Ok((index, Ok(judged)))).map_err(|_| Error::Cancelled)?;
             }
         };
         let collect = move || {
             let mut early = BTreeMap::new();
             let mut delivered = 0;
             for result in results {
-                let (index, judged) = result?;
+                let (index, judged): (u64, Result<_, Error>) = result?;
                 early.insert(index, judged);
                 while let Some(first) =
                     early.first_entry().filter(|e| !self.fail_fast || *e.key() == delivered)
                 {
                     let (index, judged) = first.remove_entry();
+                    let judged: JudgedRun = judged?;
                     let stop = self.stops_at(&judged);
                     on_verdict(index, judged)?;
                     if stop {

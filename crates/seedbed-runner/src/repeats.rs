@@ -97,9 +97,20 @@ impl Runner {
         self.compare(pass, &self.unshared(Execution::new("its audit", &pass.attempt, &ending)))
     }
 
+    /// Repeats a pass with sharing off if it is short, as an [audit](Self::audit) does. This is for an audit that has
+    /// executed the run anew.
+    pub fn check_short_pass(&mut self, judged: JudgedRun) -> Result<JudgedRun, Error> {
+        let is_short = judged.trace.log().is_some_and(|log| is_short(judged.verdict.cpu, log));
+        if is_short { self.check_pass(judged, None) } else { Ok(judged) }
+    }
+
     /// Compares a pass with a repeat of its run, which is executed now unless it is given. The verdict becomes
     /// `diverged` if their logs differ, and `inconclusive` if no repeat finishes. Any other verdict is left as it is.
-    pub fn check_pass(&mut self, judged: JudgedRun, mut repeat: Option<Ending>) -> Result<JudgedRun, Error> {
+    pub(crate) fn check_pass(
+        &mut self,
+        judged: JudgedRun,
+        mut repeat: Option<Ending>,
+    ) -> Result<JudgedRun, Error> {
         let Some(log) = judged.trace.log().filter(|_| judged.verdict.outcome == RunOutcome::Pass) else {
             return Ok(judged);
         };

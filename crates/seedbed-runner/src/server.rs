@@ -19,8 +19,9 @@ use crate::{Build, Error, Options};
 const START_MIN: Duration = Duration::from_secs(10);
 const START_DEFAULT: Duration = Duration::from_secs(30);
 /// A build enforces an attempt's limits itself, and reports progress meanwhile. It is given up if it says nothing for this
-/// much longer than those limits.
+/// much longer than those limits. An old build reports no progress, so it is taken to get only a share of a core.
 const SILENCE_MARGIN: Duration = Duration::from_secs(30);
+const SHARERS_OF_A_CORE: u32 = 10;
 
 /// Stops, from any thread, every runner whose [`Options`] hold a clone of it.
 ///
@@ -131,7 +132,8 @@ impl Server {
         on_entry: &mut dyn FnMut(Entry),
         on_progress: impl FnMut(VirtualTime),
     ) -> Result<AttemptResult, ProtocolError> {
-        let patience = terms.limits.cpu.saturating_add(terms.limits.stuck).saturating_add(SILENCE_MARGIN);
+        let computing = terms.limits.cpu.saturating_mul(SHARERS_OF_A_CORE);
+        let patience = computing.saturating_add(terms.limits.stuck).saturating_add(SILENCE_MARGIN);
         (self.requests.patience, self.replies.get_mut().patience) = (patience, patience);
         protocol::send_attempt(&mut self.requests, self.version, terms, attempt)?;
         protocol::receive_result(&mut self.replies, on_entry, on_progress)

@@ -254,3 +254,28 @@ fn a_known_missed_wait_is_green_only_if_the_open_windows_hold() {
     let said = run("--known known.toml --set later=1").exits(100);
     replay_all(&project, &said, "--shrunk");
 }
+
+/// Fails twice. In between, a real coin decides whether it runs out of memory, which leaves no trace in the log.
+#[seedbed::scenario]
+fn may_die_between(sim: &mut Sim<Servant>) -> Outcome {
+    let node = sim.start("ada", ());
+    sim.never("says 0", event!(0)).over(..);
+    sim.command(node, Order::Say(0));
+    sim.run_for(secs(1))?;
+    black_box(Vec::<u8>::with_capacity((crate::planted::hardware_random() as usize & 1) * (1000 << 20)));
+    sim.check("adds up", false)
+}
+
+#[test]
+fn a_later_failure_whose_replay_dies_is_named() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let options = Options { shrink_budget: 0, memory_limit: 100 << 20, ..Options::default() };
+    let (mut runner, run) =
+        (Runner::start(&build, options).unwrap(), Series::new("may_die_between", Seeds::only(0)).run(0));
+    // Three runs in eight have such a replay, so 100 runs all but surely have one.
+    let is_named = (0..100).map(|_| runner.run(&run).unwrap().verdict).any(|verdict| {
+        assert!(verdict.failures.len() == 2 || verdict.shortfall().is_some(), "{verdict:?}");
+        verdict.shortfall().is_some_and(|why| why.contains("the check `adds up` failed too"))
+    });
+    assert!(is_named);
+}

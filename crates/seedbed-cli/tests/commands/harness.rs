@@ -59,7 +59,8 @@ fn sometimes_must_hold_for_a_seed_of_the_range_but_not_for_one_chosen_seed() {
 fn a_sometimes_that_no_run_reaches_is_unmet() {
     let project = Project::new();
     project.test("", "untaken").exits(RED).says("the branch is taken").says("a helper is called");
-    project.run("untaken --seeds 0..3").exits(100).says("the branch is taken");
+    let unmet = &project.run("untaken --seeds 0..3").exits(100).last("summary")["unmet"];
+    assert_eq!(*unmet, serde_json::json!(["a helper is called", "a retry completes", "the branch is taken"]));
 }
 
 #[test]
@@ -130,6 +131,16 @@ fn a_test_that_should_fail_tries_its_kept_failures_too() {
 }
 
 #[test]
+fn artifacts_go_to_a_target_directory_that_cargo_did_not_make() {
+    let project = Project::new();
+    let script = "rm CACHEDIR.TAG && mkdir -p member volume/debug/deps && ln build volume/debug/deps && cd member && \
+                  ../volume/debug/deps/build --include-ignored --nocapture --exact planted::red";
+    let said = project.sh(script).exits(RED);
+    assert!(project.path("volume/seedbed/builds").exists());
+    project.sh(said.offered("replay")).exits(100);
+}
+
+#[test]
 fn old_builds_are_pruned_unless_the_user_chose_the_directory() {
     let project = Project::new();
     let litter = "mkdir -p $d/builds && for n in $(seq 30); do touch -d @$n $d/builds/$n; done";
@@ -153,6 +164,11 @@ fn no_build_is_pruned_while_an_artifact_needs_it_or_while_it_is_being_copied() {
     project.sh("seedbed run duplicate --build ./next --strategy dense --seeds 0..300 --fail-fast").exits(100);
     assert_eq!(fs::read_dir(project.path("target/seedbed/builds")).unwrap().count(), 20 + 1 + 30);
     project.sh(said.offered("replay")).exits(100);
+}
+
+#[test]
+fn a_test_has_one_strategy() {
+    Project::new().test("", "undecided").exits(RED).says("give only one");
 }
 
 #[test]

@@ -185,6 +185,12 @@ fn never_caught(sim: &mut Sim<Asker>) -> Outcome {
     ask(sim, Flaw::None, true, 1)
 }
 
+#[seedbed::test(exhaustive, strategy = pct)]
+#[ignore = "red on purpose; `harness` runs it"]
+fn undecided(sim: &mut Sim<Asker>) -> Outcome {
+    ask(sim, Flaw::None, true, 1)
+}
+
 #[seedbed::test(seeds = 3, fails = "few answers")]
 #[ignore = "red on purpose; `harness` runs it"]
 fn misspelt(sim: &mut Sim<Asker>) -> Outcome {

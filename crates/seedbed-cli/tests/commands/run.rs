@@ -140,3 +140,12 @@ fn a_scenario_has_the_time_limit_that_it_asks_for_unless_the_command_gives_anoth
     project.run("hasty --seed 0").exits(106).says("1ms");
     project.run("hasty --seed 0 --wall-limit 90s").exits(0);
 }
+
+#[test]
+fn an_error_in_a_later_seed_does_not_overtake_a_failure() {
+    Project::new().run("rejects_later_seeds --seeds 0..2 --fail-fast --jobs 2").exits(100);
+    Project::new()
+        .run("rejects_later_seeds --seeds 1..3 --fail-fast --jobs 2")
+        .exits(2)
+        .says("makes no sense");
+}

@@ -182,6 +182,9 @@ fn not_started(build: &Path, error: ProtocolError) -> JobResult {
 
 fn run(runner: &mut Runner, lease: &Lease, alarm: impl Fn(&FailureAlarm)) -> Result<JobResult, Error> {
     let mut judged = runner.try_run_with_alarm(&lease.run, alarm)?;
+    if lease.job.is_audit() {
+        judged = runner.check_short_pass(judged)?;
+    }
     if judged.file.len() > TRACE_BYTES_MAX {
         let (outcome, size) = (judged.verdict.outcome, judged.file.len());
         let reason = format!(

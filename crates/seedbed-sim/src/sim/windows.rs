@@ -157,7 +157,7 @@ struct Guard<E> {
     witnesses: Vec<Test<E>>,
     length: Duration,
     phase: Phase<E>,
-    /// Whether it closed without a witness after a failure had ended the scenario.
+    /// Whether it closed without a violation after a failure had ended the scenario.
     is_unjudged: bool,
     /// Whether its opener had held before it was added.
     has_old_opener: bool,
@@ -242,9 +242,10 @@ impl<E: Message> Guard<E> {
 
     fn close(&mut self, review: &mut Review<'_>) {
         self.phase = Phase::Closed;
+        // The rest of the scenario might have provoked a violation, or brought a witness that is missing.
+        self.is_unjudged = review.view.0.failures.has_ended_scenario;
         match self.complaint(review.view) {
-            // The rest of the scenario might have brought what is missing.
-            Some(_) if review.view.0.failures.has_ended_scenario => self.is_unjudged = true,
+            Some(_) if self.is_unjudged => {}
             Some((cause, reason)) => self.fail(cause, format!("in the window, {reason}"), Vec::new(), review),
             None => review.log(&self.name, RecordKind::CheckHeld),
         }

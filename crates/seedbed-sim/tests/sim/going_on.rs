@@ -56,7 +56,7 @@ fn misses_a_wait(sim: &mut Sim<Puppet>) -> Outcome {
 }
 
 #[test]
-fn open_windows_are_judged_after_a_missed_wait_and_those_that_cannot_be_are_named() {
+fn open_windows_are_judged_after_a_missed_wait_and_those_that_hold_are_named() {
     let (first, start) = play_until(Until::FirstFailure, misses_a_wait);
     assert!(first.could_go_on && failed_checks(&first) == ["bob stirs"]);
     let (ending, log) = play_until(Until::End, misses_a_wait);
@@ -65,7 +65,7 @@ fn open_windows_are_judged_after_a_missed_wait_and_those_that_cannot_be_are_name
         log.starts_with(&start)
             && log.iter().any(|entry| entry.what == What::CheckHeld("bob is calm".into()))
     );
-    assert_eq!(Vec::from_iter(&ending.coverage.open_windows), ["endless", "unwitnessed"]);
+    assert_eq!(Vec::from_iter(&ending.coverage.open_windows), ["bob is calm", "endless", "unwitnessed"]);
     assert_eq!(ending.extent, Extent::EndedByFailure);
 }
 

@@ -57,11 +57,16 @@ impl Environment {
         let build = Build::open(&executable)?;
         let runner = Runner::start(&build, Options::default())?;
         runner.warnings().for_each(|warning| warn(&warning));
-        // Cargo marks its target directory as a cache.
-        let target = executable.ancestors().find(|directory| directory.join("CACHEDIR.TAG").exists());
+        // Cargo marks a target directory that it has made as a cache, and puts a test in `TARGET/PROFILE/deps` in any case.
+        let marked = executable.ancestors().find(|directory| directory.join("CACHEDIR.TAG").exists());
+        let above_deps = executable
+            .parent()
+            .filter(|deps| deps.ends_with("deps"))
+            .and_then(|deps| deps.parent()?.parent());
+        let target = above_deps.or(marked).unwrap_or(Path::new("target"));
         let cores = thread::available_parallelism()?;
         Ok(Self {
-            out: target.unwrap_or(Path::new("target")).join("seedbed"),
+            out: std::path::absolute(target.join("seedbed"))?,
             build,
             origins: runner.scenarios().iter().map(|one| (one.name.clone(), one.origin.clone())).collect(),
             recipe: recipe_of_this_test(),

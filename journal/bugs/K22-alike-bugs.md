@@ -1,0 +1,20 @@
+# K22. Two bugs that look alike share a group
+
+Status: open
+
+**Found by** a reading of the project's own journal and manual.
+
+**How it showed.** A listed bug hides another that fails the same check in the same way. One of ten planted bugs stayed green.
+
+**Cause.** An id is computed from a run's own log and shrunk schedule.
+
+**Fix.** None is possible in general. A node that reports 2 + 3 as 6 was given two different bugs, a multiplication and a count too many. The two runs
+have the same log hash and the same empty schedule, so no function of a run can give them different ids. Only the code differs, and an id that
+followed the code would change with every harmless edit, which turns each listed bug red.
+
+What could be mended has been: failures that differ in their assertion or their wait have ids of their own, and every distinct failure of a run is
+listed. One gap lies between. A run looks only at the first instance of each signature, so a later instance that needs another fault gets its id only
+in runs where it comes first. Shrinking every instance would cost a run's length for each of thousands. `compare` has both builds, and remains the
+only way to see a new bug inside an old group.
+
+**Test.** None can pass. The two bugs above are kept as a case that is expected to fail.

@@ -1,0 +1,16 @@
+# K23. One bug has several groups, so a rare one turns a listed bug red
+
+Status: open
+
+**Found by** a reading of the project's own journal and manual.
+
+**How it showed.** One defect had up to five groups.
+
+**Cause.** A bug is seen only through the checks that it fails, and it can fail several, in several circumstances.
+
+**Fix.** [A follower's wide id](../followers-and-extent.md) shortens the tail. In the prototype's nights of 50 default runs of the `discv5` crate,
+each listing what it found, five of ten were red by signature and one by check and cause. No more is possible without hiding bugs. A signature that no
+earlier night had may be the listed bug or a new one, and by [K22](K22-alike-bugs.md) nothing in the run says which. Calling it known would make every
+new bug green. A wide id for failures that stand alone was rejected for that reason.
+
+**Test.** None can pass. One bug that a second check sees in rare seeds is kept as a case that is expected to fail.

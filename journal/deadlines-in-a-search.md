@@ -30,8 +30,8 @@ milliseconds. Probing every doubtful deadline as soon as it appears is simpler, 
 | Search | Before | After |
 | --- | --- | --- |
 | Six held datagrams | 720 attempts | 720 |
-| Two `discv5` nodes, no fault | 144 | 155 |
-| The tutorial's race | 532 | 3,774, of which about 430 set guesses apart. Most of the rest is [S1](bugs/S1-part-ends-too-soon.md) |
+| Two `discv5` nodes, no fault | 144 | 144 |
+| The tutorial's race | 532 | 4,606. Several hundred set guesses apart, and most of the rest is [S1](bugs/S1-part-ends-too-soon.md) |
 
 The tutorial's race at first became incomplete, with 94 orders that no attempt could bring about. In each, a restart ended at the very instant of a
 command, which then boots the node first. That had made two generated searches incomplete before. It is now a choice that times decide: under one option the boot

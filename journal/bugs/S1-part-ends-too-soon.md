@@ -16,14 +16,14 @@ Once the part had ended, a pending event started no transition, and took the ear
 ## Fix
 
 After a part, the recorder places nothing new, and goes on up to a horizon by which everything that the part left open must have happened. That
-includes a timer which a varied datagram has set, if it is no longer than the longest fault. Longer ones are left out, since a session's expiry would
+includes a timer which a varied datagram has set, if it is no longer than 2 s or the longest fault. Longer ones are left out, since a session's expiry would
 have the whole run searched.
 
 The first try stopped at the last open event. Which event is last depends on the order of independent ones, so every transition after the part had to
 be ordered with all others. The tutorial's search then had not ended after 100 s. With a horizon that is an event of its own, the reduction still
 applies.
 
-The tutorial's search now takes 3,774 attempts, where it took 532. Most of that is this fix, since its handshakes are still in flight when its part
+The tutorial's search now takes 4,606 attempts, where it took 532. Most of that is this fix, since its handshakes are still in flight when its part
 ends.
 
 ## Test

@@ -30,6 +30,8 @@ mod memo;
 mod message;
 mod monitor;
 mod occurrences;
+#[doc(hidden)]
+pub mod panics;
 mod points;
 mod port;
 #[doc(hidden)]

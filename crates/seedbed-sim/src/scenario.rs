@@ -2,8 +2,8 @@
 
 use crate::host::panic_message;
 use crate::strategy::StrategyError;
-use crate::{Faults, Host, Launch, Outcome, Sim};
-use seedbed_format::{Attempt, Choices, Ending, Failure, Parameter, Strategy};
+use crate::{Faults, Host, Launch, Outcome, Sim, panics};
+use seedbed_format::{Attempt, Choices, Ending, Failure, Location, Parameter, Strategy};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -53,16 +53,22 @@ impl Stage<'_> {
         if let Some(StrategyError(reason)) = played.as_ref().err().and_then(|panic| panic.downcast_ref()) {
             sim.reject(reason);
         } else if let Err(panic) = played {
+            let message = panic_message(&*panic);
+            let reader = sim.world.misreader.take().map(Location::from);
+            // That message begins with a node's name, which no cause may have.
+            let text = if reader.is_some() { "a value is read as another type" } else { &message };
+            let location = reader.or(sim.world.host.panic_location());
             let failure = Failure {
                 check: "scenario-completes".into(),
-                cause: "the scenario's code panicked".into(),
+                cause: panics::of_scenario(text, location.as_ref()),
                 circumstances: Vec::new(),
                 subject: None,
-                message: panic_message(&*panic),
+                message,
                 nodes: Vec::new(),
-                location: sim.world.host.panic_location(),
+                location,
             };
-            sim.world.fail_for_good(failure, None);
+            let former = panics::former(&failure);
+            sim.world.fail_for_good(failure, former);
         }
         sim.ending()
     }

@@ -6,6 +6,7 @@ use crate::{Datagram, Gate, Happening, Seen};
 use seedbed_format::{Exit, NodeId, VirtualTime};
 use seedbed_node::{Message, ValueType};
 use std::net::SocketAddr;
+use std::panic::Location;
 
 /// The present state of the run, as seen from outside the nodes.
 ///
@@ -188,18 +189,35 @@ impl<'a> View<'a> {
     /// If it was published as a type that a `T` does not rightly read.
     #[track_caller]
     pub fn published<T: Message>(self, node: NodeId, name: &str) -> Option<T> {
+        self.published_for(Location::caller(), node, name)
+    }
+
+    /// The same, for a condition that was made at `reader`.
+    pub(crate) fn published_for<T: Message>(
+        self,
+        reader: &'static Location<'static>,
+        node: NodeId,
+        name: &str,
+    ) -> Option<T> {
         let state = self.0.nodes.get(node.index())?;
         let earlier = self.past_position().and_then(|position| state.past.value(name, position));
         let value = earlier.unwrap_or_else(|| state.published.get(name))?;
-        Some(self.read(node, name, &value.bytes, &value.value_type))
+        Some(self.read(reader, node, name, &value.bytes, &value.value_type))
     }
 
     /// Decodes a value that a node published, given the encoding of its type.
-    #[track_caller]
-    pub(crate) fn read<T: Message>(self, node: NodeId, name: &str, value: &[u8], value_type: &[u8]) -> T {
+    pub(crate) fn read<T: Message>(
+        self,
+        reader: &'static Location<'static>,
+        node: NodeId,
+        name: &str,
+        value: &[u8],
+        value_type: &[u8],
+    ) -> T {
         let value_type: ValueType<'_> = postcard::from_bytes(value_type).expect("the node's port encoded it");
         let Some(value) = value_type.read(value) else {
             let (node, published, read) = (self.name(node), value_type.name, std::any::type_name::<T>());
+            self.0.misreader.set(Some(reader));
             panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
         };
         value

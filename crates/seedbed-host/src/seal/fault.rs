@@ -9,7 +9,7 @@
 use std::cell::Cell;
 
 use seedbed_format::{Failure, Location};
-use seedbed_sim::Activation;
+use seedbed_sim::{Activation, panics};
 
 use super::advice::advice;
 use super::current::{ENTROPY, NODE, NOW, SKEW};
@@ -22,6 +22,15 @@ use super::state::{SEALED, seal_state, unsealed};
 use super::stop;
 use super::thread_record::Record;
 use crate::entry::points::Interruptibility;
+
+/// The escapes that any bug can lead to, so that only their functions tell them apart.
+const CRASHES: [&str; 4] = [
+    "aborted the process",
+    "ran an illegal instruction",
+    "raised an arithmetic fault",
+    "touched invalid memory",
+];
+const OVERFLOW: &str = "overflowed its stack";
 
 enum Fault {
     Escape { action: &'static str, detail: String, backtrace: Backtrace },
@@ -90,7 +99,7 @@ pub(crate) fn refuse(action: &'static str, detail: impl FnOnce() -> String) -> !
 #[cold]
 pub(super) fn panicked(message: &str, location: Option<Location>) -> ! {
     Heap::SIMULATOR.select();
-    let backtrace = if location.is_some() { Backtrace::default() } else { unsealed(Backtrace::capture) };
+    let backtrace = unsealed(Backtrace::capture);
     seedbed_node_fails(Box::new(Fault::Panic { message: message.into(), location, backtrace }))
 }
 
@@ -123,17 +132,6 @@ pub(crate) fn abandon() -> ! {
     unreachable!("an abandoned activation is never resumed")
 }
 
-/// The cause of a panic, which names its group. It has the file's name and the message's opening words, but no line,
-/// folder or value, since those change with edits and from run to run.
-fn panic_cause(message: &str, location: Option<&Location>) -> String {
-    let file = location.and_then(|at| at.file.rsplit('/').next());
-    let place = file.map_or(String::new(), |file| format!(" in {file}"));
-    let is_plain = |word: &&str| !word.contains(|c: char| c.is_ascii_digit() || "{[\"'".contains(c));
-    let opening = message.split(": ").next().and_then(|clause| clause.lines().next()).unwrap_or_default();
-    let words: Vec<_> = opening.split(' ').take_while(is_plain).collect();
-    format!("a node panicked{place}: {}", words.join(" ")).trim_end_matches([':', ' ']).into()
-}
-
 impl Fault {
     #[cold]
     fn explain(self) -> Failure {
@@ -141,8 +139,9 @@ impl Fault {
             Self::Found(failure) => return failure,
             Self::Panic { message, location, backtrace } => {
                 let location =
-                    location.or_else(|| unsealed(|| backtrace.before_panic_hook().source())?.line());
-                (Failure::NO_PANIC, panic_cause(&message, location.as_ref()), message, location)
+                    location.or_else(|| unsealed(|| backtrace.clone().before_panic_hook().source())?.line());
+                let function = || unsealed(|| backtrace.function_at(location.as_ref()?));
+                (Failure::NO_PANIC, panics::of_node(&message, location.as_ref(), function), message, location)
             }
             Self::Escape { action, detail, backtrace } => {
                 let mut message =
@@ -158,7 +157,16 @@ impl Fault {
                     }
                 });
                 message.extend(advice(action).map(|advice| format!("\n{advice}")));
-                (Failure::NO_ESCAPE, format!("a node {action}"), message, location)
+                let function = unsealed(|| match action {
+                    OVERFLOW => backtrace.recursive_function(),
+                    _ if CRASHES.contains(&action) => backtrace.function_at(location.as_ref()?),
+                    _ => None,
+                });
+                let cause = panics::with_detail(
+                    format!("a node {action}"),
+                    function.map(|name| format!("in `{name}`")),
+                );
+                (Failure::NO_ESCAPE, cause, message, location)
             }
         };
         Failure {
@@ -170,31 +178,5 @@ impl Fault {
             nodes: Vec::new(),
             location,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_cause_of_a_panic_outlives_lines_folders_and_values() {
-        let cause = |message, file: &str, line| {
-            panic_cause(message, Some(&Location { file: file.into(), line, column: 1 }))
-        };
-        let expected = "a node panicked in table.rs: index out of bounds";
-        assert_eq!(
-            cause("index out of bounds: the len is 3 but the index is 3", "src/table.rs", 10),
-            expected
-        );
-        assert_eq!(
-            cause("index out of bounds: the len is 0 but the index is 7", "copy/table.rs", 12),
-            expected
-        );
-        assert_eq!(
-            cause("no session with 127.0.0.2:9000", "a.rs", 1),
-            "a node panicked in a.rs: no session with"
-        );
-        assert_eq!(panic_cause("17", None), "a node panicked");
     }
 }

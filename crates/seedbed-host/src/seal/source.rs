@@ -42,7 +42,7 @@ impl DebugInfo {
 }
 
 /// Return addresses, innermost first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Backtrace(Vec<usize>);
 
 /// Where a fault came from.
@@ -149,6 +149,30 @@ impl Backtrace {
         self.blame().source
     }
 
+    /// The name of the function in which the stack is at this line. A closure has none.
+    pub(super) fn function_at(&self, line: &Location) -> Option<String> {
+        let is_there = |at: &Location| at.line == line.line && at.file.ends_with(&line.file);
+        outside(|| self.functions().find(|(at, _)| is_there(at))?.1)
+    }
+
+    /// One of the user's functions that are on the stack again and again. Which comes last is chance, so it is the first by name.
+    pub(super) fn recursive_function(&self) -> Option<String> {
+        outside(|| {
+            let is_own = |at: &Location| matches!(Source::Line(at.clone()).owner(), Owner::User);
+            let mut names: Vec<_> =
+                self.functions().filter(|(at, _)| is_own(at)).filter_map(|(_, name)| name).collect();
+            names.sort();
+            names.chunk_by(String::eq).find(|calls| calls.len() > 2).map(|calls| calls[0].clone())
+        })
+    }
+
+    /// Each frame's line and function, innermost first.
+    fn functions(&self) -> impl Iterator<Item = (Location, Option<String>)> {
+        let (bias, info) = (Executable::locate().bias(), DEBUG_INFO.get_or_init(DebugInfo::read).as_ref());
+        let addresses = self.0.iter().filter_map(move |address| address.checked_sub(bias));
+        addresses.filter_map(move |address| Some(frames_at(&info?.lines, address))).flatten()
+    }
+
     /// Reads the debug information for the frames, as far out as the user's own code.
     pub(super) fn blame(&self) -> Blame {
         outside(|| self.read_frames()).unwrap_or_default()
@@ -159,7 +183,7 @@ impl Backtrace {
         let bias = Executable::locate().bias();
         let (mut function, mut in_dependency, mut dependencies) = (None, None, Vec::new());
         for address in self.0.iter().filter_map(|address| address.checked_sub(bias)) {
-            let mut sources: Vec<_> = lines_at(lines, address).map(Source::Line).collect();
+            let mut sources: Vec<_> = frames_at(lines, address).map(|(line, _)| Source::Line(line)).collect();
             if sources.is_empty() {
                 let functions = executable::symbols(file, |range| range.contains(&address));
                 sources.extend(functions.into_iter().flatten().map(|(name, _)| Source::Function(name)));
@@ -201,16 +225,31 @@ fn library_function_at(address: usize) -> Option<String> {
     }
 }
 
-/// The line at `address` in each function inlined there, innermost first.
-fn lines_at(
+/// The line at `address` in each function inlined there, innermost first, with that function's name.
+fn frames_at(
     debug: &addr2line::Context<EndianSlice<'_, LittleEndian>>,
     address: usize,
-) -> impl Iterator<Item = Location> {
+) -> impl Iterator<Item = (Location, Option<String>)> {
     let mut frames = debug.find_frames(address as u64).skip_all_loads().ok();
     std::iter::from_fn(move || frames.as_mut()?.next().ok()?).filter_map(|frame| {
         let at = frame.location?;
-        Some(Location { file: at.file?.into(), line: at.line?, column: at.column.unwrap_or(0).max(1) })
+        let name = frame.function.and_then(|function| own_name(&function.demangle().ok()?));
+        Some((
+            Location { file: at.file?.into(), line: at.line?, column: at.column.unwrap_or(0).max(1) },
+            name,
+        ))
     })
+}
+
+/// A function's name without its path or its types, which is all that a build with only line tables has.
+fn own_name(path: &str) -> Option<String> {
+    let mut depth = 0;
+    let is_outside_types = |&c: &char| {
+        depth += i32::from(c == '<') - i32::from(c == '>');
+        depth <= 0 && c != '>'
+    };
+    let path: String = path.replace("->", "").chars().filter(is_outside_types).collect();
+    path.rsplit("::").find(|name| !name.is_empty()).filter(|name| !name.starts_with('{')).map(String::from)
 }
 
 enum Owner {

@@ -10,6 +10,7 @@ use seedbed_format::EventId;
 use seedbed_format::search::{Pending, Transition};
 
 use super::prefix::Name;
+use super::size;
 use super::times::nanos;
 
 /// An event, named by the transition that creates it and by its id.
@@ -34,6 +35,8 @@ pub(super) struct Doubts {
     all: HashMap<Key, Doubt>,
     /// How often an attempt has changed any of them.
     pub changes: u64,
+    /// About how many bytes they take.
+    pub bytes: usize,
 }
 
 /// By how many nanoseconds the right guess can be off. A runtime rounds a deadline up, and then the time that is left.
@@ -65,6 +68,7 @@ impl Doubts {
                 anchors.filter_map(|&anchor| Some(Guess { anchor, after: due - times.get(&anchor)? }));
             let Some(doubt) = self.all.get_mut(&(name, event.id)) else {
                 if !event.other_anchors.is_empty() {
+                    self.bytes += 2 * size::ENTRY + (event.other_anchors.len() + 1) * size_of::<Guess>();
                     self.all
                         .insert((name, event.id), Doubt { guesses: guesses.collect(), is_erratic: false });
                 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::Instant;
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 
 use seedbed_format::protocol::Usage;
 use seedbed_format::{
@@ -77,6 +79,43 @@ fn add_coverage(total: &mut Coverage, more: &Coverage) {
     }
 }
 
+/// The time that a search may take. Host time may end a try, but it must never decide what a verdict says.
+///
+/// It counts processor time, so that a busy or frozen machine uses none of it. The attempts' time is shared among the cores.
+struct TimeAllowance {
+    limit: Duration,
+    cores: u32,
+    /// What this thread and the runner's attempts had used when the search began.
+    own_before: Duration,
+    attempts_before: Duration,
+}
+
+fn own_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a thread's time is not negative")
+}
+
+impl TimeAllowance {
+    fn new(runner: &Runner) -> Self {
+        let (limit, cores) =
+            (runner.options.wall_limit.unwrap_or(Duration::MAX), runner.options.cores.get() as u32);
+        Self { limit, cores, own_before: own_time(), attempts_before: runner.usage.cpu }
+    }
+
+    fn left(&self, attempts: Duration) -> Duration {
+        self.limit
+            .saturating_sub(own_time() - self.own_before + (attempts - self.attempts_before) / self.cores)
+    }
+
+    fn check(&self, runner: &Runner) -> Result<(), Error> {
+        runner.options.cancel.check()?;
+        if self.left(runner.usage.cpu).is_zero() { Err(self.error()) } else { Ok(()) }
+    }
+
+    fn error(&self) -> Error {
+        Error::Unfinished(format!("the search took longer than its limit of {:?}", self.limit))
+    }
+}
+
 impl Runner {
     /// Searches `run`, and replays and shrinks one example of each distinct failure.
     pub(crate) fn try_search(
@@ -84,17 +123,16 @@ impl Runner {
         run: &Run,
         on_alarm: impl FnOnce(&FailureAlarm),
     ) -> Result<JudgedRun, Error> {
-        let (started, mut on_alarm) = (Instant::now(), Some(on_alarm));
-        let (mut search, mut findings, mut helpers) =
-            (Search::new(run.clone()), Findings::default(), Vec::new());
-        while let batch = search.next_batch()
+        let (allowance, mut on_alarm) = (TimeAllowance::new(self), Some(on_alarm));
+        let (mut search, mut findings, mut helpers) = (
+            Search::new(run.clone()).with_memory_limit(self.options.memory_limit),
+            Findings::default(),
+            Vec::new(),
+        );
+        while let batch = search.try_next_batch(|| allowance.check(self))?
             && !batch.is_empty()
         {
-            // Host time may end a try, but it must never decide what a verdict says.
-            if let Some(limit) = self.options.wall_limit.filter(|&limit| started.elapsed() > limit) {
-                return Err(Error::Unfinished(format!("the search took longer than its limit of {limit:?}")));
-            }
-            let endings = self.execute_batch(&batch, &mut helpers)?;
+            let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
             for (attempt, ending) in batch.iter().zip(&endings) {
                 let Ok(ending) = ending else { continue };
                 let raise = || _ = on_alarm.take().map(|on_alarm| on_alarm(&FailureAlarm::of_repeat(ending)));
@@ -155,15 +193,21 @@ impl Runner {
         &mut self,
         batch: &[Attempt],
         helpers: &mut Vec<Runner>,
+        allowance: &TimeAllowance,
     ) -> Result<Vec<Finished>, Error> {
         while helpers.len() + 1 < self.options.cores.get().min(batch.len()) {
             helpers.push(Runner::start(&self.build, self.options.clone())?);
         }
-        let next = &AtomicUsize::new(0);
+        let (next, left) = (&AtomicUsize::new(0), allowance.left(self.usage.cpu));
         let work = |runner: &mut Runner| {
             let indices = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
             let attempts = indices.map_while(|index| Some((index, batch.get(index)?)));
-            attempts.map(|(index, attempt)| (index, runner.execute_for_search(attempt))).collect::<Vec<_>>()
+            let before = runner.usage.cpu;
+            let mut execute = |attempt| match runner.usage.cpu - before > left {
+                true => Err(allowance.error()),
+                false => runner.execute_for_search(attempt),
+            };
+            attempts.map(|(index, attempt)| (index, execute(attempt))).collect::<Vec<_>>()
         };
         let mut results = thread::scope(|scope| {
             let threads: Vec<_> = helpers.iter_mut().map(|helper| scope.spawn(|| work(helper))).collect();

@@ -10,13 +10,18 @@ use seedbed_format::EventId;
 use seedbed_format::search::{Footprint, Transition};
 
 use super::prefix::{Name, Prefix, faults_among, name_of};
+use super::size;
 
 /// The footprints that are less than the whole world, the narrowest first.
 const PARTIAL: [Footprint; 3] = [Footprint::Node, Footprint::Readable, Footprint::Observed];
 
 /// The transitions, by their context and their first choices.
 #[derive(Default)]
-pub(super) struct Known(HashMap<Name, Entry>);
+pub(super) struct Known {
+    entries: HashMap<Name, Entry>,
+    /// About how many bytes the transitions take.
+    transition_bytes: usize,
+}
 
 enum Entry {
     Transition(Rc<Transition>),
@@ -35,11 +40,11 @@ impl Known {
     pub fn get(&self, prefix: &Prefix, input: EventId, options: &[usize]) -> Result<Rc<Transition>, Name> {
         let key = |footprint| key(prefix.context(input, footprint), options.iter().copied());
         let exact = key(Footprint::World);
-        if let Some(Entry::Transition(transition)) = self.0.get(&exact) {
+        if let Some(Entry::Transition(transition)) = self.entries.get(&exact) {
             return Ok(transition.clone());
         }
         for key in PARTIAL.map(key) {
-            if let Entry::Transition(transition) = self.0.get(&key).ok_or(key)? {
+            if let Entry::Transition(transition) = self.entries.get(&key).ok_or(key)? {
                 return Ok(transition.clone());
             }
         }
@@ -48,8 +53,7 @@ impl Known {
 
     /// Remembers a transition that followed `prefix`. What was known first stays.
     pub fn insert(&mut self, prefix: &Prefix, transition: &Rc<Transition>) {
-        let choices = &transition.choices;
-
+        let (choices, holders) = (&transition.choices, Rc::strong_count(transition));
         for level in
             PARTIAL.into_iter().filter(|&level| level <= transition.footprint).chain([Footprint::World])
         {
@@ -59,7 +63,7 @@ impl Known {
                     let is_wider = level < transition.footprint;
                     let entry =
                         || if is_wider { Entry::Wider } else { Entry::Transition(transition.clone()) };
-                    self.0.entry(key).or_insert_with(entry);
+                    self.entries.entry(key).or_insert_with(entry);
                 }
                 if let Some(choice) = choices.get(made) {
                     key = self::key(key, [choice.taken]);
@@ -67,5 +71,13 @@ impl Known {
                 }
             }
         }
+        if Rc::strong_count(transition) > holders {
+            self.transition_bytes += size::of_transition(transition);
+        }
+    }
+
+    /// About how many bytes it takes.
+    pub fn bytes(&self) -> usize {
+        self.entries.len() * size::ENTRY + self.transition_bytes
     }
 }

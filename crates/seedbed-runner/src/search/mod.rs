@@ -17,9 +17,11 @@ mod doubts;
 mod judge;
 mod known;
 mod prefix;
+mod size;
 mod times;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::convert::Infallible;
 use std::rc::Rc;
 
 use seedbed_format::schedule::Decision;
@@ -76,6 +78,14 @@ impl Branch {
             changes: 0,
         }
     }
+
+    /// About how many bytes it takes, with its share of its prefix.
+    fn bytes(&self) -> usize {
+        2 * size_of::<Self>()
+            + self.prefix.bytes_per_branch()
+            + self.options.len() * size_of::<usize>()
+            + self.decisions.len() * size_of::<Decision>()
+    }
 }
 
 /// What the search does with a branch.
@@ -112,6 +122,9 @@ pub struct Search {
     visited: HashSet<Name>,
     /// The branches to take, by their number of faults.
     open: BTreeMap<u32, Vec<Branch>>,
+    /// About how many bytes those take, and the most that the whole search may.
+    open_bytes: usize,
+    memory_limit: u64,
     /// The branches of the latest batch.
     running: Vec<Branch>,
     /// How many orders no attempt could bring about.
@@ -131,6 +144,8 @@ impl Search {
             known: Known::default(),
             doubts: Doubts::default(),
             visited: HashSet::new(),
+            open_bytes: start.bytes(),
+            memory_limit: u64::MAX,
             open: BTreeMap::from([(0, vec![start])]),
             running: Vec::new(),
             unreached: 0,
@@ -144,11 +159,23 @@ impl Search {
         Self { is_reduced: false, ..Self::new(run) }
     }
 
+    /// The same search, which is cut short once it keeps about this many bytes.
+    pub fn with_memory_limit(self, memory_limit: u64) -> Self {
+        Self { memory_limit, ..self }
+    }
+
     /// The attempts to make next, which all have the fewest faults that remain to be tried.
     pub fn next_batch(&mut self) -> Vec<Attempt> {
+        let Ok(batch) = self.try_next_batch(|| Ok::<_, Infallible>(()));
+        batch
+    }
+
+    /// The same, but it can take long to find them, so it stops as soon as `go_on` gives an error.
+    fn try_next_batch<E>(&mut self, mut go_on: impl FnMut() -> Result<(), E>) -> Result<Vec<Attempt>, E> {
         let size = (self.summary.attempts / BATCH_DIVISOR).clamp(BATCH_SIZES.0, BATCH_SIZES.1);
         let (mut attempts, mut asked, mut postponed) = (Vec::new(), HashSet::new(), Vec::new());
         while let Some(mut branch) = self.pop_branch() {
+            go_on()?;
             let is_spent = self.summary.attempts + attempts.len() as u64 >= self.limits.attempts.max(1);
             let is_wanted = |question| !is_spent && !asked.contains(&question);
             match self.plan(&branch, is_wanted) {
@@ -181,7 +208,7 @@ impl Search {
             }
         }
         postponed.into_iter().rev().for_each(|branch| self.push_branch(branch));
-        attempts
+        Ok(attempts)
     }
 
     /// Decides what to do with a branch. `is_wanted` says whether this batch has room for an attempt with some question.
@@ -237,7 +264,14 @@ impl Search {
             );
             return None;
         }
+        let kept =
+            self.open_bytes + self.known.bytes() + self.doubts.bytes + self.visited.len() * size::ENTRY;
+        if kept as u64 > self.memory_limit {
+            self.cut_short(format!("it reached its memory limit of {} MiB", self.memory_limit >> 20), faults);
+            return None;
+        }
         let branch = fewest.get_mut().pop();
+        self.open_bytes -= branch.as_ref().map_or(0, Branch::bytes);
         if fewest.get().is_empty() {
             fewest.remove();
         }
@@ -246,6 +280,7 @@ impl Search {
 
     fn push_branch(&mut self, branch: Branch) {
         if branch.faults <= self.limits.faults && !self.is_cut_short {
+            self.open_bytes += branch.bytes();
             self.open.entry(branch.faults).or_default().push(branch);
         }
     }

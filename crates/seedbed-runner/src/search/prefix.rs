@@ -65,6 +65,12 @@ impl Prefix {
         self.pending.iter().map(|(event, _)| &**event)
     }
 
+    /// About how many bytes it takes for each of its pending events, whose branches share it.
+    pub fn bytes_per_branch(&self) -> usize {
+        let lists = 2 * (self.transitions.len() + self.pending.len() + self.nodes.len());
+        (size_of::<Self>() + lists * size_of::<(Rc<Transition>, Name)>()).div_ceil(self.pending.len().max(1))
+    }
+
     fn find(&self, input: EventId) -> &(Rc<Pending>, Name) {
         self.pending.iter().find(|(event, _)| event.id == input).expect("an input is a pending event")
     }

@@ -41,6 +41,10 @@ impl<E: 'static, A: Condition<E>, B: Condition<E>> Condition<E> for Both<E, A, B
         format!("{} and {}", self.first.0.describe(), self.second.0.describe())
     }
 
+    fn outline(&self) -> String {
+        format!("{} and {}", self.first.0.outline(), self.second.0.outline())
+    }
+
     fn needs_traffic(&self) -> bool {
         self.first.0.needs_traffic() || self.second.0.needs_traffic()
     }
@@ -131,6 +135,10 @@ impl<E, C: Condition<E> + PerNode> Condition<E> for Each<C> {
 
     fn describe(&self) -> String {
         format!("{} at each node", self.condition.describe())
+    }
+
+    fn outline(&self) -> String {
+        format!("{} at each node", self.condition.outline())
     }
 
     fn deadline(&self) -> Option<VirtualTime> {

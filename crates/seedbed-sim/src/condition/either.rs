@@ -45,6 +45,10 @@ impl<E, A: Condition<E>, B: Condition<E>> Condition<E> for Or<A, B> {
         format!("{} or {}", self.first.describe(), self.second.describe())
     }
 
+    fn outline(&self) -> String {
+        format!("{} or {}", self.first.outline(), self.second.outline())
+    }
+
     fn needs_traffic(&self) -> bool {
         self.first.needs_traffic() || self.second.needs_traffic()
     }

@@ -38,12 +38,14 @@ macro_rules! event {
                 _ => ::core::option::Option::None,
             }
         })
+        .written_as_source()
     };
     ($pattern:pat $(if $guard:expr)?) => {
         $crate::Events::matching(
             stringify!($pattern $(if $guard)?),
             move |event| $crate::matches_pattern!(event, $pattern $(if $guard)?),
         )
+        .written_as_source()
     };
 }
 
@@ -75,6 +77,8 @@ pub struct Sighting<E> {
 /// A condition on emitted events; see [`event!`](crate::event).
 pub struct Events<E> {
     description: String,
+    /// Whether that is the text of a pattern, and not a phrase of the user's.
+    is_source: bool,
     test: Box<dyn Fn(&E) -> bool>,
     scope: Scope,
     /// The latest event of each variant that did not match.
@@ -86,10 +90,18 @@ impl<E> Events<E> {
     pub fn matching(description: impl Into<String>, test: impl Fn(&E) -> bool + 'static) -> Self {
         Self {
             description: description.into(),
+            is_source: false,
             test: Box::new(test),
             scope: Scope::default(),
             misses: Vec::new(),
         }
+    }
+
+    /// Says that its description is the text of a pattern.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn written_as_source(self) -> Self {
+        Self { is_source: true, ..self }
     }
 
     /// Only this node's events, and those of any nodes that were named before.
@@ -123,6 +135,10 @@ impl<E: Clone + Debug + 'static> Condition<E> for Events<E> {
 
     fn describe(&self) -> String {
         self.description.clone()
+    }
+
+    fn outline(&self) -> String {
+        if self.is_source { super::outline::outline(&self.description) } else { self.describe() }
     }
 
     fn needs_traffic(&self) -> bool {

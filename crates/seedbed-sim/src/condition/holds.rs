@@ -32,6 +32,15 @@ impl<E> Condition<E> for Holds {
         }
     }
 
+    fn outline(&self) -> String {
+        if self.senders.is_empty() {
+            "the gate to catch enough"
+        } else {
+            "the gate to hold datagrams from each sender"
+        }
+        .into()
+    }
+
     fn flaw(&self, _: View<'_>) -> Option<Flaw> {
         (self.count == 0 && self.senders.is_empty()).then(|| Flaw::Empty("it asks for no datagram".into()))
     }

@@ -5,6 +5,7 @@ mod either;
 mod events;
 mod exits;
 mod holds;
+mod outline;
 mod packets;
 mod picked;
 mod scope;
@@ -53,6 +54,11 @@ pub trait Condition<E>: 'static {
 
     /// A short phrase that is the same in every run.
     fn describe(&self) -> String;
+
+    /// The same without any count, length of time or name of a variable. It names a missed wait, and so gives it its id.
+    fn outline(&self) -> String {
+        self.describe()
+    }
 
     /// Whether a send or a delivery can matter to it. See [`Monitor::needs_traffic`](crate::Monitor::needs_traffic).
     fn needs_traffic(&self) -> bool {

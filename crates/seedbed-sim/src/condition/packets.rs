@@ -131,6 +131,10 @@ impl Packets {
         [has_kind, self.has_ends_of(datagram), has_kind && self.has_fields_of(datagram)]
     }
 
+    fn kind_name(&self) -> &str {
+        self.kind.as_ref().map_or("datagram", Kind::name)
+    }
+
     fn has_kind_of(&self, datagram: &Datagram) -> bool {
         self.kind.is_none_or(|kind| datagram.label.kind.includes(kind))
     }
@@ -167,7 +171,7 @@ impl Packets {
 
 impl fmt::Display for Packets {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(self.kind.as_ref().map_or("datagram", Kind::name))?;
+        f.write_str(self.kind_name())?;
         self.tests.iter().try_for_each(|(fields, _)| write!(f, " {fields}"))
     }
 }
@@ -192,6 +196,10 @@ pub struct Traffic {
 }
 
 impl Traffic {
+    fn verb(&self) -> &str {
+        if self.delivered { "delivered" } else { "sent" }
+    }
+
     /// Only datagrams that this node sends.
     #[must_use]
     pub fn from(self, node: NodeId) -> Self {
@@ -232,7 +240,16 @@ impl<E> Condition<E> for Traffic {
     }
 
     fn describe(&self) -> String {
-        format!("{} {}", self.packets, if self.delivered { "delivered" } else { "sent" })
+        format!("{} {}", self.packets, self.verb())
+    }
+
+    fn outline(&self) -> String {
+        let outline = |fields: &str| {
+            if fields.starts_with('{') { super::outline::outline(fields) } else { fields.into() }
+        };
+        let fields: String =
+            self.packets.tests.iter().map(|(fields, _)| format!(" {}", outline(fields))).collect();
+        format!("{}{fields} {}", self.packets.kind_name(), self.verb())
     }
 
     fn interests(&self) -> Vec<Interest> {

@@ -18,6 +18,13 @@ impl<E: 'static, T: 'static> Picked<E, T> {
         Self { events: Events::matching(description, |_| true), pick: Box::new(move |_, event| pick(event)) }
     }
 
+    /// Says that its description is the text of a pattern.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn written_as_source(self) -> Self {
+        Self { events: self.events.written_as_source(), ..self }
+    }
+
     /// Only this node's events, and those of any nodes that were named before.
     #[must_use]
     pub fn on(self, node: NodeId) -> Self {
@@ -49,6 +56,10 @@ impl<E: Clone + Debug + 'static, T: 'static> Condition<E> for Picked<E, T> {
 
     fn describe(&self) -> String {
         self.events.describe()
+    }
+
+    fn outline(&self) -> String {
+        self.events.outline()
     }
 
     fn needs_traffic(&self) -> bool {

@@ -5,6 +5,7 @@ use crate::{Condition, Flaw, Happening, Interest, Seen, View};
 use seedbed_format::NodeId;
 use seedbed_node::Message;
 use std::marker::PhantomData;
+use std::panic::Location;
 
 /// How many nodes a missed agreement names.
 const LISTED_MAX: usize = 8;
@@ -58,12 +59,20 @@ impl<E> Condition<E> for Snapshot {
 ///
 /// It does not hold while no node is up, while one that is up has no such value, or while one has yet to boot for the
 /// first time.
+#[track_caller]
 pub fn agreed<T: Message + PartialEq>(name: &str) -> Agreed<T> {
-    Agreed { name: name.into(), scope: Scope::default(), had_value: false, value_type: PhantomData }
+    Agreed {
+        location: Location::caller(),
+        name: name.into(),
+        scope: Scope::default(),
+        had_value: false,
+        value_type: PhantomData,
+    }
 }
 
 /// A condition that nodes agree; see [`agreed`].
 pub struct Agreed<T> {
+    location: &'static Location<'static>,
     name: String,
     scope: Scope,
     had_value: bool,
@@ -83,7 +92,9 @@ impl<T: Message + PartialEq> Agreed<T> {
         let counted = self.scope.nodes(view).filter(move |&node| view.is_up(node) || !view.has_booted(node));
         let undeclared =
             self.scope.listed().into_iter().flat_map(move |all| all.range(NodeId(view.declared() as u32)..));
-        counted.chain(undeclared.copied()).map(move |node| (node, view.published(node, &self.name)))
+        counted
+            .chain(undeclared.copied())
+            .map(move |node| (node, view.published_for(self.location, node, &self.name)))
     }
 }
 

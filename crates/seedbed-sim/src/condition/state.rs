@@ -6,6 +6,7 @@ use seedbed_format::{NodeId, VirtualTime};
 use seedbed_node::Message;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::panic::Location;
 use std::time::Duration;
 
 /// A condition: some node's published value called `name` passes `test`. It gives that node.
@@ -13,8 +14,10 @@ use std::time::Duration;
 /// It sees the values on entry and then every publication, even one replaced at the same instant.
 /// A crash withdraws a node's values. Of what a node published just before a wait or window began,
 /// only the effects of its latest turn count.
+#[track_caller]
 pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) -> State<T> {
     State {
+        location: Location::caller(),
         name: name.into(),
         test: Box::new(test),
         wanted: true,
@@ -31,6 +34,7 @@ pub fn published<T: Message>(name: &str, test: impl Fn(&T) -> bool + 'static) ->
 
 /// A condition on published values; see [`published`].
 pub struct State<T> {
+    location: &'static Location<'static>,
     name: String,
     test: Box<dyn Fn(&T) -> bool>,
     /// The result of the test at which the condition holds.
@@ -85,13 +89,17 @@ impl<T: Message> State<T> {
         Self { wanted: !self.wanted, ..self }
     }
 
+    fn test_word(&self) -> &str {
+        if self.wanted { "passing" } else { "failing" }
+    }
+
     /// Reads the values that stand on entry.
     fn enter(&mut self, view: View<'_>) {
         self.entered = Some(view.now());
         let nodes: Vec<_> = self.scope.nodes(view).collect();
         for node in nodes {
             if !view.has_pending_value(node, &self.name)
-                && let Some(value) = view.published(node, &self.name)
+                && let Some(value) = view.published_for(self.location, node, &self.name)
             {
                 let present = view.0.nodes[node.index()].published.get(&self.name);
                 self.update(node, value, present.map_or(view.position(), |value| value.position));
@@ -158,7 +166,11 @@ impl<E, T: Message> Condition<E> for State<T> {
                 Happening::Published(name, value)
                     if name == self.name && !view.has_pending_turn(seen.node) =>
                 {
-                    self.update(seen.node, view.read(seen.node, name, value, seen.detail), view.position());
+                    self.update(
+                        seen.node,
+                        view.read(self.location, seen.node, name, value, seen.detail),
+                        view.position(),
+                    );
                 }
                 Happening::Crashed if !view.has_pending_turn(seen.node) => {
                     self.withdraw(seen.node, Standing::Unmet)
@@ -175,7 +187,8 @@ impl<E, T: Message> Condition<E> for State<T> {
         }
         let since = |node: NodeId| {
             let holds = |view: View<'_>| {
-                view.published(node, &self.name).is_some_and(|value| (self.test)(&value) == self.wanted)
+                view.published_for(self.location, node, &self.name)
+                    .is_some_and(|value| (self.test)(&value) == self.wanted)
             };
             view.unbroken_since(positions.start..self.published_at[&node], holds)
         };
@@ -186,8 +199,14 @@ impl<E, T: Message> Condition<E> for State<T> {
     }
 
     fn describe(&self) -> String {
-        let test = if self.wanted { "passing" } else { "failing" };
+        let test = self.test_word();
         let lasting = if self.lasting.is_zero() { String::new() } else { format!(" for {:?}", self.lasting) };
+        format!("`{}` {test} its test{lasting}", self.name)
+    }
+
+    fn outline(&self) -> String {
+        let (test, lasting) =
+            (self.test_word(), if self.lasting.is_zero() { "" } else { " for long enough" });
         format!("`{}` {test} its test{lasting}", self.name)
     }
 

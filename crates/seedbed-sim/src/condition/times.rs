@@ -67,6 +67,10 @@ impl<E, C: Condition<E>> Condition<E> for Times<C> {
         format!("{} {} times", self.condition.describe(), self.wanted)
     }
 
+    fn outline(&self) -> String {
+        format!("{} enough times", self.condition.outline())
+    }
+
     fn needs_traffic(&self) -> bool {
         self.condition.needs_traffic()
     }

@@ -20,12 +20,10 @@ impl<L: Launch> Sim<L> {
             return Err(self.fail("checks-complete", "no deadline or window", message.into(), location));
         }
         self.finish_turn();
+        self.await_commands()?;
         let awaited = self.monitors.alarms.note_scenario_returned();
         // Running for no time finishes the turn and sounds the alarms of this instant, which can open a window.
         self.run_for(Duration::ZERO)?;
-        if self.now() < self.world.scheduler.commands.end {
-            self.run_until(self.world.scheduler.commands.end)?;
-        }
         self.await_alarms(&awaited)?;
         self.monitors.finish(View(&self.world));
         self.monitors.apply_requests(&mut self.world, &mut self.coverage);
@@ -58,6 +56,19 @@ impl<L: Launch> Sim<L> {
         self.finish_turn();
         self.run_for(Duration::ZERO)?;
         self.await_alarms(&awaited)
+    }
+
+    /// Lets time pass until every span has ended, and every command has been given to its node if that will run again.
+    /// These are the scenario's own actions, so it has not returned until then.
+    fn await_commands(&mut self) -> Outcome {
+        if self.now() < self.world.scheduler.commands.end {
+            self.run_until(self.world.scheduler.commands.end)?;
+        }
+        if self.world.owes_a_command() {
+            self.advance_until(TimeLimit::Time(VirtualTime::NEVER), |sim| !sim.world.owes_a_command())?;
+            self.finish_turn();
+        }
+        Ok(())
     }
 
     fn await_alarms(&mut self, awaited: &Cell<usize>) -> Outcome {

@@ -14,6 +14,7 @@ mod nodes;
 mod responses;
 mod search;
 mod stepping;
+mod wait_names;
 mod waits;
 mod watches;
 mod windows;
@@ -69,6 +70,7 @@ pub struct Sim<L: Launch> {
     /// The position in the log of the scenario's latest command.
     latest_command: Option<usize>,
     missed: missed_events::MissedEvents,
+    wait_names: wait_names::WaitNames,
     prompting: Prompting<L>,
     wording: Box<dyn Wording<L>>,
     entries: Option<Entries>,
@@ -107,6 +109,7 @@ impl<L: Launch> Sim<L> {
             used_up: 0,
             latest_command: None,
             missed: missed_events::MissedEvents::default(),
+            wait_names: wait_names::WaitNames::default(),
             prompting: Prompting { prompter: None, stand_ins: None, unprompted: None },
             wording: Box::new(DebugWording),
             entries: attempt.log.clone().map(Entries::new),
@@ -264,28 +267,7 @@ impl<L: Launch> Sim<L> {
     }
 
     fn fail(&mut self, check: &str, cause: &str, message: String, location: Location) -> Stopped {
-        self.fail_about(None, check, cause, message, location)
-    }
-
-    /// Fails the run, and names the position in the log of the earlier event that the failure is about.
-    fn fail_about(
-        &mut self,
-        subject: Option<usize>,
-        check: &str,
-        cause: &str,
-        message: String,
-        location: Location,
-    ) -> Stopped {
-        let (check, cause) = (check.into(), cause.into());
-        self.world.fail(Failure {
-            check,
-            cause,
-            circumstances: Vec::new(),
-            subject: subject.map(|position| position as u64),
-            message,
-            nodes: Vec::new(),
-            location: Some(location),
-        });
+        self.world.fail(failure(check, cause, message, location));
         Stopped(())
     }
 
@@ -316,5 +298,18 @@ impl<L: Launch> Sim<L> {
         self.finish_pending_work();
         self.act(action);
         self.finish_pending_work();
+    }
+}
+
+/// A failure of one of the scenario's own lines.
+fn failure(check: &str, cause: &str, message: String, location: Location) -> Failure {
+    Failure {
+        check: check.into(),
+        cause: cause.into(),
+        circumstances: Vec::new(),
+        subject: None,
+        message,
+        nodes: Vec::new(),
+        location: Some(location),
     }
 }

@@ -113,7 +113,8 @@ impl<L: Launch> Sim<L> {
     ///
     /// The moment is a decision of the schedule, and needs no fault to be allowed. `guided` aims it at the node's other
     /// inputs, `exhaustive` tries every place among them, and it shrinks to the start of the span. A node that is down or
-    /// paused at that moment gets the command as soon as it runs again. The run lasts at least until the span ends.
+    /// paused at that moment gets the command as soon as it runs again. The run lasts until the span has ended and that has happened, and
+    /// then for whatever checks the command has set going.
     ///
     /// # Panics
     /// If the node has not been declared.

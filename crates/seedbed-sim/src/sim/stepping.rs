@@ -50,6 +50,11 @@ impl<L: Launch> Sim<L> {
 
     /// Lets time pass until `done`, or else for as long as it may.
     pub(super) fn advance(&mut self, until: TimeLimit, done: impl Fn() -> bool) -> Outcome {
+        self.advance_until(until, |_| done())
+    }
+
+    /// The same, for a test that looks at the run.
+    pub(super) fn advance_until(&mut self, until: TimeLimit, done: impl Fn(&Self) -> bool) -> Outcome {
         let (end, limit) = match until {
             TimeLimit::Time(end) | TimeLimit::ActionCanHappen(end, _) => (end, end),
             TimeLimit::FixedTime(end) => (end.max(self.now()), end.max(self.now())),
@@ -60,7 +65,7 @@ impl<L: Launch> Sim<L> {
         self.record_limit(until);
         loop {
             self.proceed()?;
-            if done() {
+            if done(self) {
                 return Ok(());
             }
             if !matches!(until, TimeLimit::ActionCanHappen(..)) {

@@ -1,21 +1,25 @@
 //! Waiting for a condition, always with a virtual deadline.
 
 use super::stepping::TimeLimit;
-use super::{Outcome, Sim, Watch};
+use super::{Outcome, Sim, Stopped, Watch, failure};
 use crate::record::RecordKind;
 use crate::{Condition, Interest, Launch};
-use seedbed_format::{Location, NodeId, VirtualTime};
+use seedbed_format::{Failure, Former, Location, NodeId, VirtualTime};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// How many nodes have their threads listed when a wait is missed.
 const DESCRIBED_NODES_MAX: usize = 3;
 
+const MISSED: &str = "the deadline passed";
+
 /// A wait that still needs its deadline. Dropping it fails the run.
 #[must_use = "a wait needs a deadline: call `.within(…)` or `.at_most(…)`"]
 pub struct Wait<'a, L: Launch, C> {
     sim: &'a mut Sim<L>,
     name: String,
+    /// Whether the scenario gave it that name.
+    is_named: bool,
     condition: C,
     location: Location,
 }
@@ -26,7 +30,13 @@ impl<L: Launch> Sim<L> {
     #[track_caller]
     pub fn wait<C: Condition<L::Event>>(&mut self, condition: C) -> Wait<'_, L, C> {
         let location = self.begin_check();
-        Wait { sim: self, name: format!("wait for {}", condition.describe()), condition, location }
+        Wait {
+            sim: self,
+            name: format!("wait for {}", condition.describe()),
+            is_named: false,
+            condition,
+            location,
+        }
     }
 
     fn begin_wait<C: Condition<L::Event>>(
@@ -106,7 +116,7 @@ impl<L: Launch> Sim<L> {
 impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// Names the check in logs and failures, in place of `wait for` and the text of its condition.
     pub fn named(self, name: &str) -> Self {
-        Self { name: name.into(), ..self }
+        Self { name: name.into(), is_named: true, ..self }
     }
 
     /// Lets time pass until the condition holds, and returns what it saw.
@@ -114,7 +124,8 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// # Errors
     /// Fails the run, showing the nearest miss, if it has not held by the end of `limit`.
     pub fn within(self, limit: Duration) -> Outcome<C::Output> {
-        let Self { sim, name, condition, location } = self;
+        let Self { sim, name, is_named, condition, location } = self;
+        let own_name = (!is_named).then(|| sim.wait_names.add(condition.outline(), &name, &location));
         let command = sim.latest_command.filter(|&position| position >= sim.used_up);
         let watch = sim.begin_wait(&name, condition, &location);
         if let Some(output) = sim.await_watch(&name, &watch, sim.now() + limit)? {
@@ -122,8 +133,19 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         }
         let (reason, subject) = sim.explain_miss(&mut *watch.0.borrow_mut().condition.inner, command);
         let threads = sim.describe_threads(&watch.0.borrow().condition.inner.interests());
-        let message = format!("not within {limit:?}; {reason}{threads}");
-        Err(sim.fail_about(subject, &name, "the deadline passed", message, location))
+        let mut message = format!("not within {limit:?}; {reason}{threads}");
+        let (mut check, mut former) = (name, None);
+        if let Some(own) = own_name.filter(|own| own.name != check) {
+            let description = watch.0.borrow().condition.inner.describe();
+            if !own.name.contains(&description) {
+                message = format!("{description}: {message}");
+            }
+            let check = std::mem::replace(&mut check, own.name);
+            former = Some(Former { check, cause: MISSED.into(), is_accepted: own.is_described_uniquely });
+        }
+        let subject = subject.map(|position| position as u64);
+        sim.world.fail_as(Failure { subject, ..failure(&check, MISSED, message, location) }, former);
+        Err(Stopped(()))
     }
 
     /// As [`within`](Self::within), but gives `None` if the condition has not held by the end of `limit`.
@@ -131,7 +153,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// # Errors
     /// If another check fails meanwhile.
     pub fn at_most(self, limit: Duration) -> Outcome<Option<C::Output>> {
-        let Self { sim, name, condition, location } = self;
+        let Self { sim, name, condition, location, .. } = self;
         let watch = sim.begin_wait(&name, condition, &location);
         let output = sim.await_watch(&name, &watch, sim.now() + limit)?;
         if output.is_none() {

@@ -87,6 +87,10 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
         self.0.borrow().condition.inner.describe()
     }
 
+    fn outline(&self) -> String {
+        self.0.borrow().condition.inner.outline()
+    }
+
     fn deadline(&self) -> Option<seedbed_format::VirtualTime> {
         self.0.borrow().condition.inner.deadline()
     }

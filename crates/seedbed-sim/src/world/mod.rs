@@ -41,7 +41,9 @@ use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::{Move, Strategy};
 use crate::{Host, Program};
 use seedbed_format::{Conclusion, EventId, NodeId, VirtualTime};
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::panic::Location;
 use strategy_view::StrategyView;
 
 pub(crate) struct World {
@@ -61,6 +63,8 @@ pub(crate) struct World {
     pub usage: bounds::Usage,
     /// Present if an exhaustive search wants the attempt described.
     pub recorder: Option<Box<search::Recorder>>,
+    /// The scenario's line that has read a value as another type, while the panic for that unwinds.
+    pub misreader: Cell<Option<&'static Location<'static>>>,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
 }
@@ -82,6 +86,7 @@ impl World {
             failures: failures::Failures::default(),
             usage: bounds::Usage::default(),
             recorder: None,
+            misreader: Cell::new(None),
             conclusion: None,
         };
         world.set_links(Links::default());

@@ -202,6 +202,7 @@ fn a_panic_while_a_check_reads_old_events_repeats_no_entry() {
         sim.wait(published("alarm", |_: &String| true)).within(secs(1)).map(drop)
     });
     assert_eq!(log.len() as u64, ending.events);
+    assert_eq!(ending.conclusion.failure().unwrap().location.as_ref().unwrap().file, file!());
     assert_eq!(log.iter().filter(|entry| matches!(entry.what, What::Send(..))).count(), 1);
 }
 

@@ -218,3 +218,41 @@ fn no_outage_moves_a_deadline() {
         }
     }
 }
+
+#[test]
+fn a_run_waits_for_the_response_to_a_command_in_a_span() {
+    let failure = fails(|sim| {
+        let (ada, _) = pair(sim);
+        sim.after_each("answered", event!(Event::Added { .. }), |_| event!(Event::Synced)).within(secs(5));
+        sim.command_within(ada, Command::Add([1, 2]), secs(1)..secs(2));
+        Ok(())
+    });
+    assert_eq!(failure.check, "answered");
+}
+
+#[test]
+fn a_run_waits_for_a_node_that_a_fault_keeps_from_its_command() {
+    fn script<const IS_PAUSE: bool>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (node, _) = pair(sim);
+        let restart = Action::Restart { node, downtime: Some(secs(3)), wiped: false, moved: false };
+        sim.declare(sim.now(), if IS_PAUSE { Action::Pause { node, duration: secs(3) } } else { restart });
+        sim.never("a sync", event!(Event::Synced)).after(event!(Event::Added { .. }), secs(1));
+        sim.command_within(node, Command::Add([1, 2]), secs(1)..secs(2));
+        Ok(())
+    }
+    passes(script::<true>);
+    passes(script::<false>);
+}
+
+#[test]
+fn a_trigger_that_the_run_did_not_last_to_judge_does_not_count() {
+    let ending = play(|sim| {
+        let (ada, _) = pair(sim);
+        sim.after_each("answered", event!(Event::Alarm(_)), |_| event!(Event::Synced)).within(secs(5));
+        sim.command(ada, Command::Set(secs(1), vec![true]));
+        sim.never("a timeout", event!(Event::TimedOut)).over(..secs(2));
+        Ok(())
+    });
+    assert_eq!(ending.conclusion, Conclusion::Passed);
+    assert!(!ending.coverage.sometimes["the trigger of `answered`"]);
+}

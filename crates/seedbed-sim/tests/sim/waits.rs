@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use seedbed_node::secs;
-use seedbed_sim::{Condition, event};
+use seedbed_sim::{Condition, Outcome, Sim, event};
 
 #[test]
 fn a_wait_sees_the_immediate_effects_of_earlier_actions_once() {
@@ -74,4 +74,51 @@ fn sometimes_holds_if_it_ever_did() {
         Ok(())
     });
     assert_eq!(ending.coverage.sometimes, [("once".into(), true), ("not".into(), false)].into());
+}
+
+/// The check that fails, and whether the id that release 0.2.0 gave it still counts, if that differs.
+fn missed(script: Script) -> (String, Option<bool>) {
+    let ending = play(script);
+    (ending.conclusion.failure().unwrap().check.clone(), ending.former.map(|former| former.is_accepted))
+}
+
+#[test]
+fn a_missed_wait_has_one_name_whatever_its_count_and_its_variables() {
+    let scripts: [Script; 2] = [
+        |sim| sim.wait(event!(Event::Got(part) if *part > 1).times(3)).within(secs(1)).map(drop),
+        |sim| sim.wait(event!(Event::Got(n) if *n > 1).times(8)).within(secs(1)).map(drop),
+    ];
+    let expected = ("wait for Event::Got(a) if *a > 1 enough times".to_owned(), Some(true));
+    assert_eq!(scripts.map(missed), [expected.clone(), expected]);
+    assert!(fails(scripts[1]).message.starts_with("Event::Got(n) if *n > 1 8 times: not within 1s"));
+}
+
+#[test]
+fn two_waits_with_one_text_have_two_names() {
+    fn script<const SYNCS: u8>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (ada, _) = pair(sim);
+        (0..SYNCS).for_each(|value| sim.command(ada, Command::Store(value, true)));
+        for _ in 0..2 {
+            sim.wait(event!(Event::Synced)).within(secs(1))?;
+        }
+        sim.wait(event!(Event::Synced)).within(secs(1)).map(drop)
+    }
+    assert_eq!(missed(script::<1>), ("wait for Event::Synced".into(), None));
+    assert_eq!(missed(script::<2>), ("wait for Event::Synced (number 2 of its kind)".into(), Some(false)));
+}
+
+#[test]
+fn two_panics_of_a_scenario_have_two_causes_and_not_their_former_id() {
+    let scripts: [Script; 2] = [|_| panic!("the first report"), |_| panic!("the second report is 117")];
+    let causes = scripts.map(|script| {
+        assert_eq!(missed(script).1, Some(false));
+        fails(script).cause
+    });
+    assert_eq!(
+        causes,
+        [
+            "the scenario's code panicked [the first report]",
+            "the scenario's code panicked [the second report is]"
+        ]
+    );
 }

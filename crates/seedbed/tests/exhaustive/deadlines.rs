@@ -42,7 +42,7 @@ fn a_new_timer_is_not_taken_for_an_old_one_with_its_deadline() {
 fn hidden_timer(sim: &mut Sim<Scribe>) -> Outcome {
     let ada = start(sim, [('!', Send(1, 'x'))]);
     let bob =
-        sim.start_as::<Tokio<AsyncScribe>>("bob", vec![rule('!', Set(62, 'T')), rule('x', Set(60, 't'))]);
+        sim.start_as::<Tokio<AsyncScribe>>("bob", vec![rule('!', Set(61, 'T')), rule('x', Set(60, 't'))]);
     give_all(sim, &[bob, ada]);
     sim.run_for(millis(100))?;
     sim.command(bob, Handle('?'));

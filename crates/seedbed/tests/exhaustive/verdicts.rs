@@ -10,7 +10,7 @@ use seedbed_format::{Attempt, Choices, Run, RunOutcome, Strategy, Trace, Which};
 use seedbed_runner::{Error, Options, Search};
 
 use crate::coverage::letters;
-use crate::node::{Command, Letter, Scribe, history, note};
+use crate::node::{Act, Command, Letter, Scribe, history, note, start};
 use crate::{outcome, outcomes, run, runner, runner_with};
 
 #[seedbed::scenario(params(wrong = "", attempts = 1000))]
@@ -134,4 +134,38 @@ fn a_test_can_ask_for_a_search(sim: &mut Sim<Scribe>) -> Outcome {
     sim.run_for(secs(1))?;
     let history = history(sim, bob)?;
     sim.check("the order is harmless", history != "cadb")
+}
+
+/// One attempt shows every transition, and the search then has millions of their orders to visit.
+#[seedbed::scenario]
+fn idle_ticks(sim: &mut Sim<Scribe>) -> Outcome {
+    for _ in 0..16 {
+        let node = start(sim, [('t', Act::Set(100, 't'))]);
+        sim.command(node, Command::Handle('t'));
+    }
+    sim.run_for(secs(2))
+}
+
+#[test]
+fn a_limit_on_host_time_stops_a_search_between_two_attempts() {
+    let mut runner = runner_with(Options { wall_limit: Some(secs(1)), ..Options::default() });
+    let result = runner.try_run(&run("idle_ticks", &[]));
+    assert!(matches!(&result, Err(Error::Unfinished(why)) if why.contains("the search took longer")));
+}
+
+#[test]
+fn a_search_is_cut_short_at_its_memory_limit() {
+    let (_, summary) =
+        outcomes(&mut runner(), Search::new(run("idle_ticks", &[])).with_memory_limit(1 << 20));
+    assert!(summary.to_string().contains("it reached its memory limit of 1 MiB"), "{summary}");
+}
+
+#[test]
+fn a_search_is_not_charged_for_the_time_in_which_it_does_not_run() {
+    let limit = secs(2);
+    let mut runner = runner_with(Options { wall_limit: Some(limit), ..Options::default() });
+    let run = run("three_bugs", &[]);
+    // The alarm comes after an early attempt, and holds the search up as a frozen machine would.
+    let judged = runner.try_run_with_alarm(&run, |_| std::thread::sleep(limit + millis(100))).unwrap();
+    assert!(judged.verdict.coverage.search.unwrap().is_complete());
 }

@@ -75,3 +75,67 @@ fn a_caught_panic_in_a_task_fails_at_its_line_under_any_hook() {
         assert!(at.file.ends_with("panics.rs") && line.contains(code), "{hook}: {at}");
     }
 }
+
+/// Has two bugs of each kind. They differ only in their functions.
+struct Twins;
+
+impl Twins {
+    #[inline(never)]
+    fn evict(value: Option<u8>, aborts: bool) {
+        if aborts {
+            std::process::abort();
+        }
+        std::hint::black_box(value.unwrap() + 1);
+    }
+
+    #[inline(always)]
+    fn compact(value: Option<u8>, aborts: bool) {
+        if aborts {
+            std::process::abort();
+        }
+        std::hint::black_box(value.unwrap() + 2);
+    }
+}
+
+impl seedbed::Node for Twins {
+    type Config = (bool, bool);
+    type Command = ();
+    type Event = ();
+
+    fn boot(&(evicts, aborts): &(bool, bool), _: &mut seedbed::Context<()>) -> Self {
+        let value = std::hint::black_box(None);
+        if evicts {
+            Self::evict(value, aborts)
+        } else {
+            Self::compact(value, aborts)
+        }
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut seedbed::Context<()>, _: std::net::SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario(params(evicts = false, aborts = false))]
+fn twins(sim: &mut Sim<Twins>) -> Outcome {
+    let config = (sim.param("evicts")?, sim.param("aborts")?);
+    sim.start("ada", config);
+    Ok(())
+}
+
+#[test]
+fn crashes_with_one_message_are_told_apart_by_their_functions_and_lose_their_former_id() {
+    for (aborts, opening) in
+        [("false", "a node panicked in panics.rs: called"), ("true", "a node aborted the process")]
+    {
+        for (evicts, function) in [("true", "[in `evict`"), ("false", "[in `compact`")] {
+            let ending = crate::fixture::attempt(
+                &mut runner(),
+                &run("twins", &[("evicts", evicts), ("aborts", aborts)]),
+            );
+            let (cause, former) =
+                (&ending.conclusion.failure().unwrap().cause, ending.former.as_ref().unwrap());
+            assert!(cause.starts_with(opening) && cause.contains(function), "{cause}");
+            assert!(cause.starts_with(&format!("{} [", former.cause)) && !former.is_accepted, "{former:?}");
+        }
+    }
+}

@@ -271,14 +271,11 @@ impl Model<'_> {
     /// The section "The end of a run" of `docs/testing.md`.
     pub(super) fn end_run(&mut self) -> Outcome {
         self.finish_turn()?;
+        self.await_commands()?;
         self.checks.has_returned = true;
         loop {
-            let end = self
-                .checks
-                .observers
-                .iter()
-                .filter_map(Observer::needs_run_until)
-                .fold(self.now.max(self.commands.end), Nanos::max);
+            let end =
+                self.checks.observers.iter().filter_map(Observer::needs_run_until).fold(self.now, Nanos::max);
             if !self.step(Limit::Before(end))? {
                 self.close_remaining_windows()?;
                 return self.check_gates_caught();

@@ -5,7 +5,8 @@ use seedbed_format::schedule::Decision;
 use seedbed_format::{EventId, NodeId};
 
 use super::log::Predicted;
-use super::time::Due;
+use super::nodes::Pauser;
+use super::time::{Due, Limit, Pending};
 use super::turns::Input;
 use super::{Model, Outcome};
 use crate::puppet::Act;
@@ -16,7 +17,7 @@ pub struct Commands {
     /// Those whose moment has come, oldest first.
     overdue: Vec<Moment>,
     /// When the last span ends.
-    pub end: Nanos,
+    end: Nanos,
 }
 
 /// The moment of a command.
@@ -57,6 +58,24 @@ impl Model<'_> {
         let decision = recorded.map(|(_, id, _)| id);
         self.queue.add_at(time, Due::Moment(Moment { node, acts: acts.to_vec(), decision }));
         Ok(())
+    }
+
+    /// Lets the spans end, and waits for the nodes that are owed a command and will run again.
+    pub(super) fn await_commands(&mut self) -> Outcome {
+        if self.now < self.commands.end {
+            self.run_until(self.commands.end)?;
+        }
+        while self.commands.overdue.iter().any(|moment| self.will_run(moment.node)) {
+            self.step(Limit::Before(Nanos::MAX / 2))?;
+        }
+        self.finish_turn()
+    }
+
+    fn will_run(&self, node: Node) -> bool {
+        let is_its_boot =
+            |pending: &Pending| matches!(pending.due, Due::Input(of, Input::Boot) if of == node);
+        self.node(node).paused != Some(Pauser::Scenario)
+            && (self.node(node).is_up() || self.queue.pending.iter().any(is_its_boot))
     }
 
     fn is_running(&self, node: Node) -> bool {

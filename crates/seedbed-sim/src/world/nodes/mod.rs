@@ -65,6 +65,12 @@ impl NodeState {
         Status { is_up: self.up, is_paused: self.pause.is_some(), boots: self.boots, exit: self.exit }
     }
 
+    /// Whether it is running, or is only waiting for a fault to end or for its boot.
+    pub fn will_run(&self) -> bool {
+        !self.paused_by_script
+            && (self.up || self.next_boot.is_some_and(|(time, _)| time != VirtualTime::NEVER))
+    }
+
     /// Call this before the status changes, and before that is logged.
     fn keep_status(&mut self, log: &Log) {
         self.past.keep_status(self.status(), log);

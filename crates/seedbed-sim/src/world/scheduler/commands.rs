@@ -124,6 +124,11 @@ impl World {
         self.give_overdue_command();
     }
 
+    /// Whether an overdue command's node is running, or will run again without the scenario's doing.
+    pub fn owes_a_command(&self) -> bool {
+        self.scheduler.commands.overdue.iter().any(|&(node, _)| self.nodes[node.index()].will_run())
+    }
+
     /// The place and node of the oldest command whose moment has come and whose node is running.
     #[inline]
     pub(in crate::world) fn next_overdue_command(&self) -> Option<(usize, NodeId)> {

@@ -12,6 +12,7 @@ mod faults;
 mod sends;
 
 use super::World;
+use crate::faults::LONGEST_FAULT_DEFAULT;
 use crate::monitor::Alarm;
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
@@ -316,15 +317,19 @@ impl Recorder {
         self.is_searching = !self.path.is_lost;
     }
 
-    /// Ends a searched part. Recording goes on for as long as an event whose time it has varied can be pending. A timer
-    /// that moves with such an event counts only if it is no longer than the longest fault, or that could be for hours.
+    /// Ends a searched part. Recording goes on for as long as an event whose time it has varied can be pending. One that
+    /// only moves with such an event counts if it is no further off than a fault can last, or that could be for hours.
     fn end_part(&mut self, world: &World) {
         self.is_searching = false;
         self.cancel(|tracked| matches!(tracked.source, Source::Offer | Source::Horizon));
-        let (longest, start) = (world.scheduler.allowance.longest, Anchor::start());
-        let lasts = |Tracked { event, roots, .. }: &Tracked| match event.latest? {
+        let (longest, start) =
+            (world.scheduler.allowance.longest.max(LONGEST_FAULT_DEFAULT), Anchor::start());
+        let lasts = |Tracked { event, roots, source, .. }: &Tracked| match event.latest? {
             latest if latest > event.earliest || event.behind.is_some() => Some(latest),
-            latest => (event.node.is_some() && *roots != start.roots && latest <= longest).then_some(longest),
+            _ if *source == Source::Limit || *roots == start.roots => None,
+            // It is rounded up, so that it is the same in attempts that disagree about the anchor.
+            latest => (latest <= longest)
+                .then(|| Duration::from_millis((latest.as_millis() as u64 + 1).next_power_of_two())),
         };
         if let Some(length) = self.tracked.iter().filter_map(lasts).max() {
             // Datagrams that wait behind each other arrive a nanosecond apart.

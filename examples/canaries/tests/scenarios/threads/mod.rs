@@ -96,7 +96,7 @@ fn the_seed_picks_the_order_of_threads() {
 fn a_thread_that_panics_or_overflows_its_stack_fails_the_run() {
     for (name, cause) in [
         ("panic", "a node panicked in deadlocks.rs: as planned"),
-        ("overflow", "a node overflowed its stack"),
+        ("overflow", "a node overflowed its stack [in `recurse`]"),
     ] {
         let ending = attempt(&mut runner(), &program(name, 1));
         assert_eq!(ending.conclusion.failure().expect(name).cause, cause);

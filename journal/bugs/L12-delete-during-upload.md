@@ -8,6 +8,7 @@ Status: fixed
 
 **Cause.** The client uploaded only once.
 
-**Fix.** It uploads again while the build is missing, up to five times.
+**Fix.** It uploads again while the build is missing, up to five times. A tester then saw that a build which goes just after
+it is sealed was called unusable; it now counts as missing too.
 
-**Test.** `a_build_that_is_deleted_during_its_upload_is_sent_again`.
+**Test.** `a_build_that_is_deleted_during_its_upload_is_sent_again` and `a_build_that_has_gone_is_refused_as_missing`.

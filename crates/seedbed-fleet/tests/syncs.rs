@@ -22,6 +22,8 @@ use walkdir::WalkDir;
 static SYNCED: Mutex<BTreeMap<PathBuf, BTreeSet<PathBuf>>> = Mutex::new(BTreeMap::new());
 /// Each blob file, and whether its name was durable when its tree next wrote a manifest.
 static BLOBS: Mutex<BTreeMap<PathBuf, Option<bool>>> = Mutex::new(BTreeMap::new());
+/// Whether each table and manifest was durable when a file that names it was synced.
+static RELIED_ON: Mutex<BTreeSet<(bool, PathBuf)>> = Mutex::new(BTreeSet::new());
 static MANIFEST_WRITTEN: Notify = Notify::const_new();
 /// How far each journal had been written when its data was last synced.
 static SYNCED_UP_TO: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new());
@@ -91,6 +93,10 @@ fn note_sync(path: PathBuf) {
     let entries = fs::read_dir(&path).into_iter().flatten().flatten().map(|entry| entry.path());
     SYNCED.lock().unwrap().entry(path.clone()).or_default().extend(entries);
     let (Some(directory), Some(name)) = (path.parent(), path.file_name()) else { return };
+    RELIED_ON.lock().unwrap().extend(named_by(&path).into_iter().map(|file| {
+        let is_synced = SYNCED.lock().unwrap().contains_key(&file);
+        (is_synced && name_is_durable(&file), file)
+    }));
     let mut blobs = BLOBS.lock().unwrap();
     if directory.ends_with("blobs") {
         blobs.entry(path.clone()).or_default();
@@ -100,6 +106,31 @@ fn note_sync(path: PathBuf) {
         }
         MANIFEST_WRITTEN.notify_one();
     }
+}
+
+/// The tables that a manifest lists, or the manifest that a tree's next `current` file names.
+fn named_by(path: &Path) -> Vec<PathBuf> {
+    let Some(tree) = path.parent().filter(|it| it.parent().is_some_and(|above| above.ends_with("keyspaces")))
+    else {
+        return Vec::new();
+    };
+    let Ok(contents) = fs::read(path) else { return Vec::new() };
+    if let (Some(number), true) =
+        (contents.first_chunk(), path.to_str().unwrap().contains("/.tmp") && contents.len() == 25)
+    {
+        return vec![tree.join(format!("v{}", u64::from_le_bytes(*number)))];
+    }
+    let is_listed = |table: &PathBuf| {
+        let checksum = twox_hash::XxHash3_128::oneshot(&fs::read(table).unwrap_or_default()).to_le_bytes();
+        contents.windows(checksum.len()).any(|bytes| bytes == checksum)
+    };
+    fs::read_dir(tree.join("tables"))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|it| it.path())
+        .filter(is_listed)
+        .collect()
 }
 
 fn name_is_durable(path: &Path) -> bool {
@@ -189,6 +220,22 @@ async fn a_blob_files_name_is_durable_before_a_manifest_relies_on_it() {
     }
     assert!(!judged().contains(&false), "{:#?}", BLOBS.lock().unwrap());
     ledger.shut_down().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_and_a_manifest_are_durable_before_anything_names_them() {
+    let lone = Lone::new();
+    let ledger = lone.start_on(&lone.config.data).await;
+    for command in ledger::Command::upload(vec![7; 40 << 20].into()) {
+        ledger.write(vec![command]).await.unwrap();
+    }
+    ledger.shut_down().await;
+
+    let mut relied_on = RELIED_ON.lock().unwrap().clone();
+    relied_on.retain(|(_, file)| file.starts_with(&lone.root));
+    let tables = relied_on.iter().filter(|(_, file)| file.parent().unwrap().ends_with("tables")).count();
+    assert!(tables > 2 && relied_on.len() > tables + 2, "{relied_on:#?}");
+    assert!(relied_on.iter().all(|(was_durable, _)| *was_durable), "{relied_on:#?}");
 }
 
 async fn soon<T>(work: impl Future<Output = T>) -> T {

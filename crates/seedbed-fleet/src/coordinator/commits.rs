@@ -55,20 +55,26 @@ fn batch(first: Queued, queued: &mut mpsc::UnboundedReceiver<Queued>) -> Vec<Que
 async fn write(ledger: &Ledger, batch: Vec<Queued>) -> impl Iterator<Item = (Ticket, CommandResult)> {
     let (tickets, commands): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
     let started = Instant::now();
-    let mut refusals = vec![None; commands.len()];
+    let (mut refusals, mut has_warned) = (vec![None; commands.len()], false);
     let answers = loop {
         let taken = commands.iter().zip(&refusals).filter(|(_, refusal)| refusal.is_none());
         match ledger.write(taken.map(|(command, _)| command.clone()).collect()).await {
             Ok((answers, _)) => break answers,
             Err(LedgerError::Refused(refusal)) => break vec![Err(refusal); commands.len()],
-            Err(LedgerError::DiskFull { free_bytes }) => {
-                // Only files are refused. If they waited for room, so would every result behind them.
-                for (command, refusal) in commands.iter().zip(&mut refusals) {
-                    if let Command::PutChunk { .. } = command {
-                        *refusal = Some(Refusal::NoRoom { free_bytes });
-                    }
+            Err(error @ LedgerError::DiskFull { free_bytes }) => {
+                // If files waited for room, so would every result behind them.
+                let mut chunks = (commands.iter().zip(&mut refusals))
+                    .filter(|(command, refusal)| {
+                        matches!(command, Command::PutChunk { .. }) && refusal.is_none()
+                    })
+                    .peekable();
+                if chunks.peek().is_some() {
+                    chunks.for_each(|(_, refusal)| *refusal = Some(Refusal::NoRoom { free_bytes }));
+                    continue;
                 }
-                continue;
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("verdicts wait to be saved: {error}");
+                }
             }
             Err(error) => tracing::debug!("results wait to be saved: {error}"),
         }
@@ -89,7 +95,7 @@ async fn on_a_low_disk_files_are_refused_and_hold_up_no_other_result() {
     use crate::ledger::tests::{LOW_DISKS, noise, pass};
 
     let cluster = Cluster::new(1).await;
-    LOW_DISKS.lock().unwrap().insert(cluster.data(1), 1000);
+    LOW_DISKS.lock().unwrap().insert(cluster.data(1), 100 << 20);
     let chunk = || Command::upload(noise(1, 10)).next().unwrap();
     let batch = [pass(0), chunk(), pass(1), chunk()].map(|command| (Ticket::default(), command));
 
@@ -98,6 +104,6 @@ async fn on_a_low_disk_files_are_refused_and_hold_up_no_other_result() {
         .map(|(_, answer)| answer)
         .collect::<Vec<_>>();
 
-    let (saved, refused) = (Ok(CommandEffect::New), Err(Refusal::NoRoom { free_bytes: 1000 }));
+    let (saved, refused) = (Ok(CommandEffect::New), Err(Refusal::NoRoom { free_bytes: 100 << 20 }));
     assert_eq!(answers, [saved.clone(), refused.clone(), saved, refused]);
 }

@@ -4,13 +4,12 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::Context;
 use seedbed_format::Digest;
 use tokio::sync::OnceCell;
 use tokio::time::timeout;
 
 use crate::builds::Pack;
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, LedgerError, Refusal};
 
 const PACKS_KEPT: usize = 4;
 /// A follower may be asked for a build a moment before it has applied the upload.
@@ -51,7 +50,18 @@ impl Packs {
             }
             anyhow::Ok(())
         };
-        timeout(ARRIVAL_LIMIT, arrival).await.context("it is not stored here")??;
+        timeout(ARRIVAL_LIMIT, arrival).await.map_err(|_| LedgerError::from(Refusal::NoSuchFile(file)))??;
         Ok(Arc::new(self.ledger.read_local(move |view| Ok(Pack::parse(view.file(file)?))).await??))
     }
+}
+
+/// A submitter then uploads it again, where any other error would mean that its build is unusable.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_build_that_has_gone_is_refused_as_missing() {
+    let cluster = crate::ledger::tests::cluster::Cluster::new(1).await;
+    let file = Digest::of(b"deleted since it was sealed");
+
+    let error = Packs::new(cluster.ledger(1)).get(file).await.unwrap_err();
+
+    assert_eq!(error.downcast_ref(), Some(&LedgerError::Refused(Refusal::NoSuchFile(file))));
 }

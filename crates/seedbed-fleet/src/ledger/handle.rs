@@ -92,7 +92,7 @@ impl Ledger {
         Ok(written)
     }
 
-    /// Fails if the disk is low, and `commands` would store a file or a new sweep.
+    /// Fails if the disk is too low for a new sweep, a file or a verdict among `commands`.
     pub async fn require_room(&self, commands: &[Command]) -> Result<(), LedgerError> {
         let Some(space) = DiskSpace::at(&self.0.config.data).filter(|it| !it.has_room_for_sweeps()) else {
             return Ok(());
@@ -100,6 +100,7 @@ impl Ledger {
         for command in commands {
             let fits = match *command {
                 Command::PutChunk { .. } => space.has_room_for_files(),
+                Command::Save { .. } => space.has_room_for_verdicts(),
                 Command::Submit { sweep, .. } => {
                     self.read_local(move |view| Ok(view.sweep(sweep).is_ok())).await?
                 }

@@ -13,7 +13,7 @@ use crate::ledger::Position;
 pub struct HistorySummary {
     /// The latest write that it has applied, and so knows to be committed.
     pub applied: Position,
-    /// The first write of each incarnation, in order.
+    /// The start of each unbroken run of one incarnation's writes, in order. A run of other entries has incarnation 0.
     starts: Vec<Position>,
     last_index: u64,
 }
@@ -25,6 +25,14 @@ impl HistorySummary {
             self.starts.push(position);
         }
         self.last_index = position.index;
+    }
+
+    /// Adds the next write. Any entries that were skipped are not writes.
+    pub fn push(&mut self, write: Position) {
+        if write.index > self.last_index + 1 {
+            self.extend_to(Position { index: self.last_index + 1, incarnation: 0 });
+        }
+        self.extend_to(write);
     }
 
     /// Whether the disk holds the write at `position`, applied or not.

@@ -78,7 +78,7 @@ pub enum LedgerError {
     /// The caller has seen a write that the ledger does not have.
     #[error("the cluster has lost history that it had confirmed: more than one disk was rolled back")]
     HistoryLost,
-    /// Sweeps and files are refused until there is more room.
+    /// The write is refused until there is more room.
     #[error("the leader's disk has only {} MiB free; delete some sweeps", free_bytes >> 20)]
     DiskFull {
         /// What is left.

@@ -48,7 +48,13 @@ impl<'a> StateMachine<'a> {
         position: Position,
         commands: Vec<Command>,
     ) -> Result<Vec<CommandResult>, StoreError> {
-        if position.incarnation != self.globals.position.incarnation {
+        let mut before = self.globals.position;
+        if before.incarnation != 0 && position.index > before.index + 1 {
+            // The entries between are no writes, though a lost history may have had that incarnation's there.
+            before.incarnation = 0;
+            self.changes.put(schema::incarnations().at(!(before.index + 1)), &0);
+        }
+        if position.incarnation != before.incarnation {
             self.changes.put(schema::incarnations().at(!position.index), &position.incarnation);
         }
         self.globals.position = position;

@@ -110,6 +110,7 @@ pub fn globals() -> Key<Globals> {
 
 /// The id of each incarnation that has written. The key is the bitwise complement of its first write's index, so a
 /// scan that starts at the complement of any index first finds the incarnation that made that write.
+/// Entries that are not writes begin a run of incarnation 0.
 pub fn incarnations() -> Key<u64> {
     Key::new(tag::INCARNATION)
 }

@@ -55,7 +55,8 @@ pub struct DiskSpace {
 }
 
 /// Sweeps are refused when less than this much of the disk, or a twentieth of a small one, is free, and files
-/// at a quarter of that. What is left lets running sweeps end, and deletions, which are writes too, be made.
+/// at a quarter of that, which lets running sweeps end. Verdicts wait at a sixteenth, so that deletions, which are
+/// writes too, can still be made.
 const RESERVE_BYTES: u64 = 1 << 30;
 
 impl DiskSpace {
@@ -65,6 +66,10 @@ impl DiskSpace {
 
     pub fn has_room_for_files(&self) -> bool {
         self.free_bytes >= self.reserve() / 4
+    }
+
+    pub fn has_room_for_verdicts(&self) -> bool {
+        self.free_bytes >= self.reserve() / 16
     }
 
     fn reserve(&self) -> u64 {
@@ -211,7 +216,7 @@ impl Store {
         view.incarnations()?.into_iter().chain([history.applied]).for_each(|write| history.extend_to(write));
         let mut next = state.meta()?.last_log_id.next_index();
         while let entries @ [.., last] = &log.entries(next..u64::MAX, MESSAGE_BYTES)?[..] {
-            entries.iter().filter_map(position_of).for_each(|write| history.extend_to(write));
+            entries.iter().filter_map(position_of).for_each(|write| history.push(write));
             next = last.log_id.index + 1;
         }
         Ok((self.report(&log)?, history))

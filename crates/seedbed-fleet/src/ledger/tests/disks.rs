@@ -120,6 +120,8 @@ async fn a_disk_from_a_lost_history_overwrites_nothing_and_is_left_alone() {
     cluster.start(2);
     cluster.save(0..10).await;
     cluster.assert_saved(1, 10).await;
+    // The fork will stall any coordinator that has yet to rejoin.
+    cluster.assert_saved(2, 10).await;
     cluster.stop(1).await;
 
     cluster.start_on(1, mislaid);
@@ -383,4 +385,34 @@ async fn fill_every_disk() {
     for id in cluster.ids() {
         cluster.assert_saved(id, 110).await;
     }
+}
+
+/// A leader that was cut off writes entry 2 in one history. In the other, that entry begins its successor's term.
+#[test]
+fn a_history_holds_no_write_in_the_place_of_an_entry_that_is_none() {
+    use openraft::EntryPayload;
+
+    use crate::ledger::raft_types::{Ballot, LogId, Proposal, RaftEntry, founding_entry};
+    use crate::ledger::stored::Storable;
+
+    let data = tempfile::tempdir().unwrap();
+    let cluster = identity("test", 1);
+    let store = store::Store::open(data.path(), &cluster, Default::default(), Default::default()).unwrap();
+    let write = |incarnation| {
+        EntryPayload::Normal(Proposal { incarnation, commands: Vec::<Command>::new().encode() })
+    };
+    let entries = (1..).zip([write(7), EntryPayload::Blank, write(8)]).map(|(index, payload)| RaftEntry {
+        log_id: LogId::new(Ballot { term: 1, node_id: 1 }, index),
+        payload,
+    });
+    let entries = Vec::from_iter([founding_entry(1)].into_iter().chain(entries));
+    store.log.append(&entries).unwrap();
+    let positions = [(1, 7), (2, 7), (3, 8)].map(|(index, incarnation)| Position { index, incarnation });
+
+    for entry in entries {
+        store.state().apply(&[entry]).unwrap();
+        assert_eq!(positions.map(|it| store.survey().unwrap().1.includes(it)), [true, false, true]);
+    }
+    let state = store.state().view();
+    assert_eq!(positions.map(|it| LedgerView::new(state.rows()).includes(it).unwrap()), [true, false, true]);
 }

@@ -199,3 +199,14 @@ async fn journals_go_although_a_compaction_has_emptied_a_tree() {
 
     soon("the first journals to go", poll_until(|| !first.iter().any(|journal| journal.exists()))).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verdicts_leave_the_last_of_a_disk_for_deletions() {
+    let cluster = Cluster::new(1).await;
+    LOW_DISKS.lock().unwrap().insert(cluster.data(1), 60 << 20);
+
+    let refused = cluster.ledger(1).write(vec![super::pass(0)]).await;
+
+    assert_eq!(refused, Err(LedgerError::DiskFull { free_bytes: 60 << 20 }));
+    assert_eq!(cluster.write(vec![Command::Delete(SWEEP)]).await.0, [Ok(CommandEffect::New)]);
+}

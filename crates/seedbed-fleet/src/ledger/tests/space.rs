@@ -161,6 +161,8 @@ async fn space_comes_back_after_a_backup_and_beside_other_removals() {
     submit_large(&cluster, SweepId(101)).await;
     let state = cluster.ledger(1).store().state();
     state.compact_files().unwrap();
+    let directory = cluster.data(1).join(format!("ledger/state-{:016x}", state.generation));
+    assert!(bytes_in(&directory, "blobs") >= BUILD_BYTES);
     let backup = Snapshot::of(state.clone());
     cluster.write(vec![Command::Delete(SweepId(101))]).await;
     soon("the removal", poll_until(|| state.removed_bytes() > BUILD_BYTES)).await;
@@ -170,7 +172,7 @@ async fn space_comes_back_after_a_backup_and_beside_other_removals() {
 
     // Each of these saves removes a row, as it takes hold of its file.
     let save_large_traces = async {
-        for run in (0..).take_while(|_| bytes_in(&cluster.data(1), "blobs") > BUILD_BYTES / 2) {
+        for run in (0..).take_while(|_| bytes_in(&directory, "blobs") > BUILD_BYTES / 2) {
             let (trace, worker) = (noise(run, 10), "w".into());
             let verdict = verdict(RunOutcome::Pass, &trace);
             cluster.write(Command::upload(trace).collect()).await;

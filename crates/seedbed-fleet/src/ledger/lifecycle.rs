@@ -163,7 +163,7 @@ impl Replica {
         };
         tokio::select! {
             error = self.follow_phase(incarnation, raft, &backoff) => error,
-            error = upkeep::compact_state(&incarnation.store) => error,
+            Err(error) = upkeep::compact_state(&incarnation.store) => error,
             never = upkeep::purge_log(&incarnation.store, raft, self.config.settings.log_kib << 10) => match never {},
             never = upkeep::collect_garbage(self, incarnation) => match never {},
             never = retirement::call_the_roll(self, incarnation, raft) => match never {},

@@ -104,19 +104,18 @@ pub async fn keep_revocations(store: &Arc<Store>, endpoint: &Endpoint) -> Result
 }
 
 /// Compacts the state whenever no deletion is under way.
-pub async fn compact_state(store: &Arc<Store>) -> StoreError {
+pub async fn compact_state(store: &Arc<Store>) -> Result<Infallible, StoreError> {
     // An earlier incarnation may have removed files, and then stopped or run out of room.
-    if let Err(error) = store.run(|store| store.state().compact_files()).await {
-        return error;
-    }
+    store.run(|store| store.state().compact_files()).await?;
     let mut removed_before = 0;
     loop {
         sleep(COMPACT_INTERVAL).await;
         let removed = store.state().removed_bytes();
         if removed.saturating_sub(std::mem::replace(&mut removed_before, removed)) < STEADY_REMOVAL_BYTES
-            && let Err(error) = store.run(Store::compact).await
+            && store.run(Store::compact).await?
         {
-            return error;
+            sleep(COMPACT_INTERVAL).await;
+            store.run(Store::forget_old_versions).await?;
         }
     }
 }

@@ -270,7 +270,7 @@ impl Database {
     }
 
     /// fjall lets go of what no view needs only when it seals a memtable, and seals only one that was written.
-    fn forget_old_versions(&self) -> Result<(), StoreError> {
+    pub fn forget_old_versions(&self) -> Result<(), StoreError> {
         self.seal_memtable(0)
     }
 
@@ -367,4 +367,23 @@ impl From<std::io::Error> for StoreError {
     fn from(error: std::io::Error) -> StoreError {
         StoreError::Failed(error.to_string())
     }
+}
+
+/// Otherwise fjall would keep the journal that has the tree's last write, and every later one.
+#[test]
+fn a_tree_that_a_compaction_empties_still_shows_a_later_write_than_its_last() {
+    let directory = tempfile::tempdir().unwrap();
+    let trees = [0, 1].map(|first_tag| Tree { first_tag, values: Values::Small });
+    let open = tokio_util::task::TaskTracker::new().token();
+    let database = Database::open(directory.path(), &trees, Durability::Later, open).unwrap();
+    for value in [Some(Bytes::from("a row")), None] {
+        database.write(Writes::from([(vec![1, 1], value)]), Durability::Later).unwrap();
+    }
+    let tree = &database.shared.trees[1].1.tree;
+    let last_write = tree.get_highest_seqno();
+
+    database.compact(1).unwrap();
+
+    database.wait_while(|tree| tree.sealed_memtable_count() > 0).unwrap();
+    assert!(tree.get_highest_persisted_seqno() > last_write);
 }

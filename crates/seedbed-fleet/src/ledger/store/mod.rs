@@ -265,10 +265,17 @@ impl Store {
         self.announce()
     }
 
-    /// Gives back the space of what was removed from the state, and if there was any, of the purged log too.
-    pub fn compact(&self) -> Result<(), StoreError> {
+    /// Gives back the space of what was removed from the state, and if there was any, of the purged log too. Returns
+    /// whether there was.
+    pub fn compact(&self) -> Result<bool, StoreError> {
         let room = || DiskSpace::at(&self.data).map_or(u64::MAX, |space| space.free_bytes);
-        if self.state().compact(room)? { self.log.compact() } else { Ok(()) }
+        if self.state().compact(room)? { self.log.compact().map(|()| true) } else { Ok(false) }
+    }
+
+    /// Deletes the files that a compaction has replaced, and that a view was still using when it ended.
+    pub fn forget_old_versions(&self) -> Result<(), StoreError> {
+        self.state().forget_old_versions()?;
+        self.log.0.forget_old_versions()
     }
 
     pub fn has_room_for_sweeps(&self) -> bool {

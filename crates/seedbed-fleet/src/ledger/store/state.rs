@@ -112,6 +112,10 @@ impl StateStore {
         self.database.sync()
     }
 
+    pub fn forget_old_versions(&self) -> Result<(), StoreError> {
+        self.database.forget_old_versions()
+    }
+
     pub fn check_in_place(&self) -> Result<(), StoreError> {
         self.database.check_in_place()
     }

@@ -183,26 +183,6 @@ async fn space_comes_back_after_a_backup_and_beside_other_removals() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn journals_go_although_a_compaction_has_emptied_a_tree() {
-    let cluster = Cluster::with_log_kib(1, 1024).await;
-    cluster.save(0..3000).await;
-    let state = cluster.ledger(1).store().state();
-    cluster.write(vec![Command::Delete(SWEEP)]).await;
-    soon("the rows to go", poll_until(|| state.view().rows().scan(vec![13]..vec![13, 255]).next().is_none()))
-        .await;
-    state.compact_all().unwrap();
-    let first = walkdir::WalkDir::new(cluster.data(1)).into_iter().flatten().map(|it| it.into_path());
-    let first: Vec<_> = first.filter(|path| path.ends_with("0.jnl")).collect();
-
-    for id in (101..111).map(SweepId).take_while(|_| first.iter().any(|journal| journal.exists())) {
-        submit_large(&cluster, id).await;
-        cluster.write(vec![Command::Delete(id)]).await;
-    }
-
-    soon("the first journals to go", poll_until(|| !first.iter().any(|journal| journal.exists()))).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn verdicts_leave_the_last_of_a_disk_for_deletions() {
     let cluster = Cluster::new(1).await;
     LOW_DISKS.lock().unwrap().insert(cluster.data(1), 60 << 20);

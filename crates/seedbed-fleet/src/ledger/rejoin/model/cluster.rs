@@ -398,8 +398,7 @@ impl ClusterModel {
     }
 
     /// Restoring a backup from a forgotten future forks the history. The rule sees that only once either side has
-    /// applied a write, so walks leave it out, and a story covers it. A piece that was read before the loss and
-    /// is stored after it is the same case.
+    /// applied a write, so walks leave it out, and a story covers it.
     fn discard_orphans(&mut self) {
         if self.tally.double_faults == 0 || self.keep_orphans {
             return;
@@ -408,13 +407,6 @@ impl ClusterModel {
         for (backup, own) in self.backups.iter_mut().zip(&self.processes) {
             if last_id(&backup.log) > last {
                 *backup = own.disk.clone();
-            }
-        }
-        for slot in 0..self.size {
-            if let RaftRole::Rejoining { piece: Some(piece), .. } = &self.processes[slot].role
-                && last_id(&piece.prefix) > last
-            {
-                self.survey_again(slot);
             }
         }
     }

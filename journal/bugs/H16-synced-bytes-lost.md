@@ -1,18 +1,20 @@
 # H16. Bytes that were made durable were lost
 
-Status: open
+Status: fixed
 
 **Found by** a tester of hosted nodes.
 
 **How it showed.** Three ways: a copy into a file with `O_SYNC`; a file that the scenario wrote while it was mapped; and storing the same
 bytes into a mapping again after a failed `msync`.
 
-**Cause.** The copy started no sync. The mapping's cache was not told. Stores are found by comparing bytes, so the third is no write at all.
+**Cause.** The copy started no sync. The mapping's cache was not told. Stores are found by comparing bytes, so the third was no write at
+all.
 
-**Fix.** The first two are fixed. The copy ends as a write does, and a cache is filled again at the node's next turn if the scenario has
-replaced its file.
+**Fix.** The copy ends as a write does. A cache is filled again at the node's next turn if the scenario has replaced its file. After a
+failed sync, the writable mappings are made read-only, and the fault of the next store marks its page as written.
 
-The third is open. Keeping such pages dirty after a failed sync would pass a node that does not store again, which loses its data on Linux.
-Telling the two apart needs a page fault at the store, which has not been built.
+Keeping such pages dirty would have been simpler, but would pass a node that only syncs again, which loses its data on Linux. The cost is
+one fault for each page, and only after a failed sync.
 
-**Test.** `crashes::a_copy_into_a_file_that_syncs_its_writes_is_durable` and `processes::a_mapping_shows_what_the_scenario_writes`.
+**Test.** `crashes::a_copy_into_a_file_that_syncs_its_writes_is_durable`, `crashes::after_a_failed_sync_only_a_new_store_is_saved` and
+`processes::a_mapping_shows_what_the_scenario_writes`.

@@ -23,6 +23,9 @@ The cost is that appends which are never synced stay in the log, at roughly 250 
 the log. A node that replaces a file thousands of times without a sync can no longer find an early version after a crash, which removes
 lawful outcomes and adds none.
 
+[TD3](TD3-rename-made-durable.md) and [TD7](TD7-syncs-scan-the-log.md) found two faults in this. Removals are now forgotten too, and a sync scans
+only its own file's operations.
+
 **Test.** `crashes::later_writes_make_no_earlier_one_durable` in the canaries failed before the fix. The disk's
 `a_crash_can_lose_whatever_is_unsynced_however_much_came_later` also bounds the log, and `a_node_that_never_syncs_does_not_grow_its_disk`
 keeps its limit.

@@ -139,6 +139,9 @@ impl Kernel {
 /// Opens two ends, each with its flags, and joins them.
 pub(crate) fn open_pair(kernel: &mut Kernel, ends: [(Channel, i32); 2]) -> Result<[i32; 2], Errno> {
     let [one, other] = ends.map(|(end, flags)| kernel.descriptors.open(Object::Channel(end), flags));
+    if let (Ok(one), Err(_)) = (one, other) {
+        kernel.close(one)?;
+    }
     let (one, other) = (one?, other?);
     let ids = [kernel.descriptors.id(one)?, kernel.descriptors.id(other)?];
     kernel.channel_mut(ids[0]).peer = Peer::Open(ids[1]);

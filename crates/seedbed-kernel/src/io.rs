@@ -95,7 +95,7 @@ fn fill_random(call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome {
 
 impl Kernel {
     /// Closes a descriptor, and its object if no other refers to that.
-    fn close(&mut self, descriptor: u64) -> Result<(), Errno> {
+    pub(crate) fn close(&mut self, descriptor: u64) -> Result<(), Errno> {
         self.release_process_locks(descriptor);
         let id = self.descriptors.close(descriptor)?;
         self.descriptors.retain(id, self.threads.keep_for_waiters((descriptor as u32).into(), id));

@@ -76,6 +76,7 @@ pub struct Kernel {
     pub(crate) traffic: VecDeque<Traffic>,
     /// Whether the traffic includes what the node reads.
     pub(crate) reports_reads: bool,
+    pub(crate) has_main_opened_socket: bool,
     pub(crate) link: Link,
     pub(crate) files: Files,
     pub(crate) limits: process::Limits,
@@ -97,6 +98,7 @@ impl Kernel {
             ports: Ports::new(&setup),
             traffic: VecDeque::new(),
             reports_reads: false,
+            has_main_opened_socket: false,
             link: Link::default(),
             files: Files::default(),
             limits: process::Limits::default(),

@@ -32,6 +32,11 @@ pub trait Memory {
     fn change(&mut self, _change: MemoryChange) -> Result<u64, Errno> {
         Err(Errno::ENODEV)
     }
+
+    /// The address of a [watched](MemoryChange::Watch) page that has been stored into, and is no longer watched.
+    fn take_stored_page(&mut self) -> Option<u64> {
+        None
+    }
 }
 
 impl dyn Memory + '_ {

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use seedbed_format::{Attempt, Choices, Divergence, Ending, Evidence, LogSummary, Run, RunOutcome, Verdict};
+use seedbed_format::{
+    Attempt, Choices, Coverage, Divergence, Ending, Evidence, LogSummary, Run, RunOutcome, Verdict,
+};
 
 use crate::divergence::Execution;
 use crate::runner::On;
@@ -61,7 +63,8 @@ impl Repeats {
     ) -> Result<JudgedRun, Error> {
         let micros = judged.verdict.cpu.as_micros() as u64;
         let spent = Duration::from_micros(self.spent_micros.fetch_add(micros, Ordering::Relaxed) + micros);
-        if index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR {
+        let has_leaked = judged.verdict.coverage.reached.contains_key(Coverage::HARDWARE_ENTROPY);
+        if has_leaked || index.is_multiple_of(REPEAT_EVERY) || spent < REPEAT_ALL_FOR {
             runner.check_pass(judged, repeat)
         } else {
             Ok(judged)

@@ -43,4 +43,8 @@ impl Memory for OwnMemory {
         // SAFETY: the kernel asks only for what the node's call does, or for changes to its own caches.
         unsafe { mapped_files::change(change) }
     }
+
+    fn take_stored_page(&mut self) -> Option<u64> {
+        mapped_files::take_stored_page().map(|page| page as u64)
+    }
 }

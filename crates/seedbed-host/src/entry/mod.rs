@@ -133,7 +133,6 @@ pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
 /// # Safety
 /// As for [`call`].
 unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
-    FUTEX_CALLS.set(FUTEX_CALLS.get() + u64::from(number == Sysno::futex));
     if number == Sysno::exit_group {
         exit::end_process(Exit::Status(arguments[0] as u8));
     }
@@ -156,6 +155,9 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
             };
             (answer, kernel.has_traffic(), signal)
         });
+        if number == Sysno::futex && matches!(answer, Answer::Blocked | Answer::Done(1..)) {
+            FUTEX_CALLS.set(FUTEX_CALLS.get() + 1);
+        }
         if has_traffic {
             pass_on_traffic();
         }

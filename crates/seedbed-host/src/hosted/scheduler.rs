@@ -28,8 +28,8 @@ pub(super) fn boot(Main { function, stack_size, processors }: Main, config: &[u8
         // SAFETY: `boot` made the box for this one call.
         let (function, config) = *unsafe { Box::from_raw(argument.cast::<Argument>()) };
         function(&config);
-        with_threads(|all| all.has_returned = true);
         entry::exit::prepare();
+        with_threads(|all| all.has_returned = true);
         std::ptr::null_mut()
     }
     let argument = Box::<Argument>::into_raw(Box::new((function, config.into())));

@@ -1,7 +1,9 @@
 //! Unmodified tokio code as a node.
 
+use std::future::poll_fn;
 use std::marker::PhantomData;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
+use std::task::Context;
 
 use seedbed_node::Message;
 use seedbed_sim::{Launch, Program};
@@ -54,8 +56,8 @@ pub trait TokioNode: Sized + 'static {
 
     /// The node's `main`. Its return ends the process, so it must outlast the tasks and threads that serve.
     ///
-    /// A `main` that blocks cannot be called inside a runtime. So if this starts a thread and returns with no socket open,
-    /// the thread that it started last is the node's `main`.
+    /// A `main` that blocks cannot be called inside a runtime. So if this opens no socket, and returns straight after
+    /// starting a thread, that thread is the node's `main`.
     fn run(config: Self::Config, link: Link<Self>) -> impl Future<Output = ()>;
 }
 
@@ -91,15 +93,22 @@ fn main<T: TokioNode>(config: &[u8]) {
     #[inline(never)]
     fn task<T: TokioNode>(config: &[u8]) -> Pin<Box<dyn Future<Output = ()> + '_>> {
         Box::pin(async move {
-            T::run(decode(config), Link::new()).await;
-            let exit_is_allowed = exit::is_allowed();
-            let heir = with_kernel(|kernel, _| kernel.latest_thread().filter(|_| !kernel.has_socket()));
-            with_threads(|all| {
-                (all.has_run_returned, all.heir, all.has_returned) =
-                    (true, heir, heir.is_none() && !exit_is_allowed)
+            let mut run = pin!(T::run(decode(config), Link::new()));
+            // A thread that was started before `run` last waited is a helper, such as one of the blocking pool.
+            let poll = |context: &mut Context<'_>| {
+                with_threads(|all| all.latest_of_main = None);
+                run.as_mut().poll(context)
+            };
+            poll_fn(poll).await;
+            let (may_exit, has_served) =
+                (exit::is_allowed(), with_kernel(|kernel, _| kernel.has_main_opened_socket()));
+            let heir = with_threads(|all| {
+                all.heir = all.latest_of_main.filter(|_| !has_served);
+                (all.has_run_returned, all.has_returned) = (true, all.heir.is_none() && !may_exit);
+                all.heir
             });
             // An exit drops the runtime's tasks.
-            if heir.is_some() || !exit_is_allowed {
+            if heir.is_some() || !may_exit {
                 std::future::pending().await
             }
         })

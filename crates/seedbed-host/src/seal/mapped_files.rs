@@ -7,8 +7,10 @@
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, PROT_READ, PROT_WRITE};
 use seedbed_kernel::{Errno, MemoryChange, Sysno};
 
+use super::heap::Heap;
+use super::layout::PAGE;
 use super::mappings::Mappings;
-use super::private::with_running;
+use super::private::{Allocations, with_running};
 use super::state::unsealed;
 
 /// Whether the running node has a file mapped at any of these addresses.
@@ -57,11 +59,39 @@ unsafe fn change_in(mappings: &mut Mappings, change: MemoryChange) -> Result<usi
             real(Sysno::mremap, [from, 0, length, (libc::MREMAP_MAYMOVE | libc::MREMAP_FIXED) as u64, to])
         }
         MemoryChange::Protect(start, length, access) => {
+            mappings.set_watched(range(start as usize, length), false);
             real(Sysno::mprotect, [start, length, access as u64, 0, 0])
+        }
+        MemoryChange::Watch(start, length) => {
+            mappings.set_watched(range(start as usize, length), true);
+            real(Sysno::mprotect, [start, length, PROT_READ as u64, 0, 0])
         }
         MemoryChange::Unmap(start, length) => real(Sysno::munmap, [start, length, 0, 0, 0])
             .inspect(|_| mappings.remove(&range(start as usize, length))),
     }
+}
+
+/// Takes a fault at this address. If that is in a watched page, it lets the store go ahead, and says so.
+pub(super) fn let_store(address: usize) -> bool {
+    let page = address / PAGE * PAGE;
+    let note = |running: &Allocations| {
+        let Some(mut mappings) = running.mappings.try_borrow_mut().ok().filter(|it| it.is_watched(page))
+        else {
+            return false;
+        };
+        Heap::SIMULATOR.during(|| mappings.stored_pages.push(page));
+        // SAFETY: the page was writable before it was watched.
+        unsafe {
+            change_in(&mut mappings, MemoryChange::Protect(page as u64, PAGE as u64, PROT_READ | PROT_WRITE))
+        }
+        .is_ok()
+    };
+    with_running(note) == Some(true)
+}
+
+/// A page for which [`let_store`] has done so.
+pub(crate) fn take_stored_page() -> Option<usize> {
+    with_running(|running| running.mappings.borrow_mut().stored_pages.pop())?
 }
 
 /// Unmaps all that a boot has mapped, and the caches of its files.

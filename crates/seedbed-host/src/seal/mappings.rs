@@ -15,11 +15,22 @@ pub(super) struct Mappings {
     reserved: Vec<Range<usize>>,
     /// The mappings of files, and their caches, which lie outside both rooms.
     files: Vec<Range<usize>>,
+    /// The pages of files that are read-only just so that a store into them is noticed, and those where one has been.
+    watched: Vec<Range<usize>>,
+    pub(super) stored_pages: Vec<usize>,
 }
 
 impl Mappings {
     pub(super) fn new(room: Range<usize>, file_room: Range<usize>) -> Self {
-        Self { room, file_room, mapped: Vec::new(), reserved: Vec::new(), files: Vec::new() }
+        Self {
+            room,
+            file_room,
+            mapped: Vec::new(),
+            reserved: Vec::new(),
+            files: Vec::new(),
+            watched: Vec::new(),
+            stored_pages: Vec::new(),
+        }
     }
 
     /// How much anonymous memory is mapped.
@@ -54,6 +65,15 @@ impl Mappings {
         self.files.iter().any(|file| file.start < range.end && range.start < file.end)
     }
 
+    pub(super) fn is_watched(&self, address: usize) -> bool {
+        self.watched.iter().any(|range| range.contains(&address))
+    }
+
+    pub(super) fn set_watched(&mut self, range: Range<usize>, is_watched: bool) {
+        cut(&mut self.watched, &range);
+        Heap::SIMULATOR.during(|| self.watched.extend(is_watched.then_some(range)));
+    }
+
     pub(super) fn insert_file(&mut self, range: Range<usize>) {
         self.remove(&range);
         Heap::SIMULATOR.during(|| self.files.push(range));
@@ -70,14 +90,17 @@ impl Mappings {
     }
 
     pub(super) fn remove(&mut self, hole: &Range<usize>) {
-        if hole.is_empty() {
-            return;
-        }
         let before = self.bytes();
-        for list in [&mut self.mapped, &mut self.reserved, &mut self.files] {
-            Heap::SIMULATOR
-                .during(|| *list = list.iter().flat_map(|range| without(range.clone(), hole)).collect());
+        for list in [&mut self.mapped, &mut self.reserved, &mut self.files, &mut self.watched] {
+            cut(list, hole);
         }
         heap::refund(before - self.bytes());
+    }
+}
+
+fn cut(list: &mut Vec<Range<usize>>, hole: &Range<usize>) {
+    if !hole.is_empty() {
+        Heap::SIMULATOR
+            .during(|| *list = list.iter().flat_map(|range| without(range.clone(), hole)).collect());
     }
 }

@@ -50,7 +50,7 @@ pub(crate) mod outside;
 mod panics;
 pub(crate) mod patch;
 pub(crate) mod private;
-mod processor;
+pub(crate) mod processor;
 mod snapshot;
 mod sorting;
 pub(crate) mod source;
@@ -87,7 +87,7 @@ pub(crate) fn prepare() -> Vec<Guard> {
     panics::install_hook();
     vdso::close();
     let withheld = traps::prepare();
-    processor::trap_cpuid();
+    processor::trap_instructions();
     thread_record::prepare();
     crate::hosted::pthread::prepare();
     let executable = Executable::locate();

@@ -3,8 +3,11 @@
 //! Libraries such as aws-lc take entropy from `rdrand` if `cpuid` lists it, and no kernel can trap `rdrand`. Only some
 //! can trap `cpuid`. So the server replaces each `cpuid` in the executable with a privileged instruction, and the
 //! handler of the resulting fault answers it, without the features that would not repeat.
+//!
+//! Code that executes `rdrand` without asking still gets the real one. Its first use is noticed in the same way, so that the run can be repeated.
 
 use std::arch::asm;
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -15,38 +18,69 @@ use seedbed_sim::SplitMix64;
 
 use super::executable::{self, Executable};
 use super::patch;
+use super::state::{seal_state, unsealed};
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 /// `rdmsr`, which only a kernel may execute, so no program contains it.
 pub(super) const TRAPPED_CPUID: [u8; 2] = [0x0f, 0x32];
 
-/// Makes every `cpuid` in the executable's functions fault. Without a symbol table it changes nothing.
-pub(super) fn trap_cpuid() {
-    let own = (real_cpuid as *const ()).addr();
-    for function in functions_with_cpuid_bytes().into_iter().flatten().filter(|code| !code.contains(&own)) {
+/// The instructions whose results differ between executions, and the second bytes of their opcodes.
+const LEAKS: [(Mnemonic, u8); 4] =
+    [(Mnemonic::Rdrand, 0xc7), (Mnemonic::Rdseed, 0xc7), (Mnemonic::Rdpid, 0xc7), (Mnemonic::Lsl, 0x03)];
+
+seal_state! {
+    /// The addresses of those that are trapped, each with its first two bytes.
+    static TRAPPED_LEAKS: OnceCell<Vec<(usize, [u8; 2])>> = OnceCell::new();
+    /// Whether this attempt has executed one.
+    pub(crate) static HAS_LEAKED: Cell<bool> = Cell::new(false);
+}
+
+/// Makes every `cpuid` and every leak in the executable's functions fault. Without a symbol table it changes nothing.
+pub(super) fn trap_instructions() {
+    let (own, mut leaks) = ((real_cpuid as *const ()).addr(), Vec::new());
+    for function in functions_with_opcodes().into_iter().flatten().filter(|code| !code.contains(&own)) {
         // SAFETY: the function's code is mapped, and the slice is not used once the code changes.
         let code = unsafe { std::slice::from_raw_parts(function.start as *const u8, function.len()) };
         // The two bytes also occur inside other instructions, so the function is decoded from its start.
         let instructions =
             Decoder::with_ip(64, code, function.start as u64, DecoderOptions::NONE).into_iter();
-        let found = instructions
-            .take_while(|each| !each.is_invalid())
-            .filter(|each| each.mnemonic() == Mnemonic::Cpuid);
-        for address in Vec::from_iter(found.map(|each| each.next_ip() as usize - CPUID.len())) {
-            // SAFETY: a `cpuid` is there, and the only other thread is waiting.
-            unsafe { patch::overwrite(address, &TRAPPED_CPUID) };
+        for each in Vec::from_iter(instructions.take_while(|each| !each.is_invalid())) {
+            let address = each.ip() as usize;
+            // SAFETY: the instruction is there, and the only other thread is waiting.
+            unsafe {
+                if each.mnemonic() == Mnemonic::Cpuid {
+                    patch::overwrite(each.next_ip() as usize - CPUID.len(), &TRAPPED_CPUID);
+                } else if LEAKS.iter().any(|(leak, _)| *leak == each.mnemonic()) {
+                    leaks.push((address, *(address as *const [u8; 2])));
+                }
+            }
         }
     }
+    // SAFETY: as above. Functions can have several names, so none is changed until all have been decoded.
+    leaks.iter().for_each(|&(address, _)| unsafe { patch::overwrite(address, &TRAPPED_CPUID) });
+    _ = TRAPPED_LEAKS.set(leaks);
 }
 
-fn functions_with_cpuid_bytes() -> Option<Vec<Range<usize>>> {
+/// Takes the fault of an instruction. If that is a leak, it notes it and puts it back, so that it can be executed.
+pub(super) fn let_leak(address: usize) -> bool {
+    let Some((_, bytes)) = TRAPPED_LEAKS.get().into_iter().flatten().find(|(at, _)| *at == address) else {
+        return false;
+    };
+    HAS_LEAKED.set(true);
+    // SAFETY: these are the instruction's own bytes.
+    unsealed(|| unsafe { patch::overwrite(address, bytes) });
+    true
+}
+
+fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
     let bytes = executable::map_file()?;
     let file = ElfBytes::<NativeEndian>::minimal_parse(&bytes).ok()?;
     let text = file.section_header_by_name(".text").ok()??;
     let code = file.section_data(&text).ok()?.0;
     // The usual search would ask the processor for its features, and `std` would keep the real answer for every node.
-    let search = memchr::arch::x86_64::sse2::memchr::One::new(CPUID[1])?;
-    let offsets = search.iter(&code[1..]).filter(|&offset| code[offset] == CPUID[0]);
+    let search = memchr::arch::x86_64::sse2::memchr::One::new(CPUID[0])?;
+    let is_wanted = |&byte: &u8| byte == CPUID[1] || LEAKS.iter().any(|(_, opcode)| *opcode == byte);
+    let offsets = search.iter(code).filter(|&offset| code.get(offset + 1).is_some_and(is_wanted));
     let start = Executable::locate().bias() + text.sh_addr as usize;
     let places = Vec::from_iter(offsets.map(|offset| start + offset));
     let has_place = |code: &Range<usize>| {

@@ -12,7 +12,7 @@ use seedbed_format::protocol::Guard;
 
 use super::fault::refuse;
 use super::state::{SEALED, seal_state};
-use super::{executable, processor};
+use super::{executable, mapped_files, processor};
 use crate::entry::{self, points::uninterrupted};
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
@@ -124,6 +124,9 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     // SAFETY: the kernel passes the signal's description and the interrupted context.
     let (info, registers) = unsafe { (&*info, &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs) };
     if signal == libc::SIGSEGV && info.si_code == libc::SI_KERNEL {
+        if processor::let_leak(registers[REG_RIP as usize] as usize) {
+            return;
+        }
         // SAFETY: the processor fetched this instruction, and the kernel reports a refusal of it.
         let instruction = unsafe { *(registers[REG_RIP as usize] as *const [u8; 3]) };
         if let Some(length) = emulate(instruction, registers) {
@@ -133,6 +136,9 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     }
     // SAFETY: all these signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
+    if signal == libc::SIGSEGV && mapped_files::let_store(address) {
+        return;
+    }
     if signal == libc::SIGSEGV && address == registers[REG_RIP as usize] as usize {
         // The unwinder cannot start where there is no code, so undo the call that led there.
         // SAFETY: that call left its return address on the stack. Only the unwinder reads the registers.

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, Reply, Terms};
 use seedbed_format::schedule::Decision;
-use seedbed_format::{Attempt, Failure, Location, NodeId, Schedule};
+use seedbed_format::{Attempt, Coverage, Failure, Location, NodeId, Schedule};
 use seedbed_sim::{Activation, Host, HostedBoot};
 
 use crate::seal::outside::outside;
@@ -79,7 +79,10 @@ fn play(terms: &Terms, attempt: &[u8], pipe: PipeWriter) -> super::Result<()> {
     seal::begin(attempt.run.seed, terms);
     let replies = Rc::new(RefCell::new(Replies { pipe, entries: Vec::new() }));
     let host = SealedHost { replies: replies.clone(), allows_sharing: !terms.unshared };
-    let ending = seedbed_sim::execute(&scenario, &attempt, Box::new(host));
+    let mut ending = seedbed_sim::execute(&scenario, &attempt, Box::new(host));
+    if seal::processor::HAS_LEAKED.get() {
+        ending.coverage.reached.insert(Coverage::HARDWARE_ENTROPY.into(), 1);
+    }
     // A long schedule is freed before the one in the ending is encoded.
     drop(attempt);
     replies.borrow_mut().flush_entries();

@@ -104,7 +104,7 @@ fn write_to(
     offset: Option<u64>,
     flags: i32,
 ) -> Outcome {
-    if let Some(outcome) = kernel.resume_sync() {
+    if let Some(outcome) = kernel.resume_sync(call.memory) {
         return outcome;
     }
     let (id, inode) = kernel.open_file(call.arguments[0], Errno::ESPIPE)?;
@@ -251,7 +251,7 @@ pub(super) fn allocate(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
 
 /// `copy_file_range`.
 pub(super) fn copy(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    if let Some(outcome) = kernel.resume_sync() {
+    if let Some(outcome) = kernel.resume_sync(call.memory) {
         return outcome;
     }
     let [from, from_offset, to, to_offset, length, flags] = call.arguments;

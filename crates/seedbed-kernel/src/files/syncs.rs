@@ -7,7 +7,7 @@ use syscalls::{Errno, Sysno};
 
 use crate::calls::{Call, Outcome, refuse};
 use crate::threads::Wait;
-use crate::{Kernel, Role};
+use crate::{Kernel, Memory, Role};
 
 /// The tokens of these syncs start here, apart from those of the link's.
 const FIRST_TOKEN: u64 = 1 << 32;
@@ -48,12 +48,13 @@ impl Kernel {
     }
 
     /// The outcome of a call that is being repeated because it waits for a sync.
-    pub(super) fn resume_sync(&mut self) -> Option<Outcome> {
+    pub(super) fn resume_sync(&mut self, memory: &mut dyn Memory) -> Option<Outcome> {
         let (token, awaited) = ((*self.threads.progress())?, &mut self.files.syncs.awaited);
         if awaited.get(&token)?.parts > 0 {
             return Some(Err(self.threads.block(Wait::Sync, None)));
         }
-        Some(awaited.remove(&token)?.result.map_err(Into::into))
+        let result = awaited.remove(&token)?.result;
+        Some(result.or_else(|errno| self.files.mappings.watch(memory).and(Err(errno))).map_err(Into::into))
     }
 
     /// Takes the end of a sync, and says whether it was one of a file call's.
@@ -70,7 +71,7 @@ impl Kernel {
 
 /// `fsync`, `fdatasync`, `syncfs` and `sync`.
 pub(super) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    if let Some(outcome) = kernel.resume_sync() {
+    if let Some(outcome) = kernel.resume_sync(call.memory) {
         return outcome;
     }
     let file = (call.number != Sysno::sync)

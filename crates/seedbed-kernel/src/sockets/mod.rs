@@ -102,6 +102,8 @@ fn socket(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
         (libc::AF_UNIX, kind, _) => Object::Channel(Channel::unix(kind)?),
         _ => return Err(Errno::EAFNOSUPPORT.into()),
     };
+    kernel.has_main_opened_socket |=
+        matches!(object, Object::Inet(_)) && kernel.running_thread() == crate::ThreadId::MAIN;
     Ok(kernel.descriptors.open(object, libc::O_RDWR | kind & TYPE_FLAGS)?)
 }
 

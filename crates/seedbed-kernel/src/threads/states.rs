@@ -41,15 +41,9 @@ impl Kernel {
         self.threads.started
     }
 
-    /// Of the threads that the node has started and that have not ended, the latest.
-    pub fn latest_thread(&self) -> Option<ThreadId> {
-        let (index, _) = self.threads.all.iter().skip(1).max_by_key(|(_, thread)| thread.serial)?;
-        Some(ThreadId(index as u32))
-    }
-
-    /// Whether a UDP or TCP socket is open.
-    pub fn has_socket(&self) -> bool {
-        self.descriptors.objects().any(|(_, object)| matches!(object, Object::Inet(_)))
+    /// Whether the main thread has ever opened a UDP or TCP socket.
+    pub fn has_main_opened_socket(&self) -> bool {
+        self.has_main_opened_socket
     }
 
     /// Whether some thread waits for another, and no input or timer can wake any thread.

@@ -140,7 +140,7 @@ fn remove(side: &mut Side, (): &()) -> String {
 fn rename(side: &mut Side, (): &()) -> String {
     let (from, to, flags) = (path(side), path(side), side.pick(&[0, 0, RENAME_NOREPLACE, RENAME_EXCHANGE]));
     let renamed = call!(side.machine, renameat2, AT_FDCWD, from.as_ptr(), AT_FDCWD, to.as_ptr(), flags);
-    // POSIX leaves open whether a file's final slash, or one path lying within the other, is reported first.
+    // Releases of Linux differ in whether a file's final slash, or one path lying within the other, is reported first.
     let has_slash = [from, to].iter().any(|path| path.as_bytes().ends_with(b"/"));
     let is_either = |errno| has_slash && [Errno::ENOTDIR, Errno::EINVAL, Errno::ENOTEMPTY].contains(&errno);
     format!("rename {:?}", renamed.map_err(|errno| (!is_either(errno)).then_some(errno)))

@@ -50,7 +50,11 @@ fn flags(side: &mut Side, (): &()) -> String {
 }
 
 fn write(side: &mut Side, (): &()) -> String {
-    let (descriptor, length) = (side.descriptor(), side.pick(&[3, 8, 8]));
+    let (descriptor, length) = (side.descriptor(), side.pick(&[0, 3, 8, 8]));
+    // Releases of Linux differ in whether closing with only an empty sequenced packet unread is a reset.
+    if length == 0 && side.machine.option(descriptor, (SOL_SOCKET, SO_TYPE)) == Ok(SOCK_SEQPACKET) {
+        return "skipped".into();
+    }
     let bytes = side.pick(&[1, 3, u64::MAX - 1]).to_ne_bytes();
     format!("write {:?}", call!(side.machine, write, descriptor, bytes.as_ptr(), length))
 }

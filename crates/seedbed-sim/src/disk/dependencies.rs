@@ -25,7 +25,9 @@ pub(super) fn add_dependencies(operations: &[Operation], chosen: &mut [bool]) ->
                 *chosen |= *needed;
                 sectors.extend(own.filter(|_| *chosen));
             }
-            Reach::Entries { directories, names, created, removed, moves_directory, new_directories } => {
+            Reach::Entries {
+                directories, names, created, removed, moves_directory, new_directories, ..
+            } => {
                 let is_above_a_move =
                     |inode| needed_directories.iter().any(|&[first, last]| (first..=last).contains(&inode));
                 *needed = names.iter().any(|name| needed_names.contains(name))

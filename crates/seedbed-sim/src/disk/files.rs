@@ -158,6 +158,11 @@ impl Files<'_> {
         let reach = Reach::Entries {
             directories,
             names: both.map(|entry| XxHash3_64::oneshot_with_seed(entry.directory.0, &entry.name)),
+            named: [entries[entries.len() - 1].1, entries[0].1.filter(|_| entries.len() > 1)],
+            displaces: entries[entries.len() - 1]
+                .1
+                .and(self.find(both[1].directory, &both[1].name))
+                .is_some(),
             created: entries.iter().filter_map(|(_, named)| *named).find(|&inode| self[inode].links == 0),
             removed: former().find(|&inode| self[inode].links == 1 && !is_named_afterwards(inode)),
             moves_directory: former()

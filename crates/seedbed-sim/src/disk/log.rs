@@ -1,11 +1,11 @@
 //! What the world knows of a disk: its unsynced operations, and the syncs that are under way.
 
 use super::dependencies::add_dependencies;
-use super::obsolete::{RECENT, find_overwritten, find_scratch_removals};
+use super::obsolete::{self, RECENT};
 use super::{Attribute, DiskUpdate, InodeId, PAGE};
 use seedbed_format::{EventId, VirtualTime};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 /// What an operation touches, which decides the syncs that cover it and the ways in which a crash can keep it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -20,6 +20,10 @@ pub(crate) enum Reach {
     Entries {
         directories: [InodeId; 2],
         names: [u64; 2],
+        /// The inodes that get a name. Only an exchange has two.
+        named: [Option<InodeId>; 2],
+        /// Whether some inode loses its name to another.
+        displaces: bool,
         /// The inode that gets its first name.
         created: Option<InodeId>,
         /// The inode that loses its last.
@@ -100,6 +104,22 @@ impl Sync {
     fn covers(&self, operation: &Operation) -> bool {
         operation.number < self.operations && operation.reach.is_covered_by(self.scope)
     }
+
+    /// Marks what it covers in one list. A truncation brings the writes that it cut, which would otherwise be applied after it.
+    fn saves(&self, list: &[Operation]) -> Vec<bool> {
+        let mut shortest = u64::MAX;
+        let is_saved = |operation: &Operation| match operation.reach {
+            Reach::Attribute(_, Attribute::Length(length)) if self.covers(operation) => {
+                shortest = shortest.min(length);
+                true
+            }
+            Reach::Data { offset, length, .. } if shortest < offset + length => true,
+            _ => self.covers(operation),
+        };
+        let mut saved: Vec<_> = list.iter().rev().map(is_saved).collect();
+        saved.reverse();
+        saved
+    }
 }
 
 pub(crate) struct FinishedSync {
@@ -110,8 +130,11 @@ pub(crate) struct FinishedSync {
 
 #[derive(Default)]
 pub(crate) struct DiskLog {
-    /// Oldest first.
-    unsynced: Vec<Operation>,
+    /// By the [inode](Reach::inode) that they change, oldest first. No operation needs one of another list, so a sync
+    /// looks only at its own.
+    unsynced: BTreeMap<Option<InodeId>, Vec<Operation>>,
+    /// How many those are.
+    count: usize,
     /// How many operations there have been since the power came on.
     operations: u64,
     under_way: Vec<Sync>,
@@ -122,34 +145,44 @@ pub(crate) struct DiskLog {
 }
 
 impl DiskLog {
-    pub fn unsynced(&self) -> &[Operation] {
+    pub fn unsynced(&self) -> &BTreeMap<Option<InodeId>, Vec<Operation>> {
         &self.unsynced
     }
 
-    /// Adds the next operation. Now and then it also removes the obsolete ones, and tells of that.
+    /// How many operations are unsynced.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Takes the unsynced operations, oldest first.
+    pub fn take_unsynced(&mut self) -> Vec<Operation> {
+        let mut all: Vec<_> = std::mem::take(&mut self.unsynced).into_values().flatten().collect();
+        all.sort_by_key(|operation| operation.number);
+        self.count = 0;
+        all
+    }
+
+    /// Adds the next operation. Now and then it also forgets the obsolete ones, and tells of that.
     pub fn push(&mut self, id: EventId, name: String, reach: Reach) -> Option<DiskUpdate> {
-        self.unsynced.push(Operation { number: self.operations, id, name, reach });
+        self.add(Operation { number: self.operations, id, name, reach });
         self.operations += 1;
-        (self.unsynced.len() > RECENT && self.operations >= self.next_pruning).then(|| self.prune())
+        (self.count > RECENT && self.operations >= self.next_pruning).then(|| self.prune())
+    }
+
+    fn add(&mut self, operation: Operation) {
+        self.unsynced.entry(operation.reach.inode()).or_default().push(operation);
+        self.count += 1;
     }
 
     /// Keeps the log of a node that never syncs in proportion to its files.
     fn prune(&mut self) -> DiskUpdate {
-        let mut chosen = find_scratch_removals(&self.unsynced);
-        add_dependencies(&self.unsynced, &mut chosen);
-        let removed = |(operation, chosen): (&Operation, &bool)| match operation.reach {
-            Reach::Entries { removed, .. } if *chosen => removed,
-            _ => None,
-        };
-        let gone: BTreeSet<_> = self.unsynced.iter().zip(&chosen).filter_map(removed).collect();
-        let durable = self.remove(chosen);
-        let mut chosen = find_overwritten(&self.unsynced, &gone);
-        for (operation, chosen) in self.unsynced.iter().zip(&mut chosen) {
-            *chosen &= !self.under_way.iter().any(|sync| sync.covers(operation));
-        }
-        let forgotten = self.remove(chosen);
-        self.next_pruning = self.operations + self.unsynced.len() as u64 / 8;
-        DiskUpdate::Pruned { durable, forgotten }
+        let mut all = self.take_unsynced();
+        let marks =
+            obsolete::find(&all, |operation| self.under_way.iter().any(|sync| sync.covers(operation)));
+        let forgotten = remove(&mut all, marks);
+        all.into_iter().for_each(|operation| self.add(operation));
+        self.next_pruning = self.operations + self.count as u64 / 8;
+        DiskUpdate::Abandoned(forgotten)
     }
 
     pub fn start_sync(&mut self, id: EventId, token: u64, scope: SyncScope) {
@@ -163,18 +196,25 @@ impl DiskLog {
     pub fn finish_sync(&mut self, id: EventId, now: VirtualTime) -> Option<FinishedSync> {
         let sync = self.under_way.remove(self.under_way.iter().position(|sync| sync.id == id)?);
         let has_failed = sync.scope != SyncScope::Disk && now < self.failing_until;
-        let update = if has_failed {
-            let is_data = |operation: &Operation| matches!(operation.reach, Reach::Data { .. });
-            DiskUpdate::Abandoned(self.take(|operation| sync.covers(operation) && is_data(operation)))
-        } else {
-            DiskUpdate::Durable(self.take_covered(&sync))
+        let update = match sync.scope {
+            SyncScope::Disk => {
+                let lists = Vec::from_iter(self.unsynced.keys().copied());
+                DiskUpdate::Durable(self.take(lists, |list| list.iter().map(|it| sync.covers(it)).collect()))
+            }
+            SyncScope::Inode(file) | SyncScope::Bytes { file, .. } if has_failed => {
+                let is_given_up = |it: &Operation| sync.covers(it) && matches!(it.reach, Reach::Data { .. });
+                DiskUpdate::Abandoned(self.take([Some(file)], |list| list.iter().map(is_given_up).collect()))
+            }
+            SyncScope::Inode(inode) | SyncScope::Bytes { file: inode, .. } => {
+                DiskUpdate::Durable(self.take([None, Some(inode)], |list| sync.saves(list)))
+            }
         };
         Some(FinishedSync { token: sync.token, has_failed, update })
     }
 
     /// Makes every operation durable at once.
     pub fn flush(&mut self) -> DiskUpdate {
-        DiskUpdate::Durable(self.take(|_| true))
+        DiskUpdate::Durable(self.take_unsynced().iter().map(|operation| operation.number).collect())
     }
 
     pub fn fail_syncs_until(&mut self, time: VirtualTime) {
@@ -192,33 +232,30 @@ impl DiskLog {
         *self = Self { failing_until: self.failing_until, ..Self::default() };
     }
 
-    /// Takes what a sync covers. A truncation brings the writes that it cut, which would otherwise be applied after it.
-    fn take_covered(&mut self, sync: &Sync) -> Vec<u64> {
-        let truncation = |operation: &Operation| match operation.reach {
-            Reach::Attribute(file, Attribute::Length(length)) => Some((operation.number, file, length)),
-            _ => None,
-        };
-        let truncations: Vec<_> =
-            self.unsynced.iter().filter(|it| sync.covers(it)).filter_map(truncation).collect();
-        let is_cut = |operation: &Operation| {
-            let Reach::Data { file, offset, length, .. } = operation.reach else { return false };
-            truncations
-                .iter()
-                .any(|&(number, cut, end)| number > operation.number && cut == file && end < offset + length)
-        };
-        self.take(|operation| sync.covers(operation) || is_cut(operation))
+    /// Removes from these lists the chosen operations and those that they depend on, and returns their numbers in order.
+    fn take(
+        &mut self,
+        lists: impl IntoIterator<Item = Option<InodeId>>,
+        choose: impl Fn(&[Operation]) -> Vec<bool>,
+    ) -> Vec<u64> {
+        let mut taken = Vec::new();
+        for key in lists {
+            let Some(mut list) = self.unsynced.remove(&key) else { continue };
+            let mut chosen = choose(&list);
+            if chosen.contains(&true) {
+                add_dependencies(&list, &mut chosen);
+                taken.extend(remove(&mut list, chosen));
+            }
+            self.unsynced.extend((!list.is_empty()).then_some((key, list)));
+        }
+        self.count -= taken.len();
+        taken.sort_unstable();
+        taken
     }
+}
 
-    /// Removes the chosen operations and those that they depend on, and returns their numbers.
-    fn take(&mut self, is_chosen: impl Fn(&Operation) -> bool) -> Vec<u64> {
-        let mut chosen: Vec<_> = self.unsynced.iter().map(is_chosen).collect();
-        add_dependencies(&self.unsynced, &mut chosen);
-        self.remove(chosen)
-    }
-
-    fn remove(&mut self, chosen: Vec<bool>) -> Vec<u64> {
-        let mut chosen = chosen.into_iter();
-        let taken = self.unsynced.extract_if(.., |_| chosen.next() == Some(true));
-        taken.map(|operation| operation.number).collect()
-    }
+/// Removes the chosen operations, and returns their numbers.
+fn remove(list: &mut Vec<Operation>, chosen: Vec<bool>) -> Vec<u64> {
+    let mut chosen = chosen.into_iter();
+    list.extract_if(.., |_| chosen.next() == Some(true)).map(|operation| operation.number).collect()
 }

@@ -38,10 +38,8 @@ use tree::Change;
 pub(crate) enum DiskUpdate {
     /// These operations are durable.
     Durable(Vec<u64>),
-    /// A sync has failed to write these operations. They stay visible, and will never be durable.
+    /// These operations will never be durable, since they are obsolete or a sync has failed to write them.
     Abandoned(Vec<u64>),
-    /// Obsolete operations have left the log: some are durable, and the others will never be.
-    Pruned { durable: Vec<u64>, forgotten: Vec<u64> },
     /// Nothing gets more space before this time.
     FullUntil(VirtualTime),
     /// The process has ended after this many operations. Any later ones were in the part of its turn that never happened.
@@ -83,10 +81,6 @@ impl Disk {
             }
             DiskUpdate::Abandoned(numbers) => {
                 numbers.iter().for_each(|number| _ = self.unsynced.remove(number))
-            }
-            DiskUpdate::Pruned { durable, forgotten } => {
-                self.update(DiskUpdate::Abandoned(forgotten));
-                self.update(DiskUpdate::Durable(durable));
             }
             DiskUpdate::FullUntil(time) => self.full_until = self.full_until.max(time),
             DiskUpdate::Killed(operations) => self.end_process(operations),

@@ -1,30 +1,75 @@
 //! The old unsynced operations that no longer show in anything that the node can read.
 //!
-//! Nothing else leaves the log without a sync, so a crash can lose whatever is visible and unsynced, however much has been
+//! They are forgotten, and nothing becomes durable without a sync. So a crash can lose whatever is visible and unsynced, however much has been
 //! written since. `journal/bugs/K5-old-write-survives.md` has the alternatives.
 
 use super::{Attribute, InodeId, Operation, Reach};
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
-/// This many of the latest operations, and as many of the latest changes to names, are never obsolete.
+/// This many of the latest operations are never obsolete.
 pub(super) const RECENT: usize = 4096;
 
-/// Marks the old removals of inodes whose creation is unsynced too. They can be made durable.
-pub(super) fn find_scratch_removals(operations: &[Operation]) -> Vec<bool> {
-    let changes = operations.iter().filter(|operation| matches!(operation.reach, Reach::Entries { .. }));
-    let recent = changes.rev().nth(RECENT - 1).map_or(0, |operation| operation.number);
-    let mut new = BTreeSet::new();
-    let is_marked = |operation: &Operation| {
-        let Reach::Entries { created, removed, .. } = operation.reach else { return false };
-        new.extend(created);
-        operation.number < recent && removed.is_some_and(|inode| new.contains(&inode))
-    };
-    operations.iter().map(is_marked).collect()
+/// Marks the operations that can be forgotten. None is one that a sync under way `is_saving`.
+pub(super) fn find(operations: &[Operation], is_saving: impl Fn(&Operation) -> bool) -> Vec<bool> {
+    let mut marks = find_overwritten(operations);
+    marks.iter_mut().zip(operations).for_each(|(mark, operation)| *mark &= !is_saving(operation));
+    let mut gone = BTreeSet::new();
+    for (inode, places) in find_scratch(operations) {
+        if !places.iter().any(|&place| is_saving(&operations[place])) {
+            places.into_iter().for_each(|place| marks[place] = true);
+            gone.insert(inode);
+        }
+    }
+    let is_of_gone =
+        |operation: &Operation| operation.reach.inode().is_some_and(|inode| gone.contains(&inode));
+    marks.iter_mut().zip(operations).for_each(|(mark, operation)| *mark |= is_of_gone(operation));
+    marks
 }
 
-/// Marks the old operations that later ones undo, and those on inodes that are durably `gone`. They can be forgotten.
-pub(super) fn find_overwritten(operations: &[Operation], gone: &BTreeSet<InodeId>) -> Vec<bool> {
+/// The inodes that were both created and removed by old operations, each with the places of the changes to names without
+/// which every name still ends the same.
+fn find_scratch(operations: &[Operation]) -> Vec<(InodeId, Vec<usize>)> {
+    let directories = |place: usize| match operations[place].reach {
+        Reach::Entries { directories, .. } => Some(directories),
+        _ => None,
+    };
+    let in_use: BTreeSet<_> = (0..operations.len()).filter_map(directories).flatten().collect();
+    // For each new inode: the changes that named it, and whether the last of them displaced another inode.
+    let (mut lives, mut scratch) = (BTreeMap::<_, (Vec<usize>, bool)>::new(), Vec::new());
+    for (place, operation) in operations[..operations.len().saturating_sub(RECENT)].iter().enumerate() {
+        let Reach::Entries { names, named, displaces, created, removed, .. } = operation.reach else {
+            continue;
+        };
+        if let Some((inode, (mut places, has_displaced))) =
+            removed.and_then(|inode| lives.remove_entry(&inode))
+        {
+            // Whatever syncs the change that goes must sync the one that takes its place.
+            let is_alike = directories(places[places.len() - 1]) == directories(place);
+            // A plain removal has nothing left to do, unless the name had belonged to another inode.
+            places.extend((named == [None; 2] && !has_displaced).then_some(place));
+            scratch.extend(
+                (!in_use.contains(&inode) && (is_alike || !has_displaced)).then_some((inode, places)),
+            );
+        }
+        lives.extend(created.map(|inode| (inode, (Vec::new(), false))));
+        for inode in named.into_iter().flatten() {
+            // It must have one name at a time, and keep the name at which it has displaced another.
+            let is_move = created.is_some() || names[0] != names[1];
+            match lives.get_mut(&inode) {
+                Some((places, has_displaced @ false)) if is_move && named[1].is_none() => {
+                    places.push(place);
+                    *has_displaced = displaces;
+                }
+                _ => _ = lives.remove(&inode),
+            }
+        }
+    }
+    scratch
+}
+
+/// Marks the old operations that later ones undo.
+fn find_overwritten(operations: &[Operation]) -> Vec<bool> {
     let (mut values, mut writes, mut lengths) = (BTreeSet::new(), BTreeMap::new(), BTreeMap::new());
     let mut attributes = BTreeMap::<_, Vec<_>>::new();
     let mut marks = vec![false; operations.len()];
@@ -51,8 +96,7 @@ pub(super) fn find_overwritten(operations: &[Operation], gone: &BTreeSet<InodeId
             }
             Reach::Entries { .. } => false,
         };
-        *mark =
-            is_undone && age >= RECENT || operation.reach.inode().is_some_and(|inode| gone.contains(&inode));
+        *mark = is_undone && age >= RECENT;
     }
     marks
 }

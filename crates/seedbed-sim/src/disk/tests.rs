@@ -58,7 +58,7 @@ impl Machine {
     }
 
     fn lose_power(&mut self, seed: u64) {
-        self.disk.update(Survivors::draw(self.log.unsynced(), &mut Dice::new(seed, "crash")).update());
+        self.disk.update(Survivors::draw(&self.log.take_unsynced(), &mut Dice::new(seed, "crash")).update());
         self.log.clear();
     }
 }
@@ -189,7 +189,7 @@ fn a_node_that_never_syncs_does_not_grow_its_disk() {
         });
     }
     let Disk { unsynced, durable, released, .. } = &machine.disk;
-    let sizes = [machine.log.unsynced().len(), unsynced.len(), durable.inodes.len(), released.len()];
+    let sizes = [machine.log.count(), unsynced.len(), durable.inodes.len(), released.len()];
     assert!(sizes.iter().all(|&size| size < 2 * RECENT), "{sizes:?}");
 }
 
@@ -213,11 +213,11 @@ fn a_crash_can_lose_whatever_is_unsynced_however_much_came_later() {
     let [file, _] = ["rewritten", "replaced"].map(|name| durable_file(&mut machine, name, b"old"));
     machine.create("key", b"x");
     (0..5 * RECENT).for_each(|_| rewrite(&mut machine, file));
-    let sizes = [machine.log.unsynced().len(), machine.disk.durable.inodes.len()];
+    let sizes = [machine.log.count(), machine.disk.durable.inodes.len()];
     assert!(sizes.iter().all(|&size| size < 3 * RECENT), "{sizes:?}");
-    machine.disk.update(Survivors::listed(machine.log.unsynced(), |_| None).update());
+    machine.disk.update(Survivors::listed(&machine.log.take_unsynced(), |_| None).update());
     let left = ["key", "rewritten", "replaced"].map(|name| machine.disk.read_file(name));
-    assert_eq!(left, [None, some("old"), some("")]);
+    assert_eq!(left, [None, some("old"), some("old")]);
 }
 
 #[test]
@@ -296,4 +296,51 @@ fn no_crash_amid_moves_loses_or_doubles_a_durable_file() {
         machine.lose_power(seed);
         assert_eq!(machine.disk.file_paths().len(), 1, "seed {seed}");
     }
+}
+
+/// Makes, links, moves, exchanges or removes a file under one of a few names. Each new file holds `mark`.
+fn churn(files: &mut Files<'_>, mark: u32, dice: &mut Dice) {
+    let [from, to] = [(); 2].map(|()| entry(ROOT, dice.pick(&["a", "b", "c"]).unwrap()));
+    let [source, target] = [&from, &to].map(|entry| files.find(ROOT, &entry.name));
+    match (source, target, dice.below(12)) {
+        (None, ..) => {
+            let file = files.create(Content::File(Pages::default()), 0o600, ROOT);
+            files.link(from, file);
+            files.write(file, 0, &mark.to_le_bytes());
+        }
+        (Some(file), None, 0) => files.link(to, file),
+        (Some(_), _, choice @ 0..7) if source != target => {
+            files.rename(from, to, choice == 0 && target.is_some())
+        }
+        _ => files.unlink(from),
+    }
+    [source, target].into_iter().flatten().for_each(|file| files.release(file));
+}
+
+#[test]
+fn forgetting_files_that_came_and_went_changes_neither_a_sync_nor_a_total_loss() {
+    for seed in 0..20 {
+        let (mut machine, mut dice) = (Machine::default(), Dice::new(seed, "churn"));
+        let read = |machine: &Machine| ["a", "b", "c"].map(|name| machine.disk.read_file(name));
+        ["a", "b"].into_iter().for_each(|name| _ = durable_file(&mut machine, name, name.as_bytes()));
+        let before = read(&machine);
+        for mark in 0..RECENT as u32 + dice.below(2000) as u32 {
+            machine.turn(|files| churn(files, mark, &mut dice));
+        }
+        let expected = if seed % 2 == 0 { before } else { read(&machine) };
+        assert!(seed % 2 == 0 || machine.sync_scope(SyncScope::Disk, 0));
+        machine.disk.update(Survivors::listed(&machine.log.take_unsynced(), |_| None).update());
+        assert_eq!(read(&machine), expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn syncing_one_file_takes_no_time_for_the_writes_to_another() {
+    let mut machine = Machine::default();
+    let [log, store] = ["log", "store"].map(|name| durable_file(&mut machine, name, b""));
+    for round in 0..200_000 {
+        machine.turn(|files| [log, store].map(|file| files.write(file, round, b"x")));
+        machine.sync(store);
+    }
+    assert_eq!(machine.log.count(), 200_000);
 }

@@ -11,7 +11,8 @@ impl World {
     /// Leaves on the disk what is durable, and the unsynced writes that the schedule keeps.
     pub(super) fn cut_disk_power(&mut self, node: NodeId, crash: EventId) {
         let disk = self.nodes.disk(node);
-        let update = self.scheduler.choose_kept_writes(node, crash, disk.unsynced(), &mut self.timeline);
+        let update =
+            self.scheduler.choose_kept_writes(node, crash, &disk.take_unsynced(), &mut self.timeline);
         disk.clear();
         self.turns.processes.update_disk(node, update);
     }
@@ -19,7 +20,7 @@ impl World {
     /// Leaves the writes of a process that has ended visible and unsynced.
     pub(super) fn keep_disk_powered(&mut self, node: NodeId, crash: EventId, decided: bool) {
         let disk = self.nodes.disk(node);
-        self.timeline.record(crash, None, node, decided, RecordKind::Killed(disk.unsynced().len() as u32));
+        self.timeline.record(crash, None, node, decided, RecordKind::Killed(disk.count() as u32));
         self.turns.processes.update_disk(node, disk.end_process());
     }
 

@@ -33,6 +33,16 @@ impl BlockingNode for Saver {
                 mapping[DATA] = 1;
                 mapping.flush_range(DATA, 1).unwrap();
             }
+            "stored-again" => loop {
+                mapping[DATA] = 1;
+                if mapping.flush().is_ok() {
+                    break;
+                }
+            },
+            "flushed-again" => {
+                mapping[DATA] = 1;
+                while mapping.flush().is_err() {}
+            }
             "written-through" => open(libc::O_DSYNC).write_all_at(&[1], DATA as u64).unwrap(),
             "copied" => {
                 fs::write("/draft", [1]).unwrap();
@@ -83,5 +93,18 @@ fn a_copy_into_a_file_that_syncs_its_writes_is_durable(sim: &mut Sim<Blocking<Sa
 fn later_writes_make_no_earlier_one_durable(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
     let is_header_lost = keeps_only_the_data_for_certain(sim, "after-a-long-log")?;
     sim.sometimes("the header is lost", is_header_lost);
+    Ok(())
+}
+
+/// Linux gives up on a page whose sync has failed, until it is stored into again.
+#[seedbed::test(seeds = 3)]
+fn after_a_failed_sync_only_a_new_store_is_saved(sim: &mut Sim<Blocking<Saver>>) -> Outcome {
+    for (way, data) in [("stored-again", 1), ("flushed-again", 0)] {
+        let node = sim.start_with(way, way.into(), Setup::new().file("/store", [0; DATA + 1]));
+        sim.fail_syncs(node, millis(12));
+        sim.wait(event!(()).on(node)).within(secs(1))?;
+        sim.crash(node);
+        sim.check_eq("the data is as Linux leaves it", sim.read_file(node, "/store").unwrap()[DATA], data)?;
+    }
     Ok(())
 }

@@ -117,6 +117,16 @@ fn descend(kibibytes: usize) {
     black_box(&mut frame);
 }
 
+/// Wakes nobody whenever it is read, as the release of a hand-made lock does.
+struct Notifier;
+
+impl serde::Serialize for Notifier {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        std::sync::Condvar::new().notify_one();
+        serializer.serialize_unit()
+    }
+}
+
 /// Publishes a set while another thread holds its lock.
 fn publish_behind_a_lock(link: Link<Blocking<Worker>>) {
     let peers = Arc::new(Mutex::new(BTreeSet::<u32>::new()));
@@ -124,6 +134,7 @@ fn publish_behind_a_lock(link: Link<Blocking<Worker>>) {
     thread::spawn(move || (shared.lock().as_mut().unwrap().insert(1), link.blocking_sync()).0);
     thread::sleep(millis(1));
     link.publish("peers", &*peers);
+    link.publish("notifier", &Notifier);
 }
 
 #[seedbed::scenario(params(job = "new"))]

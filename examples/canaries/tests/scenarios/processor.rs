@@ -39,3 +39,27 @@ fn the_processor_lists_no_entropy_and_its_jitter_repeats() {
         assert_eq!(seen(), first);
     }
 }
+
+/// The first run takes long enough to end the repeats of every run, and only the second has the leak.
+#[test]
+fn a_pass_that_used_the_processors_entropy_is_always_repeated() {
+    use seedbed_format::{Plan, RunOutcome, Seeds, Series};
+    let series = |scenario, name: &str, value: &str| {
+        let mut series = Series::new(scenario, Seeds::only(1));
+        series.settings.insert(name.into(), value.parse().unwrap());
+        series
+    };
+    let plan =
+        Plan::new(vec![series("echo", "datagrams", "1500000"), series("canary", "case", "hardware-random")])
+            .unwrap();
+    let (build, mut outcomes) =
+        (seedbed_runner::Build::open(&std::env::current_exe().unwrap()).unwrap(), Vec::new());
+    let judge = |_, judged: seedbed_runner::JudgedRun| {
+        outcomes.push(judged.verdict.outcome);
+        Ok::<_, seedbed_runner::Error>(())
+    };
+    seedbed_runner::Jobs::new(std::num::NonZeroUsize::MIN)
+        .execute(&build, &Default::default(), &plan, judge)
+        .unwrap();
+    assert_eq!(outcomes, [RunOutcome::Pass, RunOutcome::Diverged]);
+}

@@ -1,5 +1,6 @@
 //! A process ends when its `main` returns, so what the node has left running may do nothing more.
 
+use std::fs::File;
 use std::net::UdpSocket;
 use std::thread;
 
@@ -19,6 +20,14 @@ impl BlockingNode for Leaver {
     type Event = ();
 
     fn main(deed: String, link: Link<Blocking<Self>>) {
+        extern "C" fn save() {
+            File::create("/tmp/draft").unwrap().sync_all().unwrap();
+            std::fs::rename("/tmp/draft", "/tmp/state").unwrap();
+        }
+        if deed == "save-at-exit" {
+            // SAFETY: the handler is an ordinary function.
+            unsafe { libc::atexit(save) };
+        }
         thread::spawn(move || {
             thread::sleep(millis(5));
             match deed.as_str() {
@@ -47,6 +56,8 @@ impl TokioNode for TokioLeaver {
                 link.emit(&());
             }
         });
+        // The pool's thread lives on, and is no `main`.
+        tokio::task::spawn_blocking(|| ()).await.unwrap();
         if awaits_signal {
             signal(SignalKind::terminate()).unwrap().recv().await;
         }
@@ -90,7 +101,7 @@ fn a_node_that_returns_at_a_signal_has_exited(sim: &mut Sim<Tokio<TokioLeaver>>)
     sim.wait(exited(ada)).within(millis(1)).map(drop)
 }
 
-/// Leaves its `main` to a thread, which returns after 2.5 s. Another thread emits every second.
+/// Leaves its `main` to a thread, which returns at a command. Another thread emits every second.
 struct Adapter;
 
 impl TokioNode for Adapter {
@@ -100,14 +111,16 @@ impl TokioNode for Adapter {
 
     async fn run((): (), link: Link<Self>) {
         thread::spawn(move || {
+            let _socket = UdpSocket::bind(link.address());
             thread::spawn(move || {
                 loop {
                     thread::sleep(secs(1));
                     link.emit(&());
                 }
             });
-            thread::sleep(millis(2500));
+            link.blocking_command();
         });
+        link.publish("started", &true);
     }
 }
 
@@ -116,5 +129,21 @@ fn a_thread_to_which_run_hands_over_is_the_main(sim: &mut Sim<Tokio<Adapter>>) -
     sim.allow_exits(None);
     let ada = sim.start("ada", ());
     sim.wait(event!(()).times(2)).within(secs(3))?;
+    sim.command(ada, ());
     sim.wait(exited(ada)).within(secs(1)).map(drop)
+}
+
+#[seedbed::test(seeds = 60, faults = [preempt, restart])]
+fn no_stall_undoes_the_hand_over(sim: &mut Sim<Tokio<Adapter>>) -> Outcome {
+    let ada = sim.start("ada", ());
+    sim.keep_restarting(&[ada], millis(1100)..millis(1500), secs(20));
+    sim.run_for(secs(20))
+}
+
+#[seedbed::test(seeds = 1)]
+fn an_exit_handler_may_wait_after_main_has_returned(sim: &mut Sim<Blocking<Leaver>>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = sim.start("ada", "save-at-exit".into());
+    sim.wait(exited(ada)).within(secs(1))?;
+    sim.check_eq("it has finished", sim.files(ada), ["/tmp/state"])
 }

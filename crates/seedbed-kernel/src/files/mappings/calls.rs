@@ -105,7 +105,7 @@ pub(in crate::files) fn protect(kernel: &mut Kernel, call: &mut Call<'_>) -> Out
 
 /// `msync`.
 pub(in crate::files) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
-    if let Some(outcome) = kernel.resume_sync() {
+    if let Some(outcome) = kernel.resume_sync(call.memory) {
         return outcome;
     }
     let addresses = pages(call.arguments[0], call.arguments[1].max(1))?;

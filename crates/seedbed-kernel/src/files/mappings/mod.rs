@@ -45,6 +45,8 @@ pub enum MemoryChange {
     },
     /// Does what `mprotect` does with this address, length and access.
     Protect(u64, u64, i32),
+    /// Has the host note the next store into each of these writable pages, for [`Memory::take_stored_page`].
+    Watch(u64, u64),
     /// Does what `munmap` does with this address and length.
     Unmap(u64, u64),
 }
@@ -171,8 +173,27 @@ impl Mappings {
     }
 
     /// [`collect`](Self::collect) for the whole of every file.
-    pub fn collect_all(&self, disk: &mut Disk<'_>, memory: &dyn Memory) -> Result<(), Errno> {
+    pub fn collect_all(&self, disk: &mut Disk<'_>, memory: &mut dyn Memory) -> Result<(), Errno> {
+        while let Some(page) = memory.take_stored_page() {
+            for mapping in self.within(page..page + PAGE) {
+                let start = mapping.offset + (page - mapping.addresses.start);
+                let bytes = disk[mapping.inode].pages().map(|pages| pages.read(start..start + PAGE));
+                disk.store(mapping.inode, start, &bytes.unwrap_or_default());
+            }
+        }
         self.caches.keys().try_for_each(|&inode| self.collect(disk, memory, inode, 0..u64::MAX))
+    }
+
+    /// Watches the pages that can be stored into. After a failed sync their bytes are visible and will never be durable,
+    /// so a store counts even if it changes nothing.
+    pub fn watch(&self, memory: &mut dyn Memory) -> Result<(), Errno> {
+        let is_writable =
+            |it: &&Mapping| matches!(it.sharing, Sharing::Shared { .. }) && it.access & PROT_WRITE != 0;
+        self.list.iter().filter(is_writable).try_for_each(|Mapping { addresses, inode, offset, .. }| {
+            let length =
+                (addresses.end - addresses.start).min(self.caches[inode].end.saturating_sub(*offset));
+            memory.change(MemoryChange::Watch(addresses.start, length)).map(drop)
+        })
     }
 
     /// Copies bytes that have been written to the file into its cache.

@@ -17,7 +17,7 @@ pub const PROGRAMS: &[Program] = &[
     ("lock-of-a-mapping", lock_of_a_mapping, "[false, true]"),
     ("misaligned-direct", misaligned_direct, "true"),
     ("socket-file", socket_file, "true AddrInUse ConnectionRefused true"),
-    ("descriptor-limit", descriptor_limit, "Some(24)"),
+    ("descriptor-limit", descriptor_limit, "Some(24) true"),
     ("route-to-an-address", route_to_an_address, "24 true"),
     ("only-ipv6", only_ipv6, "true"),
 ];
@@ -75,8 +75,14 @@ fn socket_file() -> String {
 fn descriptor_limit() -> String {
     // SAFETY: the limit is valid.
     unsafe { libc::setrlimit(libc::RLIMIT_NOFILE, &libc::rlimit { rlim_cur: 100, rlim_max: 100 }) };
-    let files: io::Result<Vec<_>> = (0..100).map(|_| File::open("/dev/null")).collect();
-    format!("{:?}", files.err().and_then(|error| error.raw_os_error()))
+    let mut files = Vec::from_iter(std::iter::from_fn(|| File::open("/dev/null").ok()).take(100));
+    files.pop();
+    // A pair that does not fit leaves the last descriptor free.
+    format!(
+        "{:?} {}",
+        io::pipe().err().and_then(|error| error.raw_os_error()),
+        File::open("/dev/null").is_ok()
+    )
 }
 
 /// Asks as `local_ip_address` does, but for an address that every machine has a route to.

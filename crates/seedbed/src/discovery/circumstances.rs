@@ -21,13 +21,8 @@ pub(super) fn stranded_request(
     node: NodeId,
     lookup: &Lookup,
 ) -> Option<(NodeId, &'static str)> {
-    let never_asked =
-        |peer: &&PeerTag| !lookup.responders.contains(peer) && !lookup.unanswered.contains(peer);
-    let peer = lookup
-        .renewed_sessions
-        .iter()
-        .filter(|peer| lookup.named.contains(peer) || history[node].table.contains_key(peer))
-        .find(never_asked)?;
+    let is_known = |peer: &&PeerTag| lookup.named.contains(peer) || history[node].table.contains_key(peer);
+    let peer = lookup.renewed_sessions.iter().find(is_known)?;
     Some((history.node_of(*peer)?, UNSENT_ON_RENEWAL))
 }
 

@@ -49,7 +49,11 @@ impl LookupRecall {
             others.filter_map(Member::tag).filter(|&peer| Some(peer) != history[node].tag()).collect();
         live.sort_unstable_by_key(|peer| peer.distance(lookup.target));
         let mut chains = Chains::from(node, lookup.started, history);
-        let is_owed = |&peer: &PeerTag| is_found(peer) || chains.lead_to(peer);
+        // Even now a request can fail with an excuse, as when a small cache has lost the session.
+        let is_disturbed = |peer| !history.undisturbed(node, peer, lookup.started);
+        let is_excused =
+            |peer| lookup.unanswered.contains(&peer) && history.node_of(peer).is_some_and(is_disturbed);
+        let is_owed = |&peer: &PeerTag| is_found(peer) || (!is_excused(peer) && chains.lead_to(peer));
         let closest: Vec<_> = live.into_iter().filter(is_owed).take(lookup.size).collect();
         self.closest += closest.len();
         self.returned += closest.iter().filter(|&&peer| is_found(peer)).count();

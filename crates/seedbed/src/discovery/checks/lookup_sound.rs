@@ -3,11 +3,14 @@
 //! `lookup-finds-closest` says what a lookup must return. This check is its converse, and holds during faults too.
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
+use crate::discovery::circumstances;
 use crate::discovery::history::Lookup;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Event, Origin, PeerTag, Query, RecordTags, WireEvent};
 
 const CHECK: Check = Check::LookupSound;
+
+const STALLED: &str = "a lookup stalled";
 
 /// How often one peer may answer the same question of one lookup. A second time is allowed, since a tap can take a
 /// request for another's.
@@ -55,7 +58,10 @@ impl Checker for LookupSound {
         for (cause, peer, flaw) in flaws.into_iter().flatten() {
             let message = format!("{}'s lookup {} {flaw}", history[node].name, lookup.id.0);
             let peer = peer.and_then(|peer| history.node_of(peer)).filter(|&peer| peer != node);
-            findings.fail(CHECK, cause, [node].into_iter().chain(peer), message);
+            match circumstances::stranded_request(history, node, lookup).filter(|_| cause == STALLED) {
+                Some((peer, phrase)) => findings.fail(CHECK, (cause, phrase), [node, peer], message),
+                None => findings.fail(CHECK, cause, [node].into_iter().chain(peer), message),
+            }
         }
     }
 }
@@ -180,7 +186,7 @@ fn stalled(node: NodeId, lookup: &Lookup, next: &str, history: &History) -> Opti
     let idle = member.unpaused(history.now) - lookup.active_at;
     (idle > member.profile.request_deadline + member.profile.settling
         && !member.may_have_escaped_tap_since(lookup.started))
-    .then(|| ("a lookup stalled", None, format!("did nothing for {idle:?} before it {next}")))
+    .then(|| (STALLED, None, format!("did nothing for {idle:?} before it {next}")))
 }
 
 #[cfg(test)]

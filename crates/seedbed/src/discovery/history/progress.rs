@@ -2,7 +2,7 @@
 //!
 //! It mostly serves to say what led to a violation.
 
-use super::{History, Request};
+use super::{History, Lookup, Request};
 use crate::discovery::observation::{MemberDatagram, Observation};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Digest, Event, PeerTag, WireEvent, kind};
@@ -97,7 +97,14 @@ impl History {
                 let renews_session = self.sessions.keys_made_at(node, peer) >= Some(self[node].booted_at);
                 self.sessions.handshake_accepted(node, peer, now);
                 if renews_session && self[node].profile.reports.wire {
-                    self[node].lookups.iter_mut().for_each(|lookup| lookup.renewed_sessions.push(tag));
+                    let has_not_asked = |lookup: &&mut Lookup| {
+                        !lookup.responders.contains(&tag) && !lookup.unanswered.contains(&tag)
+                    };
+                    self[node]
+                        .lookups
+                        .iter_mut()
+                        .filter(has_not_asked)
+                        .for_each(|lookup| lookup.renewed_sessions.push(tag));
                 }
                 self.update(node, peer, |progress| {
                     progress.first_accepted.get_or_insert(Accepted { at: now, renews_session });

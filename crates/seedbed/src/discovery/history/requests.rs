@@ -68,7 +68,8 @@ pub(crate) struct Lookup {
     pub named_with_copy: Vec<PeerTag>,
     /// The peers that it asked without getting a whole reply.
     pub unanswered: Vec<PeerTag>,
-    /// The peers whose handshakes have renewed a session while it was open. This is kept only for a node with a tap.
+    /// The peers whose handshakes have renewed a session while it was open, and which it has not been seen to ask. This is
+    /// kept only for a node with a tap.
     pub renewed_sessions: Vec<PeerTag>,
     /// The peers whose replies a tap saw reach it.
     pub answered_on_wire: Vec<PeerTag>,

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RequestId};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// How far from the target's distance a lookup's further requests to one peer are taken to go.
 const FOLLOW_UP_REACH: u16 = 2;
@@ -50,7 +51,19 @@ struct SeenRequest {
     /// When it was last sent.
     sent_at: VirtualTime,
     resent: bool,
-    answered: bool,
+    /// When its whole reply first arrived, unless the node showed that it could not read that.
+    answered_at: Option<VirtualTime>,
+}
+
+impl SeenRequest {
+    fn is_answered(&self) -> bool {
+        self.answered_at.is_some()
+    }
+
+    /// Whether a timer of this length, set when it was sent, has fired or may still do so.
+    fn may_time_out(&self, timeout: Duration) -> bool {
+        self.answered_at.is_none_or(|answered| answered >= self.request.started + timeout)
+    }
 }
 
 impl Wire {
@@ -60,7 +73,7 @@ impl Wire {
 
     /// Whether a recent request to this peer has had no reply.
     pub(super) fn awaits(&self, peer: PeerTag) -> bool {
-        self.requests.iter().any(|seen| seen.request.peer == peer && !seen.answered)
+        self.requests.iter().any(|seen| seen.request.peer == peer && !seen.is_answered())
     }
 
     /// Whether an opener or a request to this peer has been sent at this instant.
@@ -87,6 +100,9 @@ impl Member {
 
     pub fn challenge_sent(&mut self, peer: PeerTag, now: VirtualTime) {
         self.wire.challenges.insert(peer, now);
+        let is_challenged =
+            |seen: &&mut SeenRequest| seen.request.peer == peer && seen.answered_at == Some(now);
+        self.wire.requests.iter_mut().filter(is_challenged).for_each(|seen| seen.answered_at = None);
         // The tap can read a reply whose session a full cache has dropped. The node challenges that reply at once.
         if self.crowding.overflowed_since(now - self.profile.settling) {
             let unpaused = self.unpaused(now);
@@ -140,7 +156,7 @@ impl Member {
             answers: Vec::new(),
         };
         let due = self.unpaused(now) + self.profile.request_deadline;
-        self.wire.requests.push(SeenRequest { request, due, sent_at: now, resent: false, answered: false });
+        self.wire.requests.push(SeenRequest { request, due, sent_at: now, resent: false, answered_at: None });
         !reported
     }
 
@@ -152,7 +168,7 @@ impl Member {
     /// How many of a lookup's requests are on the wire, unanswered and too young to have timed out.
     pub fn awaited_on_wire(&self, lookup: LookupId, now: VirtualTime) -> usize {
         let is_open = |seen: &&SeenRequest| {
-            seen.request.origin == Origin::Lookup(lookup) && !seen.answered && self.is_awaited(seen, now)
+            seen.request.origin == Origin::Lookup(lookup) && !seen.is_answered() && self.is_awaited(seen, now)
         };
         self.wire.requests.iter().filter(is_open).count()
     }
@@ -168,11 +184,9 @@ impl Member {
     pub fn may_have_waited_before(&self, &Request { peer, started, .. }: &Request) -> bool {
         let is_earlier = |other: &Request| other.peer == peer && other.started < started;
         self.requests.iter().any(is_earlier)
-            || self
-                .wire
-                .requests
-                .iter()
-                .any(|seen| is_earlier(&seen.request) && (seen.resent || !seen.answered))
+            || self.wire.requests.iter().any(|seen| {
+                is_earlier(&seen.request) && (seen.resent || seen.may_time_out(self.profile.reply_timeout))
+            })
             || self.opening_since(peer, started).is_some_and(|first| first < started)
     }
 
@@ -194,6 +208,7 @@ impl Member {
         for lookup in self.lookups.iter_mut().filter(|lookup| may_ask(lookup.target) || may_follow_up(lookup))
         {
             lookup.unanswered.push(peer);
+            lookup.renewed_sessions.retain(|&renewed| renewed != peer);
             lookup.active_at = unpaused;
             askers.push(lookup);
         }
@@ -218,7 +233,7 @@ impl Member {
         let index = self.wire.position(peer, wire_id)?;
         let is_awaited = self.is_awaited(&self.wire.requests[index], now);
         let seen = &mut self.wire.requests[index];
-        seen.answered = true;
+        seen.answered_at.get_or_insert(now);
         let origin = if is_awaited { seen.request.origin } else { Origin::Upkeep };
         Some(Request { origin, ..seen.request.clone() })
     }
@@ -230,7 +245,10 @@ impl Member {
         // When one request times out, a node may give up on all its requests to that peer.
         let has_timed_out = |other: &SeenRequest| {
             let Request { peer: asked, started: sent, .. } = other.request;
-            asked == peer && !other.answered && sent + timeout <= now && started <= sent + settling
+            asked == peer
+                && other.may_time_out(timeout)
+                && sent + timeout <= now
+                && started <= sent + settling
         };
         // A challenge shows that the two disagree about their session.
         let has_challenged = self.wire.challenges.get(&peer).is_some_and(|&sent| started <= sent + settling);
@@ -261,7 +279,7 @@ impl Member {
         let Wire { requests, ended_lookups, openers, challenges } = &mut self.wire;
         let openers = openers.iter().map(|(peer, series)| (peer, &series.last));
         let mut busy: Vec<_> =
-            requests.iter().filter(|seen| !seen.answered).map(|seen| seen.request.peer).collect();
+            requests.iter().filter(|seen| !seen.is_answered()).map(|seen| seen.request.peer).collect();
         for (&peer, &sent) in openers.chain(challenges.iter()) {
             let settled = sent + self.profile.settling;
             if lookup.started <= settled && !lookup.answered_on_wire.contains(&peer) {
@@ -457,5 +475,27 @@ mod tests {
         };
         unanswered(BOB).undecided();
         unanswered(CAL).fails("a request took another's reply");
+    }
+
+    #[test]
+    fn a_late_reply_does_not_undo_the_timeout_of_its_request() {
+        let mut fixture = Fixture::of(Check::LookupFindsClosest);
+        let earlier = fixture.ask_on_wire(ADA, DEE, Query::Ping);
+        let lookup = fixture.wait(REPLY_TIMEOUT / 2).look_up(ADA, BOB);
+        let request = fixture.ask_on_wire(ADA, DEE, towards_bob(DEE));
+        fixture.wait(REPLY_TIMEOUT / 2).reply_on_wire(earlier, &[]).reply_on_wire(request, &[CAL]);
+        end_lookup(&mut fixture, lookup);
+        fixture.undecided();
+    }
+
+    #[test]
+    fn a_reply_that_the_node_challenged_leaves_its_timer_running() {
+        let mut fixture = Fixture::of(Check::DeliveryHandled);
+        let earlier = fixture.ask_on_wire(ADA, DEE, Query::Ping);
+        fixture
+            .reply_on_wire(earlier, &[])
+            .emit(ADA, Event::Wire(WireEvent::ChallengeSent { peer: tag(DEE) }));
+        let queued = fixture.wait(REPLY_TIMEOUT / 2).ask(ADA, DEE);
+        fixture.wait(REPLY_TIMEOUT / 2).wake(ADA).end(queued, Reply::Missing).undecided();
     }
 }

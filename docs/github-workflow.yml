@@ -96,14 +96,20 @@ jobs:
         env:
           GH_TOKEN: ${{ github.token }}
         run: |
-          last=$(gh run list --workflow seedbed.yml --event schedule --status completed --limit 1 \
-            --json databaseId --jq '.[].databaseId')
-          if [ -z "$last" ] || ! gh run download "$last" --name seedbed-out --dir last; then
+          # A night that did not compile has no report, so the one before it is taken.
+          for night in $(gh run list --workflow seedbed.yml --event schedule --status completed --limit 10 \
+            --json databaseId --jq '.[].databaseId'); do
+            rm -rf last
+            if gh run download "$night" --name seedbed-out --dir last && tar -xzf last/seedbed-out.tar.gz -C last &&
+              [ -f last/out/report.json ]; then
+              break
+            fi
+          done
+          unset GH_TOKEN
+          if [ ! -f last/out/report.json ]; then
             echo "There is no earlier night to compare with."
             exit 0
           fi
-          unset GH_TOKEN
-          tar -xzf last/seedbed-out.tar.gz -C last
           status=0
           seedbed compare last/out out 2>comparison.txt || status=$?
           cat comparison.txt

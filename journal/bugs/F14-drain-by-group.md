@@ -14,9 +14,12 @@ The signal killed the builds too, and a lost build is blamed on its run.
 
 ## Fix
 
-Builds have SIGTERM blocked. A process group of their own would not help under systemd, which signals the whole unit. The first
-attempt blocked it inside the sandbox command, and the test showed the gap: a build that was just starting was still killed. It is
-now blocked in the slot's thread, which every build inherits.
+Builds have SIGTERM blocked. A process group of their own would not help under systemd, which signals the whole unit.
+
+It took three attempts. The first blocked the signal inside the sandbox command, and a build that was just starting was still killed.
+The second blocked it in the slot's thread, which every build inherits. Its test passed and the tester's case did not: a build clears its
+mask when it starts, and the test's signal had come before that. A build now leaves SIGTERM as it finds it, and the test waits for
+the run to begin. Builds of 0.2.0 still clear it, so they need `KillMode=mixed`.
 
 ## Test
 

@@ -28,3 +28,12 @@ A match on a third machine still counts, with the death listed, just as a run th
 
 `an_audit_that_dies_on_the_other_machine_is_not_given_to_its_author` and
 `an_audit_that_died_elsewhere_is_listed_and_no_match_beside_its_author_makes_up_for_it`.
+
+## Afterwards
+
+A tester noticed by reading that a new leader waits 0.5 s for workers that may take 1 s to call again, so an audit could go to its author's
+machine for want of another. It now waits 5 s after an election, and after the last worker of a machine is lost. On one machine that delays audits
+by 5 s after each election. The test is `an_audit_waits_for_a_machine_that_is_reconnecting`.
+
+The dispatcher's model had no limit on an audit's tries, and relied on the author taking over an audit that always died. It now abandons one
+after three, as the leader does.

@@ -64,17 +64,25 @@ impl Args {
             ))
             .into());
         }
+        if package.edition == "2015" {
+            let advice = "the sample needs the edition of 2018 or a later one, so nothing was changed; set `edition` in Cargo.toml";
+            return Err(BadInput(advice.into()).into());
+        }
         let source = match (self.git, self.path) {
             (Some(url), _) => Source::Git { url, commit: None },
             (_, Some(path)) => Source::Checkout(path),
             _ => Source::of_this_command(),
         };
         let (library, node) = (source.arguments("seedbed")?, source.arguments("seedbed-node")?);
-        add_dependency(&package, &[library, vec!["--dev".into()]].concat())?;
-        add_dependency(&package, &node)?;
-        add_dependency(&package, &["serde".into(), "--features=derive".into()])?;
-        say("Added seedbed for tests, and seedbed-node and serde for a node in src/");
-        optimise_tests(&package.workspace_root.join("Cargo.toml"))?;
+        let manifests = [package.manifest_path.clone(), package.workspace_root.join("Cargo.toml")];
+        let texts = [fs::read_to_string(&manifests[0])?, fs::read_to_string(&manifests[1])?];
+        add_dependencies(&package, &texts[0].parse()?, library, node)?;
+        optimise_tests(&manifests[1])?;
+        for (path, before) in manifests.iter().zip(texts) {
+            if before.contains("\r\n") {
+                fs::write(path, fs::read_to_string(path)?.replace("\r\n", "\n").replace('\n', "\r\n"))?;
+            }
+        }
         for (name, template) in FILES {
             create(&package, name, template)?;
         }
@@ -158,6 +166,39 @@ fn set(manifest: &mut DocumentMut, tables: &[&str], key: &str, value: impl Into<
         parent[name].or_insert(empty)
     });
     table[key] = toml_edit::value(value);
+}
+
+/// Adds what the sample needs, and leaves the sources that the package has chosen.
+fn add_dependencies(
+    package: &Package,
+    manifest: &DocumentMut,
+    library: Vec<OsString>,
+    node: Vec<OsString>,
+) -> anyhow::Result<()> {
+    let serde = vec!["serde".into(), "--features=derive".into()];
+    for (name, mut arguments, is_for_tests) in
+        [("seedbed", library, true), ("seedbed-node", node, false), ("serde", serde, false)]
+    {
+        let [ordinary, for_tests] =
+            ["dependencies", "dev-dependencies"].map(|table| manifest.get(table)?.get(name));
+        let is_optional = ordinary.and_then(|it| it.get("optional")?.as_bool()) == Some(true);
+        if name != "serde" && (for_tests.is_some() || ordinary.is_some() && !is_optional) {
+            say(&format!(
+                "Kept {name} unchanged, as Cargo.toml has it already; both seedbed crates need one source"
+            ));
+            continue;
+        }
+        // Cargo gives a dependency that has no source here the one that it has in the other table.
+        if name != "serde" && is_optional {
+            arguments = vec![name.into()];
+        }
+        // An optional dependency is there for tests only if they ask for it too.
+        let is_for_tests = is_for_tests || is_optional;
+        arguments.extend(is_for_tests.then(|| "--dev".into()));
+        add_dependency(package, &arguments)?;
+        say(&format!("Added {name} for {}", if is_for_tests { "tests" } else { "a node in src/" }));
+    }
+    Ok(())
 }
 
 fn add_dependency(package: &Package, arguments: &[OsString]) -> anyhow::Result<()> {

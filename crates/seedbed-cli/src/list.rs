@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use seedbed_format::protocol::ScenarioListing;
-use seedbed_report::json;
+use seedbed_report::{json, without_ci_commands};
 use seedbed_runner::{Error, Options, Runner};
 
 use crate::args::BuildArgs;
@@ -26,17 +26,18 @@ impl Args {
                 Error::NoScenario("the build has no scenarios; add a `#[seedbed::test]`".into()).into()
             );
         }
+        let withheld = Vec::from_iter(runner.withheld().iter().map(ToString::to_string));
         for ScenarioListing { name, parameters, .. } in runner.scenarios() {
             let defaults = parameters.iter().map(|parameter| (&parameter.name, &parameter.default));
             if json {
                 let parameters: BTreeMap<_, _> = defaults.collect();
                 json::print(
-                    &serde_json::json!({"type": "scenario", "name": name, "parameters": parameters}),
+                    &serde_json::json!({"type": "scenario", "name": name, "parameters": parameters, "withheld": withheld}),
                 )?;
             } else {
                 let lines: String =
                     defaults.map(|(name, default)| format!("\n    {name} = {default}")).collect();
-                writeln!(io::stdout(), "{name}{lines}")?;
+                writeln!(io::stdout(), "{}", without_ci_commands(&format!("{name}{lines}")))?;
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -9,7 +9,7 @@ use anyhow::Context;
 use seedbed_format::log::{Entry, Filter};
 use seedbed_format::{Ending, NodeId, Participant, Trace, VirtualTime, Which, suggest, write_whole};
 use seedbed_report::json::{self, EventLine};
-use seedbed_report::{Capture, Names, say};
+use seedbed_report::{Capture, Names, say, without_ci_commands};
 use seedbed_runner::{Build, Options, Runner};
 
 use crate::args::TraceArgs;
@@ -154,7 +154,7 @@ impl Log<'_> {
             line.clear();
             names.write_line(&mut line, entry, payloads)?;
             line.push('\n');
-            Ok(out.write_all(line.as_bytes())?)
+            Ok(out.write_all(without_ci_commands(&line).as_bytes())?)
         })?;
         out.flush()?;
         Ok(ending)

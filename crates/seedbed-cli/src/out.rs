@@ -4,9 +4,10 @@
 //! can go wrong, so that it is never taken for the new result. Users keep their own files there too, even copies of
 //! artifacts, so artifacts and builds are removed only if the folder's list says that a command wrote them.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Component, Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use seedbed_fleet::local::remove_abandoned_clusters;
@@ -19,6 +20,8 @@ use crate::exit::BadInput;
 
 /// Names the artifacts and builds that commands wrote, one on each line.
 const LIST: &str = ".seedbed-files";
+
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// `--out`, or the default folder. The default gets no reports, and is never emptied.
 pub struct OutFolder {
@@ -47,8 +50,14 @@ impl OutFolder {
         let directory = File::open(&self.path)?;
         self.is_alone = directory.try_lock().is_ok();
         self.remove_listed(is_artifact)?;
-        // Some network file systems cannot lock a directory. Listed files then stay.
-        let _ = directory.lock_shared();
+        // Another command holds the lock only while it removes files. Anything else, such as `flock`, may be waiting
+        // for this one. Without the lock, as on some network file systems, listed files just stay.
+        let asked_at = Instant::now();
+        while matches!(directory.try_lock_shared(), Err(TryLockError::WouldBlock))
+            && asked_at.elapsed() < LOCK_WAIT_MAX
+        {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         self.claimed = Some(directory);
         Ok(())
     }
@@ -70,7 +79,10 @@ impl OutFolder {
 
     /// Removes the builds of earlier commands except `current`, unless the user has artifacts here that may need them.
     pub fn remove_other_builds(&self, current: Digest) -> io::Result<()> {
-        if !self.is_alone || fs::read_dir(&self.path)?.flatten().any(|entry| is_artifact(&entry.path())) {
+        // A user may have given an artifact any name.
+        let needs_a_build =
+            |file: PathBuf| is_artifact(&file) || file.is_file() && Trace::read(&file).is_ok();
+        if !self.is_alone || fs::read_dir(&self.path)?.flatten().any(|entry| needs_a_build(entry.path())) {
             return Ok(());
         }
         let current = Build::kept_path(&self.path, current);

@@ -14,6 +14,9 @@ pub struct Sandbox {
     /// Refuse to go on if this file is still readable
     #[arg(long, value_name = "FILE")]
     hide: PathBuf,
+    /// The pipe that takes what the build prints
+    #[arg(long, value_name = "FILE")]
+    log: Option<PathBuf>,
     /// The build and its arguments; without them, only try the sandbox
     #[arg(last = true)]
     command: Vec<OsString>,
@@ -21,7 +24,7 @@ pub struct Sandbox {
 
 impl Sandbox {
     pub fn execute(self) -> anyhow::Result<ExitCode> {
-        sandbox::enter(&self.hide, &self.command).map(|()| ExitCode::SUCCESS)
+        sandbox::enter(&self.hide, self.log.as_deref(), &self.command).map(|()| ExitCode::SUCCESS)
     }
 }
 

@@ -99,3 +99,13 @@ fn a_second_launcher_in_one_directory_fails_and_says_why() {
     assert!(!refused.status.success());
     assert!(String::from_utf8_lossy(&refused.stderr).contains("is already running"), "{refused:?}");
 }
+
+#[test]
+fn a_cluster_comes_back_after_its_first_key_was_revoked() {
+    let directory = tempfile::tempdir().unwrap();
+    Cluster::start(directory.path(), &[]).stop(Signal::TERM);
+    let mut revoke = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+    revoke.args(["cluster", "revoke", ".", "client.toml"]).current_dir(&directory);
+    assert!(revoke.output().unwrap().status.success());
+    Cluster::start(directory.path(), &[]).stop(Signal::TERM);
+}

@@ -156,3 +156,45 @@ fn root_that_cannot_switch_users_is_confined_as_an_ordinary_user_is() {
         }
     }
 }
+
+#[test]
+fn a_build_cannot_read_the_command_lines_of_other_processes() {
+    for worker in workers() {
+        worker.assert_forbids_script(&format!("read -r -n 1 < /proc/{}/cmdline", worker.process.id()));
+    }
+}
+
+#[test]
+fn a_build_has_none_of_the_files_that_its_worker_had_open() {
+    for worker in workers().iter().filter(|worker| worker.user == fs::metadata("/proc/self").unwrap().uid()) {
+        let sandbox = format!("{} sandbox --hide key --", env!("CARGO_BIN_EXE_seedbed"));
+        for (confined, read, logged) in [("", "secret\n", "mine\n"), (&sandbox, "\n", "")] {
+            let build = "/bin/bash -c 'read -r -u 17 line; echo $line; echo mine >&2'";
+            let output = worker.run(&["/bin/bash", "-c", &format!("{confined} {build} 17< key 2> log")]);
+            assert_eq!(String::from_utf8_lossy(&output.stdout), read);
+            assert_eq!(fs::read_to_string(worker.directory.path().join("log")).unwrap(), logged);
+        }
+    }
+}
+
+#[test]
+fn nothing_is_confined_without_landlock() {
+    // A filter binds only this thread, and the processes that it starts.
+    let rules = [(libc::SYS_landlock_create_ruleset, Vec::new())].into();
+    let missing = seccompiler::SeccompAction::Errno(libc::ENOSYS as u32);
+    let filter = seccompiler::SeccompFilter::new(
+        rules,
+        seccompiler::SeccompAction::Allow,
+        missing,
+        seccompiler::TargetArch::x86_64,
+    );
+    let filter: seccompiler::BpfProgram = filter.unwrap().try_into().unwrap();
+    let without_landlock = move || {
+        seccompiler::apply_filter(&filter).unwrap();
+        for worker in workers() {
+            let output = worker.run_confined("key", &["/bin/echo", "started"]);
+            assert!(String::from_utf8_lossy(&output.stderr).contains("lacks Landlock"), "{output:?}");
+        }
+    };
+    std::thread::spawn(without_landlock).join().unwrap();
+}

@@ -107,19 +107,6 @@ impl Fleet {
         Pid::from_raw(self.worker.id().unwrap() as i32).unwrap()
     }
 
-    /// The builds that the worker has started.
-    fn builds(&self) -> Vec<Pid> {
-        let stats = fs::read_dir("/proc")
-            .unwrap()
-            .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("stat")).ok());
-        let parent = self.worker.id().unwrap().to_string();
-        let is_child = |stat: &String| stat.rsplit(") ").next().unwrap().split(' ').nth(1) == Some(&parent);
-        stats
-            .filter(is_child)
-            .map(|stat| Pid::from_raw(stat.split(' ').next().unwrap().parse().unwrap()).unwrap())
-            .collect()
-    }
-
     /// Lets the next coordinator win an election.
     async fn elect(&mut self) -> Leader {
         self.term += 1;
@@ -146,6 +133,16 @@ impl Fleet {
     fn cache(&self) -> PathBuf {
         self.directory.path().join("worker/builds")
     }
+}
+
+/// The processes that `parent` has started.
+fn children_of(parent: Pid) -> Vec<Pid> {
+    let stats = fs::read_dir("/proc")
+        .unwrap()
+        .filter_map(|entry| fs::read_to_string(entry.ok()?.path().join("stat")).ok());
+    let parent = parent.as_raw_nonzero().to_string();
+    let is_child = |stat: &String| stat.rsplit(") ").next().unwrap().split(' ').nth(1) == Some(&parent);
+    stats.filter(is_child).filter_map(|stat| Pid::from_raw(stat.split(' ').next()?.parse().ok()?)).collect()
 }
 
 struct Leader {
@@ -235,9 +232,14 @@ async fn sigterm_lets_the_running_job_finish_and_gives_back_the_queued_one() {
     let mut fleet = Fleet::new();
     let mut leader = fleet.elect().await;
     let running = Lease { wall_limit: Some(Duration::from_secs(3)), ..canary(1, "spin") };
-    leader.tell(ToWorker::Leases(vec![canary(0, "map-order"), running, canary(2, "spin")])).await;
+    let first = Lease { wall_limit: running.wall_limit, ..canary(0, "map-order") };
+    leader.tell(ToWorker::Leases(vec![first, running, canary(2, "spin")])).await;
     passed(leader.report().await.result);
 
+    // The build must be executing the run. Its start would hide what it does with signals.
+    let is_executing = || children_of(fleet.pid()).into_iter().any(|build| !children_of(build).is_empty());
+    let began = std::time::Instant::now();
+    while !is_executing() && began.elapsed() < Duration::from_secs(2) {}
     // As `kill %1` or a service manager would send it.
     kill_process_group(fleet.pid(), Signal::TERM).unwrap();
 
@@ -368,7 +370,7 @@ async fn a_build_that_was_killed_while_idle_costs_the_next_run_nothing() {
     let mut fleet = Fleet::new();
     let mut leader = fleet.elect().await;
     leader.have_done(canary(0, "abort")).await;
-    let builds = fleet.builds();
+    let builds = children_of(fleet.pid());
     assert!(!builds.is_empty());
     for build in builds {
         let process = pidfd_open(build, PidfdFlags::empty()).unwrap();

@@ -12,7 +12,8 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use rustix::fs::StatVfsMountFlags;
 use rustix::process::{Pid, Signal};
 use serde::Serialize;
 use tempfile::TempDir;
@@ -30,6 +31,12 @@ use crate::worker::Capacity;
 const PORTS: std::ops::Range<u16> = 10_000..32_768;
 
 const TEMPORARY_PREFIX: &str = ".seedbed-cluster-";
+
+const KEYS_PREFIX: &str = ".seedbed-keys-";
+
+/// A temporary cluster has no operator, so it is given up once it has been unable to work for this long.
+const STALL_LIMIT: Duration = Duration::from_secs(45);
+const STALL_POLL: Duration = Duration::from_secs(1);
 
 const READY_POLL: Duration = Duration::from_millis(10);
 const READY_LIMIT: Duration = Duration::from_secs(120);
@@ -79,6 +86,8 @@ impl Drop for LocalProcess {
 pub struct LocalCluster {
     files: ClusterFiles,
     endpoint: Endpoint,
+    /// It has a coordinator's key, since the one in `client.toml` may have been revoked.
+    for_status: Endpoint,
     processes: Vec<LocalProcess>,
     /// Where the data and the logs are.
     root: PathBuf,
@@ -102,8 +111,19 @@ impl LocalCluster {
         let data = fs::create_dir_all(parent)
             .and_then(|()| tempfile::Builder::new().prefix(TEMPORARY_PREFIX).tempdir_in(parent))
             .with_context(|| format!("cannot write in {}", parent.display()))?;
-        let keys = tempfile::tempdir().context("cannot write in the temporary directory")?;
-        let mut cluster = Self::start_with(seedbed, keys.path(), Some(data), shape)?;
+        let executes = !rustix::fs::statvfs(data.path())?.f_flag.contains(StatVfsMountFlags::NOEXEC);
+        ensure!(
+            executes,
+            "the file system of {} forbids executing builds; choose another --out",
+            parent.display()
+        );
+        let keys = tempfile::Builder::new()
+            .prefix(KEYS_PREFIX)
+            .tempdir()
+            .context("cannot write in the temporary directory")?;
+        let in_use = File::open(keys.path())?;
+        in_use.lock()?;
+        let mut cluster = Self::start_with(seedbed, &keys.path().join("cluster"), Some(data), shape)?;
         cluster.ready().await?;
         Ok(cluster)
     }
@@ -151,7 +171,8 @@ impl LocalCluster {
             let arguments = [files.worker(), "--data".into(), data.clone()].into_iter().chain(limits);
             processes.push(spawn(seedbed, "worker", data, arguments.collect())?);
         }
-        Ok(Self { files, endpoint, processes, root, _temporary: temporary, _lock: lock })
+        let (_, for_status) = CoordinatorConfig::load(&files.coordinator(1))?;
+        Ok(Self { files, endpoint, for_status, processes, root, _temporary: temporary, _lock: lock })
     }
 
     /// Where its configuration is.
@@ -172,7 +193,7 @@ impl LocalCluster {
     /// Waits until there is a leader and every worker has joined it. Fails if a process ends first.
     pub async fn ready(&mut self) -> Result<()> {
         let workers = self.processes.iter().filter(|process| process.role == "worker").count();
-        let endpoint = self.endpoint.clone();
+        let endpoint = self.for_status.clone();
         let joined = async {
             let has_all =
                 |status: &CoordinatorStatus| status.load.is_some_and(|load| load.workers >= workers as u64);
@@ -192,6 +213,34 @@ impl LocalCluster {
         }
     }
 
+    /// Completes, with the reason, once the cluster has long been unable to work. That is so if it has no leader, or
+    /// if every worker is benched.
+    pub fn stalled(&self) -> impl Future<Output = anyhow::Error> + use<> {
+        let (endpoint, root) = (self.for_status.clone(), self.root.clone());
+        let logs = Vec::from_iter(self.processes.iter().map(|process| process.log.clone()));
+        async move {
+            // Benched workers are tried again now and then, so one good moment does not clear the count.
+            let mut stall = Duration::ZERO;
+            while stall < STALL_LIMIT {
+                tokio::time::sleep(STALL_POLL).await;
+                let statuses = client::status(&endpoint).await;
+                let mut loads = statuses.iter().filter_map(|(_, status)| status.as_ref().ok()?.load);
+                let works = loads.any(|load| load.workers > load.workers_benched);
+                stall = if works { stall.saturating_sub(STALL_POLL) } else { stall + STALL_POLL };
+            }
+            let free = rustix::fs::statvfs(&root).map_or(0, |disk| disk.f_bavail * disk.f_frsize);
+            let warnings = logs.iter().filter_map(|log| {
+                let text = fs::read_to_string(log).ok()?;
+                Some(format!("\n  {}", text.lines().rfind(|line| line.contains(" WARN "))?))
+            });
+            anyhow!(
+                "the local cluster has been unable to work for {STALL_LIMIT:?}; its disk has {} MiB free{}",
+                free >> 20,
+                String::from_iter(warnings)
+            )
+        }
+    }
+
     /// Waits for a process to end. Dropping the future loses nothing.
     pub async fn next_exit(&mut self) -> Result<(LocalProcess, ExitStatus)> {
         let mut exits = signal(SignalKind::child())?;
@@ -206,12 +255,17 @@ impl LocalCluster {
     }
 }
 
-/// Removes the data of the temporary clusters under `parent` whose launchers were killed.
+/// Removes what killed launchers left of their temporary clusters: the data under `parent`, and the keys.
 pub fn remove_abandoned_clusters(parent: &Path) {
-    // What cannot be removed costs only space, and the next command tries again.
+    remove_abandoned(parent, TEMPORARY_PREFIX);
+    remove_abandoned(&std::env::temp_dir(), KEYS_PREFIX);
+}
+
+fn remove_abandoned(parent: &Path, prefix: &str) {
+    // The next command tries again to remove what this one cannot.
     for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
         // A launcher locks its directory before it puts anything there.
-        if entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX)
+        if entry.file_name().to_string_lossy().starts_with(prefix)
             && fs::read_dir(entry.path()).is_ok_and(|mut contents| contents.next().is_some())
             && File::open(entry.path()).is_ok_and(|directory| directory.try_lock().is_ok())
         {

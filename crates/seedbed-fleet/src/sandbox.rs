@@ -4,9 +4,10 @@
 //! becomes the build. From then on the process and its children:
 //!
 //! - run as `nobody` if the worker is root and may switch users, hold no capability, and can never gain one;
-//! - read only the build, system libraries and `/proc`, and write nowhere (Landlock);
+//! - read only the build, system libraries and its first process's part of `/proc`, and write nowhere (Landlock);
 //! - make only the system calls in `ALLOWED`, none of which opens a socket or changes a file (seccomp);
-//! - see none of the worker's environment.
+//! - see none of the worker's environment, and hold none of its descriptors: their stderr is a pipe to its log;
+//! - end when the worker does.
 //!
 //! Known gap: before Linux 6.12, a run on a worker that cannot switch users can signal that user's processes.
 
@@ -14,17 +15,21 @@ use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs::File;
-use std::os::fd::AsRawFd;
+use std::io::{BufRead, BufReader, PipeReader, PipeWriter, Read};
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use landlock::{
     ABI, Access, AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope,
     path_beneath_rules,
 };
-use rustix::process::{Gid, Uid};
+use rustix::fs::FileType;
+use rustix::io::FdFlags;
+use rustix::process::{Gid, Signal, Uid};
 use rustix::thread::{CapabilitySet, CapabilitySets};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule,
@@ -36,7 +41,10 @@ const NOBODY: u32 = 65_534;
 /// Runs yield the core to the worker, which must relay builds and answer the leader while they compute.
 const NICENESS: i32 = 5;
 
-/// What the dynamic loader needs, and a run's view of itself.
+/// A longer line of a build's is logged in parts.
+const LINE_BYTES_MAX: u64 = 4096;
+
+/// What the dynamic loader needs, and a build's view of itself. Other processes' command lines may hold secrets.
 const READABLE: &[&str] = &[
     "/lib",
     "/lib64",
@@ -45,7 +53,7 @@ const READABLE: &[&str] = &[
     "/usr/local/lib",
     "/nix/store",
     "/etc/ld.so.cache",
-    "/proc",
+    "/proc/self",
     "/dev/urandom",
 ];
 
@@ -74,6 +82,8 @@ const ALLOWED: &[i64] = {
         SYS_kill, SYS_tgkill, SYS_pidfd_open, SYS_pidfd_send_signal, SYS_setpgid, SYS_rt_sigaction,
         SYS_rt_sigprocmask, SYS_rt_sigreturn, SYS_rt_sigtimedwait, SYS_rt_sigsuspend, SYS_sigaltstack,
         SYS_signalfd4,
+        // Landlock keeps this from processes outside the sandbox.
+        SYS_process_vm_readv,
         // A process's own settings. Builds seal their runs further with `seccomp`.
         SYS_arch_prctl, SYS_prctl, SYS_personality, SYS_seccomp, SYS_rseq, SYS_set_tid_address,
         SYS_set_robust_list, SYS_getrlimit, SYS_setrlimit, SYS_getrusage, SYS_times, SYS_getrandom,
@@ -87,13 +97,18 @@ const ALLOWED: &[i64] = {
 pub struct Sandbox {
     seedbed: PathBuf,
     secret: PathBuf,
+    /// Builds print to this, and each line is logged.
+    log: Arc<PipeWriter>,
 }
 
 impl Sandbox {
     /// Tries the sandbox once through the `seedbed` executable, so that a machine which cannot hide the
     /// file `secret` from runs says so before it takes any work.
     pub fn new(seedbed: &Path, secret: &Path) -> Result<Self> {
-        let sandbox = Self { seedbed: seedbed.into(), secret: secret.into() };
+        let (printed, log) = std::io::pipe()?;
+        rustix::io::fcntl_setfd(&log, FdFlags::empty())?;
+        std::thread::spawn(move || log_lines(printed));
+        let sandbox = Self { seedbed: seedbed.into(), secret: secret.into(), log: log.into() };
         let trial = Command::new(seedbed)
             .args(&sandbox.prefix()[1..])
             .stdin(Stdio::null())
@@ -106,25 +121,64 @@ impl Sandbox {
 
     /// The words to put before a build's path and arguments.
     pub fn prefix(&self) -> Vec<OsString> {
-        vec![(&self.seedbed).into(), "sandbox".into(), "--hide".into(), (&self.secret).into(), "--".into()]
+        let log = format!("--log=/proc/self/fd/{}", self.log.as_raw_fd());
+        vec![
+            (&self.seedbed).into(),
+            "sandbox".into(),
+            "--hide".into(),
+            (&self.secret).into(),
+            log.into(),
+            "--".into(),
+        ]
     }
 }
 
-/// Confines this process, checks that `secret` can no longer be read, and becomes `command`.
+fn log_lines(printed: PipeReader) {
+    let (mut printed, mut line) = (BufReader::new(printed), Vec::new());
+    while (&mut printed).take(LINE_BYTES_MAX).read_until(b'\n', &mut line).is_ok_and(|bytes| bytes > 0) {
+        tracing::warn!("a build printed: {}", String::from_utf8_lossy(line.trim_ascii_end()));
+        line.clear();
+    }
+}
+
+/// Confines this process, checks that `secret` can no longer be read, and becomes `command`. The pipe `log` becomes its
+/// stderr.
 ///
 /// Returns `Ok` only if `command` is empty. The confinement binds the calling thread and what it executes.
-pub fn enter(secret: &Path, command: &[OsString]) -> Result<()> {
+pub fn enter(secret: &Path, log: Option<&Path>, command: &[OsString]) -> Result<()> {
     let Some((build, arguments)) = command.split_first() else { return confine(None, secret) };
+    if let Some(log) = log {
+        rustix::stdio::dup2_stderr(File::options().write(true).open(log)?)?;
+    }
     // Opened first, because `nobody` may be unable to walk the path to the worker's cache.
     let file = File::open(build).with_context(|| format!("cannot open {}", build.display()))?;
+    // Landlock's rule for this directory holds only while the kernel keeps its entry.
+    let own_view = File::open("/proc/self")?;
+    rustix::io::fcntl_setfd(&own_view, FdFlags::empty())?;
+    // Landlock does not cover files that are open already.
+    let inherited = open_descriptors()?
+        .into_iter()
+        .filter(|&fd| fd > 2 && fd != file.as_raw_fd() && fd != own_view.as_raw_fd());
     confine(Some(&file), secret)?;
+    inherited.for_each(|fd| _ = nix::unistd::close(fd));
+    // Switching users clears this setting, so it comes last.
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     match execute(&file, arguments).with_context(|| format!("cannot execute {}", build.display()))? {}
 }
 
+fn open_descriptors() -> Result<Vec<RawFd>> {
+    std::fs::read_dir("/proc/self/fd")?
+        .map(|entry| Ok(entry?.file_name().to_string_lossy().parse()?))
+        .collect()
+}
+
 fn execute(build: &File, arguments: &[OsString]) -> std::io::Result<Infallible> {
+    // A build could empty a file, or read from a terminal.
+    let is_pipe = FileType::from_raw_mode(rustix::fs::fstat(std::io::stderr())?.st_mode) == FileType::Fifo;
     Err(Command::new(format!("/proc/self/fd/{}", build.as_raw_fd()))
         .arg0("build")
         .args(arguments)
+        .stderr(if is_pipe { Stdio::inherit() } else { Stdio::null() })
         .env_clear()
         .envs(std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"SEEDBED_")))
         .exec())
@@ -135,7 +189,9 @@ fn confine(build: Option<&File>, secret: &Path) -> Result<()> {
     // When the machine runs out of memory, the kernel should take a run and spare the worker.
     std::fs::write("/proc/self/oom_score_adj", "1000").context("cannot write /proc/self/oom_score_adj")?;
     // In a container, root may lack the capabilities to switch. It is then confined as an ordinary user is.
-    let is_nobody = rustix::process::geteuid().is_root() && become_nobody().is_ok();
+    if rustix::process::geteuid().is_root() {
+        let _ = become_nobody();
+    }
     if rustix::process::geteuid().is_root() {
         empty_bounding_set().context(
             "this root process can neither switch to the user `nobody` nor give up its capabilities; run as an \
@@ -151,9 +207,8 @@ fn confine(build: Option<&File>, secret: &Path) -> Result<()> {
     .context("cannot drop capabilities")?;
     let files = restrict_files(build).context("cannot apply Landlock")?;
     ensure!(
-        is_nobody || files != RulesetStatus::NotEnforced,
-        "the kernel lacks Landlock; use Linux 5.13 or later with Landlock enabled, or start the worker as \
-         root with CAP_SETUID and CAP_SETGID"
+        files != RulesetStatus::NotEnforced,
+        "the kernel lacks Landlock; use Linux 5.13 or later with Landlock enabled"
     );
     seccompiler::apply_filter(&system_call_filter()?).context("cannot apply seccomp")?;
     ensure!(File::open(secret).is_err(), "runs could read {}; move it or make it private", secret.display());

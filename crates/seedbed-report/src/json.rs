@@ -15,14 +15,16 @@ use std::path::Path;
 
 /// Writes `line` to standard output as one line of JSON.
 pub fn print(line: &impl Serialize) -> io::Result<()> {
-    write(&mut io::stdout(), line)
+    let mut text = Vec::new();
+    write(&mut text, line)?;
+    crate::streams::write(io::stdout(), &text)
 }
 
 /// Writes `line` to `out` as one line of JSON, in one piece.
 pub fn write(out: &mut impl Write, line: &impl Serialize) -> io::Result<()> {
-    let mut bytes = serde_json::to_vec(line)?;
-    bytes.push(b'\n');
-    out.write_all(&bytes)
+    // A CI service would obey `##[name]` in a user's text. The escape reads back as the same text.
+    let text = serde_json::to_string(line)?.replace("##", "#\\u0023") + "\n";
+    out.write_all(text.as_bytes())
 }
 
 /// The line for one run.

@@ -29,6 +29,8 @@ mod reporter;
 mod routine;
 mod status;
 mod story;
+#[cfg(feature = "cli")]
+mod streams;
 mod tally;
 mod text;
 #[cfg(feature = "cli")]
@@ -50,6 +52,8 @@ pub use reporter::{Output, Reporter};
 pub use seedbed_format::protocol::without_ci_commands;
 pub use status::Status;
 pub use story::{difference, parting, story};
+#[cfg(feature = "cli")]
+pub use streams::stop_waiting_for_readers;
 pub use tally::{Audits, Saved, Tally, Totals};
 pub use text::shell_word;
 pub use wording::Names;

@@ -7,7 +7,7 @@ use anstyle::AnsiColor;
 use indicatif::{ProgressBar, ProgressFinish, ProgressState, ProgressStyle};
 use seedbed_format::VirtualTime;
 use std::collections::BTreeMap;
-use std::io::Write;
+use std::io::{self, Write};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
@@ -114,6 +114,8 @@ pub fn say(text: &str) {
         painted.unwrap_or_else(|| format!("{line}\n"))
     };
     let text: String = without_ci_commands(text).lines().map(paint).collect();
+    let mut adapted = anstream::AutoStream::new(Vec::new(), anstream::AutoStream::choice(&io::stderr()));
+    adapted.write_all(text.as_bytes()).expect("writing to memory does not fail");
     // With nowhere to say so, a closed or full stderr must not cost the reports or the exit status.
-    let _ = anstream::stderr().write_all(text.as_bytes());
+    let _ = crate::streams::write(io::stderr(), &adapted.into_inner());
 }

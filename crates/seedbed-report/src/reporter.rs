@@ -36,6 +36,8 @@ pub struct Reporter {
     subject: Option<Subject>,
     progress: Progress,
     announced: usize,
+    /// Why the command will exit with an error, whatever its runs did.
+    error: Option<String>,
     started: Instant,
     plots: Plots,
     measurements: Measurements,
@@ -57,7 +59,17 @@ impl Reporter {
         let progress = Progress::start(&tally);
         let (started, plots) = (Instant::now(), Plots::default());
         let measurements = Measurements::default();
-        Self { tally, output, subject: None, progress, announced: 0, started, plots, measurements }
+        Self {
+            tally,
+            output,
+            subject: None,
+            progress,
+            announced: 0,
+            error: None,
+            started,
+            plots,
+            measurements,
+        }
     }
 
     /// Says what the reports are about. Without this there is no `report.json`.
@@ -139,9 +151,14 @@ impl Reporter {
         self.progress.say(text);
     }
 
+    /// Notes that the command ends with this error, so that its reports are not green even if every run has passed.
+    pub fn fail(&mut self, error: &dyn std::fmt::Display) {
+        self.error = Some(format!("{error:#}"));
+    }
+
     /// Prints the closing report and the summary line, and writes the reports.
     pub fn finish(self) -> io::Result<Status> {
-        let Self { tally, output, subject, progress, started, plots, measurements, .. } = self;
+        let Self { tally, output, subject, progress, started, plots, measurements, error, .. } = self;
         drop(progress);
         let (elapsed, smallest) = (started.elapsed(), OpenedArtifact::read(&tally));
         for OpenedArtifact { trace, file, .. } in
@@ -158,8 +175,7 @@ impl Reporter {
         let measurements = measurements.finish();
         say(&format!("\n{}{tally}", measurements::table(&measurements)));
         let sweep = output.sweep.as_deref();
-        // The reports come first, so that a script that has read the summary line finds them.
-        let written = output.folder.as_ref().map_or(Ok(()), |folder| {
+        let write_reports = |folder: &Path, error: Option<&str>| {
             files::write_reports(&files::SweepResults {
                 id: sweep,
                 subject: subject.as_ref(),
@@ -169,14 +185,28 @@ impl Reporter {
                 plots: &plots,
                 smallest: &smallest,
                 measurements: &measurements,
-            })?;
+                error,
+            })
+        };
+        // The reports come first, so that a script that has read the summary line finds them.
+        let written = output.folder.as_ref().map_or(Ok(()), |folder| {
+            write_reports(folder, error.as_deref())?;
             say(&printable(&format!("Report: {}", folder.join(files::HTML).display())));
             Ok(())
         });
-        if output.json {
+        let print = || {
             measurements.iter().try_for_each(json::print)?;
             GroupLine::all(&tally).try_for_each(|line| json::print(&line))?;
-            json::print(&SummaryLine::new(sweep, &tally))?;
+            json::print(&SummaryLine::new(sweep, &tally))
+        };
+        if output.json
+            && let Err(failed) = print()
+        {
+            if let (Some(folder), None) = (&output.folder, &error) {
+                write_reports(folder, Some(&failed.to_string()))
+                    .or_else(|_| files::remove_reports(folder))?;
+            }
+            return Err(failed);
         }
         written.map(|()| tally.status())
     }

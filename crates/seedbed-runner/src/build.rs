@@ -19,6 +19,12 @@ const KEPT: &str = "builds";
 /// How many builds [`Build::prune`] leaves although no artifact needs them. Every failing edit adds one, and a debug build has 50 MB or more.
 const KEPT_MAX: usize = 20;
 
+/// An upload or an archive may have dropped a file's mode.
+fn is_executable(file: &Path) -> bool {
+    file.metadata()
+        .is_ok_and(|file| std::os::unix::fs::PermissionsExt::mode(&file.permissions()) & 0o100 != 0)
+}
+
 /// An executable that holds scenarios.
 #[derive(Clone, Debug)]
 pub struct Build {
@@ -63,6 +69,11 @@ impl Build {
         Ok(Some(build))
     }
 
+    /// Whether the build with this digest is kept for the files in `directory`, whole and ready to start.
+    pub fn is_kept_in(directory: &Path, digest: Digest) -> bool {
+        matches!(Self::kept_in(directory, digest), Ok(Some(build)) if is_executable(&build.path))
+    }
+
     /// Where the build with this digest is kept for the files in `directory`.
     pub fn kept_path(directory: &Path, digest: Digest) -> PathBuf {
         directory.join(KEPT).join(digest.to_string())
@@ -86,7 +97,7 @@ impl Build {
     /// Keeps a copy for the files in `directory`, unless there is one.
     pub fn keep_in(&self, directory: &Path) -> Result<(), Error> {
         let kept = Self::kept_path(directory, self.digest);
-        if kept.exists() {
+        if is_executable(&kept) {
             return Ok(());
         }
         let mut source = File::open(&self.path).map_err(|error| Error::Unusable(self.path.clone(), error))?;

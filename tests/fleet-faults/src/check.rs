@@ -17,7 +17,7 @@ const DENIALS: [i32; 3] = [2, 4, 106];
 pub enum ViolationKind {
     #[error("a run has no verdict at the end")]
     Dropped,
-    #[error("a sweep has audits pending or abandoned at the end")]
+    #[error("a sweep has no audit, or has some pending or abandoned, at the end")]
     Unaudited,
     #[error("one read printed a run twice")]
     Doubled,
@@ -72,13 +72,15 @@ struct HistoryChecker<'a> {
     /// For each run of the suite, what it was first found to do, in any sweep or in none.
     answers: HashMap<u64, &'a Answer>,
     fetched: HashSet<(&'a str, u64)>,
+    /// What the first read of each whole sweep had besides verdicts.
+    findings: HashMap<&'a str, &'a Option<String>>,
     violations: Violations,
 }
 
 impl<'a> HistoryChecker<'a> {
     fn new(history: &'a History) -> Self {
-        let (saved, accepted, answers, fetched, violations) = Default::default();
-        let mut checker = Self { history, saved, accepted, answers, fetched, violations };
+        let (saved, accepted, answers, fetched, findings, violations) = Default::default();
+        let mut checker = Self { history, saved, accepted, answers, fetched, findings, violations };
         for ((sweep, run), sighting) in history.first_sightings() {
             checker.saved.entry(sweep).or_default().insert(run, sighting);
         }
@@ -110,8 +112,8 @@ impl<'a> HistoryChecker<'a> {
 
     fn operation(&mut self, operation: &'a Operation) {
         // The build is ready-made, so 101 can only be a panic.
-        if operation.exit == Some(101) {
-            self.report_in(operation, ViolationKind::ClientCrashed, "exit status 101".into());
+        if let Some(exit @ (101 | 128..)) = operation.exit {
+            self.report_in(operation, ViolationKind::ClientCrashed, format!("exit status {exit}"));
         }
         match &operation.exchange {
             Exchange::Read(read) => self.read(operation, read),
@@ -125,6 +127,15 @@ impl<'a> HistoryChecker<'a> {
                 };
                 if !answer.as_ref().zip(saved).is_some_and(agree) {
                     let detail = format!("{sweep} run {run}, shrunk: {shrunk}: {answer:?}, not {saved:?}");
+                    self.report_in(operation, ViolationKind::NotReproduced, detail);
+                }
+            }
+            Exchange::ReplayLater { sweep, run, failure, answer } => {
+                let saved =
+                    self.sighting(sweep, *run).and_then(|(_, verdict)| verdict.failures.get(failure - 1));
+                let check = answer.as_ref().and_then(|answer| answer.check.as_ref());
+                if check.is_none() || check != saved.map(|saved| &saved.check) {
+                    let detail = format!("{sweep} run {run}, failure {failure}: {answer:?}, not {saved:?}");
                     self.report_in(operation, ViolationKind::NotReproduced, detail);
                 }
             }
@@ -174,6 +185,13 @@ impl<'a> HistoryChecker<'a> {
         for (run, time) in missing.map(|(&run, &(time, _))| (run, time)).collect::<Vec<_>>() {
             let detail = format!("{sweep} run {run}, seen at {:.3} s", seconds(time));
             self.report_in(operation, ViolationKind::Missing, detail);
+        }
+        if summary.pending == 0 && **self.findings.entry(sweep).or_insert(&read.findings) != read.findings {
+            self.report_in(
+                operation,
+                ViolationKind::Changed,
+                format!("{sweep}: its searches or measurements"),
+            );
         }
         self.summary(operation, read, summary);
     }
@@ -307,7 +325,9 @@ impl<'a> HistoryChecker<'a> {
                 self.report(ViolationKind::Dropped, format!("{sweep} run {run}"));
             }
             let summary = last.get(sweep).and_then(|read| read.summary.as_ref());
-            if summary.is_some_and(|summary| summary.audits_pending + summary.audits_abandoned > 0) {
+            if summary.is_some_and(|summary| {
+                summary.audits_pending + summary.audits_abandoned > 0 || summary.audits == Some(0)
+            }) {
                 self.report(ViolationKind::Unaudited, sweep.into());
             }
         }

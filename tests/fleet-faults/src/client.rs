@@ -3,11 +3,13 @@
 //! Each call takes a time limit, at which the process gets SIGKILL. What it printed until then still counts as seen.
 
 use std::ops::Range;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::Signal;
 use serde_json::Value;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
 use tokio::process::Command;
@@ -79,12 +81,20 @@ impl Client<'_> {
         limit: Duration,
     ) -> Result<Option<Vec<Verdict>>> {
         command.arg(sweep);
-        let mut read =
-            Read { sweep: sweep.into(), waits, through: self.through, seen: vec![], summary: None };
-        let mut verdicts = Vec::new();
+        let mut read = Read {
+            sweep: sweep.into(),
+            waits,
+            through: self.through,
+            seen: vec![],
+            findings: None,
+            summary: None,
+        };
+        let (mut verdicts, mut findings) = (Vec::new(), Vec::new());
         let on_line = |mut line: Value| {
             if line["type"] == "summary" {
                 read.summary = Some(serde_json::from_value(line)?);
+            } else if line["type"] == "search" || line["type"] == "measurement" {
+                findings.push(line.to_string());
             } else if line["type"] == "verdict" {
                 remove_local_paths(&mut line);
                 line["line"] = blake3::hash(format!("{sweep}{line}").as_bytes()).to_hex()[..24].into();
@@ -95,6 +105,8 @@ impl Client<'_> {
             Ok(())
         };
         let ended = self.execute(command, limit, on_line).await?;
+        read.findings =
+            (!findings.is_empty()).then(|| blake3::hash(findings.concat().as_bytes()).to_string());
         let whole = read.summary.is_some();
         self.record(ended, Exchange::Read(read))?;
         Ok(whole.then_some(verdicts))
@@ -134,6 +146,30 @@ impl Client<'_> {
         let (ended, mut lines) = self.collect(command, "replay", limit).await?;
         let answer = lines.pop().map(serde_json::from_value).transpose()?;
         self.record(ended, Exchange::Replay { sweep: sweep.into(), run, shrunk, answer })
+    }
+
+    /// Replays the files of a run's later failures, which [`Client::fetch`] put beside its own.
+    pub async fn replay_later(
+        &self,
+        sweep: &str,
+        verdict: &Verdict,
+        from: &Path,
+        limit: Duration,
+    ) -> Result<()> {
+        for (failure, shrunk) in
+            (2..=verdict.failures.len()).flat_map(|failure| [(failure, false), (failure, true)])
+        {
+            let mut command = self.command("replay");
+            command.arg(from.join(format!("{}.failure{failure}.seedbed", verdict.run)));
+            command.arg("--build").arg(self.build).args(shrunk.then_some("--shrunk"));
+            let (ended, mut lines) = self.collect(command, "replay", limit).await?;
+            let answer = lines.pop().map(serde_json::from_value).transpose()?;
+            self.record(
+                ended,
+                Exchange::ReplayLater { sweep: sweep.into(), run: verdict.run, failure, answer },
+            )?;
+        }
+        Ok(())
     }
 
     /// Executes a run on this machine, where no fault reaches it.
@@ -200,10 +236,13 @@ impl Client<'_> {
             Ok(text.lines().rfind(|line| line.starts_with("error: ")).map(str::to_owned))
         };
         let exit = async {
-            if tokio::time::timeout(limit, child.wait()).await.is_err() {
+            let is_late = tokio::time::timeout(limit, child.wait()).await.is_err();
+            if is_late {
                 child.start_kill()?;
             }
-            Ok(child.wait().await?.code())
+            let status = child.wait().await?;
+            let unasked = status.signal().filter(|&signal| !(is_late && signal == Signal::KILL.as_raw()));
+            Ok(status.code().or(unasked.map(|signal| 128 + signal)))
         };
         let ((), error, exit) = tokio::try_join!(lines, error, exit)?;
         Ok(Exited { start, exit, error })

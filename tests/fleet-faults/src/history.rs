@@ -68,9 +68,19 @@ pub struct Verdict {
     pub answer: Answer,
     /// The BLAKE3 of the trace.
     pub checksum: String,
+    /// Each of its failures.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub failures: Vec<Failure>,
     /// A digest of the whole line. It covers the processor time, which tells one attempt's report from another's.
     #[serde(default)]
     pub line: String,
+}
+
+/// One of a run's failures.
+#[derive(Clone, Debug, Deserialize, Eq, Hash, PartialEq, Serialize)]
+pub struct Failure {
+    /// The check that failed.
+    pub check: String,
 }
 
 /// How many verdicts a sweep has, by outcome.
@@ -116,6 +126,8 @@ pub struct Summary {
     #[serde(flatten)]
     pub totals: Totals,
     pub pending: u64,
+    /// Absent from a history that was recorded without it.
+    pub audits: Option<u64>,
     pub audits_pending: u64,
     #[serde(default)]
     pub audits_abandoned: u64,
@@ -130,7 +142,7 @@ pub struct Operation {
     pub start: Time,
     /// A moment after it ended.
     pub end: Time,
-    /// Its exit status, or `None` if it was killed.
+    /// Its exit status, or `None` if the recorder killed it. Any other signal is 128 and its number.
     pub exit: Option<i32>,
     /// The error that it printed, if any.
     pub error: Option<String>,
@@ -171,6 +183,17 @@ pub enum Exchange {
         /// What the replay found.
         answer: Option<Answer>,
     },
+    /// `replay` of the file of a later failure.
+    ReplayLater {
+        /// The sweep that the file came from.
+        sweep: String,
+        /// The run that it was fetched for.
+        run: u64,
+        /// Which of the run's failures, counted from 1.
+        failure: usize,
+        /// What the replay found.
+        answer: Option<Answer>,
+    },
     /// `run`, on this machine and without the cluster.
     Local {
         /// The run's number in the suite.
@@ -191,6 +214,9 @@ pub struct Read {
     pub through: Option<usize>,
     /// Each verdict's position in [`History::verdicts`], and a moment after it was printed.
     pub seen: Vec<(usize, Time)>,
+    /// A digest of its `search` and `measurement` lines, if it printed any.
+    #[serde(default)]
+    pub findings: Option<String>,
     /// Absent if the read was cut short.
     pub summary: Option<Summary>,
 }

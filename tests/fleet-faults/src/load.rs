@@ -19,7 +19,7 @@ use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use crate::client::Client;
-use crate::history::{Outcome, Recorder};
+use crate::history::{Outcome, Recorder, Verdict};
 use crate::suite::Suite;
 
 /// A follower answers nothing, so a client confined to one would wait for ever.
@@ -201,15 +201,15 @@ impl<'a> Load<'a> {
             for verdict in verdicts {
                 let outcome = verdict.answer.outcome;
                 let kind = if outcome == Outcome::Pass { &mut passed } else { &mut others };
-                kind.push((sweep, verdict.run, outcome));
+                kind.push((sweep, verdict));
             }
         }
         several_at_once(fetches, async |(sweep, runs)| self.fetch(sweep, runs).await.map(drop)).await?;
 
         let sample = [passed, others].map(|kind| rng.choose_multiple(kind, self.workload.sample)).concat();
         self.recorder.note(format!("replaying {} runs", sample.len()))?;
-        let runs: BTreeSet<_> = sample.iter().map(|&(_, run, _)| run).collect();
-        several_at_once(sample, async |(sweep, run, outcome)| self.replay(sweep, run, outcome).await).await?;
+        let runs: BTreeSet<_> = sample.iter().map(|(_, verdict)| verdict.run).collect();
+        several_at_once(sample, async |(sweep, verdict)| self.replay(sweep, &verdict).await).await?;
         let run_here = async |run| match self.suite.run(run) {
             Some((entry, seed)) => client.run_here(run, entry, seed, patience).await,
             None => Ok(()),
@@ -223,8 +223,9 @@ impl<'a> Load<'a> {
         Ok(self.insist(fetch).await?.then_some(into))
     }
 
-    async fn replay(&self, sweep: &str, run: u64, outcome: Outcome) -> Result<()> {
-        let schedules: &[bool] = match outcome {
+    async fn replay(&self, sweep: &str, verdict: &Verdict) -> Result<()> {
+        let run = verdict.run;
+        let schedules: &[bool] = match verdict.answer.outcome {
             Outcome::Pass => &[false],
             Outcome::Fail => &[false, true],
             Outcome::Diverged | Outcome::Inconclusive => return Ok(()),
@@ -233,6 +234,7 @@ impl<'a> Load<'a> {
             for &shrunk in schedules {
                 self.client().replay(sweep, run, fetched.path(), shrunk, self.patience()).await?;
             }
+            self.client().replay_later(sweep, verdict, fetched.path(), self.patience()).await?;
         }
         Ok(())
     }

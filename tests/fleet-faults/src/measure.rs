@@ -66,7 +66,7 @@ pub fn figures(history: &History) -> Figures {
     for operation in &history.operations {
         match &operation.exchange {
             Exchange::Submit { sweep, .. } => figures.submissions_cut_short += usize::from(sweep.is_none()),
-            Exchange::List(_) => {}
+            Exchange::List(_) | Exchange::ReplayLater { .. } => {}
             Exchange::Read(read) if read.summary.is_some() => {
                 figures.reads_whole += 1;
                 figures.coordinators_read_through.extend(read.through);

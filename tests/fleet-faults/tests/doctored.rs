@@ -267,3 +267,33 @@ fn a_client_that_panics_is_caught() {
 fn an_empty_history_proves_nothing() {
     Doctor(History::default()).is_caught_as(&[ViolationKind::NoEvidence]);
 }
+
+#[test]
+fn a_client_that_dies_of_a_signal_is_caught() {
+    let mut doctor = Doctor::new();
+    doctor.append(Some(128 + 11), Exchange::List(BTreeMap::new()));
+    doctor.is_caught_as(&[ViolationKind::ClientCrashed]);
+}
+
+#[test]
+fn a_sweep_without_any_audit_is_caught() {
+    let mut doctor = Doctor::new();
+    doctor.reads().next_back().unwrap().summary.as_mut().unwrap().audits = Some(0);
+    doctor.is_caught_as(&[ViolationKind::Unaudited]);
+}
+
+#[test]
+fn a_search_or_a_measurement_that_changes_is_caught() {
+    let mut doctor = Doctor::new();
+    doctor.read_again(|_| {});
+    doctor.reads().next_back().unwrap().findings = Some("other".into());
+    doctor.is_caught_as(&[ViolationKind::Changed]);
+}
+
+#[test]
+fn a_later_failure_that_does_not_replay_is_caught() {
+    let mut doctor = Doctor::new();
+    let sweep = doctor.a_sweep();
+    doctor.append(Some(0), Exchange::ReplayLater { sweep, run: 0, failure: 2, answer: None });
+    doctor.is_caught_as(&[ViolationKind::NotReproduced]);
+}

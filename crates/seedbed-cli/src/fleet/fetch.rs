@@ -1,6 +1,7 @@
 //! `seedbed fetch`.
 
 use std::collections::HashMap;
+use std::fs;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -142,12 +143,24 @@ pub async fn save_traces(
 
 /// Downloads a sweep's build for the files in `directory`, unless it is there.
 pub async fn keep_build(client: &mut Client, spec: &SweepSpec, directory: &Path) -> anyhow::Result<()> {
-    let path = Build::kept_path(directory, spec.build);
-    if path.exists() { Ok(()) } else { write_file(&path, 0o777, &client.build(spec).await?) }
+    if Build::is_kept_in(directory, spec.build) {
+        return Ok(());
+    }
+    write_file(&Build::kept_path(directory, spec.build), 0o777, &client.build(spec).await?)
 }
 
 /// Writes a run's file as it was stored, and beside it one for each later failure of its `trace`.
 fn write_run(path: &Path, file: &[u8], trace: &Trace) -> anyhow::Result<()> {
+    // The later failures of the run that had this name would pass for this one's.
+    if path.is_file()
+        && let Ok(replaced) = Trace::read(path)
+    {
+        for (later, its_file) in replaced.later_files(path) {
+            if fs::read(&later).is_ok_and(|found| found == its_file) {
+                fs::remove_file(later)?;
+            }
+        }
+    }
     write_file(path, 0o666, file)?;
     trace.later_files(path).try_for_each(|(path, file)| write_file(&path, 0o666, &file))
 }

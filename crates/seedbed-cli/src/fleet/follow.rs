@@ -39,7 +39,7 @@ impl WaitArgs {
         let stop = stop_signal()?;
         let mut client = self.target.cluster.connect()?;
         let id = self.target.sweep;
-        let mut following = Following::new(id, Some(Files { folder: &folder, local_build: None }), json);
+        let mut following = Following::new(id, Some(Files::new(&folder, None)), json);
         let ended = tokio::select! {
             biased;
             () = stop => Err(anyhow!("interrupted; sweep {id} goes on")),
@@ -68,9 +68,11 @@ impl VerdictsArgs {
 
 /// Where a followed sweep's artifacts and reports go.
 pub struct Files<'a> {
-    pub folder: &'a OutFolder,
+    folder: &'a OutFolder,
     /// The submitted build, which saves downloading it again.
-    pub local_build: Option<&'a Build>,
+    local_build: Option<&'a Build>,
+    /// Whether the build has been saved beside them.
+    has_build: bool,
 }
 
 /// What has been read of a sweep. It outlives [`follow`](Self::follow), so that an interrupted command still reports.
@@ -114,7 +116,7 @@ impl<'a> Following<'a> {
         let mut follower = Follower::new(self.id, until);
         let mut had_workers_at = Some(Instant::now());
         while let Some(update) = follower.next(client).await? {
-            let artifacts = match &self.files {
+            let artifacts = match &mut self.files {
                 Some(files) => files.save_artifacts(client, &update).await?,
                 None => HashMap::new(),
             };
@@ -139,6 +141,9 @@ impl<'a> Following<'a> {
         };
         if let Some(last) = &self.last {
             remark_on_end(&mut reporter, last);
+        }
+        if let Err(error) = &ended {
+            reporter.fail(error);
         }
         let status = reporter.finish();
         ended?;
@@ -192,18 +197,23 @@ fn remark_on_end(reporter: &mut Reporter, SweepUpdate { sweep, mismatches, .. }:
     }
 }
 
-impl Files<'_> {
+impl<'a> Files<'a> {
+    pub fn new(folder: &'a OutFolder, local_build: Option<&'a Build>) -> Self {
+        Self { folder, local_build, has_build: false }
+    }
+
     /// Saves the file of each run that did not pass, and the build beside them. Returns the paths by run.
     async fn save_artifacts(
-        &self,
+        &mut self,
         client: &mut Client,
         update: &SweepUpdate,
     ) -> anyhow::Result<HashMap<u64, PathBuf>> {
         let wanted: Vec<_> =
             update.verdicts.iter().filter(|saved| saved.verdict.outcome != RunOutcome::Pass).collect();
         // `seedbed compare` tries other sweeps' failures on the build, so reports need it even if every run passes.
-        if !wanted.is_empty() || self.folder.for_reports().is_some() {
+        if !self.has_build && (!wanted.is_empty() || self.folder.for_reports().is_some()) {
             self.keep_build(client, &update.sweep).await?;
+            self.has_build = true;
         }
         let name =
             |saved: &SavedVerdict, trace: &Trace| self.folder.will_write_run(trace, saved.verdict.checksum);

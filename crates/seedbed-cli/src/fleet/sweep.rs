@@ -90,8 +90,7 @@ impl Args {
 
         let (id, plan) =
             (self.key.as_deref().map_or_else(|| SweepId(fastrand::u64(..)), id_for_key), suite.plan());
-        let mut following =
-            Following::new(id, Some(Files { folder: &folder, local_build: Some(&build) }), json);
+        let mut following = Following::new(id, Some(Files::new(&folder, Some(&build))), json);
         let stop = stop_signal()?;
         let sweep = async {
             match endpoint {
@@ -187,6 +186,7 @@ impl Args {
         let endpoint = cluster.endpoint().clone();
         tokio::select! {
             ended = self.sweep_on(&endpoint, id, suite, build, following) => ended,
+            error = cluster.stalled() => Err(error),
             Err(error) = watch_over(&mut cluster) => Err(error),
         }
     }
@@ -202,6 +202,8 @@ impl Args {
         let (mut client, plan) = (Client::new(endpoint), suite.plan());
         let executable =
             fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
+        // Another cargo command may have compiled other code since the build was checked.
+        ensure!(Digest::of(&executable) == build.digest(), Error::Replaced(build.path().into()));
         if self.detach {
             client.never_give_up(|delay| say(&delay));
         }

@@ -29,3 +29,34 @@ fn a_build_script_is_added_only_where_it_can_do_no_harm() {
         assert_eq!(build_script_after(&format!("sed -i '1a {setting}' Cargo.toml")), None);
     }
 }
+
+#[test]
+fn the_manifest_keeps_its_sources_and_its_line_ends_and_tests_get_what_is_optional() {
+    let project = Project::new();
+    project
+        .sh("cargo new --quiet --vcs none --lib fork --name seedbed-node && sed -i '/^members/d' Cargo.toml")
+        .exits(0);
+    let dependencies = "[dependencies]\nseedbed-node = { path = \"fork\", package = \"a-fork\" }\nserde = { version = \"1\", optional = true }\n";
+    project.sh("sed -i 's/seedbed-node/a-fork/' fork/Cargo.toml").exits(0);
+    let manifest = fs::read_to_string(project.path("Cargo.toml")).unwrap() + dependencies;
+    fs::write(project.path("Cargo.toml"), manifest.replace('\n', "\r\n")).unwrap();
+
+    project.sh("CARGO_NET_OFFLINE=true seedbed init -p seedbed-cli").exits(0).says("Kept seedbed-node");
+
+    let text = fs::read_to_string(project.path("Cargo.toml")).unwrap();
+    assert_eq!(text.matches('\n').count(), text.matches("\r\n").count());
+    let manifest: toml_edit::DocumentMut = text.parse().unwrap();
+    assert_eq!(manifest["dependencies"]["seedbed-node"]["path"].as_str(), Some("fork"));
+    assert_eq!(manifest["dependencies"]["serde"]["optional"].as_bool(), Some(true));
+    assert_eq!(manifest["dev-dependencies"]["serde"]["features"][0].as_str(), Some("derive"));
+}
+
+#[test]
+fn a_package_of_the_2015_edition_is_left_alone() {
+    let project = Project::new();
+    project
+        .sh("sed -i '/^edition/d' Cargo.toml && cp Cargo.toml before && CARGO_NET_OFFLINE=true seedbed init")
+        .exits(2)
+        .says("edition");
+    project.sh("cmp before Cargo.toml && ! test -e tests").exits(0);
+}

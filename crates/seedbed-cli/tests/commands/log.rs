@@ -115,3 +115,21 @@ fn nodes_that_are_declared_late_have_their_names_in_the_log_of_a_pass() {
     }
     assert!(log("").contains("cy") && !log("--node bob").contains("cy"));
 }
+
+#[test]
+fn no_output_holds_a_command_for_a_ci_service() {
+    let project = Project::new();
+    let run = project.run("bossy --set name='x ##[error]y' --seed 0 --traces --out out").exits(0);
+    assert_eq!(run.last("verdict")["params"]["name"], "x ##[error]y");
+    let commands = [
+        "list --build ./build",
+        "list --build ./build --json",
+        "log out/*.seedbed",
+        "log out/*.seedbed --json",
+    ];
+    for said in
+        commands.map(|command| project.sh(&format!("seedbed {command}")).exits(0)).into_iter().chain([run])
+    {
+        assert!(said.stdout.contains("error]y") && !said.stdout.contains("##["), "{}", said.stdout);
+    }
+}

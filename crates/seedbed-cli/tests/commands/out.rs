@@ -5,7 +5,8 @@ use std::io::{BufRead, BufReader};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, PidfdFlags, Signal, kill_process, kill_process_group, pidfd_open};
 
 use crate::fixture::Project;
 
@@ -157,4 +158,80 @@ fn a_stderr_that_cannot_be_written_costs_no_report_and_no_status() {
     let artifact = project.run(failing).exits(100).last("verdict")["artifact"].clone();
     assert!(project.path("out/junit.xml").exists());
     project.sh(&format!("seedbed replay {artifact} --shrunk 2> /dev/full")).exits(100);
+}
+
+#[test]
+fn a_folder_that_another_program_has_locked_is_used_all_the_same() {
+    let project = after_a_green_night();
+    project.sh("flock out timeout 120 seedbed run duplicate --build ./build --seeds 1 --set fixed=true --out out").exits(0);
+}
+
+#[test]
+fn an_artifact_keeps_its_build_whatever_it_is_renamed_to() {
+    let project = Project::new();
+    let (_, artifact) = project.catch("--out out");
+    project
+        .sh(&format!("mv {artifact} out/bug.keep && (cat build; echo another) > next && chmod +x next"))
+        .exits(0);
+    project.sh("seedbed run duplicate --build next --seeds 1 --set fixed=true --out out").exits(0);
+    project.sh("seedbed replay out/bug.keep").exits(100).says("Reproduced");
+    assert_eq!(project.sh("ls out/builds | wc -l").stdout, "2\n");
+}
+
+#[test]
+fn the_keys_of_a_sweep_that_was_killed_at_its_start_are_removed_by_the_next_command() {
+    let project = after_a_green_night();
+    let has_keys = || project.sh("grep -rq 'BEGIN[ ]PRIVATE KEY' temporary").status == 0;
+    fs::create_dir(project.path("temporary")).unwrap();
+    // A sweep may be ready, and remove them itself, before it is killed.
+    while !has_keys() {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+        command.args(["sweep", "long.toml", "--build", "./build"]).env("TMPDIR", project.path("temporary"));
+        let mut sweep = command.current_dir(project.path("")).stderr(Stdio::null()).spawn().unwrap();
+        while fs::read_dir(project.path("temporary")).unwrap().next().is_none() {
+            assert_eq!(sweep.try_wait().unwrap(), None);
+        }
+        while !has_keys() && fs::read_dir(project.path("temporary")).unwrap().next().is_some() {}
+        sweep.kill().and_then(|()| sweep.wait()).unwrap();
+    }
+    project
+        .sh("TMPDIR=$PWD/temporary seedbed run duplicate --build ./build --seeds 1 --set fixed=true")
+        .exits(0);
+    assert!(!has_keys());
+}
+
+#[test]
+fn a_command_whose_output_cannot_be_written_leaves_no_green_junit() {
+    let project = Project::new();
+    fs::write(
+        project.path("one.toml"),
+        "[[runs]]\nscenario = 'duplicate'\nseeds = 1\nset = { fixed = true }",
+    )
+    .unwrap();
+    project.sh("seedbed sweep one.toml --build ./build --audit 0 --out out --json > /dev/full").exits(1);
+    assert!(fs::read_to_string(project.path("out/junit.xml")).unwrap().contains("<error"));
+}
+
+#[test]
+fn a_command_whose_reader_has_stalled_still_reports_when_it_is_terminated() {
+    for arguments in [LONG_SWEEP, LONG_RUN] {
+        let project = after_a_green_night();
+        let (_reader, pipe) = std::io::pipe().unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_seedbed"));
+        command.args(arguments.split(' ')).args(["--build", "./build", "--out", "out", "--json"]);
+        command.stdout(pipe.try_clone().unwrap()).stderr(pipe.try_clone().unwrap());
+        let mut child = command.current_dir(project.path("")).spawn().unwrap();
+        while poll(&mut [PollFd::new(&pipe, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1) {
+            assert_eq!(child.try_wait().unwrap(), None);
+            std::thread::yield_now();
+        }
+
+        let process = pidfd_open(Pid::from_child(&child), PidfdFlags::empty()).unwrap();
+        kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+        poll(&mut [PollFd::new(&process, PollFlags::IN)], Some(&Timespec { tv_sec: 120, tv_nsec: 0 }))
+            .unwrap();
+
+        assert_eq!(child.kill().and_then(|()| child.wait()).unwrap().code(), Some(1));
+        assert!(fs::read_to_string(project.path("out/junit.xml")).unwrap().contains("<error"));
+    }
 }

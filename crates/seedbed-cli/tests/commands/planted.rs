@@ -295,3 +295,11 @@ fn bulky(sim: &mut Sim<Bulky>) -> Outcome {
     sim.start("ada", ());
     sim.run_for(secs(1))
 }
+
+/// The name of its node would be a command for a CI service.
+#[seedbed::scenario(faults = [], params(name = "x ##[error]y"))]
+fn bossy(sim: &mut Sim<Asker>) -> Outcome {
+    let name: String = sim.param("name")?;
+    sim.start(&name, Flaw::None);
+    ask(sim, Flaw::None, false, 1)
+}

@@ -14,6 +14,7 @@ fn scenarios_are_listed_with_their_defaults() {
     let listed = said.all("scenario");
     let duplicate = listed.iter().find(|scenario| scenario["name"] == "duplicate").unwrap();
     assert_eq!(duplicate["parameters"], serde_json::json!({"fixed": "false", "asks": "true", "size": "1"}));
+    assert!(duplicate["withheld"].is_array());
 }
 
 #[test]

@@ -236,3 +236,54 @@ fn a_log_that_cannot_be_written_stops_neither_a_coordinator_nor_a_worker() {
         swept.exits(0);
     }
 }
+
+#[test]
+fn fetching_again_mends_the_build_and_leaves_no_failure_of_the_run_before() {
+    let fleet = Fleet::start(1);
+    let several = fleet.submit("scenario = 'two_checks'\nseeds = '1..2'\nstrategy = 'dense'", "");
+    let passing = fleet.submit(FIXED, "");
+    fleet.seedbed(&format!("wait {several}")).exits(100);
+    fleet.seedbed(&format!("wait {passing}")).exits(0);
+    fleet.seedbed(&format!("fetch {several} 0 --out saved/run.seedbed --with-build")).exits(0);
+    fleet.project.sh("test -f saved/run.failure2.seedbed && chmod -x saved/builds/*").exits(0);
+
+    fleet.seedbed(&format!("fetch {passing} 0 --out saved/run.seedbed --with-build")).exits(0);
+
+    assert_eq!(fleet.project.sh("ls saved").stdout, "builds\nrun.seedbed\n");
+    fleet.project.sh("test -x saved/builds/* && seedbed replay saved/run.seedbed").exits(0);
+}
+
+#[test]
+fn a_build_that_is_replaced_after_its_check_is_not_submitted() {
+    let project = Project::new();
+    write_suite(&project, FIXED);
+    project.sh("cp build current && (cat build; echo another) > next && chmod +x next").exits(0);
+    // The command starts its cluster, from its own path, between the check and the submission.
+    let script = "seedbed sweep suite.toml --build current --out out & sweep=$!
+        until ls -d out/.seedbed-cluster-* > /dev/null 2>&1; do kill -0 $sweep || exit 9; done
+        mv next current; wait $sweep";
+    let said = project.sh(script);
+    // A slow shell may come too late, and then the build that was checked must be the one that ran.
+    match said.status {
+        0 => drop(project.sh("cmp build out/builds/*").exits(0)),
+        _ => drop(said.exits(1).says("was replaced")),
+    }
+}
+
+#[test]
+fn a_local_sweep_gives_up_on_workers_that_cannot_store_its_build() {
+    let project = Project::new();
+    write_suite(&project, FIXED);
+    // The command learns of the cluster's trouble only from the cluster, so any broken cache stands for a full disk.
+    let script = "timeout 300 seedbed sweep suite.toml --build ./build --out out & sweep=$!
+        for worker in 1 2; do
+            until cache=$(ls -d out/.seedbed-cluster-*/worker-$worker/builds 2> /dev/null); do kill -0 $sweep || exit 9; done
+            rm -rf $cache && touch $cache
+        done
+        wait $sweep";
+    let said = project.sh(script);
+    // A slow shell may come after the build, and the sweep then passes.
+    if said.status != 0 {
+        said.exits(1).says("unable to work");
+    }
+}

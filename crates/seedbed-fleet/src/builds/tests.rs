@@ -39,8 +39,20 @@ fn listen(endpoint: &Endpoint) -> Listener {
     endpoint.listen(([127, 0, 0, 1], 0).into()).unwrap()
 }
 
+/// Keeps a paused clock at the pace of the real one, except while this thread gets no processor. All the test's
+/// machines share the thread, and on a busy host they would take each other for silent.
+async fn keep_time() {
+    const STEP: std::time::Duration = std::time::Duration::from_millis(10);
+    loop {
+        // A paused clock does not jump ahead while a blocking task runs.
+        tokio::task::spawn_blocking(|| std::thread::sleep(STEP)).await.unwrap();
+        tokio::time::advance(STEP).await;
+    }
+}
+
 impl Fleet {
     fn new() -> Arc<Self> {
+        tokio::spawn(keep_time());
         let directory = tempfile::tempdir().unwrap();
         let files =
             config::init(directory.path(), &Layout { coordinators: vec!["127.0.0.1:0".into()] }).unwrap();
@@ -118,7 +130,7 @@ impl Fleet {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn the_coordinator_sends_two_copies_and_the_workers_do_the_rest() {
     let fleet = Fleet::new();
     fleet.deliver_to(14).await;
@@ -126,7 +138,7 @@ async fn the_coordinator_sends_two_copies_and_the_workers_do_the_rest() {
     assert_eq!(choices.iter().filter(|(_, source)| *source == BuildSource::Coordinator(1)).count(), 2);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_cached_build_is_not_fetched_again() {
     let fleet = Fleet::new();
     fleet.deliver_to(1).await;
@@ -134,7 +146,7 @@ async fn a_cached_build_is_not_fetched_again() {
     assert_eq!(fleet.choices.lock().unwrap().len(), 1);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn only_those_directly_beneath_a_faulty_source_have_to_move() {
     for fault in [Fault::Dies, Fault::Pauses, Fault::Corrupts] {
         let fleet = Fleet::new();
@@ -145,7 +157,7 @@ async fn only_those_directly_beneath_a_faulty_source_have_to_move() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_source_that_never_finishes_the_handshake_is_left() {
     let fleet = Fleet::new();
     let frozen = listen(&fleet.worker);
@@ -154,7 +166,7 @@ async fn a_source_that_never_finishes_the_handshake_is_left() {
     assert_eq!(fleet.abandoned(), [BuildSource::Worker(frozen.address())]);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_source_that_answers_only_after_another_was_called_is_still_used() {
     let fleet = Fleet::new();
     let (mut slow, frozen) = (listen(&fleet.worker), listen(&fleet.worker));
@@ -179,7 +191,7 @@ async fn a_source_that_answers_only_after_another_was_called_is_still_used() {
     assert!(std::fs::read(cached.unwrap().path()).unwrap() == fleet.build);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_pack_of_another_build_is_refused() {
     let fleet = Fleet::new();
     let distributor =
@@ -189,7 +201,7 @@ async fn a_pack_of_another_build_is_refused() {
     assert_eq!(error.to_string(), "the packed build is damaged: it holds another build");
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn only_the_newest_downloads_stay_in_memory() {
     let fleet = Fleet::new();
     let distributor = Distributor::new(fleet.worker.clone(), Cache::new(fleet.directory.path().into(), 0));

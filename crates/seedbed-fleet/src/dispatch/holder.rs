@@ -128,7 +128,9 @@ impl LeaseHolder {
 
     pub(super) fn remove(&mut self, job: Job, now: Instant) -> Option<HeldLease> {
         let Some(index) = self.running.iter().position(|held| held.job == job) else {
-            return self.dequeue(self.queued.iter().position(|held| held.job == job)?);
+            // Queues are taken back from their ends, and may be long.
+            let last = self.queued.back().filter(|held| held.job == job).map(|_| self.queued.len() - 1);
+            return self.dequeue(last.or_else(|| self.queued.iter().position(|held| held.job == job))?);
         };
         let next = if self.spare_slots_in_use() == 0 { self.dequeue(0) } else { None };
         self.running.extend(next.map(|held| HeldLease { since: now, ..held }));

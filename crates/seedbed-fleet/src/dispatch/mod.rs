@@ -20,6 +20,7 @@ mod holder;
 mod location;
 mod placement;
 mod sharing;
+mod stragglers;
 #[cfg(test)]
 mod tests;
 
@@ -41,6 +42,9 @@ use crate::protocol::work::{Job, Join};
 
 /// How often [`Dispatcher::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(100);
+
+/// How long an audit waits for a machine that may be reconnecting, rather than go to its author's.
+const RECONNECT_TIME: Duration = Duration::from_secs(5);
 
 /// A build that has started nowhere is blamed once it has failed on this many workers, or on all.
 const WORKERS_TO_BLAME_A_BUILD: usize = 16;
@@ -94,6 +98,8 @@ pub struct Dispatcher {
     /// The workers whose running jobs may have changed.
     changed: BTreeSet<WorkerKey>,
     held_until: Option<Instant>,
+    /// Until then a machine that is missing may only be reconnecting, so no audit goes to its author's.
+    expects_machines_until: Option<Instant>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
     /// How many slots the fleet had at the last tick.
@@ -105,6 +111,7 @@ impl Dispatcher {
     /// Leases nothing before `time`, so that workers can first say what they hold.
     pub fn hold_until(&mut self, time: Instant) {
         self.held_until = Some(time);
+        self.expects_machines_until = Some(time + RECONNECT_TIME);
     }
 
     /// Learns what a run cost under an earlier leader.
@@ -161,7 +168,14 @@ impl Dispatcher {
             self.release(worker, job, now);
             self.requeue(job);
         }
-        self.holders.remove(&worker);
+        let left = self.holders.remove(&worker).expect("it was present");
+        let mut others = self.holders.values().map(|other| other.location).peekable();
+        if !left.is_draining
+            && others.peek().is_some()
+            && !others.any(|other| other.shares_machine_with(left.location))
+        {
+            self.expects_machines_until = Some(now + RECONNECT_TIME);
+        }
         self.orders.remove(&worker);
         started
     }
@@ -364,6 +378,7 @@ impl Dispatcher {
         let waiting: Duration = self.backlogs.values_mut().map(|backlog| backlog.reorder(&self.costs)).sum();
         self.slots = self.holders.values().map(|holder| holder.slots).sum();
         self.queue_time = QUEUE_TIME_MAX.min(waiting / (2 * self.slots.max(1) as u32));
+        self.shorten_queues(now);
         self.start_early_audits(now);
         self.make_way(now);
         self.reserve_memory(now);
@@ -378,6 +393,7 @@ impl Dispatcher {
             self.top_up(worker, now);
         }
         self.use_idle_slots(workers, now);
+        self.copy_for_small_sweeps(now);
     }
 
     /// What workers are to be told as a result of the calls so far.
@@ -417,69 +433,20 @@ impl Dispatcher {
 
     /// Leases one job from the least served sweep that has one for this worker.
     fn lease_next(&mut self, worker: WorkerKey, now: Instant) -> bool {
+        let (holders, holder) = (&self.holders, &self.holders[&worker]);
+        let expects_machines = Some(now) < self.expects_machines_until;
         let mut backlogs: Vec<&mut Backlog> = self.backlogs.values_mut().collect();
         backlogs.sort_by_key(|backlog| backlog.weight);
         let job = backlogs.into_iter().find_map(|backlog| {
-            let placement = Placement {
-                holders: &self.holders,
-                holder: &self.holders[&worker],
-                sweep: backlog.sweep,
-                now,
-            };
+            let placement = Placement { holders, holder, sweep: backlog.sweep, expects_machines, now };
             backlog.take_next(&self.costs, |progress, cost| placement.suits(progress, cost))
         });
         job.inspect(|&job| self.lease(worker, job, now)).is_some()
     }
 
-    fn use_idle_slots(&mut self, mut idle: Vec<WorkerKey>, now: Instant) {
-        idle.retain(|worker| self.holders[worker].has_free_slot(now));
-        if idle.is_empty() {
-            return;
-        }
-        idle.sort_by(|one, other| self.holders[one].slowness.total_cmp(&self.holders[other].slowness));
-        // The lease at the back of a queue has the longest to wait.
-        let queued = self.holders.iter().flat_map(|(&from, holder)| {
-            holder.queued.iter().rev().take(holder.slots).map(move |&held| (from, held, true))
-        });
-        let running = self
-            .holders
-            .iter()
-            .flat_map(|(&from, holder)| holder.running.iter().map(move |&held| (from, held, false)));
-        for (from, held, is_queued) in queued.chain(running).collect::<Vec<_>>() {
-            let progress =
-                self.backlogs[&held.job.sweep].progress(held.job).expect("a leased job has progress");
-            let Some(fastest) = idle.first() else { return };
-            let handicap = self.holders[&from].slowness / self.holders[fastest].slowness;
-            let straggles = !progress.pass_discarded && held.straggles(progress, handicap, &self.costs, now);
-            if !is_queued && !straggles {
-                continue;
-            }
-            // An audit that is late on another machine may be hanging there, and a match beside its author would hide
-            // that. So it is left to reach its limit, unless it never does.
-            let (holder, sweep) = (self.holders[&from].location, held.job.sweep);
-            let barred = progress.author.filter(|author| {
-                !author.shares_machine_with(holder)
-                    && now - held.since < self.backlogs[&sweep].wall_limit.saturating_mul(2)
-            });
-            let suits = |worker: &WorkerKey| {
-                let placement =
-                    Placement { holders: &self.holders, holder: &self.holders[worker], sweep, now };
-                !progress.holders.contains(worker)
-                    && barred.is_none_or(|author| !author.shares_machine_with(placement.holder.location))
-                    && placement.holder.has_free_slot(now)
-                    && placement.suits(progress, held.cost)
-            };
-            let Some(index) = idle.iter().position(suits) else { continue };
-            if is_queued {
-                self.cancel(from, held.job, now)
-            } else {
-                self.second_copies += 1
-            }
-            self.lease(idle[index], held.job, now);
-            if !self.holders[&idle[index]].has_free_slot(now) {
-                idle.remove(index);
-            }
-        }
+    fn placement(&self, worker: WorkerKey, sweep: SweepId, now: Instant) -> Placement<'_> {
+        let expects_machines = Some(now) < self.expects_machines_until;
+        Placement { holders: &self.holders, holder: &self.holders[&worker], sweep, expects_machines, now }
     }
 
     fn lease(&mut self, worker: WorkerKey, job: Job, now: Instant) {

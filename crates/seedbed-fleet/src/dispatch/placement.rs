@@ -15,6 +15,8 @@ pub(super) struct Placement<'a> {
     pub(super) holders: &'a BTreeMap<WorkerKey, LeaseHolder>,
     pub(super) holder: &'a LeaseHolder,
     pub(super) sweep: SweepId,
+    /// Whether a machine that is missing may be about to join.
+    pub(super) expects_machines: bool,
     pub(super) now: Instant,
 }
 
@@ -33,7 +35,10 @@ impl Placement<'_> {
                 && !progress.holders.contains(&other.location.worker)
                 && other.fitness(progress, cost) > fitness
         };
+        let is_beside_author =
+            progress.author.is_some_and(|author| author.shares_machine_with(self.holder.location));
         self.holder.welcomes(self.sweep, self.now)
+            && !(is_beside_author && self.expects_machines)
             && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }
 }

@@ -60,7 +60,8 @@ impl Dispatcher {
         if let Some(queued) = holder.queued.iter().find(|held| held.job.sweep == sweep) {
             return (queued.cost.memory <= room).then_some(queued.job);
         }
-        let placement = Placement { holders: &self.holders, holder, sweep, now };
+        let expects_machines = Some(now) < self.expects_machines_until;
+        let placement = Placement { holders: &self.holders, holder, sweep, expects_machines, now };
         let backlog = self.backlogs.get_mut(&sweep)?;
         backlog
             .take_next(&self.costs, |progress, cost| cost.memory <= room && placement.suits(progress, cost))
@@ -70,13 +71,12 @@ impl Dispatcher {
     /// runs would otherwise fill each slot as it came free, for ever.
     pub(super) fn reserve_memory(&mut self, now: Instant) {
         self.holders.values_mut().for_each(|holder| holder.reserved_for = None);
-        let share = self.backlogs.values().map(|backlog| backlog.weight).sum::<Duration>()
-            / self.backlogs.len() as u32;
+        let share = self.fair_share();
         for backlog in self.backlogs.values().filter(|backlog| backlog.weight < share) {
             let wanted = (self.holders.len() / self.backlogs.len()).min(backlog.waiting_jobs()).max(1);
             let sweep = backlog.sweep;
-            let blocked: Vec<WorkerKey> = (self.holders.values())
-                .map(|holder| Placement { holders: &self.holders, holder, sweep, now })
+            let blocked: Vec<WorkerKey> = (self.holders.keys())
+                .map(|&worker| self.placement(worker, sweep, now))
                 .filter(|place| backlog.has_next(&self.costs, |progress, cost| place.is_best(progress, cost)))
                 .take(wanted)
                 .filter(|place| !backlog.has_next(&self.costs, |progress, cost| place.suits(progress, cost)))

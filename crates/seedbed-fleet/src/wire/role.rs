@@ -42,7 +42,7 @@ impl Role {
     pub fn may_use(self, service: Service) -> bool {
         matches!(
             (self, service),
-            (Role::Coordinator(_), Service::Peer | Service::Forwarded | Service::Backup)
+            (Role::Coordinator(_), Service::Peer | Service::Status | Service::Forwarded | Service::Backup)
                 | (Role::Worker, Service::Work | Service::Builds | Service::Forward)
                 | (Role::Submitter, Service::Sweeps | Service::Status | Service::Backup | Service::Forward)
         )

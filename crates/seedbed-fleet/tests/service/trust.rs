@@ -40,7 +40,10 @@ fn each_role_gets_its_own_services_and_no_others() {
     story(async {
         let cluster = Cluster::configure(3);
         let (_, peer) = CoordinatorConfig::load(&cluster.files.coordinator(2)).unwrap();
-        assert_eq!(admitted(&cluster, &peer).await, [Service::Peer, Service::Forwarded, Service::Backup]);
+        assert_eq!(
+            admitted(&cluster, &peer).await,
+            [Service::Peer, Service::Status, Service::Forwarded, Service::Backup]
+        );
         assert_eq!(
             admitted(&cluster, &cluster.worker_endpoint()).await,
             [Service::Work, Service::Builds, Service::Forward]

@@ -62,11 +62,15 @@ fn serve() -> ! {
 }
 
 /// Undoes the signal settings that outlast `exec`, and that would take away the attempts' exit statuses or their traps.
+/// A worker blocks SIGTERM for its builds so that they finish while it drains, and that stays.
 fn reset_signals() {
-    // SAFETY: a zeroed set is empty.
+    // SAFETY: the set is filled before it is read.
     unsafe {
         libc::signal(libc::SIGCHLD, libc::SIG_DFL);
-        libc::sigprocmask(libc::SIG_SETMASK, &mem::zeroed(), ptr::null_mut());
+        let mut others = mem::zeroed();
+        libc::sigfillset(&mut others);
+        libc::sigdelset(&mut others, libc::SIGTERM);
+        libc::sigprocmask(libc::SIG_UNBLOCK, &others, ptr::null_mut());
     }
 }
 

@@ -15,7 +15,10 @@ pub(super) fn render(sweep: &SweepResults<'_>) -> String {
         Report::new(sweep.id.map_or("seedbed".into(), |id| format!("seedbed sweep {}", printable(id))));
     report.set_time(sweep.elapsed);
     let scenarios = sweep.tally.scenarios.iter().map(|(name, of)| (name.as_str(), cases(sweep, name, of)));
-    for (name, mut cases) in scenarios.chain([("sweep", sweep_cases(sweep.tally))]) {
+    let error = sweep.error.filter(|_| sweep.tally.status() == Status::Passed);
+    let error = error.map(|error| red("the command", Status::Inconclusive, "it ended with an error", error));
+    let overall = sweep_cases(sweep.tally).into_iter().chain(error).collect();
+    for (name, mut cases) in scenarios.chain([("sweep", overall)]) {
         for case in &mut cases {
             case.set_classname(printable(name));
             // Some tools read a missing time as "not a number".

@@ -43,7 +43,6 @@ pub(crate) fn write_reports(sweep: &SweepResults<'_>) -> io::Result<()> {
             ))? + "\n",
         )?;
     }
-    write(JUNIT, junit::render(sweep))?;
     write(MARKDOWN, markdown::render(sweep))?;
     write(HTML, html::render(sweep))?;
     for smallest in sweep.smallest {
@@ -51,5 +50,6 @@ pub(crate) fn write_reports(sweep: &SweepResults<'_>) -> io::Result<()> {
             write(&name, view::page_of_report(&smallest.trace, within(folder, smallest.file)))?;
         }
     }
-    Ok(())
+    // It is green only if the command will succeed, so nothing that can fail comes after it.
+    write(JUNIT, junit::render(sweep))
 }

@@ -65,6 +65,8 @@ impl Features {
 pub struct Package {
     /// Its name.
     pub name: String,
+    /// Its edition of Rust.
+    pub edition: String,
     /// Its `Cargo.toml`.
     pub manifest_path: PathBuf,
     /// The directory of its workspace's manifest, which may be its own.

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::disk::Disk;
 use super::network::{Cut, Network, Party};
-use super::process::Process;
+use super::process::{LogReader, Process};
 use crate::history::Recorder;
 use crate::load::Workload;
 
@@ -52,7 +52,8 @@ pub struct Cluster<'a> {
     pub recorder: &'a Recorder,
     /// Holds the configuration, disks and logs.
     pub directory: &'a Path,
-    workload: &'a Workload,
+    /// The build and the suite that clients submit.
+    pub workload: &'a Workload,
     running: RefCell<BTreeMap<Party, Process>>,
     disks: RefCell<BTreeMap<Party, Disk>>,
     addresses: RefCell<BTreeMap<Party, SocketAddr>>,
@@ -64,6 +65,7 @@ pub struct Cluster<'a> {
 struct Status {
     leading: bool,
     rejoined: bool,
+    retired: bool,
     ledger: Option<Progress>,
 }
 
@@ -194,6 +196,28 @@ impl<'a> Cluster<'a> {
     pub fn fill(&self, parties: &[Party]) -> Result<()> {
         self.recorder.note(format!("fill the disks of {parties:?}"))?;
         self.each_running(parties, |process| process.set_full(true))
+    }
+
+    /// Changes what becomes of these processes' logs.
+    pub fn set_log_reader(&self, parties: &[Party], reader: LogReader) -> Result<()> {
+        self.recorder.note(format!("the reader of the logs of {parties:?}: {reader:?}"))?;
+        block_in_place(|| self.each_running(parties, |process| process.set_log_reader(reader)))
+    }
+
+    /// Sends SIGTERM to a worker, and waits until it has exited with status 0.
+    pub async fn drain(&self, worker: Party) -> Result<()> {
+        self.recorder.note(format!("drain {worker:?}"))?;
+        let mut process = self.running.borrow_mut().remove(&worker).context("it is not running")?;
+        process.signal(Signal::TERM)?;
+        self.patiently("the worker to drain", process.succeeded()).await
+    }
+
+    /// Waits until the leader has retired a coordinator.
+    pub async fn retired(&self, coordinator: Party) -> Result<()> {
+        self.until_status("a retirement", &self.coordinators, |statuses| {
+            statuses[&coordinator].retired.then_some(())
+        })
+        .await
     }
 
     /// Partitions the network.

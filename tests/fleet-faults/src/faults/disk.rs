@@ -106,11 +106,41 @@ impl Disk {
         Ok(unsafe { ioctl(&root, Setter::<EXT4_IOC_SHUTDOWN, u32>::new(EXT4_GOING_FLAGS_NOLOGFLUSH)) }?)
     }
 
+    /// Leaves only this many bytes free, or as many as before if `None`. It needs an image.
+    pub fn leave_free(&self, bytes: Option<u64>) -> Result<()> {
+        ensure!(self.image.is_some(), "a low disk needs --power-cuts");
+        let ballast = self.root.join("ballast");
+        let Some(bytes) = bytes else { return Ok(fs::remove_file(ballast)?) };
+        let disk = rustix::fs::statvfs(&self.root)?;
+        let length = (disk.f_bavail * disk.f_frsize).saturating_sub(bytes);
+        Ok(rustix::fs::fallocate(File::create(ballast)?, rustix::fs::FallocateFlags::empty(), 0, length)?)
+    }
+
+    /// Makes every write hang until the result is dropped. It needs an image.
+    pub fn hang(&self) -> Result<Hung> {
+        let image = self.image.as_ref().context("a hung disk needs --power-cuts")?;
+        // On anything but our own mount, this would stop one of the machine's file systems.
+        ensure!(self.root.metadata()?.dev() != image.metadata()?.dev(), "{} is not mounted", image.display());
+        run(Command::new("fsfreeze").arg("--freeze").arg(&self.root))?;
+        Ok(Hung(self.root.clone()))
+    }
+
     /// Mounts what the image holds.
     pub fn power_on(&self) -> Result<()> {
         let Some(image) = &self.image else { return Ok(()) };
         run(Command::new("umount").arg(&self.root))?;
         self.mount(image)
+    }
+}
+
+/// A file system whose writes hang.
+pub struct Hung(PathBuf);
+
+impl Drop for Hung {
+    fn drop(&mut self) {
+        if let Err(error) = run(Command::new("fsfreeze").arg("--unfreeze").arg(&self.0)) {
+            eprintln!("{error}");
+        }
     }
 }
 

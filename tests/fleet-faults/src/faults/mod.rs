@@ -7,6 +7,7 @@ pub mod cluster;
 pub mod disk;
 pub mod episodes;
 pub mod network;
+pub mod operations;
 pub mod process;
 
 use std::cell::Cell;
@@ -19,6 +20,7 @@ use fastrand::Rng;
 use self::cluster::{Cluster, ClusterOptions};
 use self::episodes::{Episode, trouble_a_worker};
 use self::network::Party;
+use self::operations::Operation;
 use crate::history::Recorder;
 use crate::load::{Load, Workload};
 use crate::suite::Suite;
@@ -32,6 +34,15 @@ pub struct Setup {
     /// The episodes to play, in an order that the seed decides [default: all]
     #[arg(long, value_name = "NAME,…", value_delimiter = ',')]
     pub only: Vec<Episode>,
+    /// Play these operations instead of the episodes. They do what they need to the workers themselves
+    #[arg(
+        long,
+        value_name = "NAME,…",
+        value_delimiter = ',',
+        conflicts_with = "only",
+        requires = "spare_workers"
+    )]
+    pub operations: Vec<Operation>,
     /// How many times to play each
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub rounds: usize,
@@ -75,8 +86,11 @@ pub async fn run(setup: &Setup, workload: &Workload, directory: &Path, history: 
     };
     let coordinators = async {
         cluster.progress().await?;
-        for episode in schedule {
+        for episode in schedule.into_iter().filter(|_| setup.operations.is_empty()) {
             episode.play(&cluster, rng.fork()).await?;
+        }
+        for operation in setup.operations.repeat(setup.rounds) {
+            operation.play(&cluster, rng.fork()).await?;
         }
         over.set(true);
         anyhow::Ok(())

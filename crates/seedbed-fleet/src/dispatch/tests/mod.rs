@@ -7,9 +7,9 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use proptest::prelude::*;
-use seedbed_format::Plan;
+use seedbed_format::{Digest, Evidence, Plan, Trace};
 
-use super::{Backlog, WorkerKey, WorkerLocation};
+use super::{Backlog, RECONNECT_TIME, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
 use crate::protocol::work::Job;
 use model::{GIB, Kind, Model, PLAIN, plan, secs, time_of};
@@ -391,7 +391,7 @@ fn an_audit_is_leased_anew_after_each_of_two_early_results_from_the_authors_mach
 
     for worker in [one, other] {
         fleet.dispatcher.audit_again(worker, audit, moved_to, now);
-        fleet.dispatcher.top_up(other, now);
+        fleet.dispatcher.top_up(other, now + RECONNECT_TIME);
         assert_eq!(fleet.dispatcher.take_orders()[&other].lease.len(), 1);
     }
 }
@@ -504,6 +504,54 @@ fn a_worker_that_cannot_store_one_build_goes_on_with_other_sweeps() {
     fleet.dispatcher.tick(now);
     let leased = fleet.dispatcher.take_orders().remove(&worker).unwrap_or_default().lease;
     assert_eq!(Vec::from_iter(leased.iter().map(|grant| grant.job.sweep)), [small]);
+}
+
+#[test]
+fn a_small_sweep_does_not_wait_behind_a_build_that_has_become_slower() {
+    let mut fleet = Model::with_workers(1);
+    let night = plan(&networks(5000, "30"));
+    let run = night.run(0).unwrap();
+    let (yesterday, _) = Trace::new(Digest::default(), run.clone(), Evidence::Inconclusive(vec![])).verdict();
+    (0..32).for_each(|_| fleet.dispatcher.learn_cost(&run, &yesterday));
+    fleet.submit(night);
+    fleet.run_for(secs(5.0));
+
+    let sweep = fleet.submit(plan(&series("tiny", 1)));
+    assert!(fleet.finish(sweep) < secs(5.0));
+}
+
+#[test]
+fn a_slow_machine_does_not_hold_up_a_small_sweep_during_a_night() {
+    let mut fleet = Model::with_workers(1);
+    fleet.submit(plan(&networks(100_000, "30")));
+    fleet.run_for(secs(5.0));
+    fleet.add("slow", Kind { slowness: 1000.0, ..PLAIN });
+    fleet.run_for(secs(5.0));
+
+    let sweep = fleet.submit(plan(&networks(4, "30")));
+    assert!(fleet.finish(sweep) < secs(20.0));
+    assert!(fleet.starts.iter().any(|start| start.job.sweep == sweep && start.machine == "slow"));
+}
+
+#[test]
+fn an_audit_waits_for_a_machine_that_is_reconnecting() {
+    for is_new_leader in [false, true] {
+        let mut fleet = Model::with_workers(0);
+        fleet.is_audited = |_| true;
+        fleet.add("ada", PLAIN);
+        let sweep = fleet.submit(plan(&networks(1, "50")));
+        fleet.run_for(secs(0.2));
+        if is_new_leader {
+            fleet.fail_over();
+        } else {
+            let bob = fleet.add("bob", PLAIN);
+            fleet.lose(bob);
+        }
+        fleet.run_for(secs(2.0));
+        fleet.add("bob", PLAIN);
+        fleet.finish(sweep);
+        assert_eq!(fleet.starts.last().unwrap().machine, "bob");
+    }
 }
 
 proptest! {

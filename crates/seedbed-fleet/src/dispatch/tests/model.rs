@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use seedbed_format::{Coverage, Digest, Plan, Run, RunOutcome, Suite, Verdict};
+use seedbed_runner::TRIES;
 
 use crate::dispatch::{Backlog, Dispatcher, Grant, TICK, WorkerKey, WorkerLocation};
 use crate::ledger::{Pending, SweepId};
@@ -340,7 +341,13 @@ impl Model {
         let (Some(worker), now) = (self.workers.get(&key), self.now()) else { return };
         if worker.kind.broken {
             self.dispatcher.unfinished(key, job, true, now);
-            *self.tries.entry(job).or_default() += 1;
+            let tries = self.tries.entry(job).or_default();
+            *tries += 1;
+            // As the leader does, it abandons an audit that has died on every try.
+            if job.is_audit() && *tries >= TRIES && self.needed.remove(&job) {
+                self.early.remove(&job);
+                self.dispatcher.drop_job(job, now);
+            }
             self.dispatcher.requeue(job);
         } else if let Some(auditor) = self.early.get_mut(&job) {
             *auditor = Some(worker.join.name());

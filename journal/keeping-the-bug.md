@@ -55,5 +55,38 @@ cargo run --release -p catch -- --strategies guided --nodes 500 --trials 2 --cap
 
 The rise in cost is not the shrinker's alone. Between the two rows the order of events, the nodes' private memory and the stock checks changed too, and so did the failures.
 
-Two gaps are known. A panic that needs no fault is shrunk freely, so an `assert!` that a node has heard from enough peers can lose them.
-A safety violation that needs no fault and is local to one node looks like a failure from silence, and keeps its bystanders.
+## Only with evidence
+
+Testers then found six ways in which a shrunk schedule still failed correct code: [N1](bugs/N1-declared-fault-deleted.md), [N12](bugs/N12-replicas-removed.md),
+[K7](bugs/K7-panic-loses-peers.md), [N10](bugs/N10-omitted-step-blamed.md), [TA2](bugs/TA2-controls-drop-choices.md) and [TA5](bugs/TA5-peers-needed-before-a-wait.md). They have one root.
+The shrinker removed whatever it had not seen to be needed, and it sees only the faulty code. It now keeps whatever it has not seen to be spare.
+
+| Option | Verdict |
+| --- | --- |
+| Remove no node or step without `allow_any_workload` | The only one that is sound by construction. But every race of an ordinary scenario would keep its crowd |
+| Shrink as before, and let `--adapt` put everything back if the fix fails the same check | A pass with everything put back may only mean that the race no longer forms. So the answer would be "stale" for ever |
+| Keep every declared step. Remove nodes only if a control passes and no silence fails the check, with or without the faults | Chosen |
+
+These were weighed on paper. One assumption is left. A check that no silence can fail is taken to hold among fewer nodes. That is untrue of a node which, after a loss,
+is told "not found" by the only peer that is left, if it would otherwise wait for ever. We found no attempt on the faulty code that tells this from a real race. The manual says to use `start` for such a peer.
+
+What it costs falls on scenarios that do not call `allow_any_workload`. They keep all their declared steps, and they keep all their nodes if the failure needs no fault of the strategy's or is a missed wait.
+The story now names that call when much is left.
+
+The stock scenario makes that call, so it loses nothing. These are the first failures from seed 5,000,000 of `network` at 500 nodes, on one build. It is a sample: 15 of the
+reference node's defects, with one failure each. The command of 0.2.0 and the present one gave the same sizes for all 15.
+
+| Defect | Nodes, before and after | Decisions, before and after |
+| --- | --- | --- |
+| `seq-reset-on-restart` | 1 | 1 |
+| `challenge-not-resent`, `parallel-openers`, `first-part-only` | 2 | 2 |
+| `crossed-handshake-keys`, `challenge-overwritten`, `handshake-state-stuck`, `duplicate-part-counted` | 2 | 3 |
+| `hearsay-overwrites-record` | 3 | 3 |
+| `challenge-repeated-after-restart` | 2 | 4 |
+| `bad-handshake-burns-challenge`, `reply-at-deadline`, `parts-mixed-across-restart` | 2 | 5 |
+| `request-id-reused` | 2 | 6 |
+| `request-stranded` | 2 | 8 |
+
+```sh
+seedbed run network --package larkspur --set nodes=500 --set defect=NAME --seed 5000000 --json
+```

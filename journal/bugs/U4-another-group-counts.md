@@ -1,6 +1,6 @@
 # U4. A failure of another group counted as the wanted one
 
-Status: open
+Status: fixed
 
 **Found by** a tester of a team's week.
 
@@ -13,6 +13,8 @@ regression was "back". A panic in a command was taken for one in a datagram's ha
 must not fail without the kind that its group names. That is two attempts, where shrinking each find would be thousands. The stored schedule's own failure always counts, since it may hold
 a declared fault that it does not need.
 
-The shrinker's part is open.
+The shrinker cannot know beforehand which kind of fault a run's failure needs, since removing one kind changes the ids of much else. So it asks afterwards. If the result has another message
+than the original, and the original has the same message at the same time without the kind that the result needs, shrinking starts again from there with that kind barred. The second
+result is taken only if it needs another kind. That is one more replay for such a failure, and a second budget when it has strayed. Two bugs whose messages are the same can still change places.
 
-**Test.** `trials::a_bug_that_needs_another_fault_is_not_the_stored_one` and `trials::a_failure_without_circumstances_is_not_one_that_has_some`.
+**Test.** `trials::a_bug_that_needs_another_fault_is_not_the_stored_one` and `trials::a_failure_without_circumstances_is_not_one_that_has_some`, and `groups::a_failure_does_not_shrink_into_a_bug_that_needs_another_fault` in `seedbed`'s `shrinking`.

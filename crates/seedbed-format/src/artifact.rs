@@ -1,5 +1,6 @@
 //! What the file of a failed or diverged run holds beyond a trace.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -7,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::log::Entry;
 use crate::stored::{clipped, clipped_to, last_that_fit, shortened};
 use crate::{
-    Attempt, Choices, Ending, Failure, FailureSummary, Former, GroupId, Horizon, LogSummary, Participant,
-    Run, Shrunk, StoredSchedule, Until,
+    Attempt, Choices, Ending, EventId, Failure, FailureSummary, Former, GroupId, Horizon, LogSummary,
+    Participant, Run, Shrunk, StoredSchedule, Until,
 };
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
@@ -78,6 +79,9 @@ pub struct Reproduction {
     /// What earlier releases called the failure, if that was something else.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub former: Option<Former>,
+    /// The declared faults that a shrunk schedule keeps although its failure does not need them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub spare_steps: BTreeSet<EventId>,
 }
 
 impl Reproduction {
@@ -103,7 +107,15 @@ impl Reproduction {
             rules: ending.rules,
             until,
             former: ending.former.clone(),
+            spare_steps: BTreeSet::new(),
         }
+    }
+
+    /// Says that its schedule leaves out no declared step on purpose. Changed code then gets each of them, even one that
+    /// is not listed because it found its node down.
+    #[must_use]
+    pub fn with_every_declared_step(self) -> Self {
+        Self { horizon: self.horizon.map(|_| Horizon::default()), ..self }
     }
 
     /// An attempt of `run` that stops at this failure.

@@ -31,7 +31,7 @@ pub struct Attempt {
     /// schedule cannot list them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub horizon: Option<Horizon>,
-    /// Present if the attempt is one of the shrinker's controls.
+    /// Present if the shrinker wants the attempt to fall silent.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub control: Option<Control>,
     /// The failure at which it stops.
@@ -77,7 +77,7 @@ pub struct Horizon {
     pub time: VirtualTime,
 }
 
-/// An attempt that asks whether a failure has a cause other than its faults. It takes no declared fault.
+/// An attempt that asks whether a failure can come from nodes hearing nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Control {
@@ -182,6 +182,9 @@ pub struct Ending {
     /// What the scenario says of its work. Present when the attempt failed, except from a version 1 build.
     #[serde(default)]
     pub workload: Option<Workload>,
+    /// Whether the scenario had allowed faults, and had stopped allowing any.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_calm_again: bool,
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]
     pub rules: u32,
@@ -231,9 +234,6 @@ pub enum Workload {
         steps: BTreeSet<EventId>,
         /// How far the attempt got.
         horizon: Horizon,
-        /// Whether the scenario had allowed faults, and had stopped allowing any.
-        #[serde(default)]
-        is_calm_again: bool,
     },
 }
 

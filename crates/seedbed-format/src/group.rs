@@ -148,16 +148,24 @@ impl Reproduction {
 
     /// Whether its group depends on the kind of fault that it needs.
     pub fn is_grouped_by_need(&self) -> bool {
-        let Failure { check, location, .. } = &self.failure;
-        self.rules > 0
-            && location.is_some()
-            && ![Failure::NO_PANIC, Failure::NO_ESCAPE, Failure::NO_DEADLOCK].contains(&check.as_str())
+        self.rules > 0 && self.failure.is_of_own_check()
     }
 
     /// The [need](Decision::need) that its group names, if it names one. Any other need outranks a duplicate.
     pub fn needed_fault(&self) -> Option<&'static str> {
         let schedule = self.schedule.whole().filter(|_| self.is_grouped_by_need())?;
-        schedule.decisions.iter().filter_map(Decision::need).min_by_key(|&need| need == AFTER_DUPLICATE)
+        let is_spare =
+            |each: &Decision| matches!(each, Decision::Step(step) if self.spare_steps.contains(&step.id));
+        let needs = schedule.decisions.iter().filter(|each| !is_spare(each)).filter_map(Decision::need);
+        needs.min_by_key(|&need| need == AFTER_DUPLICATE)
+    }
+}
+
+impl Failure {
+    /// Whether it is a failure of a scenario's own check, as opposed to a kit's or the simulator's.
+    pub fn is_of_own_check(&self) -> bool {
+        self.location.is_some()
+            && ![Self::NO_PANIC, Self::NO_ESCAPE, Self::NO_DEADLOCK].contains(&self.check.as_str())
     }
 }
 

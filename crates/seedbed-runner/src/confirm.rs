@@ -53,7 +53,7 @@ impl Runner {
             // The schedule came from a search, so the seed cannot regenerate it.
             _ => StoredSchedule::Whole(recorded.clone()),
         };
-        let original = Reproduction::new(stored, failed, failure);
+        let original = Reproduction::new(stored, failed, failure).with_every_declared_step();
         let Some(separation) = separation else { return Ok(unshrunk(original, true)) };
 
         let (effort, mut cache) =
@@ -62,7 +62,7 @@ impl Runner {
             let ending = cache.get_or_execute(candidate, || self.execute(On::First, candidate, &mut drop));
             self.unless_hopeless(ending)
         };
-        let Shrunk { schedule, until, is_out_of_budget, is_follower } =
+        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps } =
             shrink(&attempt.run, failed, replayed.survey, effort, separation, &mut try_candidate)?;
         if is_follower && schedule == *recorded && failed.events > TOLD_EVENTS_MAX {
             return Ok(unshrunk(original, true));
@@ -84,7 +84,10 @@ impl Runner {
                 if artifacts.first().shrunk.failure.check == original.failure.check =>
             {
                 let (artifact, _) = artifacts.split_off_first();
-                let shrunk = if is_too_long { original.clone() } else { artifact.shrunk };
+                let shrunk = match is_too_long {
+                    true => original.clone(),
+                    false => Reproduction { spare_steps, ..artifact.shrunk.with_every_declared_step() },
+                };
                 let is_follower = is_follower || (is_too_long && comes_after_others);
                 let artifact = Artifact { original, shrunk, is_out_of_budget, is_follower, ..artifact };
                 Ok(Confirmed::Failure(artifact.into()))

@@ -67,14 +67,16 @@ impl Runner {
             &mut Separation { budget: effort.budget, is_thorough: true, shrinks_followers: true };
         let shrunk =
             shrink(&trace.run, &failed, failed.survey.clone(), effort, separation, &mut try_candidate)?;
-        let Shrunk { schedule, until, is_out_of_budget, is_follower } = shrunk;
+        let Shrunk { schedule, until, is_out_of_budget, is_follower, spare_steps } = shrunk;
         if schedule.bytes() > StoredSchedule::SHRUNK_BYTES_MAX {
             return Ok((None, is_out_of_budget));
         }
         let found =
             match self.execute_twice(&replay_of(&trace.run, schedule, until), "the shrunk schedule")? {
                 (_, Evidence::Failed(artifacts)) => {
-                    Some(Artifact { is_follower, ..artifacts.split_off_first().0 })
+                    let (artifact, _) = artifacts.split_off_first();
+                    let shrunk = Reproduction { spare_steps, ..artifact.shrunk.with_every_declared_step() };
+                    Some(Artifact { shrunk, is_follower, ..artifact })
                 }
                 _ => None,
             };

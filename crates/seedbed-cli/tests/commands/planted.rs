@@ -107,6 +107,7 @@ fn greeting(sim: &mut Sim<Asker>) -> Outcome {
 fn long(sim: &mut Sim<Asker>) -> Outcome {
     let (restarts, needed): (u64, u32) = (sim.param("restarts")?, sim.param("needed")?);
     let fixed: bool = sim.param("fixed")?;
+    sim.allow_any_workload();
     let (node, downtime) = (sim.start("cy", Flaw::None), Some(millis(1)));
     let restart = Action::Restart { node, downtime, wiped: false, moved: false };
     (1..=restarts).for_each(|n| sim.declare(VirtualTime::ZERO + millis(2 * n), restart.clone()));

@@ -35,10 +35,12 @@ fn a_declared_fault_that_is_never_allowed_keeps_its_time() {
 }
 
 #[test]
-fn a_missed_wait_loses_its_crowd_only_if_the_faults_had_stopped() {
+fn a_missed_wait_loses_its_crowd_only_if_the_faults_had_stopped_and_any_workload_will_do() {
     let project = Project::new();
     let (said, file) = project.fail("lost_in_a_crowd");
     assert_eq!(said.last("verdict")["shrunk"], serde_json::json!({"nodes": 1, "decisions": 1}));
     project.sh(&format!("seedbed replay {file} --shrunk --adapt --build ./build --set bug=false")).exits(0);
     assert_eq!(project.fail("lost_in_a_crowd --set calm=false").0.last("verdict")["shrunk"]["nodes"], 8);
+    let said = project.fail("lost_in_a_crowd --set any_workload=false").0.says("`sim.allow_any_workload()`");
+    assert_eq!(said.last("verdict")["shrunk"]["nodes"], 8);
 }

@@ -55,6 +55,7 @@ impl Node for Ticker {
 fn lost_leader(sim: &mut Sim<Ticker>) -> Outcome {
     let (has_bug, restarts, needed): (bool, u64, u32) =
         (sim.param("bug")?, sim.param("restarts")?, sim.param("needed")?);
+    sim.allow_any_workload();
     let (ada, bob) = (sim.start("ada", has_bug), sim.start("bob", has_bug));
     sim.command(ada, sim.view().address(bob));
     sim.command(bob, sim.view().address(ada));
@@ -68,8 +69,11 @@ fn lost_leader(sim: &mut Sim<Ticker>) -> Outcome {
 }
 
 /// A crowd in which any restart is fatal. The wait comes in a calm phase, or while restarts are still allowed.
-#[seedbed::scenario(faults = [restart], params(bug = true, calm = true))]
+#[seedbed::scenario(faults = [restart], params(bug = true, calm = true, any_workload = true))]
 fn lost_in_a_crowd(sim: &mut Sim<Ticker>) -> Outcome {
+    if sim.param("any_workload")? {
+        sim.allow_any_workload();
+    }
     let has_bug = sim.param("bug")?;
     let crowd = sim.start_many(8, has_bug);
     sim.run_for(secs(30))?;

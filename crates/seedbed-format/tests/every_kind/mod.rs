@@ -54,6 +54,7 @@ fn artifact(check: &str, until: Until) -> Artifact {
         rules: 1,
         until,
         former: None,
+        spare_steps: Default::default(),
     };
     let schedule = StoredSchedule::Digested { digest: Digest::of(b"schedule"), decisions: 20_000 };
     let mut key_events = entries::log();

@@ -14,7 +14,9 @@ pub(crate) use divergence::{unseen_difference, where_they_differ};
 use crate::text::{command, counted, printable, run_title};
 use crate::{Names, Status};
 use seedbed_format::schedule::{Action, Decision, Redeployment, Step};
-use seedbed_format::{Artifact, Evidence, Extent, Failure, FailureSummary, Location, Trace, Vec1};
+use seedbed_format::{
+    Artifact, Evidence, Extent, Failure, FailureSummary, Location, Reproduction, Trace, Vec1,
+};
 use std::path::Path;
 use std::{env, fs};
 
@@ -103,6 +105,16 @@ fn later_failures(artifacts: &Vec1<Artifact>, file: Option<&Path>) -> String {
     text
 }
 
+/// Whether a shrunk schedule is long, or has a crowd, in a scenario that does not allow any workload.
+fn may_have_kept_too_much(shrunk: &Reproduction) -> bool {
+    const FEW_BACKGROUND_NODES: usize = 5;
+    const FEW_STEPS: usize = 12;
+    let decisions = shrunk.schedule.whole().into_iter().flat_map(|schedule| schedule.decisions.stream());
+    shrunk.horizon.is_some()
+        && (shrunk.participants.iter().filter(|node| node.removable).count() > FEW_BACKGROUND_NODES
+            || decisions.filter(|decision| matches!(decision, Decision::Step(_))).count() > FEW_STEPS)
+}
+
 fn failure(artifact: &Artifact) -> String {
     let Failure { check, cause, message, location, .. } = &artifact.shrunk.failure;
     let mut text = format!(
@@ -130,6 +142,9 @@ fn failure(artifact: &Artifact) -> String {
         "It was not shrunk free of the failures before it, so it may be only their damage.\n"
     } else if artifact.is_out_of_budget {
         "Shrinking ran out of budget, so the failure may need less than this.\n"
+    } else if may_have_kept_too_much(&artifact.shrunk) {
+        "Shrinking keeps what a check may rely on. If the checks hold with any subset of the background nodes\n\
+         and declared steps, `sim.allow_any_workload()` lets it remove more.\n"
     } else {
         ""
     };

@@ -152,6 +152,7 @@ pub fn race(bystanders: u32, word: &str) -> (Reproduction, Log) {
     let decision = Decision::Datagram { id: EventId(0), from: BOB, to: ADA, fate: Fate::Drop };
     let reproduction = Reproduction {
         former: None,
+        spare_steps: Default::default(),
         horizon: None,
         rules: 1,
         until: Default::default(),

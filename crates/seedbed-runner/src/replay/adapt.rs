@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use seedbed_format::protocol::Version;
 use seedbed_format::{
-    Artifact, Attempt, Choices, Conclusion, Ending, Evidence, Run, Schedule, StoredSchedule, Trace, Until,
-    VirtualTime, Which,
+    Artifact, Attempt, Choices, Conclusion, Ending, Evidence, Horizon, Run, Schedule, StoredSchedule, Trace,
+    Until, VirtualTime, Which,
 };
 
 use super::excuse::Excuse;
@@ -120,7 +120,13 @@ impl Runner {
         }
         let kept = schedule.decisions.stream().zip(1..).filter(|(_, number)| !numbers.contains(number));
         let decisions = kept.map(|(decision, _)| decision).collect();
-        artifact.get_mut(which).schedule = StoredSchedule::Whole(Schedule { decisions, ..schedule });
+        let edited = artifact.get_mut(which);
+        edited.schedule = StoredSchedule::Whole(Schedule { decisions, ..schedule });
+        if !numbers.is_empty() {
+            // A declared step that has been left out must not be taken all the same.
+            edited.horizon =
+                edited.horizon.map(|_| Horizon { declarations: u64::MAX, time: edited.log.time });
+        }
         let run = self.changed_run(trace, changes)?;
         self.apply(trace, &artifact, which, &run)
     }

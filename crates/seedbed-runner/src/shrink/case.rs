@@ -2,6 +2,7 @@
 
 use seedbed_format::schedule::{Action, Decision, Fate, Redeployment};
 use seedbed_format::{Ending, Failure, Horizon, NodeId, Schedule, Until, VirtualTime, Workload};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// A run with more events than this is long.
@@ -27,6 +28,10 @@ pub(super) struct Case {
     pub fixed: Vec<NodeId>,
     pub workload: Option<Workload>,
     pub horizon: Option<Horizon>,
+    /// Whether the scenario had allowed faults, and had stopped allowing any.
+    pub is_calm_again: bool,
+    /// Whether the failed check says in an attempt's coverage that it was reached. A panic, for one, does not.
+    pub is_counted: bool,
 }
 
 impl Case {
@@ -38,6 +43,8 @@ impl Case {
         Some(Self {
             earlier: ending.conclusion.earlier_failures().into(),
             horizon: ending.horizon(),
+            is_calm_again: ending.is_calm_again,
+            is_counted: ending.coverage.exercised.contains_key(&failure.check),
             removable: ids(true).collect(),
             fixed: ids(false).collect(),
             schedule: ending.schedule?,
@@ -69,6 +76,31 @@ impl Case {
     /// Whether the decision is a step that the scenario declared, and that its checks may rely on.
     pub fn declares(&self, decision: &Decision) -> bool {
         matches!((&self.workload, decision), (Some(Workload::Declared { steps, .. }), Decision::Step(step)) if steps.contains(&step.id))
+    }
+
+    /// How many of its decisions the scenario did not declare.
+    pub fn undeclared(&self) -> usize {
+        self.schedule.decisions.stream().filter(|decision| !self.declares(decision)).count()
+    }
+
+    /// The [needs](Decision::need) of the faults that the strategy chose.
+    pub fn chosen_needs(&self) -> BTreeSet<&'static str> {
+        self.schedule
+            .decisions
+            .stream()
+            .filter(|each| !self.declares(each))
+            .filter_map(|each| each.need())
+            .collect()
+    }
+
+    /// Its schedule with only some of the decisions.
+    pub fn schedule_with(&self, is_kept: impl Fn(&Decision) -> bool) -> Schedule {
+        let Schedule { latency, absent, decisions } = &self.schedule;
+        Schedule {
+            latency: *latency,
+            absent: absent.clone(),
+            decisions: decisions.stream().filter(is_kept).collect(),
+        }
     }
 
     /// The measure that the shrinker minimises. A node gives about as much to read as four decisions, and an

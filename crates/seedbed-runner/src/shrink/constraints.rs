@@ -2,58 +2,52 @@
 
 use super::case::Case;
 use seedbed_format::schedule::{Action, Decision, Step};
-use seedbed_format::{NodeId, Schedule};
-use std::collections::BTreeSet;
+use seedbed_format::{Schedule, VirtualTime};
 
-/// What a control keeps of a schedule. It keeps no fault.
+/// What a control keeps of a schedule: all that the scenario asked for, and none of the strategy's faults.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Baseline {
-    DeclaredPrompts,
-    AllPrompts,
+    WithoutChosenPrompts,
+    WithChosenPrompts,
 }
 
 impl Baseline {
     pub fn of(self, case: &Case) -> Schedule {
-        let kept = |decision: &Decision| match decision {
-            Decision::Order { oldest, .. } => Some(Decision::Order { oldest: *oldest, first: Vec::new() }),
-            _ if is_prompt(decision) && (self == Self::AllPrompts || case.declares(decision)) => {
-                Some(decision.clone())
-            }
-            _ => None,
+        let is_kept = |decision: &Decision| match decision {
+            Decision::Choice { .. } | Decision::Moment { .. } | Decision::Order { .. } => true,
+            _ => case.declares(decision) || (self == Self::WithChosenPrompts && is_prompt(decision)),
         };
-        let Schedule { latency, absent, decisions } = &case.schedule;
-        Schedule {
-            latency: *latency,
-            absent: absent.clone(),
-            decisions: decisions.stream().filter_map(|decision| kept(&decision)).collect(),
-        }
+        case.schedule_with(is_kept)
     }
 }
 
-/// The nodes and decisions that may not be deleted, because correct code may need them in order to pass.
-#[derive(Clone, Default)]
-pub(super) struct Needs {
-    pub nodes: BTreeSet<NodeId>,
-    pub declared_prompts: bool,
-    pub chosen_prompts: bool,
-    pub declared_faults: bool,
+/// A control that has passed, and which every candidate must therefore pass.
+#[derive(Clone, Copy)]
+pub(super) struct Standard {
+    pub baseline: Baseline,
+    /// A control that is still running at this time has not passed.
+    pub give_up_at: VirtualTime,
+}
+
+/// The decisions that may not be deleted, because correct code may need them in order to pass.
+#[derive(Clone, Copy, Default)]
+pub(super) enum Needs {
+    #[default]
+    DeclaredSteps,
+    DeclaredStepsAndPrompts,
+    AllSteps,
 }
 
 impl Needs {
-    pub fn node(&self, node: NodeId) -> bool {
-        self.nodes.contains(&node)
-    }
-
-    pub fn decision(&self, case: &Case, decision: &Decision) -> bool {
-        match (is_prompt(decision), case.declares(decision)) {
-            (true, true) => self.declared_prompts,
-            (true, false) => self.chosen_prompts,
-            (false, true) => self.declared_faults,
-            (false, false) => false,
+    pub fn decision(self, case: &Case, decision: &Decision) -> bool {
+        match self {
+            Self::DeclaredSteps => case.declares(decision),
+            Self::DeclaredStepsAndPrompts => case.declares(decision) || is_prompt(decision),
+            Self::AllSteps => matches!(decision, Decision::Step(_)),
         }
     }
 }
 
-fn is_prompt(decision: &Decision) -> bool {
+pub(super) fn is_prompt(decision: &Decision) -> bool {
     matches!(decision, Decision::Step(Step { action: Action::Prompt(_), .. }))
 }

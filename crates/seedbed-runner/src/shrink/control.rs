@@ -1,35 +1,38 @@
 //! Finding out how much of a failure can go without its bug going too.
 //!
 //! A smaller schedule can fail the same check for another reason. A wait for three replies times out once only two
-//! peers are left, even on correct code. So the shrinker first makes control attempts, which have no faults, to
-//! answer two questions.
+//! peers are left, even on correct code. Only the faulty code is at hand, so nodes stay unless both of these hold:
 //!
-//! 1. Does the run pass without its faults? If so, every candidate must also pass without its faults.
-//! 2. Does the same check fail when all datagrams are lost from some moment on? If so, a missing peer is enough to
-//!    fail it, and no node may be removed. The exception is a [failure to recover](is_failure_to_recover).
+//! 1. The run passes without the strategy's faults, and so does every candidate. Such an attempt is a *control*.
+//! 2. The check cannot fail from [silence](super::silence), which is all that a missing node is to the others.
+//!
+//! No attempt can show that correct code does without a declared step, since the bug may be that the step is ignored.
+//! So those always stay, unless the scenario allows any workload.
 
 use super::case::Case;
-use super::constraints::{Baseline, Needs};
-use super::trials::Trials;
-use seedbed_format::schedule::{Action, Decision, Step};
-use seedbed_format::{NodeId, VirtualTime, Workload};
-use std::collections::BTreeSet;
+use super::constraints::{Baseline, Needs, Standard, is_prompt};
+use super::silence;
+use super::trials::{SLACK, Trials};
+use seedbed_format::{Failure, VirtualTime, Workload};
 
 /// The causes with which the simulator's own checks say that something did not happen in time.
 const OVERDUE: [&str; 4] =
     ["the deadline passed", "it had no witness", "its window never opened", "a gate caught nothing"];
-/// The checks that a correct node passes whichever other nodes are present.
-const UNCONDITIONAL: [&str; 3] = ["no-panic", "no-escape", "no-deadlock"];
-/// How many steps of bisection look for the moment from which datagrams are lost.
-const BISECTIONS: usize = 10;
+/// The checks that a correct node passes whichever other nodes are present. It may well panic for want of a quorum.
+const UNCONDITIONAL: [&str; 2] = [Failure::NO_ESCAPE, Failure::NO_DEADLOCK];
+/// A control may go on for this many times [`SLACK`] after the failure, in successive tries. The last is 85 minutes.
+const CONTROL_LENGTHS: [u32; 4] = [1, 8, 64, 512];
 
 /// How the shrinker may change a failure.
+#[derive(Clone, Copy)]
 pub(super) enum AllowedChanges {
     /// It may look for any schedule that fails in the same way.
     Anything,
-    /// The same, but only an attempt as long as the original can have the failure.
+    /// The same, but the result keeps its missing nodes only if it cannot fail from silence.
+    AnythingThatSilenceCannotFail(Standard),
+    /// Any schedule will do, but only an attempt as long as the original can have the failure.
     AnyWholeRun,
-    /// It may only delete, and must keep these nodes and decisions.
+    /// It may only delete decisions, and must keep these.
     Deletion(Needs),
 }
 
@@ -37,93 +40,66 @@ pub(super) enum AllowedChanges {
 pub(super) fn examine<E>(
     trials: &mut Trials<'_, E>,
     original: &Case,
-) -> Result<(AllowedChanges, Option<Baseline>), E> {
-    let is_overdue = OVERDUE.contains(&original.failure.cause.as_str());
-    let everything = Needs {
-        nodes: original.present().into_iter().collect(),
-        declared_prompts: true,
-        chosen_prompts: true,
-        declared_faults: true,
+) -> Result<(AllowedChanges, Option<Standard>), E> {
+    let allows_any_workload = match original.workload {
+        // A version 1 build has no controls, and does not say which steps were declared.
+        None => return Ok((AllowedChanges::Deletion(Needs::AllSteps), None)),
+        Some(Workload::Any) if !is_overdue(original) => return Ok((AllowedChanges::Anything, None)),
+        Some(ref workload) => *workload == Workload::Any,
     };
-    match original.workload {
-        // A version 1 build has no controls, and would take a step wherever it was moved to.
-        None if is_overdue => return Ok((AllowedChanges::Deletion(everything), None)),
-        None => return Ok((AllowedChanges::Deletion(Needs::default()), None)),
-        Some(Workload::Any) if !is_overdue => return Ok((AllowedChanges::Anything, None)),
-        Some(_) => {}
-    }
+    let has_chosen_prompts =
+        original.schedule.decisions.stream().any(|each| is_prompt(&each) && !original.declares(&each));
+    let without = passing(trials, original, Baseline::WithoutChosenPrompts)?;
+    let with = match has_chosen_prompts {
+        true => passing(trials, original, Baseline::WithChosenPrompts)?,
+        false => without.map(|same| Standard { baseline: Baseline::WithChosenPrompts, ..same }),
+    };
 
-    let passing = passing_baselines(trials, original)?;
-    let (least, most) = (passing.first().copied(), passing.last().copied());
-    if passing.is_empty() && UNCONDITIONAL.contains(&original.failure.check.as_str()) {
-        return Ok((AllowedChanges::Anything, None));
-    }
-    if is_overdue && least == Some(Baseline::DeclaredPrompts) && is_failure_to_recover(original) {
-        return Ok((AllowedChanges::AnyWholeRun, least));
-    }
-    let needs_peers = is_overdue || fails_in_silence(trials, original, most.unwrap_or(Baseline::AllPrompts))?;
-    Ok(match (needs_peers, least) {
-        (false, Some(_)) => (AllowedChanges::Anything, most),
-        (true, Some(baseline)) => {
-            let chosen_prompts = baseline == Baseline::AllPrompts;
-            (AllowedChanges::Deletion(Needs { chosen_prompts, declared_faults: false, ..everything }), least)
+    let Some(most) = with.or(without) else {
+        if UNCONDITIONAL.contains(&original.failure.check.as_str()) {
+            return Ok((AllowedChanges::Anything, None));
         }
-        (true, None) => (AllowedChanges::Deletion(everything), None),
-        // No control passes, so nothing would reveal that a deleted prompt had set up what the check expects.
-        (false, None) => {
-            let needs = Needs { nodes: prompted_nodes(original), declared_prompts: true, ..Needs::default() };
-            (AllowedChanges::Deletion(needs), None)
+        let unmet = Standard { baseline: Baseline::WithChosenPrompts, give_up_at: original.time + SLACK };
+        let needs_prompts = has_chosen_prompts && needs_peers(trials, original, unmet)?;
+        let needs = if needs_prompts { Needs::DeclaredStepsAndPrompts } else { Needs::DeclaredSteps };
+        return Ok((AllowedChanges::Deletion(needs), None));
+    };
+    Ok(match without {
+        Some(_) if allows_any_workload && original.is_calm_again && trials.may_add_faults() => {
+            (AllowedChanges::AnyWholeRun, without)
         }
+        _ if !needs_peers(trials, original, most)? => {
+            (AllowedChanges::AnythingThatSilenceCannotFail(most), Some(most))
+        }
+        Some(_) => (AllowedChanges::Deletion(Needs::DeclaredSteps), without),
+        None => (AllowedChanges::Deletion(Needs::DeclaredStepsAndPrompts), with),
     })
 }
 
-/// Whether a missed wait is a failure to recover from the strategy's faults, once those have stopped.
-///
-/// Those faults all end, and may strike every node, so correct code cannot rely on a spare peer to survive them. It
-/// may rely on one while faults are still allowed, or if the scenario declares steps.
-fn is_failure_to_recover(case: &Case) -> bool {
-    matches!(&case.workload, Some(Workload::Declared { steps, is_calm_again: true, .. }) if steps.is_empty())
+pub(super) fn is_overdue(case: &Case) -> bool {
+    OVERDUE.contains(&case.failure.cause.as_str())
 }
 
-/// The baselines with which the case passes, the one that keeps least first.
-fn passing_baselines<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<Vec<Baseline>, E> {
-    let mut passing = Vec::new();
-    for baseline in [Baseline::DeclaredPrompts, Baseline::AllPrompts] {
-        let ending = trials.control(case, baseline, VirtualTime::NEVER)?;
-        passing.extend(ending.filter(|ending| trials.passes(ending)).map(|_| baseline));
-    }
-    Ok(passing)
+fn needs_peers<E>(trials: &mut Trials<'_, E>, case: &Case, standard: Standard) -> Result<bool, E> {
+    Ok(is_overdue(case) || silence::fails_without_faults(trials, case, standard)?)
 }
 
-/// Whether the failure can come from nodes hearing nothing, or it is impossible to tell.
+/// The standard that the case sets with this baseline, if it passes.
 ///
-/// A silence from the very start may fail an earlier check, such as a wait for the network to form. So this
-/// looks for the earliest silence that the earlier checks survive.
-fn fails_in_silence<E>(trials: &mut Trials<'_, E>, case: &Case, baseline: Baseline) -> Result<bool, E> {
-    let (mut too_early, mut late_enough, mut fails) = (VirtualTime::ZERO, case.time, true);
-    let mut start = too_early;
-    for _ in 0..=BISECTIONS {
-        let Some(ending) = trials.control(case, baseline, start)? else { return Ok(true) };
-        let is_same = trials.is_same_failure(&ending);
-        if is_same || trials.passes(&ending) || ending.time > case.time {
-            (late_enough, fails) = (start, is_same);
-        } else {
-            too_early = start;
-        }
-        if late_enough == too_early {
+/// Without its faults a scenario may never end, and an attempt can be limited only in virtual time. So the control is
+/// given ever longer, for as long as one attempt would fit in the budget.
+fn passing<E>(trials: &mut Trials<'_, E>, case: &Case, baseline: Baseline) -> Result<Option<Standard>, E> {
+    let mut affordable = VirtualTime::NEVER;
+    for give_up_at in CONTROL_LENGTHS.map(|length| case.time + SLACK * length) {
+        if give_up_at > affordable {
             break;
         }
-        start = too_early + (late_enough - too_early) / 2;
+        let Some(ending) = trials.control(case, Standard { baseline, give_up_at })? else { break };
+        if ending.time < give_up_at {
+            let give_up_at = ending.time.max(case.time) + SLACK;
+            return Ok(trials.passes(&ending).then_some(Standard { baseline, give_up_at }));
+        }
+        affordable = VirtualTime((give_up_at.0 / ending.events.max(1)).saturating_mul(trials.budget));
     }
-    Ok(fails)
-}
-
-/// The nodes that a declared prompt concerns.
-fn prompted_nodes(case: &Case) -> BTreeSet<NodeId> {
-    let declared = case.schedule.decisions.stream().filter(|decision| case.declares(decision));
-    let concerned = declared.flat_map(|decision| match decision {
-        Decision::Step(Step { action: Action::Prompt(prompt), .. }) => [Some(prompt.node), prompt.peer],
-        _ => [None, None],
-    });
-    concerned.flatten().collect()
+    Ok(None)
 }

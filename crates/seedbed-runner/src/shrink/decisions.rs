@@ -12,7 +12,7 @@ use std::time::Duration;
 const STALL_WORTH_SHORTENING: Duration = Duration::from_micros(100);
 
 pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
-    let needs = trials.needs.clone();
+    let needs = trials.needs;
     let places = |case: &Case| {
         let decisions = case.schedule.decisions.iter().enumerate();
         decisions.filter(|(_, decision)| !needs.decision(case, decision)).map(|(place, _)| place).collect()
@@ -80,9 +80,10 @@ fn stretches(length: usize) -> impl Iterator<Item = Range<usize>> {
 
 /// Drops the idle time before the steps.
 pub(super) fn move_earlier<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
-    let mut seconds = first_time(&mut case.schedule).map_or(0, |time| time.elapsed().as_secs());
+    let movable = |case: &Case| case.schedule_with(|decision| !case.declares(decision));
+    let mut seconds = first_time(&mut movable(&case)).map_or(0, |time| time.elapsed().as_secs());
     while seconds > 0 {
-        let mut schedule = case.schedule.clone();
+        let mut schedule = movable(&case);
         times(&mut schedule).for_each(|time| *time = *time - Duration::from_secs(seconds));
         if let Some(earlier) = trials.replay(&case, schedule)?.filter(|earlier| earlier.time < case.time) {
             case = earlier;

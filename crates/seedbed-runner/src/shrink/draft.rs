@@ -18,8 +18,17 @@ pub(super) struct Draft {
 }
 
 impl Draft {
-    /// The surveyed decisions of a case, and `more`.
+    /// The surveyed decisions of a case, and `more`. It leaves out the declared steps, which every candidate takes as they are.
     pub fn new(case: &Case, survey: &Survey, more: impl IntoIterator<Item = Decision>) -> Self {
+        Self::of(case, survey, survey.timed.iter().filter(|each| !case.declares(each)).cloned().chain(more))
+    }
+
+    /// All the surveyed decisions of a case.
+    pub fn with_declared_steps(case: &Case, survey: &Survey) -> Self {
+        Self::of(case, survey, survey.timed.iter().cloned())
+    }
+
+    fn of(case: &Case, survey: &Survey, timed: impl Iterator<Item = Decision>) -> Self {
         let sent: BTreeMap<_, _> = survey.sends.iter().map(|send| (send.id, send.at)).collect();
         let dated = |mut decision| {
             let at = match &mut decision {
@@ -28,7 +37,7 @@ impl Draft {
             };
             Some((at, decision))
         };
-        let mut decisions: Vec<_> = survey.timed.iter().cloned().chain(more).filter_map(dated).collect();
+        let mut decisions: Vec<_> = timed.filter_map(dated).collect();
         decisions.sort_by_key(|(at, _)| *at);
         let Schedule { latency, absent, .. } = &case.schedule;
         let is_untimed = |decision: &Decision| {

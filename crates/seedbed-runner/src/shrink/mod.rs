@@ -21,7 +21,10 @@ mod extraction;
 mod latency;
 mod nodes;
 mod search;
+mod silence;
+mod spare;
 mod stalls;
+mod strays;
 mod trials;
 mod walk;
 
@@ -31,8 +34,9 @@ use fastrand::Rng;
 use nodes::Suspects;
 pub(crate) use nodes::first_survey;
 use search::Search;
-use seedbed_format::{Attempt, Ending, Run, Schedule, Survey, Until};
+use seedbed_format::{Attempt, Ending, EventId, Run, Schedule, Survey, Until};
 use stalls::Length;
+use std::collections::BTreeSet;
 use trials::{LAST_PASS, MAIN_PASS, ORDINARY_PASS, QUICK_PASS, Trials};
 use walk::walk;
 
@@ -84,11 +88,20 @@ pub(crate) struct Shrunk {
     pub is_out_of_budget: bool,
     /// Whether it still has an earlier failure that may be to blame.
     pub is_follower: bool,
+    /// The declared faults that it keeps although the failure does not need them.
+    pub spare_steps: BTreeSet<EventId>,
 }
 
-impl Shrunk {
-    fn new(case: Case, is_out_of_budget: bool, is_follower: bool) -> Self {
-        Self { until: case.until(), schedule: case.schedule, is_out_of_budget, is_follower }
+/// What the passes left of a failure.
+struct Reduced {
+    case: Case,
+    /// Whether they stopped early, because it is a follower.
+    is_given_up: bool,
+}
+
+impl From<Case> for Reduced {
+    fn from(case: Case) -> Self {
+        Self { case, is_given_up: false }
     }
 }
 
@@ -104,52 +117,120 @@ pub(crate) fn shrink<E>(
 ) -> Result<Shrunk, E> {
     let original = Case::of(failed.clone()).expect("only failures are shrunk");
     let trials = &mut Trials::new(run, &original, budget, attempt);
-    let (allowed, baseline) = control::examine(trials, &original)?;
-    trials.baseline = baseline;
-    let best = match allowed {
-        AllowedChanges::Anything => {
-            let rng = &mut Rng::with_seed(run.seed ^ salt);
-            let suspects = first_survey(failed, &original.failure)
-                .zip(survey)
-                .map(|(nodes, survey)| Suspects { nodes, survey });
-            let (mut case, mut suspects) = (original, suspects.as_ref());
-            if !case.earlier.is_empty() {
-                let small = trials
-                    .charging(&mut separation.budget, |trials| separate(trials, &case, suspects, rng))?;
-                // Most followers are damage, which few will read. `seedbed shrink` can go on with one.
-                let is_follower = match small {
-                    Some(small) => {
-                        (case, suspects) = (small, None);
-                        damage::blame_near(trials, &case)?
-                    }
-                    None if separation.is_thorough => false,
-                    None => damage::blame_any(trials, &case)?,
-                };
-                if is_follower && !separation.shrinks_followers {
-                    return Ok(Shrunk::new(case, true, true));
-                }
+    let (allowed, standard) = control::examine(trials, &original)?;
+    trials.standard = standard;
+    // A missed wait that no control passes may be a wait for the declared fault itself.
+    let may_wait_for_its_faults = standard.is_none() && control::is_overdue(&original);
+    let rng = &mut Rng::with_seed(run.seed ^ salt);
+    let suspects =
+        first_survey(failed, &original.failure).zip(survey).map(|(nodes, survey)| Suspects { nodes, survey });
+    let whole_budget = trials.budget;
+    let mut reduced = as_allowed(trials, allowed, original.clone(), suspects.as_ref(), separation, rng)?;
+    if !reduced.is_given_up
+        && let Some((need, own)) = strays::borrowed_need(trials, &original, &reduced.case)?
+    {
+        (trials.barred, trials.budget) = (Some(need), whole_budget);
+        let suspects = match suspects {
+            Some(Suspects { nodes, .. }) => {
+                trials.survey(&own, &nodes)?.map(|survey| Suspects { nodes, survey })
             }
-            smallest(trials, case, suspects, &mut Search::default(), rng)?
+            None => None,
+        };
+        let again = as_allowed(trials, allowed, own, suspects.as_ref(), separation, rng)?;
+        // A loss or a delay can often do what a duplicate or a restart does, so that alone shows no second bug.
+        if !again.case.chosen_needs().is_empty() {
+            reduced = again;
+        }
+    }
+    let Reduced { case, is_given_up } = reduced;
+    let is_follower = is_given_up || damage::blame_near(trials, &case)?;
+    let spare_steps =
+        if is_follower || may_wait_for_its_faults { BTreeSet::new() } else { spare::steps(trials, &case)? };
+    let is_out_of_budget = is_given_up || trials.is_spent();
+    Ok(Shrunk { until: case.until(), schedule: case.schedule, is_out_of_budget, is_follower, spare_steps })
+}
+
+/// Applies the passes that are allowed.
+fn as_allowed<E>(
+    trials: &mut Trials<'_, E>,
+    allowed: AllowedChanges,
+    original: Case,
+    suspects: Option<&Suspects>,
+    separation: &mut Separation,
+    rng: &mut Rng,
+) -> Result<Reduced, E> {
+    Ok(match allowed {
+        AllowedChanges::Anything => every_pass(trials, original, suspects, separation, rng)?,
+        AllowedChanges::AnythingThatSilenceCannotFail(standard) => {
+            let whole_budget = trials.budget;
+            let small = every_pass(trials, original.clone(), suspects, separation, rng)?;
+            let lacks_nodes = small.case.schedule.absent != original.schedule.absent;
+            if lacks_nodes
+                && trials.apart(1, |trials| silence::fails_with_faults(trials, &small.case, standard))?
+            {
+                trials.budget = whole_budget;
+                with_every_node(trials, small.case, original)?.into()
+            } else {
+                small
+            }
         }
         AllowedChanges::AnyWholeRun => {
-            let (search, rng) = (&mut Search::of_whole_runs(), &mut Rng::with_seed(run.seed ^ salt));
+            let search = &mut Search::of_whole_runs();
             let few = if original.nodes <= 2 || is_readable(&original) {
                 Some(original.clone())
             } else {
                 trials.within_share(MAIN_PASS, |trials| search.next(trials, &original))?
             };
             match few {
-                Some(few) => smallest(trials, few, None, search, rng)?,
-                None => delete_only(trials, original)?,
+                Some(few) => smallest(trials, few, None, search, rng)?.into(),
+                None => delete_only(trials, original)?.into(),
             }
         }
         AllowedChanges::Deletion(needs) => {
             trials.needs = needs;
-            delete_only(trials, original)?
+            delete_only(trials, original)?.into()
         }
-    };
-    let is_follower = damage::blame_near(trials, &best)?;
-    Ok(Shrunk::new(best, trials.is_spent(), is_follower))
+    })
+}
+
+/// Gets rid of the failures that come before the case's own, and then looks for its smallest instance.
+fn every_pass<E>(
+    trials: &mut Trials<'_, E>,
+    mut case: Case,
+    mut suspects: Option<&Suspects>,
+    separation: &mut Separation,
+    rng: &mut Rng,
+) -> Result<Reduced, E> {
+    if !trials.may_add_faults() {
+        case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
+        case = trials.within_share(MAIN_PASS, |trials| delete_only(trials, case))?;
+        case = nodes::delete(trials, case)?;
+        return decisions::delete(trials, case).map(Reduced::from);
+    }
+    if !case.earlier.is_empty() {
+        let small =
+            trials.charging(&mut separation.budget, |trials| separate(trials, &case, suspects, rng))?;
+        // Most followers are damage, which few will read. `seedbed shrink` can go on with one.
+        let is_follower = match small {
+            Some(small) => {
+                (case, suspects) = (small, None);
+                damage::blame_near(trials, &case)?
+            }
+            None if separation.is_thorough => false,
+            None => damage::blame_any(trials, &case)?,
+        };
+        if is_follower && !separation.shrinks_followers {
+            return Ok(Reduced { case, is_given_up: true });
+        }
+    }
+    smallest(trials, case, suspects, &mut Search::default(), rng).map(Reduced::from)
+}
+
+/// Gives `small` the original's nodes again. If it then no longer fails, starts over from the original.
+fn with_every_node<E>(trials: &mut Trials<'_, E>, small: Case, original: Case) -> Result<Case, E> {
+    let whole = Schedule { absent: original.schedule.absent.clone(), ..small.schedule.clone() };
+    let case = trials.replay(&small, whole)?.unwrap_or(original);
+    delete_only(trials, case)
 }
 
 /// Tries briefly to get rid of the failures that come before the case's own. Gives `None` if the network stays large.
@@ -173,13 +254,11 @@ fn separate<E>(
     trials.within(SEPARATING_WALK_EVENTS, |trials| walk(trials, case, rng, until_free)).map(Some)
 }
 
-/// The case without the nodes and decisions that it can spare. Nothing is added, and nothing is made slower. A stall
-/// may move, if it takes no time.
+/// The case without the decisions that it can spare. Every node stays, nothing is added, and nothing is made slower. A
+/// stall may move, if it takes no time.
 fn delete_only<E>(trials: &mut Trials<'_, E>, mut case: Case) -> Result<Case, E> {
-    case = trials.within_share(QUICK_PASS, |trials| nodes::delete(trials, case))?;
     case = trials.within_share(QUICK_PASS, |trials| stalls::isolate(trials, case, Length::Zero))?;
     case = trials.within_share(MAIN_PASS, |trials| decisions::delete(trials, case))?;
-    case = trials.within_share(ORDINARY_PASS, |trials| nodes::delete(trials, case))?;
     case =
         trials.within_share(ORDINARY_PASS, |trials| latency::make_constant(trials, case, latency::least))?;
     case = decisions::delete(trials, case)?;
@@ -214,14 +293,13 @@ fn smallest<E>(
 }
 
 fn is_readable(case: &Case) -> bool {
-    (case.nodes <= READABLE_NODES || case.removable.is_empty())
-        && case.schedule.decisions.len() <= READABLE_DECISIONS
+    (case.nodes <= READABLE_NODES || case.removable.is_empty()) && case.undeclared() <= READABLE_DECISIONS
 }
 
 /// How many events the random walk may spend without a gain. A short schedule gets fewer, since it has few
 /// variations to try.
 fn walk_limit(case: &Case) -> u64 {
-    case.schedule.decisions.len().min(READABLE_DECISIONS + 2).pow(2) as u64 * WALK_EVENTS_PER_PAIR
+    case.undeclared().min(READABLE_DECISIONS + 2).pow(2) as u64 * WALK_EVENTS_PER_PAIR
 }
 
 /// Applies every pass to one instance of the failure.

@@ -83,13 +83,16 @@ fn extract_with_contacts<E>(
 }
 
 pub(super) fn delete<E>(trials: &mut Trials<'_, E>, case: Case) -> Result<Case, E> {
-    let needs = trials.needs.clone();
-    let spare = |case: &Case| case.removable.iter().copied().filter(|&node| !needs.node(node)).collect();
-    deletion::delete(trials, case, spare, |case, gone: &[NodeId]| {
-        let mut kept = case.present();
-        kept.retain(|node| gone.binary_search(node).is_err());
-        keeping(case, &kept)
-    })
+    deletion::delete(
+        trials,
+        case,
+        |case| case.removable.clone(),
+        |case, gone: &[NodeId]| {
+            let mut kept = case.present();
+            kept.retain(|node| gone.binary_search(node).is_err());
+            keeping(case, &kept)
+        },
+    )
 }
 
 /// The case's schedule with every other background node left out.

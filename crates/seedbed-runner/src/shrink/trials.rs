@@ -1,10 +1,10 @@
 //! Trying candidates within the budget.
 
 use super::case::{Case, is_alike};
-use super::constraints::{Baseline, Needs};
+use super::constraints::{Needs, Standard};
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Control, Ending, Failure, NodeId, Run, Schedule, Signature, Sketch,
-    Strategy, Survey, Until, VirtualTime,
+    Attempt, Choices, Conclusion, Control, Ending, Failure, Horizon, NodeId, Run, Schedule, Signature,
+    Sketch, Strategy, Survey, Until, VirtualTime,
 };
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ const DECISIONS_PER_EVENT: u64 = 4;
 /// The budget grows by this many replays of the original, so that a long run can be surveyed at all.
 const ORIGINAL_REPLAYS: u64 = 3;
 /// How much later than the original a candidate may fail.
-const SLACK: Duration = Duration::from_secs(10);
+pub(super) const SLACK: Duration = Duration::from_secs(10);
 /// The same for a sketch, which keeps the times of its parent. Most candidates do not fail, and so run for all of it.
 const SKETCH_SLACK: Duration = Duration::from_secs(2);
 
@@ -44,8 +44,12 @@ pub(super) struct Trials<'a, E> {
     pub budget: u64,
     /// What the deleting passes must leave.
     pub needs: Needs,
-    /// If there is one, a candidate counts only if it passes with nothing but what this baseline keeps.
-    pub baseline: Option<Baseline>,
+    /// A kind of fault that no candidate may have, named by its [need](seedbed_format::schedule::Decision::need).
+    pub barred: Option<&'static str>,
+    /// If there is one, a candidate counts only if it passes this control.
+    pub standard: Option<Standard>,
+    /// Makes an attempt take every declared step, whether or not its schedule lists it. `None` if any workload will do.
+    horizon: Option<Horizon>,
     /// The latest control that passed. Most candidates differ only in their faults, and so have the same one.
     passed: Option<Attempt>,
     attempt: &'a mut dyn FnMut(&Attempt) -> Result<Option<Ending>, E>,
@@ -65,7 +69,9 @@ impl<'a, E> Trials<'a, E> {
             earlier: original.earlier.iter().map(Failure::signature).collect(),
             budget,
             needs: Needs::default(),
-            baseline: None,
+            barred: None,
+            standard: None,
+            horizon: original.horizon.map(|_| Horizon::default()),
             passed: None,
             attempt,
         }
@@ -73,6 +79,12 @@ impl<'a, E> Trials<'a, E> {
 
     pub fn is_spent(&self) -> bool {
         self.budget == 0
+    }
+
+    /// Whether a candidate may have faults that the original did not. An exhaustive search has limits of its own, and
+    /// so may a user's strategy, beyond which the test claims nothing.
+    pub fn may_add_faults(&self) -> bool {
+        Strategy::ALL.contains(&self.run.strategy)
     }
 
     /// The case that `schedule`, a variation of `parent`'s, gives if it fails in the same way.
@@ -87,14 +99,19 @@ impl<'a, E> Trials<'a, E> {
 
     fn vary(&mut self, parent: &Case, choices: Choices) -> Result<Option<Case>, E> {
         let slack = if matches!(choices, Choices::Sketched(_)) { SKETCH_SLACK } else { SLACK };
-        let attempt = Attempt::new(self.run.clone(), choices);
-        let attempt = Attempt {
-            give_up_at: parent.time + slack,
-            horizon: parent.horizon,
-            until: parent.until(),
-            ..attempt
-        };
+        let attempt = Attempt { until: parent.until(), ..self.attempt_of(choices, parent.time + slack) };
         self.judge(&attempt, |case| parent.has_same_bug(case))
+    }
+
+    /// The case that `schedule` gives with no declared step but those that it lists. Correct code may fail it too.
+    pub fn replay_as_listed(&mut self, parent: &Case, schedule: Schedule) -> Result<Option<Case>, E> {
+        let attempt = self.attempt_of(Choices::Recorded(schedule), parent.time + SLACK);
+        let attempt = Attempt { horizon: parent.horizon, until: parent.until(), ..attempt };
+        Ok(self.spend(&attempt)?.and_then(Case::of).filter(|case| parent.has_same_bug(case)))
+    }
+
+    fn attempt_of(&self, choices: Choices, give_up_at: VirtualTime) -> Attempt {
+        Attempt { give_up_at, horizon: self.horizon, ..Attempt::new(self.run.clone(), choices) }
     }
 
     /// Replaces `case` if `schedule` fails in the same way, and says whether it did.
@@ -121,14 +138,11 @@ impl<'a, E> Trials<'a, E> {
         Ok(self.spend(&attempt)?.filter(fails_alike).and_then(|ending| ending.survey))
     }
 
-    /// Whether the case's nodes have a failure with this signature even without any decision. This is not charged to
+    /// Whether the case's nodes have a failure with this signature with no decision but the declared steps. This is not charged to
     /// the budget, since the answer decides whether the case is a follower.
     pub fn happens_without_decisions(&mut self, case: &Case, signature: &Signature) -> Result<bool, E> {
-        let Schedule { latency, absent, .. } = &case.schedule;
-        let schedule = Schedule { latency: *latency, absent: absent.clone(), ..Schedule::default() };
-        let attempt = Attempt::new(self.run.clone(), Choices::Recorded(schedule));
-        let attempt =
-            Attempt { until: Until::Failure(signature.clone()), give_up_at: case.time + SLACK, ..attempt };
+        let attempt = self.attempt_of(Choices::Recorded(case.schedule_with(|_| false)), case.time + SLACK);
+        let attempt = Attempt { until: Until::Failure(signature.clone()), ..attempt };
         let ending = (self.attempt)(&attempt)?;
         Ok(ending.is_some_and(|ending| {
             ending.conclusion.failure().is_some_and(|last| last.signature() == *signature)
@@ -157,36 +171,39 @@ impl<'a, E> Trials<'a, E> {
         self.within(self.budget / whole * part, pass)
     }
 
-    /// How a case ends with only what `baseline` keeps of it, if all datagrams are lost from `silent_from` on.
-    /// This is not charged to the budget, since no shrinking is safe without the answer.
-    pub fn control(
-        &mut self,
-        case: &Case,
-        baseline: Baseline,
-        silent_from: VirtualTime,
-    ) -> Result<Option<Ending>, E> {
-        let attempt = self.control_attempt(case, baseline, silent_from);
+    /// Gives `pass` a budget of its own, and charges nothing to this one.
+    pub fn apart<T>(&mut self, events: u64, pass: impl FnOnce(&mut Self) -> T) -> T {
+        let saved = std::mem::replace(&mut self.budget, events);
+        let result = pass(self);
+        self.budget = saved;
+        result
+    }
+
+    /// How a case's control ends. This is not charged to the budget, since no shrinking is safe without the answer.
+    pub fn control(&mut self, case: &Case, standard: Standard) -> Result<Option<Ending>, E> {
+        let attempt = self.control_attempt(case, standard);
         (self.attempt)(&attempt)
     }
 
-    fn control_attempt(&self, case: &Case, baseline: Baseline, silent_from: VirtualTime) -> Attempt {
-        let attempt = Attempt::new(self.run.clone(), Choices::Recorded(baseline.of(case)));
-        Attempt {
-            horizon: case.horizon,
-            control: Some(Control { silent_from }),
-            until: self.until(),
-            ..attempt
-        }
+    fn control_attempt(&self, case: &Case, Standard { baseline, give_up_at }: Standard) -> Attempt {
+        Attempt { until: self.until(), ..self.attempt_of(Choices::Recorded(baseline.of(case)), give_up_at) }
+    }
+
+    /// How a schedule ends if all datagrams are lost from `silent_from` on. This is not charged either.
+    pub fn in_silence(
+        &mut self,
+        schedule: Schedule,
+        silent_from: VirtualTime,
+        give_up_at: VirtualTime,
+    ) -> Result<Option<Ending>, E> {
+        let attempt = self.attempt_of(Choices::Recorded(schedule), give_up_at);
+        let until = Until::Failure(self.wanted.signature());
+        (self.attempt)(&Attempt { control: Some(Control { silent_from }), until, ..attempt })
     }
 
     /// Where an attempt stops that may go past the failures that the original went on past.
     fn until(&self) -> Until {
         Until::reaching(&self.wanted, !self.earlier.is_empty())
-    }
-
-    /// Whether the attempt failed in the way that is wanted.
-    pub fn is_same_failure(&self, ending: &Ending) -> bool {
-        ending.conclusion.failure().is_some_and(|failure| is_alike(failure, &self.wanted))
     }
 
     /// Whether a control passed, apart from the failures that the original went on past.
@@ -202,6 +219,7 @@ impl<'a, E> Trials<'a, E> {
     /// The case that an attempt gives, if it `shows_bug` and passes its control.
     fn judge(&mut self, attempt: &Attempt, shows_bug: impl Fn(&Case) -> bool) -> Result<Option<Case>, E> {
         match self.spend(attempt)?.and_then(Case::of).filter(shows_bug) {
+            Some(case) if self.barred.is_some_and(|need| case.chosen_needs().contains(need)) => Ok(None),
             Some(case) if self.passes_control(&case)? => {
                 self.wanted = case.failure.clone();
                 Ok(Some(case))
@@ -211,12 +229,14 @@ impl<'a, E> Trials<'a, E> {
     }
 
     fn passes_control(&mut self, case: &Case) -> Result<bool, E> {
-        let Some(baseline) = self.baseline else { return Ok(true) };
-        let control = self.control_attempt(case, baseline, VirtualTime::NEVER);
+        let Some(standard) = self.standard else { return Ok(true) };
+        let control = self.control_attempt(case, standard);
         if self.passed.as_ref() == Some(&control) {
             return Ok(true);
         }
-        let passes = self.spend(&control)?.is_some_and(|ending| self.passes(&ending));
+        let passes = self
+            .spend(&control)?
+            .is_some_and(|ending| ending.time < standard.give_up_at && self.passes(&ending));
         if passes {
             self.passed = Some(control);
         }

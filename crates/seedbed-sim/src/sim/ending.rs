@@ -143,6 +143,7 @@ impl<L: Launch> Sim<L> {
             coverage,
             survey,
             workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
+            is_calm_again: world.scheduler.is_calm_again(),
             path,
             rules: RULES,
             could_go_on: world.failures.could_go_on,

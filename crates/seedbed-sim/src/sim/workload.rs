@@ -75,13 +75,14 @@ impl<L: Launch> Sim<L> {
     /// Promises that the checks hold with any subset of the background nodes and declared steps, and with any
     /// prompt at any time.
     ///
-    /// Shrinking then needs no controls, and may remove nodes even when a monitor finds that something did not happen.
+    /// Shrinking may then remove any of those. Otherwise it keeps the declared steps, and most failures keep their nodes.
     /// Declare the same faults whichever nodes are left out: a replay takes only those that are declared or allowed.
     pub fn allow_any_workload(&mut self) {
         self.world.scheduler.any_workload = true;
     }
 
-    /// Adds a prompt or a fault to the schedule, from which shrinking may remove it. It need not be allowed.
+    /// Adds a prompt or a fault to the schedule. It need not be allowed. Shrinking may remove it with a node that it
+    /// names, or after [`allow_any_workload`](Self::allow_any_workload).
     pub fn declare(&mut self, at: VirtualTime, action: Action) {
         let World { timeline, nodes, scheduler, .. } = &mut self.world;
         scheduler.declare(at, action, nodes, timeline);

@@ -1,4 +1,4 @@
-//! `declare` puts work and faults into the schedule, from which shrinking may remove them.
+//! `declare` puts work and faults into the schedule, and `allow_any_workload` lets shrinking remove them.
 
 use crate::monitor::AppliedOnce;
 use crate::node::{Config, Peer};
@@ -11,6 +11,7 @@ fn requests_and_a_pause_are_declared(sim: &mut Sim<Peer>) -> Outcome {
     let config = Config { forgetful: true };
     sim.monitor(AppliedOnce::default());
     sim.prompter(Requests);
+    sim.allow_any_workload();
     let (ada, bob) = (sim.start("ada", config), sim.start("bob", config));
 
     // Declared steps happen although `faults` allows neither prompts nor pauses.

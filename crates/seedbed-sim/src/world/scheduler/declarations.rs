@@ -39,25 +39,25 @@ impl Scheduler {
         let id = follow(follow(timeline.root(), Branch::Declared, subject), Branch::Declared, *number);
         if let Action::Partition { from, to, .. } = &mut action {
             for side in [from, to] {
-                side.retain(|node| nodes.get(node.index()).is_none_or(|node| node.present));
+                side.retain(|&node| !is_left_out(node, nodes));
             }
         }
         let step = Step { id, when: Trigger::At(at.max(timeline.now() + Duration::from_nanos(1))), action };
-        if let Some((step, source)) = self.form_to_take(step, at) {
+        if let Some((step, source)) = self.form_to_take(step, at, nodes) {
             self.steps.add(step, source, timeline);
         }
     }
 
     /// What to take for a step that has just been declared for `at`: the step itself, the schedule's milder form of it,
     /// or nothing if the schedule leaves it out.
-    fn form_to_take(&mut self, step: Step, at: VirtualTime) -> Option<(Step, StepSource)> {
+    fn form_to_take(&mut self, step: Step, at: VirtualTime, nodes: &NodeTable) -> Option<(Step, StepSource)> {
         let Some(replay) = &mut self.replay else { return Some((step, StepSource::Declared)) };
         let Some(listed) = replay.take_listed(&step) else {
             // The schedule says nothing of steps from after its own run had ended, so those are taken.
             let Horizon { declarations, time } = replay.horizon?;
             let is_beyond = self.declarations.count > declarations || at >= time;
-            let is_wanted = replay.control.is_none() || matches!(step.action, Action::Prompt(_));
-            return (is_beyond && is_wanted).then_some((step, StepSource::Unlisted));
+            return (is_beyond && !lacks_its_peers(&step.action, nodes))
+                .then_some((step, StepSource::Unlisted));
         };
         let is_covered = covers(&step.action, &listed.action);
         // Where any workload will do, the shrinker may move a step. It is then no longer the declared one.
@@ -78,8 +78,25 @@ impl Scheduler {
             return Workload::Any;
         }
         let horizon = Horizon { declarations: self.declarations.count, time: now };
-        let is_calm_again = self.has_allowed_faults && self.allowance.faults.is_empty();
-        Workload::Declared { steps: std::mem::take(&mut self.declarations.taken), horizon, is_calm_again }
+        Workload::Declared { steps: std::mem::take(&mut self.declarations.taken), horizon }
+    }
+
+    /// Whether the scenario has allowed faults, and now allows none.
+    pub fn is_calm_again(&self) -> bool {
+        self.has_allowed_faults && self.allowance.faults.is_empty()
+    }
+}
+
+fn is_left_out(node: NodeId, nodes: &NodeTable) -> bool {
+    nodes.get(node.index()).is_some_and(|node| !node.present)
+}
+
+/// Whether the schedule leaves out the peer that the action concerns, or a whole side of its cut.
+fn lacks_its_peers(action: &Action, nodes: &NodeTable) -> bool {
+    match action {
+        Action::Prompt(prompt) => prompt.peer.is_some_and(|peer| is_left_out(peer, nodes)),
+        Action::Partition { from, to, .. } => from.is_empty() || to.is_empty(),
+        _ => false,
     }
 }
 

@@ -175,6 +175,8 @@ pub enum What {
     Exit(Exit),
     /// The node learnt that nothing receives at this address, to which it had sent.
     PortClosed(SocketAddr),
+    /// A command of the scenario's was lost, because the node was down or went down before it took it.
+    CommandLost,
     /// One of the node's threads lost the processor.
     Stall {
         /// The thread's name.

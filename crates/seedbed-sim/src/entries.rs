@@ -149,6 +149,7 @@ impl Entries {
             RecordKind::SyncFailed(_) => What::SyncFailed,
             RecordKind::Forge(slot, forgery) => What::Forge(datagram(slot), forgery),
             RecordKind::Machine(change) => What::Machine(change),
+            RecordKind::CommandLost => What::CommandLost,
             RecordKind::PortClosed(address) => What::PortClosed(address),
             RecordKind::Stall { description, backtrace } => {
                 let (thread, stall) =
@@ -159,7 +160,7 @@ impl Entries {
             RecordKind::Wipe => What::Wipe,
             RecordKind::Pause => What::Pause,
             RecordKind::Resume => What::Resume,
-            RecordKind::Partition(index) => {
+            RecordKind::Partition(index, _) => {
                 let cut = world.network.cuts().get(index);
                 What::Partition { from: cut.from.clone(), to: cut.to.clone(), one_way: cut.one_way }
             }

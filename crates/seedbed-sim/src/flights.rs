@@ -22,6 +22,10 @@ pub(crate) struct Flight {
     pub base_arrival: Option<VirtualTime>,
     /// When it did arrive, once it has. A paused receiver gets it later.
     pub arrival: VirtualTime,
+    /// The slot and id of a copy that must not arrive unless it does.
+    pub copy: Option<(u32, EventId)>,
+    /// Whether it is such a copy, and its original has been lost.
+    pub is_orphan: bool,
     /// If its sender wants to hear of a closed port, the port that it sent from, before any NAT.
     pub errors_to: Option<u16>,
     /// The port that it reaches, if its receiver's NAT has let it in.
@@ -72,6 +76,8 @@ impl Flights {
             ready: datagram.sent,
             base_arrival: None,
             arrival: VirtualTime::NEVER,
+            copy: None,
+            is_orphan: false,
             errors_to: None,
             local_port: None,
         };

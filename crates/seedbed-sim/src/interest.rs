@@ -99,6 +99,12 @@ impl Subscribers {
         }
     }
 
+    /// Replaces a monitor's interests, here and in its own list of them.
+    pub fn replace(&mut self, monitor: usize, interests: &mut Vec<Interest>, new: Vec<Interest>) {
+        std::mem::replace(interests, new).into_iter().for_each(|interest| self.remove(monitor, interest));
+        interests.iter().for_each(|&interest| self.add(monitor, interest));
+    }
+
     /// Whether any monitor needs sends and deliveries.
     pub fn need_traffic(&self) -> bool {
         !self.to_everything.is_empty() || self.datagram_interests > 0

@@ -87,6 +87,7 @@ impl Log {
             }
             RecordKind::Forge(_, forgery) => fold(0, &encode(&forgery)),
             RecordKind::Machine(change) => fold(0, &encode(&change)),
+            RecordKind::Partition(_, digest) => digest,
             RecordKind::Drop(_, loss) => loss as u64,
             RecordKind::Delay(_, latency) => latency.as_nanos() as u64,
             RecordKind::Timer(token, _) | RecordKind::Synced(token) | RecordKind::SyncFailed(token) => token,

@@ -19,7 +19,8 @@ pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> T {
         Err(error) => error.to_string(),
         Ok((_, [_, ..])) => "they hold more than that".into(),
         Ok((message, _)) if !encodes_as(&message, bytes) => {
-            "they read as another value than was written. If serde skips a variant, put that variant last"
+            "they read as another value than was written. If serde skips a variant, put that variant last, and remove any \
+             `skip_serializing_if`"
                 .into()
         }
         Ok((message, _)) => return message,
@@ -28,9 +29,9 @@ pub fn decode<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> T {
 }
 
 /// Whether `message` encodes to `bytes` again. It does not if serde skips an earlier variant, since serde counts that
-/// variant when it writes and not when it reads. Only sums are compared, because a map's items may change their order.
+/// variant when it writes and not when it reads. Only lengths and sums are compared, because a map's items may change their order.
 fn encodes_as(message: &impl Serialize, bytes: &[u8]) -> bool {
-    postcard::serialize_with_flavor(message, ByteSum(0)) == Ok(sum(bytes))
+    postcard::serialize_with_flavor(message, ByteSum(0, 0)) == Ok((bytes.len(), sum(bytes)))
 }
 
 #[inline]
@@ -38,11 +39,11 @@ fn sum(bytes: &[u8]) -> u64 {
     bytes.iter().copied().map(u64::from).fold(0, u64::wrapping_add)
 }
 
-/// An output for postcard that adds up the bytes and keeps none.
-struct ByteSum(u64);
+/// An output for postcard that counts and adds up the bytes, and keeps none.
+struct ByteSum(usize, u64);
 
 impl Flavor for ByteSum {
-    type Output = u64;
+    type Output = (usize, u64);
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
@@ -51,12 +52,12 @@ impl Flavor for ByteSum {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        self.0 += sum(bytes);
+        (self.0, self.1) = (self.0 + bytes.len(), self.1 + sum(bytes));
         Ok(())
     }
 
-    fn finalize(self) -> postcard::Result<u64> {
-        Ok(self.0)
+    fn finalize(self) -> postcard::Result<(usize, u64)> {
+        Ok((self.0, self.1))
     }
 }
 
@@ -85,6 +86,19 @@ mod tests {
     #[should_panic(expected = "they hold more than that")]
     fn a_field_that_is_written_and_not_read_is_refused() {
         decode::<u8>(&encode(&(1u8, 2u8)));
+    }
+
+    #[test]
+    #[should_panic(expected = "another value than was written")]
+    fn the_fields_after_one_that_is_left_out_are_not_read_in_its_place() {
+        #[derive(Serialize, Deserialize)]
+        struct Vote {
+            #[serde(skip_serializing_if = "Option::is_none")]
+            error: Option<u8>,
+            votes: u8,
+            leader: Option<u8>,
+        }
+        decode::<Vote>(&encode(&Vote { error: None, votes: 0, leader: Some(0) }));
     }
 
     #[test]

@@ -146,7 +146,7 @@ impl<'a, E> Seen<'a, E> {
             RecordKind::Resume => Happening::Resumed,
             RecordKind::Stall { .. } => Happening::Stalled,
             RecordKind::EndOfStall(_) => Happening::StallEnded,
-            RecordKind::Partition(index) => cut(index, false),
+            RecordKind::Partition(index, _) => cut(index, false),
             RecordKind::Heal(index) => cut(index, true),
             RecordKind::WindowOpen(_) | RecordKind::CheckHeld(_) | RecordKind::CheckFailed(_) => return None,
             RecordKind::Kept(_)
@@ -155,6 +155,7 @@ impl<'a, E> Seen<'a, E> {
             | RecordKind::Exit(_)
             | RecordKind::DiskFault(..)
             | RecordKind::PortClosed(_)
+            | RecordKind::CommandLost
             | RecordKind::Choice(_)
             | RecordKind::Order(_) => return None,
         };
@@ -191,6 +192,12 @@ pub trait Monitor<E>: 'static {
     /// The default is every event, apart from sends and deliveries if it does not need them.
     fn interests(&self) -> Vec<Interest> {
         vec![Interest::everything(self.needs_traffic())]
+    }
+
+    /// Those of its interests that can change what it does. A search orders only such events with each other.
+    #[doc(hidden)]
+    fn true_interests(&self) -> Vec<Interest> {
+        self.interests()
     }
 
     /// Called when an alarm that this monitor set is due, before any event of that instant.

@@ -61,7 +61,7 @@ impl Occurrences {
                 RecordKind::Duplicate(_) => Faults::DUPLICATE,
                 RecordKind::Pause => Faults::PAUSE,
                 RecordKind::Stall { .. } => Faults::PREEMPT,
-                RecordKind::Partition(_) => Faults::PARTITION,
+                RecordKind::Partition(..) => Faults::PARTITION,
                 RecordKind::Crash => Faults::RESTART,
                 RecordKind::Killed(_) => Faults::KILL,
                 RecordKind::DiskFault(fault, _) => fault.into(),

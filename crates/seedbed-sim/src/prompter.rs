@@ -66,6 +66,8 @@ where
 
 pub(crate) struct Prompting<L: Launch> {
     pub prompter: Option<Box<dyn Prompter<L>>>,
+    /// Whether that is a [`FromClosure`]. Its requests are a draw, and one byte more if the closure skipped the prompt.
+    pub is_closure: bool,
     pub stand_ins: Option<Box<dyn StandIns<L>>>,
     /// The requests that nodes made without a prompt, as the event that caused each and its peer. A stand-in for one of
     /// these is skipped. They are kept only if the schedule has stand-ins.
@@ -79,6 +81,12 @@ impl<L: Launch> Prompts for Prompting<L> {
 
     fn command(&self, world: &World, prompt: &Prompt) -> Option<Vec<u8>> {
         world.host.run_outside(|| self.prompter.as_ref()?.command(prompt, View(world)).as_ref().map(encode))
+    }
+
+    /// A closure can draw from a generator of its own, so a replay must make every call of it that the run made.
+    fn keeps_skipped(&self, prompt: &mut Prompt, is_new: bool) -> bool {
+        prompt.request.extend((self.is_closure && is_new).then_some(0));
+        self.is_closure && prompt.request.len() > size_of::<u64>()
     }
 
     fn happened(&self, event: EventId, peer: Option<NodeId>) -> bool {

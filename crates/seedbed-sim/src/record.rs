@@ -49,7 +49,8 @@ pub(crate) enum RecordKind {
     Wipe,
     Pause,
     Resume,
-    Partition(usize),
+    /// The cut, and a digest of its sides and direction.
+    Partition(usize, u64),
     Heal(usize),
     WindowOpen(Span),
     CheckHeld(Span),
@@ -66,6 +67,7 @@ pub(crate) enum RecordKind {
     Signal(Signal),
     Exit(Exit),
     PortClosed(SocketAddr),
+    CommandLost,
     Stall {
         /// The thread's name and the stall, encoded.
         description: Span,
@@ -91,7 +93,7 @@ pub(crate) const COUNTED: [(usize, &str); 8] = [
 ];
 
 pub(crate) const SEND_TAG: usize = 0;
-pub(crate) const TAGS: usize = 34;
+pub(crate) const TAGS: usize = 35;
 
 impl RecordKind {
     /// Its number in the log hash.
@@ -114,7 +116,7 @@ impl RecordKind {
             Self::Wipe => 13,
             Self::Pause => 14,
             Self::Resume => 15,
-            Self::Partition(_) => 16,
+            Self::Partition(..) => 16,
             Self::Heal(_) => 17,
             Self::WindowOpen(_) => 18,
             Self::CheckHeld(_) => 19,
@@ -132,6 +134,7 @@ impl RecordKind {
             Self::SyncFailed(_) => 25,
             Self::Stall { .. } => 31,
             Self::EndOfStall(_) => 32,
+            Self::CommandLost => 34,
         }
     }
 }

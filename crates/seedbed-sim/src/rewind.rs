@@ -47,7 +47,7 @@ impl<'a> View<'a> {
         use RecordKind::*;
         let is_break = |&position: &usize| {
             let kind = self.0.log().between(position..position + 1)[0].kind;
-            matches!(kind, Publish(..) | Boot(_) | Crash | Pause | Resume | Partition(_) | Heal(_))
+            matches!(kind, Publish(..) | Boot(_) | Crash | Pause | Resume | Partition(..) | Heal(_))
                 && !self.passes_at(position, &mut test)
         };
         positions.clone().rfind(is_break).map_or(positions.start, |position| position + 1)

@@ -44,7 +44,7 @@ impl Stage<'_> {
         script: impl FnOnce(&mut Sim<L>) -> Outcome,
     ) -> Ending {
         let mut sim = ManuallyDrop::new(Sim::new(self));
-        sometimes.iter().for_each(|name| sim.sometimes(name, false));
+        sometimes.iter().for_each(|name| sim.expect_sometimes(name));
         let played = catch_unwind(AssertUnwindSafe(|| {
             _ = sim.proceed().and_then(|()| script(&mut sim)).and_then(|()| sim.finish());
             sim.outlast_scenario()

@@ -71,7 +71,7 @@ impl Surveyor {
             | RecordKind::Crash
             | RecordKind::DiskFault(..)
             | RecordKind::Pause
-            | RecordKind::Partition(_)
+            | RecordKind::Partition(..)
                 if record.decided =>
             {
                 self.moments.insert(record.id, world.now());

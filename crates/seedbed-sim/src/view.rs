@@ -1,8 +1,8 @@
 //! What checks and prompters may know about the run besides its events.
 
 use crate::record::RecordKind;
-use crate::world::{Status, World};
-use crate::{Datagram, Gate, Happening, Seen};
+use crate::world::{NodeState, Status, World};
+use crate::{Datagram, Gate, Happening, Seen, address};
 use seedbed_format::{Exit, NodeId, VirtualTime};
 use seedbed_node::{Message, ValueType};
 use std::net::SocketAddr;
@@ -40,17 +40,21 @@ impl<'a> View<'a> {
 
     /// How many nodes have been declared, counting those that the schedule leaves out.
     pub fn declared(self) -> usize {
-        self.0.nodes.len()
+        let nodes = &self.0.nodes;
+        self.past_position()
+            .map_or(nodes.len(), |position| nodes.partition_point(|node| node.declared_at < position))
     }
 
     /// Every node that the schedule has not left out, up or not.
     pub fn nodes(self) -> impl Iterator<Item = NodeId> + 'a {
-        (0..self.0.nodes.len() as u32).map(NodeId).filter(move |&node| self.is_present(node))
+        (0..self.declared() as u32).map(NodeId).filter(move |&node| self.is_present(node))
     }
 
     /// Whether the node was declared and the schedule has not left it out.
     pub fn is_present(self, node: NodeId) -> bool {
-        self.0.nodes.get(node.index()).is_some_and(|node| node.present)
+        let is_declared =
+            |node: &NodeState| self.past_position().is_none_or(|position| node.declared_at < position);
+        self.0.nodes.get(node.index()).is_some_and(|node| node.present && is_declared(node))
     }
 
     /// The scenario's name for the node. A condition may name one that has not been declared yet.
@@ -107,10 +111,10 @@ impl<'a> View<'a> {
         self.0.nodes.iter().any(|node| !node.present)
     }
 
-    /// Where the node is, or will be when it boots. Nodes that are left out, or are yet to be declared, have
+    /// Where its peers reach the node, or will when it boots. Nodes that are left out, or are yet to be declared, have
     /// addresses too. Nodes are numbered in the order of their declaration, from [`Sim::next_node`](crate::Sim::next_node) on.
     pub fn address(self, node: NodeId) -> SocketAddr {
-        self.0.routes.address(node)
+        address::unmapped(self.0.routes.address(node))
     }
 
     /// The node that has or had this address.
@@ -125,7 +129,7 @@ impl<'a> View<'a> {
         let mut blocking = cuts.count_blocking(from, to) as isize;
         for record in log.between(position..log.end()) {
             match record.kind {
-                RecordKind::Partition(cut) => blocking -= isize::from(cuts.get(cut).blocks(from, to)),
+                RecordKind::Partition(cut, _) => blocking -= isize::from(cuts.get(cut).blocks(from, to)),
                 RecordKind::Heal(cut) => blocking += isize::from(cuts.get(cut).blocks(from, to)),
                 _ => {}
             }
@@ -181,6 +185,12 @@ impl<'a> View<'a> {
         self.0.network.gates()[gate.0]
             .held_by(self.position())
             .map(|slot| &self.0.network.flight(slot).datagram)
+    }
+
+    /// Whether the gate holds a datagram of this sender's.
+    pub(crate) fn holds_from(self, gate: Gate, sender: NodeId) -> bool {
+        let held_then = |position| self.0.network.gates()[gate.0].has_let_go_since(position, sender);
+        self.held(gate).any(|datagram| datagram.from == sender) || self.past_position().is_some_and(held_then)
     }
 
     /// The value that this boot of the node last published under `name`.

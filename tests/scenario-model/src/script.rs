@@ -344,7 +344,8 @@ impl Line {
         }
     }
 
-    fn uses(&self, name: Name) -> bool {
+    /// Whether the line uses this gate or watch.
+    pub fn uses(&self, name: Name) -> bool {
         match self {
             Self::Release(gate)
             | Self::ReleaseInAnyOrder(gate)

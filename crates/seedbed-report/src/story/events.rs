@@ -52,7 +52,7 @@ pub(super) fn tell(artifact: &Artifact) -> String {
         if let Some(fold) = previous.replace(at).and_then(|previous| repetition.fold(previous, at)) {
             text += &format!("{:>14}  ({fold})\n", "...");
         }
-        let star = if entry.decided { '*' } else { ' ' };
+        let star = if is_starred(entry) { '*' } else { ' ' };
         let what = clipped(&names.what_after(entry, links[at].map(|at| &entries[at])), LINE_LENGTH_MAX);
         let pointer = match Some(at) {
             at if at == causes.failure => "   <- fails here",
@@ -74,13 +74,18 @@ pub(super) fn tell(artifact: &Artifact) -> String {
         let (ends, reason) = (clipped(&names.who(send, None), 40), why_unarrived(send, entries));
         format!("{reason}: {ends} {} at {}", names.what(send), send.time)
     });
-    let starred = shown.iter().filter(|&&at| entries[at].decided).count();
+    let starred = shown.iter().filter(|&&at| is_starred(&entries[at])).count();
     let untold = shrunk.schedule.decisions().saturating_sub(starred as u64);
     let untold = (untold > 0).then(|| format!("the hidden events include {}", counted(untold, "decision")));
     let states = final_state::notes(entries, shrunk, &names);
     let notes: String =
         untold.into_iter().chain(states).chain(unarrived).map(|note| format!("  note: {note}\n")).collect();
     if notes.is_empty() { text } else { format!("{text}\n{notes}") }
+}
+
+/// Each decision has one star, since `--without` counts them. A wipe is part of the restart whose crash has it.
+fn is_starred(entry: &Entry) -> bool {
+    entry.decided && entry.what != What::Wipe
 }
 
 /// The positions of the entries to show, in order.

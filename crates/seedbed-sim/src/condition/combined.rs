@@ -197,6 +197,10 @@ impl<E, C: Condition<E>> Condition<E> for Unit<C> {
         self.0.held_since(view, positions)
     }
 
+    fn stands(&self, view: View<'_>) -> bool {
+        self.0.stands(view)
+    }
+
     fn describe(&self) -> String {
         self.0.describe()
     }

@@ -37,8 +37,17 @@ impl<E, A: Condition<E>, B: Condition<E>> Condition<E> for Or<A, B> {
 
     fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
         let first = self.has_first_held.then(|| self.first.held_since(view, positions.clone()));
-        let second = self.has_second_held.then(|| self.second.held_since(view, positions));
-        first.into_iter().chain(second).min().unwrap_or(view.position())
+        let second = self.has_second_held.then(|| self.second.held_since(view, positions.clone()));
+        let since = first.into_iter().chain(second).min().unwrap_or(view.position());
+        // One half may have taken over from the other.
+        if !view.passes_at(since, |view| self.stands(view)) {
+            return since;
+        }
+        view.unbroken_since(positions.start..since, |view| self.stands(view))
+    }
+
+    fn stands(&self, view: View<'_>) -> bool {
+        self.first.stands(view) || self.second.stands(view)
     }
 
     fn describe(&self) -> String {

@@ -17,7 +17,7 @@ impl<E> Condition<E> for Holds {
     type Output = ();
 
     fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<()> {
-        let holds_from = |sender: &NodeId| view.held(self.gate).any(|datagram| datagram.from == *sender);
+        let holds_from = |sender: &NodeId| view.holds_from(self.gate, *sender);
         (view.caught(self.gate) >= self.count && self.senders.iter().all(holds_from)).then_some(())
     }
 

@@ -52,6 +52,12 @@ pub trait Condition<E>: 'static {
         view.unbroken_since(positions, |view| self.check(None, view).is_some())
     }
 
+    /// Whether the state that the view shows is enough for it to hold, whatever it has seen so far.
+    #[doc(hidden)]
+    fn stands(&self, _: View<'_>) -> bool {
+        false
+    }
+
     /// A short phrase that is the same in every run.
     fn describe(&self) -> String;
 

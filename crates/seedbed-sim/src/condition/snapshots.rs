@@ -38,6 +38,10 @@ impl<E> Condition<E> for Snapshot {
         (changes_state(seen) && (self.test)(view)).then_some(())
     }
 
+    fn stands(&self, view: View<'_>) -> bool {
+        (self.test)(view)
+    }
+
     fn describe(&self) -> String {
         self.name.clone()
     }
@@ -87,6 +91,12 @@ impl<T: Message + PartialEq> Agreed<T> {
         self
     }
 
+    fn common_value(&self, view: View<'_>) -> Option<T> {
+        let mut values = self.values(view).map(|(_, value)| value);
+        let first = values.next()??;
+        values.all(|value| value.as_ref() == Some(&first)).then_some(first)
+    }
+
     /// The nodes that must agree now, each with its value.
     fn values<'a>(&'a self, view: View<'a>) -> impl Iterator<Item = (NodeId, Option<T>)> + 'a {
         let counted = self.scope.nodes(view).filter(move |&node| view.is_up(node) || !view.has_booted(node));
@@ -106,9 +116,11 @@ impl<E, T: Message + PartialEq> Condition<E> for Agreed<T> {
             return None;
         }
         self.had_value = self.had_value || self.values(view).any(|(_, value)| value.is_some());
-        let mut values = self.values(view).map(|(_, value)| value);
-        let first = values.next()??;
-        values.all(|value| value.as_ref() == Some(&first)).then_some(first)
+        self.common_value(view)
+    }
+
+    fn stands(&self, view: View<'_>) -> bool {
+        self.common_value(view).is_some()
     }
 
     fn describe(&self) -> String {

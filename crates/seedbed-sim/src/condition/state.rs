@@ -120,6 +120,11 @@ impl<T: Message> State<T> {
         self.latest = Some((node, value));
     }
 
+    fn is_met_at(&self, node: NodeId, view: View<'_>) -> bool {
+        view.published_for(self.location, node, &self.name)
+            .is_some_and(|value| (self.test)(&value) == self.wanted)
+    }
+
     /// The nodes at which it holds, starting with the one at which it has held longest.
     fn holders(&self) -> impl Iterator<Item = NodeId> {
         self.candidates.iter().take_while(|&&(due, _)| due <= self.checked).map(|&(_, node)| node)
@@ -185,17 +190,19 @@ impl<E, T: Message> Condition<E> for State<T> {
         if !self.lasting.is_zero() {
             return view.position();
         }
+        let start = positions.start;
         let since = |node: NodeId| {
-            let holds = |view: View<'_>| {
-                view.published_for(self.location, node, &self.name)
-                    .is_some_and(|value| (self.test)(&value) == self.wanted)
-            };
-            view.unbroken_since(positions.start..self.published_at[&node], holds)
+            view.unbroken_since(start..self.published_at[&node], |view| self.is_met_at(node, view))
         };
-        // A group needs every node that it has counted, and otherwise any one will do.
+        // A group needs every node that it has counted. Otherwise any will do, and one may have taken over from another.
         let counted = self.standings.iter().filter(|(_, standing)| **standing == Standing::Counted);
         let all = counted.map(|(&node, _)| since(node)).max();
-        all.or_else(|| self.holders().map(since).min()).unwrap_or(view.position())
+        let any = |since| view.unbroken_since(start..since, |view| Condition::<E>::stands(self, view));
+        all.or_else(|| self.holders().map(since).min().map(any)).unwrap_or(view.position())
+    }
+
+    fn stands(&self, view: View<'_>) -> bool {
+        self.lasting.is_zero() && self.scope.nodes(view).any(|node| self.is_met_at(node, view))
     }
 
     fn describe(&self) -> String {

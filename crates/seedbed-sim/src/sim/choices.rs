@@ -47,7 +47,7 @@ impl<L: Launch> Sim<L> {
         let held = self.held(gate).into_iter().enumerate();
         let (index, datagram) =
             self.choose_described("the next release", held, |(_, datagram)| datagram.label.to_string())?;
-        let slot = self.world.network.take_held_at(gate, index);
+        let slot = self.world.network.take_held_at(gate, index, &self.world.timeline.log);
         self.deliver(&[slot]);
         Some(datagram)
     }
@@ -58,7 +58,9 @@ impl<L: Launch> Sim<L> {
         mut options: impl Iterator<Item = T> + Clone,
         describe: impl FnOnce(&T) -> String,
     ) -> Option<T> {
-        let count = options.clone().count() as u64;
+        // A range can have more options than can be counted, and the choice is then among the first of them.
+        let count =
+            if options.size_hint().0 == usize::MAX { u64::MAX } else { options.clone().count() as u64 };
         if count < 2 || self.proceed().is_err() {
             return options.next();
         }

@@ -32,18 +32,27 @@ impl<L: Launch> Sim<L> {
             let message = format!("{}, so the race never formed", gate.why_nothing_was_caught());
             return Err(self.fail("gates-catch", "a gate caught nothing", message, gate.location.clone()));
         }
+        if let Some(node) = self.world.node_kept_from_its_command() {
+            let message = format!("the scenario left {} down or paused", self.view().name(node));
+            self.fail_as_incomplete("a command in a span was never given", message);
+        }
         if self.checked_nothing() {
-            self.world.fail(Failure {
-                check: "checks-complete".into(),
-                cause: "the run checked nothing".into(),
-                circumstances: Vec::new(),
-                subject: None,
-                message: "no node booted, and the scenario reached no `check` or `sometimes`".into(),
-                nodes: Vec::new(),
-                location: None,
-            });
+            let message = "no node booted, and the scenario reached no `check` or `sometimes`";
+            self.fail_as_incomplete("the run checked nothing", message.into());
         }
         self.proceed()
+    }
+
+    fn fail_as_incomplete(&mut self, cause: &str, message: String) {
+        self.world.fail(Failure {
+            check: "checks-complete".into(),
+            cause: cause.into(),
+            circumstances: Vec::new(),
+            subject: None,
+            message,
+            nodes: Vec::new(),
+            location: None,
+        });
     }
 
     /// Judges to their end the windows and deadlines that were open when a failure ended the scenario.
@@ -82,8 +91,7 @@ impl<L: Launch> Sim<L> {
     /// A node that boots is always checked, at least for panics and escapes.
     fn checked_nothing(&self) -> bool {
         let view = self.view();
-        let judged =
-            !self.coverage.sometimes.is_empty() || self.coverage.exercised.values().any(|&count| count > 0);
+        let judged = self.has_reached_a_sometimes || self.coverage.exercised.values().any(|&count| count > 0);
         !judged && !view.nodes().any(|node| view.has_booted(node)) && !view.leaves_nodes_out()
     }
 

@@ -68,7 +68,7 @@ impl<L: Launch> Sim<L> {
     #[track_caller]
     pub fn release_only(&mut self, gate: Gate, packets: Packets) {
         self.finish_pending_work();
-        let chosen = self.world.network.take_held(gate, &packets);
+        let chosen = self.world.network.take_held(gate, &packets, &self.world.timeline.log);
         if chosen.is_empty() {
             let held = self.view().held(gate).take(8).map(|datagram| datagram.label.to_string());
             let held = held.collect::<Vec<_>>().join("; ");
@@ -111,7 +111,7 @@ impl<L: Launch> Sim<L> {
     /// Returns the slots of the flights that the gate held. It catches the rest of the unfinished turn first.
     fn remove_gate(&mut self, gate: Gate) -> Vec<u32> {
         self.finish_pending_work();
-        self.world.network.remove_gate(gate)
+        self.world.network.remove_gate(gate, &self.world.timeline.log)
     }
 
     /// Has the flights arrive in this order, each as soon as it may.

@@ -41,8 +41,20 @@ impl<L: Launch> Sim<L> {
     ///
     /// `DROP` also covers a link's own loss. `REORDER` keeps the spared datagrams of a link in their order, and `PARTITION`
     /// lets them through the schedule's partitions. Faults that befall nodes, such as a restart, still do. Gates and the
-    /// scenario's own partitions still apply.
+    /// scenario's own partitions and impairments still apply.
+    ///
+    /// # Panics
+    /// If the pattern has [`first`](Packets::first), or the faults include `FAILED_SEND`, which fails every send of its node.
+    #[track_caller]
     pub fn spare(&mut self, packets: Packets, faults: Faults) {
+        assert!(
+            packets.quota == u64::MAX,
+            "`spare` spares every datagram that matches, and cannot take `.first(…)`"
+        );
+        assert!(
+            !faults.contains(Faults::FAILED_SEND),
+            "`failed_send` fails every send of a node, so no datagram can be spared it"
+        );
         self.world.network.spare(packets, faults);
     }
 }

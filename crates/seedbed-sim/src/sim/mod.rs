@@ -78,6 +78,7 @@ pub struct Sim<L: Launch> {
     /// Where a wait or window was begun and never given its deadline or length.
     incomplete: Vec<Location>,
     coverage: Coverage,
+    has_reached_a_sometimes: bool,
     actions: u64,
     /// How many choices the scenario has offered under each name.
     choice_counts: BTreeMap<String, u64>,
@@ -110,12 +111,13 @@ impl<L: Launch> Sim<L> {
             latest_command: None,
             missed: missed_events::MissedEvents::default(),
             wait_names: wait_names::WaitNames::default(),
-            prompting: Prompting { prompter: None, stand_ins: None, unprompted: None },
+            prompting: Prompting { prompter: None, is_closure: false, stand_ins: None, unprompted: None },
             wording: Box::new(DebugWording),
             entries: attempt.log.clone().map(Entries::new),
             surveyor: attempt.survey.clone().map(Surveyor::new),
             incomplete: Vec::new(),
             coverage: Coverage::default(),
+            has_reached_a_sometimes: false,
             actions: 0,
             choice_counts: BTreeMap::new(),
         };
@@ -135,6 +137,7 @@ impl<L: Launch> Sim<L> {
         }
         if attempt.wants_path {
             sim.world.record_path();
+            sim.monitors.true_subscribers = Some(Default::default());
         }
         for (name, value) in &run.parameters {
             if let Some(default) = sim.parameters.get_mut(name) {
@@ -258,7 +261,13 @@ impl<L: Launch> Sim<L> {
 
     /// Notes something that must be true in at least one run of a test or sweep.
     pub fn sometimes(&mut self, name: &str, holds: bool) {
+        self.has_reached_a_sometimes = true;
         *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
+    }
+
+    /// Notes a `sometimes` that the scenario has, whether or not this run reaches it.
+    pub(crate) fn expect_sometimes(&mut self, name: &str) {
+        self.coverage.sometimes.entry(name.into()).or_default();
     }
 
     /// Counts a situation, such as a race, for the sweep's report.

@@ -16,6 +16,8 @@ pub(super) struct Monitors<E> {
     /// A monitor's number is its index here. One that has retired leaves a gap.
     all: Vec<Option<Active<E>>>,
     subscribers: Subscribers,
+    /// The same by their true interests, if a search wants to know their footprint.
+    pub true_subscribers: Option<Subscribers>,
     pub alarms: Alarms,
     /// How much the monitors have had to do with the run since a search's recorder last reset this.
     pub footprint: Footprint,
@@ -27,6 +29,7 @@ pub(super) struct Monitors<E> {
 struct Active<E> {
     monitor: Box<dyn Monitor<E>>,
     interests: Vec<Interest>,
+    true_interests: Vec<Interest>,
 }
 
 impl<E> Default for Monitors<E> {
@@ -34,6 +37,7 @@ impl<E> Default for Monitors<E> {
         Self {
             all: Vec::new(),
             subscribers: Subscribers::default(),
+            true_subscribers: None,
             alarms: Alarms::default(),
             footprint: Footprint::Node,
             requests: Vec::new(),
@@ -46,7 +50,7 @@ impl<E: 'static> Monitors<E> {
     /// Adds a monitor and starts it.
     pub fn add(&mut self, monitor: Box<dyn Monitor<E>>, view: View<'_>) {
         let number = self.all.len();
-        self.all.push(Some(Active { monitor, interests: Vec::new() }));
+        self.all.push(Some(Active { monitor, interests: Vec::new(), true_interests: Vec::new() }));
         self.call(number, view, |monitor, review| monitor.start(review));
         self.requests.push(Request::Subscribe(number));
     }
@@ -77,11 +81,14 @@ impl<E: 'static> Monitors<E> {
 
     /// Shows an event that has just happened to the monitors that have an interest in it.
     pub fn show(&mut self, seen: &Seen<'_, E>, view: View<'_>) {
-        self.subscribers.find(seen, &mut self.observers);
-        // A search logs a delay wherever it sets a latency, so that entry is its own doing and not the node's.
-        if !self.observers.is_empty() && !matches!(seen.what, Happening::Delayed(..)) {
-            self.footprint = self.footprint.max(Footprint::Observed);
+        if let Some(subscribers) = &self.true_subscribers {
+            subscribers.find(seen, &mut self.observers);
+            // A search logs a delay wherever it sets a latency, so that entry is its own doing and not the node's.
+            if !self.observers.is_empty() && !matches!(seen.what, Happening::Delayed(..)) {
+                self.footprint = self.footprint.max(Footprint::Observed);
+            }
         }
+        self.subscribers.find(seen, &mut self.observers);
         for index in 0..self.observers.len() {
             self.call(self.observers[index], view, |monitor, review| monitor.observe(seen, review));
         }
@@ -146,10 +153,11 @@ impl<E: 'static> Monitors<E> {
 
     /// Replaces a monitor's subscriptions with its present interests.
     fn subscribe(&mut self, number: usize) {
-        let Some(Active { monitor, interests }) = &mut self.all[number] else { return };
-        let old = std::mem::replace(interests, monitor.interests());
-        old.into_iter().for_each(|interest| self.subscribers.remove(number, interest));
-        interests.iter().for_each(|&interest| self.subscribers.add(number, interest));
+        let Some(Active { monitor, interests, true_interests }) = &mut self.all[number] else { return };
+        self.subscribers.replace(number, interests, monitor.interests());
+        if let Some(subscribers) = &mut self.true_subscribers {
+            subscribers.replace(number, true_interests, monitor.true_interests());
+        }
     }
 
     /// Retires the monitor that was added last.
@@ -158,8 +166,13 @@ impl<E: 'static> Monitors<E> {
     }
 
     fn retire(&mut self, number: usize, coverage: &mut Coverage) {
-        let Some(Active { monitor, interests }) = self.all[number].take() else { return };
-        interests.into_iter().for_each(|interest| self.subscribers.remove(number, interest));
+        let Some(Active { monitor, mut interests, mut true_interests }) = self.all[number].take() else {
+            return;
+        };
+        self.subscribers.replace(number, &mut interests, Vec::new());
+        if let Some(subscribers) = &mut self.true_subscribers {
+            subscribers.replace(number, &mut true_interests, Vec::new());
+        }
         monitor.report(coverage);
     }
 

@@ -96,8 +96,11 @@ impl<L: Launch> Sim<L> {
             .collect()
     }
 
-    /// Gives a node a command. A paused node gets it on resuming; one that is down never does.
+    /// Gives a node a command. A paused node gets it on resuming; one that is down never does, and the log says so.
+    /// If the scenario itself has taken the node down, the run fails, since it is not what its script says.
+    #[track_caller]
     pub fn command(&mut self, node: NodeId, command: L::Command) {
+        self.refuse_if_taken_down(node, "a command");
         self.boot_if_due(node);
         let id = self.action_id();
         let mut logged_at = None;
@@ -131,7 +134,9 @@ impl<L: Launch> Sim<L> {
 
     /// Sends a node a signal, after which this boot may exit. A paused node gets it on resuming; one that is down never
     /// does. Without a handler for it, the node's process ends.
+    #[track_caller]
     pub fn signal(&mut self, node: NodeId, signal: Signal) {
+        self.refuse_if_taken_down(node, "a signal");
         self.boot_if_due(node);
         let id = self.action_id();
         self.act_between_turns(|world| world.signal(node, id, signal));
@@ -149,12 +154,14 @@ impl<L: Launch> Sim<L> {
     /// a node that is down after a [`kill`](Self::kill).
     pub fn crash(&mut self, node: NodeId) {
         let id = self.action_id();
+        self.world.nodes.note_down_by_script(node);
         self.act(|world| world.crash(node, id, false));
     }
 
     /// As [`crash`](Self::crash), but only the node's process ends. Its writes stay visible, and stay unsynced.
     pub fn kill(&mut self, node: NodeId) {
         let id = self.action_id();
+        self.world.nodes.note_down_by_script(node);
         self.act(|world| world.kill(node, id, false));
     }
 
@@ -230,6 +237,17 @@ impl<L: Launch> Sim<L> {
                 world.network.heal(id, &mut world.timeline);
             }
         });
+    }
+
+    #[track_caller]
+    fn refuse_if_taken_down(&mut self, node: NodeId, input: &str) {
+        if self.world.nodes[node.index()].down_by_script {
+            let name = self.view().name(node);
+            let message =
+                format!("{name} is down, so it would never get it; restart it first, or test `view().is_up`");
+            let cause = format!("{input} went to a node that the scenario had taken down");
+            self.fail("checks-complete", &cause, message, std::panic::Location::caller().into());
+        }
     }
 
     /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.

@@ -1,8 +1,9 @@
 //! Watching for a condition while the scenario does other things. A wait is built on a watch.
 
-use super::Sim;
+use super::{Sim, failure};
 use crate::condition::Alarmed;
 use crate::{Condition, Flaw, Interest, Launch, Monitor, Review, Seen, View};
+use seedbed_format::Location;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
@@ -20,15 +21,24 @@ pub(super) struct Watched<E, T> {
     judged_at: usize,
     /// A wait is shown more than its condition needs, so that it can report the nearest miss.
     is_wait: bool,
+    /// Where the scenario made it, until anything is made of it.
+    unused_since: Option<Location>,
 }
 
 impl<E, T> Clone for Watch<E, T> {
     fn clone(&self) -> Self {
+        self.0.borrow_mut().unused_since = None;
         Self(Rc::clone(&self.0))
     }
 }
 
 impl<E: 'static, T: 'static> Watch<E, T> {
+    /// Lets the run pass although the condition never holds and nothing waits for it.
+    pub fn optional(self) -> Self {
+        self.0.borrow_mut().unused_since = None;
+        self
+    }
+
     fn check(&self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) {
         let watched = &mut *self.0.borrow_mut();
         if watched.result.is_some() {
@@ -63,8 +73,24 @@ impl<E: 'static, T: 'static> Monitor<E> for Watch<E, T> {
         }
     }
 
+    fn true_interests(&self) -> Vec<Interest> {
+        self.0.borrow().condition.inner.interests()
+    }
+
     fn on_alarm(&mut self, _: u64, review: &mut Review<'_>) {
         self.check(None, review);
+    }
+
+    /// It has not held, since it would have retired. If nothing ever asked whether it has, it checked nothing.
+    fn finish(&mut self, review: &mut Review<'_>) {
+        let Watched { condition, unused_since, .. } = &*self.0.borrow();
+        if let Some(location) = unused_since.clone().filter(|_| !review.view.leaves_nodes_out()) {
+            let message = format!(
+                "{} never held, and nothing waited for its watch, which is not `optional`",
+                condition.inner.describe()
+            );
+            review.fail_with(failure("checks-complete", "a watch was never waited for", message, location));
+        }
     }
 }
 
@@ -72,7 +98,8 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     type Output = T;
 
     fn check(&mut self, _: Option<&Seen<'_, E>>, view: View<'_>) -> Option<T> {
-        let watched = self.0.borrow();
+        let watched = &mut *self.0.borrow_mut();
+        watched.unused_since = None;
         let (output, position) = watched.result.as_ref()?;
         (*position <= view.position()).then(|| output.clone())
     }
@@ -108,6 +135,7 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
     }
 
     fn flaw(&self, view: View<'_>) -> Option<Flaw> {
+        self.0.borrow_mut().unused_since = None;
         self.0.borrow().condition.inner.flaw(view)
     }
 
@@ -118,8 +146,13 @@ impl<E: 'static, T: Clone + 'static> Condition<E> for Watch<E, T> {
 
 impl<L: Launch> Sim<L> {
     /// Starts watching for a condition without letting time pass, so that a later wait cannot miss it.
+    ///
+    /// If the condition never holds, and no wait or window ever takes the watch, the run fails, unless it is [`optional`](Watch::optional).
+    #[track_caller]
     pub fn watch<C: Condition<L::Event>>(&mut self, condition: C) -> Watch<L::Event, C::Output> {
-        self.add_watch(condition, false)
+        let watch = self.add_watch(condition, false);
+        watch.0.borrow_mut().unused_since = Some(std::panic::Location::caller().into());
+        watch
     }
 
     pub(super) fn add_watch<C: Condition<L::Event>>(
@@ -132,8 +165,8 @@ impl<L: Launch> Sim<L> {
             condition: Alarmed::new(condition),
             result: None,
             judged_at: 0,
-            // A search must know which events can really matter to a wait.
-            is_wait: is_wait && self.world.recorder.is_none(),
+            is_wait,
+            unused_since: None,
         })));
         self.add_check(watch.clone(), self.used_up, || watch.0.borrow().result.is_some());
         watch

@@ -198,9 +198,11 @@ impl<E: Message> Guard<E> {
         review.log(&self.name, RecordKind::WindowOpen);
         self.check(None, review);
         if self.has_old_opener {
-            for value in review.view.values_replaced_in_turn() {
-                self.check(Some(&value), review);
-            }
+            let replaced: Vec<_> = review.view.values_replaced_in_turn().collect();
+            // A condition on the whole state ignores the event and reads the view, so that must have them too.
+            let rewind = review.view.rewind(review.view.position());
+            rewind.show_past(now);
+            replaced.iter().for_each(|value| self.check(Some(value), review));
         }
     }
 

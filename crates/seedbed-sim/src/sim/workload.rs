@@ -23,7 +23,7 @@ impl<L: Launch> Sim<L> {
 
     /// Lets the strategy use exactly these faults from now on.
     pub fn allow(&mut self, faults: Faults) {
-        self.world.allow(faults);
+        self.act(|world| world.allow(faults));
     }
 
     /// Allows no new faults. Those under way end within the [longest fault](Self::set_longest_fault).
@@ -43,6 +43,7 @@ impl<L: Launch> Sim<L> {
     pub fn prompter(&mut self, prompter: impl Prompter<L>) {
         self.world.scheduler.has_prompter = true;
         self.prompting.prompter = Some(Box::new(prompter));
+        self.prompting.is_closure = false;
     }
 
     /// Lets the strategy make the workload, and allows [`Faults::PROMPT`]. Whenever it wants a node to contact a peer,
@@ -53,6 +54,7 @@ impl<L: Launch> Sim<L> {
         C: Into<Option<L::Command>>,
     {
         self.prompter(FromClosure(command));
+        self.prompting.is_closure = true;
         self.allow(self.world.scheduler.allowance.faults | Faults::PROMPT);
     }
 

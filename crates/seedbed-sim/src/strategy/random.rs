@@ -76,7 +76,7 @@ impl Strategy for Random {
     }
 
     fn on_wake(&mut self, view: &dyn RunView, moves: &mut Vec<Move>) {
-        let until = self.ticks.next(view.now(), moves);
+        let until = self.ticks.next(view, moves);
         self.outages.draw(view, until, |_| &self.rates.gaps, moves);
     }
 }

@@ -1,26 +1,39 @@
 //! A strategy's regular wakes.
 
-use super::Move;
+use super::{Move, RunView};
+use crate::Faults;
 use seedbed_format::VirtualTime;
 use std::time::Duration;
 
+/// The faults that strike only when a node does something, and so need no wake.
+const PROVOKED: Faults = Faults::DROP
+    .union(Faults::DUPLICATE)
+    .union(Faults::REORDER)
+    .union(Faults::DELAY)
+    .union(Faults::DAMAGE)
+    .union(Faults::SPOOF)
+    .union(Faults::MISDELIVER)
+    .union(Faults::PREEMPT);
+
 pub(super) struct Ticks {
     period: Duration,
-    next: VirtualTime,
+    /// The latest wake that has been asked for.
+    asked: VirtualTime,
 }
 
 impl Ticks {
     pub fn every(period: Duration) -> Self {
-        Self { period, next: VirtualTime::ZERO }
+        Self { period, asked: VirtualTime::ZERO }
     }
 
-    /// The time of the next tick. If the last one has come, this asks for another. The simulator also wakes a
-    /// strategy between ticks, when the scenario allows new faults.
-    pub fn next(&mut self, now: VirtualTime, moves: &mut Vec<Move>) -> VirtualTime {
-        if now >= self.next {
-            self.next = now + self.period;
-            moves.push(Move::Wake(self.next));
+    /// The time of the next tick. It asks for a wake then only if an allowed fault needs one, so an idle run costs
+    /// nothing. The simulator wakes a strategy when the scenario allows new faults.
+    pub fn next(&mut self, view: &dyn RunView, moves: &mut Vec<Move>) -> VirtualTime {
+        let next = VirtualTime((view.now().0 + 1).next_multiple_of(self.period.as_nanos() as u64));
+        if next > self.asked && !PROVOKED.contains(view.allowed()) {
+            self.asked = next;
+            moves.push(Move::Wake(next));
         }
-        self.next
+        next
     }
 }

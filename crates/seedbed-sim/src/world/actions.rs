@@ -16,6 +16,10 @@ pub(crate) trait Prompts {
     fn invent(&self, world: &World, prompt: &Prompt, draw: u64) -> Option<Vec<u8>>;
     /// The encoded command, or `None` if the prompt makes no sense now.
     fn command(&self, world: &World, prompt: &Prompt) -> Option<Vec<u8>>;
+    /// Whether a prompt that gave no command is a decision all the same. If it `is_new`, this marks it as one.
+    fn keeps_skipped(&self, _prompt: &mut Prompt, _is_new: bool) -> bool {
+        false
+    }
     /// Whether `event`, which a prompt was to stand in for, has happened anyway and led to a request to `peer`.
     fn happened(&self, event: EventId, peer: Option<NodeId>) -> bool;
 }
@@ -23,7 +27,7 @@ pub(crate) trait Prompts {
 impl World {
     /// Declares a node. One that the schedule leaves out has no program.
     pub fn add_node(&mut self, name: String, removable: bool, program: Option<Program>) -> NodeId {
-        let node = self.nodes.add(name, program.is_some(), removable, self.timeline.root());
+        let node = self.nodes.add(name, program.is_some(), removable, &self.timeline);
         self.routes.add_node();
         if let (Some(recorder), Some(program)) = (&mut self.recorder, &program) {
             recorder.note_program(node, program);
@@ -56,18 +60,22 @@ impl World {
     fn end_process(&mut self, node: NodeId, waiting: VecDeque<Waiting>) {
         self.turns.processes.crash(node);
         self.record_crash(node);
+        let mut commands = Vec::new();
         for unfinished in self.turns.interrupt(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {
             match unfinished {
                 Waiting::RestOfTurn(turn) => self.free_input(turn.input()),
                 Waiting::Datagram(slot) => self.network.lose(slot, Loss::Down, false, &mut self.timeline),
+                Waiting::Command { id, .. } => commands.push(id),
                 Waiting::PortClosed(..)
                 | Waiting::Timer(..)
                 | Waiting::EndOfStall(_)
                 | Waiting::Synced { .. }
-                | Waiting::Command { .. }
                 | Waiting::Signal(..) => {}
             }
         }
+        commands
+            .into_iter()
+            .for_each(|id| self.timeline.record(id, None, node, false, RecordKind::CommandLost));
     }
 
     /// Stops a node, even in the middle of its turn, until the scenario resumes or crashes it.
@@ -98,14 +106,20 @@ impl World {
             }
         }
         let (id, now) = (step.id, self.now());
+        let is_declared = matches!(admitted.source, StepSource::Declared | StepSource::Unlisted);
         match step.action {
-            Action::Prompt(ref prompt) if self.nodes.is_running(prompt.node) => {
+            Action::Prompt(ref mut prompt) if self.nodes.is_running(prompt.node) => {
                 let cause = match step.when {
                     Trigger::InPlaceOf { event, .. } if prompts.happened(event, prompt.peer) => return,
                     Trigger::InPlaceOf { event, .. } => event,
                     _ => id,
                 };
-                let Some(command) = prompts.command(self, prompt) else { return };
+                let Some(command) = prompts.command(self, prompt) else {
+                    if prompts.keeps_skipped(prompt, matches!(admitted.source, StepSource::Invented(_))) {
+                        self.scheduler.record_step(admitted);
+                    }
+                    return;
+                };
                 let node = prompt.node;
                 // Recorded first, since the node's sends may add decisions of their own.
                 self.scheduler.record_step(admitted);
@@ -142,13 +156,14 @@ impl World {
                 self.disturb_disk(node, id, fault, duration, true);
             }
             Action::Impair { node, impairment, duration }
-                if self.nodes.get(node.index()).is_some_and(|node| node.present) =>
+                if self.nodes.get(node.index()).is_some_and(|node| node.present)
+                    && (is_declared || self.impairments.would_add(node, impairment)) =>
             {
                 let lasts = match duration {
-                    Some(duration) => Lasts::Until(now + duration),
-                    None if matches!(admitted.source, StepSource::Declared | StepSource::Unlisted) => {
-                        Lasts::Until(VirtualTime::NEVER)
+                    _ if is_declared => {
+                        Lasts::Declared(duration.map_or(VirtualTime::NEVER, |length| now + length))
                     }
+                    Some(duration) => Lasts::Until(now + duration),
                     None => Lasts::WhileAllowed,
                 };
                 self.impairments.begin(node, id, impairment, lasts, &mut self.timeline);

@@ -19,7 +19,9 @@ pub(crate) struct Exits {
 impl World {
     /// Gives a node a signal: at once, when it resumes, or never if it is down.
     pub fn signal(&mut self, node: NodeId, id: EventId, signal: Signal) {
-        if self.nodes[node.index()].up && !self.nodes.keep_if_paused(node, || Waiting::Signal(id, signal)) {
+        if self.nodes[node.index()].up
+            && !self.nodes.keep_if_paused(node, self.now(), || Waiting::Signal(id, signal))
+        {
             self.nodes.note_signal(node);
             self.timeline.record(id, None, node, false, RecordKind::Signal(signal));
             self.start_turn(node, id, InputKind::Signal(signal));

@@ -11,7 +11,7 @@ use crate::queue::{Due, Task};
 use crate::record::RecordKind;
 use crate::strategy::HandledEvent;
 use crate::turn::{Boot, Effect, Turn};
-use crate::{ClosedPort, Conditions, Datagram, Input, Loss, address};
+use crate::{ClosedPort, Conditions, Datagram, Faults, Input, Loss, address};
 use seedbed_format::{EventId, NodeId};
 
 impl World {
@@ -29,8 +29,9 @@ impl World {
     #[inline]
     pub fn arrive(&mut self, slot: u32) {
         let loss = match self.network.arrive(slot, &self.routes, &self.impairments, self.timeline.now()) {
-            Ok(to) if self.nodes[to.index()].up => return self.deliver(slot, to),
-            Ok(_) => Loss::Down,
+            Ok(to) if !self.nodes[to.index()].up => Loss::Down,
+            Ok(_) if self.network.flight(slot).is_orphan => Loss::Dropped,
+            Ok(to) => return self.deliver(slot, to),
             Err(loss) => loss,
         };
         self.network.lose(slot, loss, false, &mut self.timeline);
@@ -39,7 +40,7 @@ impl World {
     /// Offers a datagram to a node that is up. Only the node knows whether anything in it receives on that port.
     #[inline]
     fn deliver(&mut self, slot: u32, to: NodeId) {
-        if self.nodes.keep_if_paused(to, || Waiting::Datagram(slot)) {
+        if self.nodes.keep_if_paused(to, self.now(), || Waiting::Datagram(slot)) {
             return;
         }
         let handled =
@@ -63,7 +64,7 @@ impl World {
         let Some(&Timer { id, cause, token, peer, .. }) = self.nodes.timers().due(due, node, number) else {
             return;
         };
-        if !self.nodes.keep_if_paused(node, || Waiting::Timer(due, number)) {
+        if !self.nodes.keep_if_paused(node, self.now(), || Waiting::Timer(due, number)) {
             self.nodes.remove_timer(node, number);
             self.timeline.record(id, Some(cause), node, false, RecordKind::Timer(token, peer));
             self.start_turn(node, id, InputKind::Timer(token, peer));
@@ -81,7 +82,7 @@ impl World {
     }
 
     fn report_sync(&mut self, node: NodeId, id: EventId, token: u64, has_failed: bool) {
-        if !self.nodes.keep_if_paused(node, || Waiting::Synced { id, token, has_failed }) {
+        if !self.nodes.keep_if_paused(node, self.now(), || Waiting::Synced { id, token, has_failed }) {
             let (kind, input) = match has_failed {
                 false => (RecordKind::Synced(token), InputKind::Synced(token)),
                 true => (RecordKind::SyncFailed(token), InputKind::SyncFailed(token)),
@@ -92,7 +93,8 @@ impl World {
     }
 
     pub(super) fn report_closed_port(&mut self, node: NodeId, id: EventId, closed: ClosedPort) {
-        if self.nodes[node.index()].up && !self.nodes.keep_if_paused(node, || Waiting::PortClosed(id, closed))
+        if self.nodes[node.index()].up
+            && !self.nodes.keep_if_paused(node, self.now(), || Waiting::PortClosed(id, closed))
         {
             self.timeline.record(id, None, node, false, RecordKind::PortClosed(closed.destination.into()));
             self.start_turn(node, id, InputKind::PortClosed(closed));
@@ -102,7 +104,10 @@ impl World {
     /// Gives a node the scenario's command: at once, when it resumes, or never if it is down.
     pub fn command(&mut self, node: NodeId, id: EventId, bytes: &[u8]) {
         let waiting = || Waiting::Command { id, bytes: bytes.into() };
-        if self.nodes[node.index()].up && !self.nodes.keep_if_paused(node, waiting) {
+        let state = &self.nodes[node.index()];
+        if state.present && !state.up {
+            self.timeline.record(id, None, node, false, RecordKind::CommandLost);
+        } else if state.up && !self.nodes.keep_if_paused(node, self.now(), waiting) {
             self.give_command(node, id, id, bytes, false);
         }
     }
@@ -247,7 +252,9 @@ impl World {
                 // Only the node itself sees its address in the mapped form.
                 let source = if routes.address(node).is_ipv6() { address::unmapped(source) } else { source };
                 let mut datagram = Datagram { from: node, to, source, destination, label, length, sent: now };
-                let mapping_ends = impairments.translate_source(&mut datagram);
+                let spared =
+                    if impairments.are_any() { network.spared_for(&datagram) } else { Faults::empty() };
+                let mapping_ends = impairments.translate_source(&mut datagram, spared);
                 let slot = network.start_flight(id, cause, datagram, payload, timeline);
                 if wants_errors {
                     network.report_errors(slot, source.port());
@@ -261,14 +268,14 @@ impl World {
             Effect::SetTimer { number, deadline, token, peer } => {
                 let peer = peer.and_then(|peer| routes.owner(peer));
                 let id = turns.next_id(cause, Branch::Timer, peer);
-                nodes.set_timer(
-                    node,
-                    number,
-                    Timer { id, cause, peer, deadline: deadline.max(now), token },
-                    timeline,
-                );
-                if self.recorder.is_some() {
-                    self.record_timer(node, id, deadline);
+                let timer = Timer { id, cause, peer, deadline, token };
+                if nodes.set_overdue_timer(node, number, timer, now) {
+                    self.record_overdue_timer(node);
+                } else {
+                    nodes.set_timer(node, number, Timer { deadline: deadline.max(now), ..timer }, timeline);
+                    if self.recorder.is_some() {
+                        self.record_timer(node, id, deadline);
+                    }
                 }
             }
             Effect::CancelTimer(number) => nodes.remove_timer(node, number),

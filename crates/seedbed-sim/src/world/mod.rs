@@ -28,7 +28,7 @@ mod turns;
 pub(crate) use actions::Prompts;
 pub(crate) use impairments::Lasts;
 pub(crate) use network::Treatment;
-pub(crate) use nodes::Status;
+pub(crate) use nodes::{NodeState, Status};
 pub(crate) use search::{Basis, Source};
 
 pub use bounds::Bounds;

@@ -55,6 +55,8 @@ impl World {
         self.crash(node, id, downtime.is_some());
         if let Some(downtime) = downtime {
             self.nodes.boot_at(self.now() + downtime, node, follow(id, Branch::End, 0), &mut self.timeline);
+        } else {
+            self.nodes.note_down_by_script(node);
         }
     }
 }

@@ -73,7 +73,7 @@ impl World {
     /// Lets a stalled thread carry on, unless its node has crashed since.
     pub(super) fn end_stall(&mut self, node: NodeId, id: EventId) {
         let Some(place) = self.nodes.stalled(node).iter().position(|thread| thread.id == id) else { return };
-        if self.nodes.keep_if_paused(node, || Waiting::EndOfStall(id)) {
+        if self.nodes.keep_if_paused(node, self.now(), || Waiting::EndOfStall(id)) {
             return;
         }
         let StalledThread { number, name, cause, effect_ids, .. } = self.nodes.stalled(node).remove(place);

@@ -159,7 +159,7 @@ fn only_a_mapped_node_sees_mapped_addresses() {
         let plain = sim.view().address(bob);
         sim.map_address(bob);
         sim.restart(bob);
-        assert!(sim.view().address(bob).is_ipv6());
+        assert_eq!(sim.view().address(bob), plain);
         assert_eq!(public_address(sim, bob, ada)?, plain);
         assert!(public_address(sim, ada, bob)?.is_ipv6());
         Ok(())

@@ -217,3 +217,54 @@ fn nodes_do_not_agree_while_one_of_them_has_yet_to_be_declared() {
     });
     assert_eq!(failure.cause, "the deadline passed");
 }
+
+#[test]
+fn an_opener_has_no_break_where_one_node_or_half_takes_over_from_another() {
+    fn hand_over(sim: &mut Sim<Puppet>) {
+        commands(sim, "+a");
+        sim.command(NodeId(1), Command::Show(vec![true]));
+        sim.command(ADA, Command::Show(vec![false]));
+        commands(sim, ".");
+    }
+    let cause = verdict!(sim, hand_over(sim), sim.never("a sum", added()).after(raised(), secs(1)));
+    assert_eq!(cause.as_deref(), Some("it happened"));
+    let cause = verdict!(sim, hand_over(sim), {
+        sim.never("a sum", added()).after(raised().on(ADA).or(raised().on(NodeId(1))), secs(1))
+    });
+    assert_eq!(cause.as_deref(), Some("it happened"));
+}
+
+#[test]
+fn the_state_at_an_opener_has_the_value_that_its_turn_replaced() {
+    let cause = verdict!(sim, sim.command(ADA, Command::Show(vec![true])), {
+        let is_lowered = state("lowered", |view| view.published(ADA, "alarm") == Some(false));
+        sim.never("lowered", is_lowered).after(Commanded, secs(1))
+    });
+    assert_eq!(cause.as_deref(), Some("it happened"));
+}
+
+#[test]
+fn the_past_has_no_node_that_was_declared_later() {
+    fn join(sim: &mut Sim<Puppet>) {
+        add_and_set(sim, &[(10, true)]);
+        sim.start("cyd", ());
+    }
+    let cause = verdict!(sim, join(sim), {
+        let is_down = |_| state("down", |view| view.nodes().any(|node| !view.is_up(node)));
+        sim.after_each("one goes down", added(), is_down).within(millis(50))
+    });
+    assert!(cause.is_some());
+}
+
+#[test]
+fn a_gate_held_in_the_past_what_it_has_since_released() {
+    passes(|sim| {
+        let (_, bob) = pair(sim);
+        let gate = sim.hold(seedbed_sim::Packets::any());
+        commands(sim, "a");
+        sim.command(ADA, Command::Send(sim.view().address(bob), 1));
+        sim.release(gate);
+        sim.after_each("held", added(), move |_| gate.holds_from([ADA])).within(millis(50));
+        Ok(())
+    });
+}

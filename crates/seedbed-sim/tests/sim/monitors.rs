@@ -84,8 +84,8 @@ fn an_alarm_that_repeats_prolongs_the_run_once() {
 fn a_watch_does_not_prolong_the_run() {
     passes_at(secs(1), |sim| {
         pair(sim);
-        let _watch = sim.watch(lowered().lasting(secs(10)));
-        sim.run_for(secs(1))
+        let watch = sim.watch(lowered().lasting(secs(10)));
+        sim.wait(watch).at_most(secs(1)).map(drop)
     });
 }
 

@@ -214,7 +214,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
     pub fn request(&mut self, node: NodeId, peer: NodeId, query: Query) -> PendingRequest {
         let (ticket, to, view) = (self.ticket(), self.record(peer), self.view());
         let description = format!("the end of {}'s request to {}", view.name(node), view.name(peer));
-        let pending = self.watch(Ticketed::<RequestId>::new(description, node, ticket));
+        let pending = self.watch(Ticketed::<RequestId>::new(description, node, ticket)).optional();
         self.command(node, Command::Request { ticket, to, query });
         PendingRequest(pending)
     }
@@ -233,7 +233,7 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
     pub fn look_up(&mut self, node: NodeId, target: PeerId) -> Watch<Event, RecordTags> {
         let ticket = self.ticket();
         let description = format!("the end of {}'s lookup", self.view().name(node));
-        let pending = self.watch(Ticketed::<LookupId>::new(description, node, ticket));
+        let pending = self.watch(Ticketed::<LookupId>::new(description, node, ticket)).optional();
         self.command(node, Command::Lookup { ticket, target });
         pending
     }

@@ -1,6 +1,6 @@
 //! What a search reports, and what becomes of its failures.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use seedbed::prelude::*;
@@ -10,7 +10,7 @@ use seedbed_format::{Attempt, Choices, Run, RunOutcome, Strategy, Trace, Which};
 use seedbed_runner::{Error, Options, Search};
 
 use crate::coverage::letters;
-use crate::node::{Act, Command, Letter, Scribe, history, note, start};
+use crate::node::{Act, Command, Event, Letter, Scribe, history, note, start};
 use crate::{outcome, outcomes, run, runner, runner_with};
 
 #[seedbed::scenario(params(wrong = "", attempts = 1000))]
@@ -168,4 +168,43 @@ fn a_search_is_not_charged_for_the_time_in_which_it_does_not_run() {
     // The alarm comes after an early attempt, and holds the search up as a frozen machine would.
     let judged = runner.try_run_with_alarm(&run, |_| std::thread::sleep(limit + millis(100))).unwrap();
     assert!(judged.verdict.coverage.search.unwrap().is_complete());
+}
+
+/// Makes a map at each event that it is shown, as a condition does that decodes one. That moves the order of later maps.
+struct MakesMaps;
+
+impl Condition<Event> for MakesMaps {
+    type Output = ();
+
+    fn check(&mut self, _: Option<&seedbed::Seen<'_, Event>>, _: seedbed::View<'_>) -> Option<()> {
+        std::hint::black_box(HashSet::<u8>::new());
+        None
+    }
+
+    fn describe(&self) -> String {
+        "nothing".into()
+    }
+
+    fn interests(&self) -> Vec<seedbed::Interest> {
+        Vec::new()
+    }
+}
+
+#[seedbed::scenario]
+fn map_after_a_wait(sim: &mut Sim<Scribe>) -> Outcome {
+    let ada = start(sim, [('!', Act::Set(10, 't'))]);
+    sim.command(ada, Command::Handle('!'));
+    sim.wait(MakesMaps).at_most(secs(1))?;
+    HashSet::<char>::from_iter('a'..='z')
+        .into_iter()
+        .for_each(|name| sim.command(ada, Command::Handle(name)));
+    Ok(())
+}
+
+#[test]
+fn an_attempt_shows_a_wait_the_same_events_as_its_repeat() {
+    let run = run("map_after_a_wait", &[]);
+    let attempts = [Attempt::of_search(run.clone(), Vec::new()), Attempt::new(run, Choices::Strategy)];
+    let [searched, repeated] = attempts.map(|attempt| runner().attempt(&attempt, drop).unwrap().log_hash);
+    assert_eq!(searched, repeated);
 }

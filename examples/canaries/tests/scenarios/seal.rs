@@ -129,9 +129,9 @@ fn each_escape_fails_at_its_line_and_replays() {
         ("deadlock", "blocked on a lock, channel or thread", ".lock()"),
         ("abort", "aborted the process", "process::abort"),
         ("exit-zero", "exited the process", "process::exit"),
-        ("stack-overflow", "overflowed its stack", ""),
-        ("bad-pointer", "touched invalid memory", "read_volatile"),
-        ("bad-call", "touched invalid memory", "wild()"),
+        ("stack-overflow", "overflowed its stack [in `recurse`]", ""),
+        ("bad-pointer", "touched invalid memory [in `bad_pointer`]", "read_volatile"),
+        ("bad-call", "touched invalid memory [in `bad_call`]", "wild()"),
     ];
     let mut runner = runner();
     for (case, deed, code) in escapes {

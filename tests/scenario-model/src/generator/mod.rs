@@ -13,13 +13,32 @@ use crate::script::*;
 
 /// The script of this seed.
 pub fn generate(seed: u64) -> Script {
-    draw(seed, &[WRITERS, further::WRITERS].concat())
+    let mut script = draw(seed, &[WRITERS, further::WRITERS].concat());
+    if !seed.is_multiple_of(8) {
+        spare_nodes_that_are_down(&mut script);
+    }
+    script
+}
+
+/// Replaces each command to a node that the script has taken down, since it would end the script there.
+fn spare_nodes_that_are_down(script: &mut Script) {
+    let mut down = std::collections::BTreeSet::new();
+    for line in &mut script.lines {
+        match *line {
+            Line::Crash(node) | Line::Wipe(node) | Line::Relocate(node) => _ = down.insert(node),
+            Line::Restart(node) => _ = down.remove(&node),
+            Line::Command(node, _) if down.contains(&node) => *line = Line::Look,
+            _ => {}
+        }
+    }
 }
 
 /// The script of this seed with only the basic kinds of line. Those kinds are fixed, so a seed that once showed a bug keeps
 /// its script.
 pub fn generate_basic(seed: u64) -> Script {
-    draw(seed, WRITERS)
+    let mut script = draw(seed, WRITERS);
+    spare_nodes_that_are_down(&mut script);
+    script
 }
 
 fn draw(seed: u64, writers: &[(u32, Writer)]) -> Script {

@@ -1,10 +1,13 @@
 //! What each line of a script does: the section "Actions" of `docs/order.md`.
 
+use seedbed_format::log::What;
+
 use super::links::Quality;
+use super::log::Predicted;
 use super::nodes::{BOOT_GAP, Pauser};
 use super::time::Due;
 use super::turns::Input;
-use super::{Model, Outcome, Stop};
+use super::{Failure, Model, Outcome, Stop};
 use crate::notes::{Look, NodeLook, marker, note};
 use crate::puppet::Act;
 use crate::script::{Line, Node, Script, check_name};
@@ -22,6 +25,7 @@ impl Model<'_> {
         for (index, line) in script.lines.iter().enumerate() {
             self.line = index;
             self.log_held(Some(marker(index)))?;
+            self.checks.unused_watches.retain(|name, _| !line.uses(*name));
             self.play_line(line)?;
         }
         self.log_held(Some(marker(script.lines.len())))?;
@@ -109,13 +113,28 @@ impl Model<'_> {
     }
 
     fn command(&mut self, node: Node, acts: &[Act]) -> Outcome {
+        if self.is_down_by_script(node) {
+            return self.fail(self.incomplete(self.line));
+        }
         self.catch_up()?;
         self.boot_if_due(node)?;
         if self.node(node).is_up() {
             self.give(node, Input::Command { acts: acts.to_vec(), prompt: None })?;
             self.finish_turn()?;
+        } else if self.node(node).present {
+            self.log(Predicted::at(node, What::CommandLost))?;
         }
         Ok(())
+    }
+
+    pub(super) fn is_down_by_script(&self, node: Node) -> bool {
+        let node = self.node(node);
+        node.present && !node.is_up() && node.was_crashed_by_script
+    }
+
+    /// The failure for something that this line left undone.
+    pub(super) fn incomplete(&self, line: usize) -> Failure {
+        Failure { line, check: Some("checks-complete".into()), cause: None }
     }
 
     fn restart(&mut self, node: Node) -> Outcome {

@@ -23,6 +23,8 @@ pub struct Checks {
     pub observers: Vec<Observer>,
     /// The condition of each watch, and the time of its line.
     pub watched: BTreeMap<Name, (Condition, Nanos)>,
+    /// The line of each watch that no later line has used.
+    pub unused_watches: BTreeMap<Name, usize>,
     /// Whether the scenario has returned.
     pub has_returned: bool,
     /// Whether a failure ended it instead.
@@ -191,6 +193,7 @@ impl Model<'_> {
     }
 
     pub(super) fn add_watch(&mut self, name: Name, condition: &Condition) -> Outcome {
+        self.checks.unused_watches.insert(name, self.line);
         self.checks.watched.insert(name, (condition.clone(), self.now));
         self.add_observer(Observer::Watch(Some(name), Tracker::new(self, condition, Start::Line)))
     }
@@ -278,7 +281,8 @@ impl Model<'_> {
                 self.checks.observers.iter().filter_map(Observer::needs_run_until).fold(self.now, Nanos::max);
             if !self.step(Limit::Before(end))? {
                 self.close_remaining_windows()?;
-                return self.check_gates_caught();
+                self.check_gates_caught()?;
+                return self.check_commands_given();
             }
         }
     }

@@ -23,6 +23,7 @@ pub struct Commands {
 /// The moment of a command.
 #[derive(Clone, Debug)]
 pub struct Moment {
+    line: usize,
     node: Node,
     acts: Vec<Act>,
     /// The id of its decision, unless it comes at the start of its span.
@@ -56,7 +57,7 @@ impl Model<'_> {
         let time = earliest + recorded.map_or(0, |(.., delay)| delay.as_nanos() as Nanos);
         self.require(time <= latest, "a command's moment should lie in its span")?;
         let decision = recorded.map(|(_, id, _)| id);
-        self.queue.add_at(time, Due::Moment(Moment { node, acts: acts.to_vec(), decision }));
+        self.queue.add_at(time, Due::Moment(Moment { line: self.line, node, acts: acts.to_vec(), decision }));
         Ok(())
     }
 
@@ -69,6 +70,14 @@ impl Model<'_> {
             self.step(Limit::Before(Nanos::MAX / 2))?;
         }
         self.finish_turn()
+    }
+
+    pub(super) fn check_commands_given(&mut self) -> Outcome {
+        let is_kept = |node| self.is_down_by_script(node) || self.node(node).paused == Some(Pauser::Scenario);
+        match self.commands.overdue.iter().find(|moment| is_kept(moment.node)) {
+            Some(moment) => self.fail(self.incomplete(moment.line)),
+            None => Ok(()),
+        }
     }
 
     fn will_run(&self, node: Node) -> bool {

@@ -119,6 +119,11 @@ pub fn in_scope(scope: &Scope, node: Node) -> bool {
     scope.as_ref().is_none_or(|nodes| nodes.contains(&node))
 }
 
+/// The first position from which something stands without a break until `end`, or else `end`.
+fn unbroken_since(end: usize, stands: impl Fn(usize) -> bool) -> usize {
+    (0..=end).rev().take_while(|&position| stands(position)).last().unwrap_or(end)
+}
+
 impl Tracker {
     pub fn new(model: &Model, condition: &Condition, start: Start) -> Self {
         let part = |condition: &Condition, only| Part::new(model, condition, only, start);
@@ -149,7 +154,9 @@ impl Tracker {
             if let ([one, other], true) = (&self.parts[..], self.are_alternatives) {
                 let first = one.sight.clone().map(Box::new).map(Sight::First);
                 if let Some(sight) = first.or(other.sight.clone().map(Box::new).map(Sight::Second)) {
-                    return Some(self.met(sight));
+                    let met = self.met(sight);
+                    let stands = |position| self.parts.iter().any(|part| part.stands(model, position));
+                    return Some(Met { since: unbroken_since(met.since, stands), ..met });
                 }
             }
             let sights: Option<Vec<_>> = self.parts.iter().map(|part| part.sight.clone()).collect();
@@ -288,11 +295,23 @@ impl Part {
         if self.sight.is_none() && sight.is_some() {
             self.sight = sight;
             self.since = match &self.condition {
-                Condition::Published(_) => *self.high_from.values().min().expect("a value is high"),
+                Condition::Published(_) => {
+                    let since = *self.high_from.values().min().expect("a value is high");
+                    unbroken_since(since, |position| self.stands(model, position))
+                }
                 Condition::Watch(watch) => model.watch_result(*watch).expect("it has been met").since,
                 _ => position,
             };
         }
+    }
+
+    /// Whether some node's value after this many facts is enough for it.
+    fn stands(&self, model: &Model, position: usize) -> bool {
+        let Condition::Published(state) = &self.condition else { return false };
+        let counts =
+            |node: &Node| in_scope(&state.scope, *node) && self.only.is_none_or(|only| only == *node);
+        let is_high = |node| model.published(node, state.name, position) >= Some(state.least);
+        state.lasting.unwrap_or(0) == 0 && model.present_nodes().filter(counts).any(is_high)
     }
 
     fn read(&mut self, model: &Model, position: usize) {

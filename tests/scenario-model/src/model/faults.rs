@@ -319,6 +319,12 @@ impl Model<'_> {
                 "on an ordered link, a dropped datagram has no copy",
             )?;
         } else if retimed {
+            let (link, due) =
+                (self.network.flights[flight].link(), self.network.flights[flight].bounds.latest);
+            if self.keeps_order(flight) && due > self.now + self.quality(link).greatest {
+                let until = self.network.held_up_until.entry(link).or_default();
+                *until = due.max(*until);
+            }
             self.fly_on_link(flight, self.keeps_order(flight));
         } else {
             self.fly_at_base_latency(flight);

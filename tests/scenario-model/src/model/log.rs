@@ -59,6 +59,7 @@ fn is_shown_to_monitors(what: &What) -> bool {
             | What::CheckFailed(_)
             | What::Kept { .. }
             | What::Order(_)
+            | What::CommandLost
             | What::Choice(_)
     )
 }

@@ -33,6 +33,9 @@ pub struct Flight {
     pub arrived: bool,
     /// Whether the scenario released it.
     pub released: bool,
+    is_lost: bool,
+    /// For a strategy's copy on a link that keeps order, the flight without which it does not arrive.
+    original: Option<usize>,
 }
 
 impl Flight {
@@ -48,6 +51,9 @@ pub struct Network {
     pub flights: Vec<Flight>,
     /// For each link, the latest flight that later ones may not overtake.
     pub last_in_order: BTreeMap<(Node, Node), usize>,
+    /// For each link, the latest of those that is spared delays, and when the last that a fault has delayed is due.
+    last_spared: BTreeMap<(Node, Node), usize>,
+    pub held_up_until: BTreeMap<(Node, Node), Nanos>,
     /// For each link and latency, the latest flight that a gate delayed.
     pub last_delayed: BTreeMap<((Node, Node), Nanos), usize>,
     /// The open cuts, oldest first, each with its id and whether the schedule made it.
@@ -118,6 +124,8 @@ impl Model<'_> {
             behind: Vec::new(),
             arrived: false,
             released: false,
+            is_lost: false,
+            original: None,
         })?;
         if !self.pass_gates(flight)? && !self.lose_on_link(flight)? {
             self.apply_fates(flight)?;
@@ -137,7 +145,11 @@ impl Model<'_> {
         let flight = self.network.flights[original].clone();
         let entry = Predicted::at(flight.datagram.from.0, What::Duplicate(flight.datagram));
         let id = self.log(entry.caused_by(flight.id).decided(decided))?;
-        self.add_flight(Flight { id, bounds: self.base_arrival(flight.link()), behind: Vec::new(), ..flight })
+        let (bounds, original) = (
+            self.base_arrival(flight.link()),
+            Some(original).filter(|_| decided && self.keeps_order(original)),
+        );
+        self.add_flight(Flight { id, bounds, behind: Vec::new(), original, ..flight })
     }
 
     /// Logs what a gate or the schedule does to a datagram as it is sent.
@@ -169,8 +181,9 @@ impl Model<'_> {
     /// Puts a flight behind the others on its link, if that keeps order.
     pub(super) fn stay_behind(&mut self, flight: usize) {
         if self.keeps_order(flight) {
-            let ahead = self.network.last_in_order.get(&self.network.flights[flight].link()).copied();
-            self.network.flights[flight].behind.extend(ahead);
+            let Network { flights, last_in_order, last_spared, .. } = &mut self.network;
+            let link = flights[flight].link();
+            flights[flight].behind.extend(last_in_order.get(&link).into_iter().chain(last_spared.get(&link)));
         }
     }
 
@@ -182,8 +195,14 @@ impl Model<'_> {
     /// Sends a flight on its way. If it is `in_order`, it neither overtakes nor is overtaken by others that are.
     pub(super) fn fly_on_link(&mut self, flight: usize, in_order: bool) {
         if in_order {
-            let ahead = self.network.last_in_order.insert(self.network.flights[flight].link(), flight);
-            self.network.flights[flight].behind.extend(ahead);
+            let is_spared = self.is_spared(flight, Fault::Delay);
+            let Network { flights, last_in_order, last_spared, held_up_until, .. } = &mut self.network;
+            let link = flights[flight].link();
+            flights[flight].behind.extend(last_spared.get(&link));
+            if !(is_spared && held_up_until.get(&link).is_some_and(|until| *until > self.now)) {
+                flights[flight].behind.extend(last_in_order.insert(link, flight));
+            }
+            last_spared.extend(is_spared.then_some((link, flight)));
         }
         self.fly(flight);
     }
@@ -218,6 +237,8 @@ impl Model<'_> {
             Some(Loss::Unreachable)
         } else if !self.node(to).is_up() {
             Some(Loss::Down)
+        } else if flight.original.is_some_and(|original| self.network.flights[original].is_lost) {
+            Some(Loss::Dropped)
         } else {
             None
         }
@@ -238,6 +259,7 @@ impl Model<'_> {
     }
 
     pub(super) fn lose(&mut self, flight: usize, loss: Loss) -> Outcome {
+        self.network.flights[flight].is_lost = true;
         let datagram = self.as_arrived(flight);
         let entry = self.at_receiver(datagram, What::Drop(datagram, loss));
         self.log(entry.with_id(self.network.flights[flight].id)).map(drop)

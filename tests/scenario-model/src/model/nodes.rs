@@ -6,7 +6,7 @@ use seedbed_format::{EventId, NodeId};
 use super::conditions::Fact;
 use super::disk::Disk;
 use super::log::Predicted;
-use super::time::Due;
+use super::time::{Due, Pending};
 use super::turns::{Input, Memory, Turn};
 use super::{Model, Outcome};
 use crate::puppet::{Address, PORT};
@@ -21,6 +21,7 @@ pub struct NodeState {
     pub present: bool,
     pub boots: u32,
     pub moves: u8,
+    pub was_crashed_by_script: bool,
     pub crashed_at: Option<Nanos>,
     pub paused: Option<Pauser>,
     /// Whether it has resumed, and may have inputs left that waited.
@@ -83,6 +84,7 @@ impl Model<'_> {
             boots: 0,
             moves: 0,
             crashed_at: None,
+            was_crashed_by_script: false,
             paused: None,
             resuming: false,
             interrupted: None,
@@ -108,6 +110,10 @@ impl Model<'_> {
             while let Some(Input::Datagram(flight)) = self.take_waiting(node, is_datagram)? {
                 self.lose(flight, Loss::Down)?;
             }
+            let is_command = |pending: &&Pending| matches!(pending.due, Due::Input(of, Input::Command { .. }) if of == node);
+            for _ in 0..self.queue.pending.iter().filter(is_command).count() {
+                self.log(Predicted::at(node, What::CommandLost))?;
+            }
             self.node_mut(node).crashed_at = Some(self.now);
             self.node_mut(node).latest_turn = self.checks.facts.len();
         }
@@ -119,6 +125,7 @@ impl Model<'_> {
             _ => false,
         });
         let state = self.node_mut(node);
+        state.was_crashed_by_script = step.is_none();
         (state.memory, state.interrupted, state.paused, state.resuming) = (None, None, None, false);
         self.review()
     }

@@ -95,7 +95,10 @@ impl Queue {
 
     /// Adds an input that was given straight to a paused node. It comes after all that has fallen due.
     pub fn add_waiting(&mut self, node: Node, input: Input) {
-        let time = self.untouched_from.saturating_sub(1);
+        self.add_waiting_since(self.untouched_from.saturating_sub(1), node, input);
+    }
+
+    pub fn add_waiting_since(&mut self, time: Nanos, node: Node, input: Input) {
         self.pending.push(Pending {
             due: Due::Input(node, input),
             time,

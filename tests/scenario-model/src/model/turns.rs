@@ -186,7 +186,10 @@ impl Model<'_> {
                 } else {
                     let peer = peer.and_then(|peer| self.node_at(peer));
                     let timer = Input::Timer { token, peer, set_by: turn.id };
-                    self.queue.add_at(deadline.max(self.now), Due::Input(node, timer));
+                    match deadline < self.now {
+                        true => self.queue.add_waiting_since(deadline, node, timer),
+                        false => self.queue.add_at(deadline, Due::Input(node, timer)),
+                    }
                 }
             }
             Act::CancelTimer => {

@@ -155,13 +155,23 @@ impl Model<'_> {
         Ok(Some(guard))
     }
 
-    /// Closes the windows that have no end, and fails for one that never opened.
+    /// Closes the windows that have no end, and fails for one that never opened and for a forgotten watch.
     pub(super) fn close_remaining_windows(&mut self) -> Outcome {
-        let windows: Vec<_> =
-            self.checks.observers.extract_if(.., |one| matches!(one, Observer::Window(_))).collect();
-        for observer in windows {
-            if let Observer::Window(guard) = observer {
-                self.close(&guard)?;
+        for index in 0..self.checks.observers.len() {
+            match &self.checks.observers[index] {
+                Observer::Watch(Some(name), _) if !self.leaves_nodes_out() => {
+                    if let Some(&line) = self.checks.unused_watches.get(name) {
+                        self.fail_and_go_on(self.incomplete(line))?;
+                    }
+                }
+                Observer::Window(_) => {
+                    if let Observer::Window(guard) =
+                        std::mem::replace(&mut self.checks.observers[index], Observer::Nobody)
+                    {
+                        self.close(&guard)?;
+                    }
+                }
+                _ => {}
             }
         }
         Ok(())

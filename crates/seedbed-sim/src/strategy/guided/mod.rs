@@ -252,7 +252,7 @@ impl Strategy for Guided {
     }
 
     fn on_wake(&mut self, view: &dyn RunView, moves: &mut Vec<Move>) {
-        let until = self.ticks.next(view.now(), moves);
+        let until = self.ticks.next(view, moves);
         self.make_room(view.declared());
         let gaps_of = |node: NodeId| self.nodes[node.index()].gaps(self.spares_senders, view);
         // A restart would clear the very timers that a long outage is meant to outlast.

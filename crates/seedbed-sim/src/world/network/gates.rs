@@ -1,12 +1,14 @@
 //! The scenario's gates, which catch the datagrams that match a pattern as they are sent.
 
 use super::Network;
+use crate::log::Log;
 use crate::world::routes::Routes;
 use crate::world::timeline::Timeline;
 use crate::{Datagram, Gate, Loss, Packets};
-use seedbed_format::Location;
 use seedbed_format::schedule::{Damage, Forgery};
+use seedbed_format::{Location, NodeId};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -32,6 +34,8 @@ pub(crate) struct GateState {
     catches: VecDeque<usize>,
     /// The slots of the flights that it holds, oldest first, each with the log's position after its send.
     holding: Vec<(u32, usize)>,
+    /// The sender of each that it has lately let go, with the positions at which it held that.
+    let_go: VecDeque<(NodeId, RangeInclusive<usize>)>,
 }
 
 impl GateState {
@@ -45,6 +49,7 @@ impl GateState {
             was_preempted: false,
             catches: VecDeque::new(),
             holding: Vec::new(),
+            let_go: VecDeque::new(),
         }
     }
 
@@ -78,6 +83,11 @@ impl GateState {
         self.caught - later as u64
     }
 
+    /// Whether it held a datagram of this sender's at this position of the log, and no longer does.
+    pub fn has_let_go_since(&self, position: usize, sender: NodeId) -> bool {
+        self.let_go.iter().any(|(from, held)| *from == sender && held.contains(&position))
+    }
+
     /// The slots of the flights that it still holds, among those sent by this position of the log.
     pub fn held_by(&self, position: usize) -> impl Iterator<Item = u32> {
         self.holding.iter().take_while(move |&&(_, sent)| sent <= position).map(|&(slot, _)| slot)
@@ -95,6 +105,8 @@ enum Gated {
 impl Network {
     pub fn add_gate(&mut self, packets: Packets, treatment: Treatment, location: Location) -> Gate {
         self.gates.push(GateState::new(packets, treatment, location));
+        self.live_gates.retain(|&gate| self.gates[gate].quota > 0);
+        self.live_gates.push(self.gates.len() - 1);
         Gate(self.gates.len() - 1)
     }
 
@@ -104,16 +116,24 @@ impl Network {
     }
 
     /// Stops a gate from catching datagrams, and returns the slots of those that it held.
-    pub fn remove_gate(&mut self, gate: Gate) -> Vec<u32> {
-        let gate = &mut self.gates[gate.0];
-        gate.quota = 0;
-        gate.holding.drain(..).map(|(slot, _)| slot).collect()
+    pub fn remove_gate(&mut self, gate: Gate, log: &Log) -> Vec<u32> {
+        self.gates[gate.0].quota = 0;
+        let taken = std::mem::take(&mut self.gates[gate.0].holding);
+        self.let_go(gate, taken, log)
+    }
+
+    /// Notes that these have been taken out of a gate, and returns their slots.
+    fn let_go(&mut self, gate: Gate, taken: Vec<(u32, usize)>, log: &Log) -> Vec<u32> {
+        let let_go = &mut self.gates[gate.0].let_go;
+        while let_go.pop_front_if(|(_, held)| *held.end() < log.start()).is_some() {}
+        let_go.extend(taken.iter().map(|&(slot, sent)| (self.flights[slot].datagram.from, sent..=log.end())));
+        taken.into_iter().map(|(slot, _)| slot).collect()
     }
 
     /// Lets the gates treat a datagram whose send has just been logged, and says whether any caught it.
     #[inline]
     pub fn apply_gates(&mut self, slot: u32, routes: &Routes, timeline: &mut Timeline) -> bool {
-        if self.gates.is_empty() {
+        if self.live_gates.is_empty() {
             return false;
         }
         let position = timeline.log.end();
@@ -122,7 +142,8 @@ impl Network {
             return true;
         }
         let (datagram, mut copies) = (&self.flights[slot].datagram, Vec::new());
-        for gate in &mut self.gates {
+        for &gate in &self.live_gates {
+            let gate = &mut self.gates[gate];
             if matches!(gate.treatment, Treatment::Duplicate | Treatment::Forge(_)) && gate.matches(datagram)
             {
                 gate.catch(position, timeline.log.start());
@@ -160,9 +181,10 @@ impl Network {
                 && gate.matches(&datagram)
         };
         let mut is_held = false;
-        if let Some(taker) = self.gates.iter().position(takes) {
-            for gate in self.gates.iter_mut().filter(|gate| gate.caught == 0) {
-                gate.was_preempted |= gate.matches(&datagram);
+        if let Some(taker) = self.live_gates.iter().copied().find(|&gate| takes(&self.gates[gate])) {
+            for &gate in &self.live_gates {
+                let gate = &mut self.gates[gate];
+                gate.was_preempted |= gate.caught == 0 && gate.matches(&datagram);
             }
             let gate = &mut self.gates[taker];
             gate.catch(position, timeline.log.start());
@@ -179,7 +201,8 @@ impl Network {
         }
 
         let mut delay = None;
-        for gate in &mut self.gates {
+        for &gate in &self.live_gates {
+            let gate = &mut self.gates[gate];
             if let Treatment::Delay(latency) = gate.treatment
                 && gate.matches(&datagram)
             {
@@ -205,14 +228,16 @@ impl Network {
     }
 
     /// Takes one flight out of a gate, by its place among those held.
-    pub fn take_held_at(&mut self, gate: Gate, place: usize) -> u32 {
-        self.gates[gate.0].holding.remove(place).0
+    pub fn take_held_at(&mut self, gate: Gate, place: usize, log: &Log) -> u32 {
+        let taken = self.gates[gate.0].holding.remove(place);
+        self.let_go(gate, vec![taken], log)[0]
     }
 
     /// Takes the held flights that match out of a gate, oldest first.
-    pub fn take_held(&mut self, gate: Gate, packets: &Packets) -> Vec<u32> {
+    pub fn take_held(&mut self, gate: Gate, packets: &Packets, log: &Log) -> Vec<u32> {
         let matches = |&mut (slot, _): &mut (u32, usize)| packets.matches(&self.flights[slot].datagram);
         let taken = self.gates[gate.0].holding.extract_if(.., matches);
-        taken.take(packets.quota as usize).map(|(slot, _)| slot).collect()
+        let taken = taken.take(packets.quota as usize).collect();
+        self.let_go(gate, taken, log)
     }
 }

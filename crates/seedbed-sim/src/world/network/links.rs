@@ -3,7 +3,7 @@
 use super::Network;
 use super::order::LinkEnds;
 use crate::dice::{Branch, follow, scale};
-use crate::{Dice, Faults, LinkQuality, Packets};
+use crate::{Datagram, Dice, Faults, LinkQuality, Packets};
 use seedbed_format::{EventId, NodeId};
 use std::ops::Range;
 use std::time::Duration;
@@ -23,7 +23,12 @@ impl Network {
     /// The faults that the scenario keeps away from this datagram.
     #[inline]
     pub fn spared(&self, slot: u32) -> Faults {
-        let rules = self.spared.iter().filter(|(packets, _)| packets.matches(&self.flights[slot].datagram));
+        self.spared_for(&self.flights[slot].datagram)
+    }
+
+    #[inline]
+    pub fn spared_for(&self, datagram: &Datagram) -> Faults {
+        let rules = self.spared.iter().filter(|(packets, _)| packets.matches(datagram));
         rules.fold(Faults::empty(), |spared, &(_, faults)| spared | faults)
     }
 

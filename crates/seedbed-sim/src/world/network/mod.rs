@@ -16,6 +16,8 @@ use super::routes::Routes;
 use super::timeline::Timeline;
 use crate::dice::{Branch, follow};
 use crate::flights::{Flight, Flights};
+use crate::log_hash::fold;
+use crate::message::encode;
 use crate::queue::Task;
 use crate::record::{NO_NODE, RecordKind};
 use crate::{ClosedPort, Datagram, Faults, LinkQuality, Links, Loss, Packets};
@@ -43,7 +45,13 @@ pub(crate) struct Network {
     flights: Flights,
     cuts: Cuts,
     gates: Vec<GateState>,
+    /// The indices of those that may still catch something, oldest first.
+    live_gates: Vec<usize>,
     order: Order,
+    /// The same for only the datagrams that are spared delays.
+    spared_order: Order,
+    /// For each link, when the last datagram that a fault has delayed is due.
+    held_up_until: FxHashMap<LinkEnds, VirtualTime>,
     /// For each link and latency, the arrival of the latest datagram that a gate gave that latency.
     gate_delays: FxHashMap<(LinkEnds, Duration), VirtualTime>,
 }
@@ -86,10 +94,25 @@ impl Network {
         // With a constant latency, datagrams that leave together arrive together. Their ids would then decide their
         // order, and that reordering would not appear in the schedule.
         if self.keeps_order(slot) || self.constant_latency.is_some() {
-            time = self.order.reserve(self.link(slot), timeline.now(), time);
+            time = self.take_place(slot, timeline.now(), time);
         }
         self.flights[slot].base_arrival = Some(time);
         self.arrive_at(time, slot, timeline);
+    }
+
+    /// Reserves the datagram's place in its link's order, from `wanted` on. While a delay holds the link up, one that is
+    /// spared delays waits only for its like.
+    #[inline]
+    fn take_place(&mut self, slot: u32, now: VirtualTime, wanted: VirtualTime) -> VirtualTime {
+        let link = self.link(slot);
+        if !self.spared(slot).contains(Faults::DELAY) {
+            return self.order.reserve(link, now, wanted);
+        }
+        let is_held_up = self.held_up_until.get(&link).is_some_and(|&until| until > now);
+        let wanted = if is_held_up { wanted } else { self.order.peek(link, wanted) };
+        let time = self.spared_order.reserve(link, now, wanted);
+        self.order.keep_behind(link, time);
+        time
     }
 
     #[inline]
@@ -125,6 +148,10 @@ impl Network {
         let original = &self.flights[slot];
         let (id, datagram, payload) = (original.id, original.datagram, original.payload.clone());
         let copy = self.flights.add(follow(id, Branch::Copy, number), datagram, &payload);
+        // Later datagrams can overtake a strategy's copy. If it stood in for its original, they would have been reordered.
+        if decided && self.keeps_order(slot) {
+            self.flights[slot].copy = Some((copy, self.flights[copy].id));
+        }
         timeline.record_datagram(
             &self.flights[copy],
             Some(id),
@@ -140,7 +167,11 @@ impl Network {
         self.record_at_sender(slot, true, RecordKind::Delay(slot, latency), timeline);
         let mut time = timeline.now() + latency;
         if self.keeps_order(slot) {
-            time = self.order.reserve(self.link(slot), timeline.now(), time);
+            if latency > self.latencies(slot).end {
+                let until = self.held_up_until.entry(self.link(slot)).or_default();
+                *until = time.max(*until);
+            }
+            time = self.take_place(slot, timeline.now(), time);
         }
         self.arrive_at(time, slot, timeline);
     }
@@ -166,6 +197,9 @@ impl Network {
         let flight = &self.flights[slot];
         let node = flight.datagram.to.unwrap_or(flight.datagram.from);
         timeline.record_datagram(flight, None, node, decided, RecordKind::Drop(slot, loss));
+        if let Some((copy, _)) = flight.copy.filter(|&(copy, id)| self.flights[copy].id == id) {
+            self.flights[copy].is_orphan = true;
+        }
         self.flights.end(slot);
     }
 
@@ -186,8 +220,9 @@ impl Network {
             return Err(Loss::Partitioned);
         }
         let receiver = routes.resolve(destination).ok_or(Loss::Unreachable)?;
+        let spared = if impairments.are_any() { self.spared(slot) } else { Faults::empty() };
         let flight = &mut self.flights[slot];
-        flight.local_port = impairments.admit(&flight.datagram, receiver, now)?;
+        flight.local_port = impairments.admit(&flight.datagram, receiver, spared, now)?;
         Ok(receiver)
     }
 
@@ -234,7 +269,9 @@ impl Network {
         timeline: &mut Timeline,
     ) {
         let index = self.cuts.open(id, sides, one_way, decided);
-        timeline.record(id, None, NO_NODE, decided, RecordKind::Partition(index));
+        let cut = self.cuts.get(index);
+        let digest = fold(0, &encode(&(&cut.from, &cut.to, one_way)));
+        timeline.record(id, None, NO_NODE, decided, RecordKind::Partition(index, digest));
         timeline.schedule(end, id, Task::Heal);
     }
 

@@ -26,6 +26,12 @@ impl Order {
         time
     }
 
+    /// Has later arrivals on the link come after this time too.
+    pub fn keep_behind(&mut self, link: LinkEnds, time: VirtualTime) {
+        let free = self.free_from.entry(link).or_default();
+        *free = VirtualTime(time.0.saturating_add(1)).max(*free);
+    }
+
     /// The time that [`reserve`](Self::reserve) would return. Nothing is reserved.
     pub fn peek(&self, link: LinkEnds, wanted: VirtualTime) -> VirtualTime {
         self.free_from.get(&link).map_or(wanted, |&free| wanted.max(free))

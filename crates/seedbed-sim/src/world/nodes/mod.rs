@@ -38,8 +38,12 @@ pub(crate) struct NodeState {
     pub boot_id: EventId,
     /// While it is paused, the id of the event that will resume it.
     pub pause: Option<EventId>,
+    /// The position at which the log ended when the scenario declared it.
+    pub declared_at: usize,
     /// Whether the scenario has paused it. It may be down, and then does not boot.
     pub paused_by_script: bool,
+    /// Whether the scenario has taken it down, and it has not booted since.
+    pub down_by_script: bool,
     /// Whether the scenario has sent its latest boot a signal.
     pub is_signalled: bool,
     /// How its latest boot ended, if that was not by a crash.
@@ -52,8 +56,8 @@ pub(crate) struct NodeState {
     pub earliest_boot: VirtualTime,
     /// The time and id of its next boot. A queued boot with another id has been cancelled.
     next_boot: Option<(VirtualTime, EventId)>,
-    /// What it has still to do because of a pause, oldest first.
-    waiting: VecDeque<Waiting>,
+    /// What it has still to do because of a pause, oldest first, each with the time at which it came.
+    waiting: VecDeque<(VirtualTime, Waiting)>,
     /// Its threads whose stalls have not ended.
     pub stalled: Vec<StalledThread>,
     pub past: past::Past,
@@ -106,7 +110,13 @@ impl std::ops::Deref for NodeTable {
 }
 
 impl NodeTable {
-    pub(super) fn add(&mut self, name: String, present: bool, removable: bool, root: EventId) -> NodeId {
+    pub(super) fn add(
+        &mut self,
+        name: String,
+        present: bool,
+        removable: bool,
+        timeline: &Timeline,
+    ) -> NodeId {
         assert!(self.len() < NODES_MAX, "a run has room for {NODES_MAX} nodes");
         let node = NodeId(self.len() as u32);
         self.timers.add_node();
@@ -114,11 +124,13 @@ impl NodeTable {
             name,
             present,
             removable,
+            declared_at: timeline.log.end(),
             up: false,
             boots: 0,
-            boot_id: follow(root, Branch::FirstBoot, node.0.into()),
+            boot_id: follow(timeline.root(), Branch::FirstBoot, node.0.into()),
             pause: None,
             paused_by_script: false,
+            down_by_script: false,
             is_signalled: false,
             exit: None,
             disk: DiskLog::default(),
@@ -137,6 +149,11 @@ impl NodeTable {
     #[inline]
     pub fn is_running(&self, node: NodeId) -> bool {
         self.get(node.index()).is_some_and(|node| node.up && node.pause.is_none())
+    }
+
+    pub fn note_down_by_script(&mut self, node: NodeId) {
+        let state = &mut self.states[node.index()];
+        state.down_by_script = state.present;
     }
 
     pub fn note_signal(&mut self, node: NodeId) {
@@ -166,7 +183,7 @@ impl NodeTable {
     pub(super) fn boot(&mut self, node: NodeId, id: EventId, address: SocketAddr, timeline: &mut Timeline) {
         let state = &mut self.states[node.index()];
         state.keep_status(&timeline.log);
-        state.up = true;
+        (state.up, state.down_by_script) = (true, false);
         state.boots += 1;
         (state.is_signalled, state.exit) = (false, None);
         state.boot_id = id;
@@ -199,7 +216,7 @@ impl NodeTable {
         state.earliest_boot = timeline.now() + RESTART_TIME;
         state.latest_turn = timeline.log.end();
         self.timers.clear(node);
-        Some(std::mem::take(&mut state.waiting))
+        Some(state.waiting.drain(..).map(|(_, waiting)| waiting).collect())
     }
 
     /// Notes that the entry before this position of the log is the input of the node's latest turn.

@@ -1,6 +1,6 @@
 //! Pauses, and the inputs that wait until a node resumes.
 
-use super::NodeTable;
+use super::{NodeTable, Timer};
 use crate::dice::{Branch, follow};
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
@@ -41,7 +41,7 @@ impl NodeTable {
     ) {
         let state = &mut self.states[node.index()];
         if let Some(turn) = turn {
-            state.waiting.push_front(Waiting::RestOfTurn(turn));
+            state.waiting.push_front((VirtualTime::ZERO, Waiting::RestOfTurn(turn)));
         }
         state.keep_status(&timeline.log);
         state.paused_by_script = true;
@@ -73,12 +73,33 @@ impl NodeTable {
 
     /// Keeps the input for later if the node is paused, and says whether it did.
     #[inline]
-    pub fn keep_if_paused(&mut self, node: NodeId, input: impl FnOnce() -> Waiting) -> bool {
+    pub fn keep_if_paused(
+        &mut self,
+        node: NodeId,
+        now: VirtualTime,
+        input: impl FnOnce() -> Waiting,
+    ) -> bool {
         let state = &mut self.states[node.index()];
         if state.pause.is_some() {
-            state.waiting.push_back(input());
+            state.waiting.push_back((now, input()));
         }
         state.pause.is_some()
+    }
+
+    /// Sets a timer that fell due during the pause which split its turn. It takes its place among the inputs that waited.
+    /// Says whether it is such a timer.
+    pub fn set_overdue_timer(&mut self, node: NodeId, number: u64, timer: Timer, now: VirtualTime) -> bool {
+        let is_overdue = timer.deadline < now && self.resumed == Some(node);
+        if is_overdue {
+            self.timers.set(node, number, timer);
+            let due = Due { time: timer.deadline, id: timer.id, task: Task::Timer(node, number) };
+            let waiting = &mut self.states[node.index()].waiting;
+            waiting.insert(
+                waiting.partition_point(|&(came, _)| came <= due.time),
+                (due.time, Waiting::Timer(due, number)),
+            );
+        }
+        is_overdue
     }
 
     /// Whether the node must wait for more datagrams that arrived during its pause.
@@ -87,7 +108,7 @@ impl NodeTable {
         self.states[node.index()]
             .waiting
             .iter()
-            .any(|waiting| !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_)))
+            .any(|(_, waiting)| !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_)))
     }
 
     /// The node that has just resumed, if anything still waits for it.
@@ -100,7 +121,7 @@ impl NodeTable {
     pub fn pop_waiting(&mut self) -> Option<(NodeId, Waiting)> {
         let node = self.resumed.take()?;
         let state = &mut self.states[node.index()];
-        let waiting = state.waiting.pop_front_if(|_| state.pause.is_none())?;
+        let (_, waiting) = state.waiting.pop_front_if(|_| state.pause.is_none())?;
         self.resumed = Some(node);
         Some((node, waiting))
     }

@@ -129,6 +129,13 @@ impl World {
         self.scheduler.commands.overdue.iter().any(|&(node, _)| self.nodes[node.index()].will_run())
     }
 
+    /// A node that is owed a command, and that the scenario has left down or paused.
+    pub fn node_kept_from_its_command(&self) -> Option<NodeId> {
+        let mut nodes = self.scheduler.commands.overdue.iter().map(|&(node, _)| node);
+        nodes
+            .find(|node| self.nodes[node.index()].down_by_script || self.nodes[node.index()].paused_by_script)
+    }
+
     /// The place and node of the oldest command whose moment has come and whose node is running.
     #[inline]
     pub(in crate::world) fn next_overdue_command(&self) -> Option<(usize, NodeId)> {

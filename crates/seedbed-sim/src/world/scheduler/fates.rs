@@ -59,7 +59,7 @@ impl Scheduler {
             network.transmit(slot, timeline);
         }
         // A late copy of a datagram that was lost would be a reordering.
-        if applied != Some(Fate::Drop) || !network.keeps_order(slot) {
+        if !matches!(applied, Some(Fate::Drop | Fate::Damage(_))) || !network.keeps_order(slot) {
             fates
                 .clone()
                 .filter(is_copy)
@@ -91,6 +91,7 @@ impl Scheduler {
                 Fate::Forge(forgery, _) if !routes.can_forge(forgery) => return false,
                 Fate::Forge(forgery, latency) => {
                     let copy = network.forge(slot, 1, forgery, true, routes, timeline);
+                    let least = network.latencies(copy).start; // It may travel on another link.
                     network.arrive_at(now + latency.min(longest).max(least), copy, timeline);
                 }
                 _ => network.lose(slot, Loss::Dropped, true, timeline),

@@ -152,6 +152,17 @@ impl World {
         self.with_recorder(|recorder, _| recorder.note_timer(node, id, deadline));
     }
 
+    /// Tells the recorder that the rest of a paused turn has set a timer whose deadline has passed.
+    pub(in crate::world) fn record_overdue_timer(&mut self, node: NodeId) {
+        self.with_recorder(|recorder, _| {
+            let turn = recorder.boots.get(&node).and_then(|boot| boot.turn.as_ref());
+            if recorder.is_recording() && turn.is_some_and(|turn| !turn.moves_with(&recorder.anchor)) {
+                let clause = "it cannot vary when a timer falls due during a pause that has split its turn";
+                recorder.path.gaps.insert(clause.into());
+            }
+        });
+    }
+
     /// Tells the recorder that the scenario will boot this node if its boot is due at this very instant.
     pub fn record_look_at_boot(&mut self, node: NodeId) {
         self.with_recorder(|recorder, world| {

@@ -14,5 +14,5 @@ run that stops at the failure records something else.
 moments out of the digest would have been cheaper, but nothing shows that they are the only amendments. It costs one more execution for each later
 failure. Version 2 files have such digests, so for their later failures only the log's hash is checked.
 
-**Test.** `the_digested_schedule_of_a_later_failure_is_regenerated`, which was not seen to fail without the fix. The tester's case was wrong before
-and is right now.
+**Test.** `the_digested_schedule_of_a_later_failure_is_regenerated`. Under the old command, three of its four replays exit 107. Its first form passed there too,
+since `guided` moves a command only among nodes that talk. The tester's case was wrong before and is right now.

@@ -5,8 +5,7 @@ use std::hint::black_box;
 use std::net::SocketAddr;
 
 use seedbed::prelude::*;
-use seedbed_format::schedule::Action;
-use seedbed_format::{Extent, KnownFailure, KnownFailures, Seeds, Series, Trace, VirtualTime};
+use seedbed_format::{Extent, KnownFailure, KnownFailures, Seeds, Series, Trace};
 use seedbed_runner::{Build, Options, Runner};
 
 use crate::fixture::{Project, Said};
@@ -19,9 +18,11 @@ enum Order {
     Toss(u32),
     /// The same, for an abort.
     MayAbort,
+    /// Sends a datagram to this address in every millisecond from now on.
+    Beat(SocketAddr),
 }
 
-struct Servant;
+struct Servant(Option<SocketAddr>);
 
 impl Node for Servant {
     type Config = ();
@@ -29,7 +30,7 @@ impl Node for Servant {
     type Event = u32;
 
     fn boot((): &(), _: &mut Context<u32>) -> Self {
-        Self
+        Self(None)
     }
 
     fn on_command(&mut self, cx: &mut Context<u32>, order: Order) {
@@ -40,30 +41,33 @@ impl Node for Servant {
             Order::Toss(number) => cx.emit(&(number + coin())),
             Order::MayAbort if coin() == 1 => std::process::abort(),
             Order::MayAbort => {}
+            Order::Beat(peer) => {
+                self.0 = Some(peer);
+                self.on_timer(cx, 0);
+            }
         }
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<u32>, _: u64) {
+        cx.send(self.0.unwrap(), b"?", crate::planted::Question);
+        cx.set_timer(millis(1), 0);
     }
 
     fn on_datagram(&mut self, _: &mut Context<u32>, _: SocketAddr, _: &[u8]) {}
 }
 
 /// Fails `failures` checks, each at a node of its own. It then logs `chatter` more events, fails `last` more checks,
-/// and allocates `mib`. With `restarts`, its schedule is too long to store, and has a command that it never reaches.
-#[seedbed::scenario(faults = [drop], params(failures = 1, chatter = 0, last = 0, mib = 0, restarts = 0))]
+/// and allocates `mib`.
+#[seedbed::scenario(faults = [drop], params(failures = 1, chatter = 0, last = 0, mib = 0))]
 fn many_failures(sim: &mut Sim<Servant>) -> Outcome {
     let (failures, last, chatter): (u32, u32, u32) =
         (sim.param("failures")?, sim.param("last")?, sim.param("chatter")?);
-    let (idle, mebibytes, restarts) =
-        (sim.start("idle", ()), sim.param("mib")?, sim.param::<u64>("restarts")?);
-    let restart = Action::Restart { node: idle, downtime: Some(millis(1)), wiped: false, moved: false };
-    (1..=restarts).for_each(|n| sim.declare(VirtualTime::ZERO + millis(2 * n), restart.clone()));
+    let (idle, mebibytes) = (sim.start("idle", ()), sim.param("mib")?);
     for number in 0..failures + last {
         sim.never(&format!("says {number}"), event!(said if *said == number)).over(..);
     }
     for number in 0..failures + last {
         let node = sim.start(&format!("n{number}"), ());
-        if restarts > 0 {
-            sim.command_within(node, Order::Say(u32::MAX), secs(25)..secs(30));
-        }
         for _ in 0..if number == failures { chatter } else { 0 } {
             sim.command(node, Order::Say(u32::MAX));
             sim.run_for(millis(1))?;
@@ -149,12 +153,30 @@ fn a_verdict_of_an_earlier_release_is_not_taken_for_a_whole_run() {
     assert!(!known.accepts("many_failures", &verdict));
 }
 
+/// Has a long schedule, two failures, and a command that the strategy may move after them.
+#[seedbed::scenario(faults = [drop, duplicate, delay], params(seconds = 20))]
+fn beats(sim: &mut Sim<Servant>) -> Outcome {
+    let (ada, bob, length) = (sim.start("ada", ()), sim.start("bob", ()), secs(sim.param("seconds")?));
+    sim.command(ada, Order::Beat(sim.view().address(bob)));
+    sim.command(bob, Order::Beat(sim.view().address(ada)));
+    sim.command_within(ada, Order::Say(2), length + secs(1)..length + secs(3));
+    sim.run_for(length)?;
+    for (node, number) in [(ada, 0), (bob, 1)] {
+        sim.never(&format!("says {number}"), event!(said if *said == number)).over(..);
+        sim.command(node, Order::Say(number));
+    }
+    sim.run_for(secs(3))
+}
+
 #[test]
 fn the_digested_schedule_of_a_later_failure_is_regenerated() {
     let project = Project::new();
-    let said = project.run("many_failures --seeds 0..4 --set failures=2 --set restarts=1500").exits(100);
-    let later = project.path(said.last("verdict")["failures"][1]["artifact"].as_str().unwrap());
-    assert!(Trace::read(&later).unwrap().artifact().unwrap().original.schedule.whole().is_none());
+    let said = project.run("beats --seeds 0..4").exits(100);
+    let is_digested = |verdict: &serde_json::Value| {
+        let later = project.path(verdict["failures"][1]["artifact"].as_str().unwrap());
+        Trace::read(&later).unwrap().artifact().unwrap().original.schedule.whole().is_none()
+    };
+    assert!(said.all("verdict").iter().any(is_digested));
     replay_all(&project, &said, "");
 }
 
@@ -227,12 +249,12 @@ fn no_failure_is_reported_without_a_replay_or_dropped_because_it_does_not_recur(
 #[test]
 fn a_failure_of_a_run_that_barely_fits_in_memory_is_replayed() {
     let project = Project::new();
-    let run = |limit: u32| run(&project, &format!("--set restarts=40000 --memory-limit {limit}"));
-    let least = (8..200).step_by(2).find(|&limit| {
-        let said = run(limit);
-        said.status == 100 || said.stderr.contains("the check `says 0` failed")
-    });
-    run(least.unwrap()).exits(100);
+    let run = |limit: u32| {
+        project.run(&format!("beats --seed 0 --strategy dense --set seconds=50 --memory-limit {limit}"))
+    };
+    // The failure must be reported under the least limit at which it is seen at all.
+    let seen = (4..100).map(|limit| run(limit)).find(|said| said.stderr.contains("says 0"));
+    seen.unwrap().exits(100);
 }
 
 /// Misses its wait, and a window then fails or is left open.

@@ -12,4 +12,4 @@ Status: fixed
 attempt alone, so every machine allows the same. A replay still needs about three times a pass's memory; it is now allowed to. So a failing run may
 take over twice `--memory-limit`.
 
-**Test.** `a_failure_of_a_run_that_barely_fits_in_memory_is_replayed`.
+**Test.** `a_failure_of_a_run_that_barely_fits_in_memory_is_replayed`. Under the old command its run is `inconclusive` at that limit.

@@ -99,7 +99,7 @@ impl Args {
         // Ctrl-C is for gdb. With a handler installed, it no longer ends this process.
         tokio::runtime::Runtime::new()?.block_on(async { signal(SignalKind::interrupt()).map(drop) })?;
         let mut gdb = Command::new("gdb");
-        gdb.arg("--quiet").args(commands).args(&self.gdb).arg(build.path());
+        gdb.arg("--quiet").args(commands).args(&self.gdb).arg(build.path()).envs(build.environment());
         let mut gdb = gdb.spawn().context("cannot start gdb; is it installed?")?;
         drop(reply_end);
         let status = thread::scope(|scope| {

@@ -5,18 +5,21 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use seedbed_format::{DecodeError, Digest, Provenance, ReadError, Trace, write_whole};
 
 use crate::Error;
+use crate::libraries::{Libraries, SEARCH_PATH};
 
 const KEPT: &str = "builds";
 
-/// How many builds [`Build::prune`] leaves although no artifact needs them. Every failing edit adds one, and a debug build has 50 MB or more.
+/// How many builds [`Build::prune`] leaves although no artifact needs them. A debug build has 50 MB or more.
 const KEPT_MAX: usize = 20;
 
 /// An upload or an archive may have dropped a file's mode.
@@ -31,6 +34,7 @@ pub struct Build {
     path: PathBuf,
     digest: Digest,
     modified: SystemTime,
+    libraries: Arc<Libraries>,
     pub(crate) provenance: Provenance,
 }
 
@@ -43,11 +47,32 @@ impl Build {
             if !metadata.is_file() {
                 return Err(io::Error::other("it is not a file"));
             }
-            let digest = blake3::Hasher::new().update_reader(file)?.finalize().into();
+            let (libraries, mut hasher) = (Arc::new(Libraries::beside(path)?), blake3::Hasher::new());
+            libraries.hash_into(hasher.update_reader(file)?);
+            let digest = hasher.finalize().into();
             let (path, modified) = (std::path::absolute(path)?, metadata.modified()?);
-            Ok(Self { path, digest, modified, provenance: Provenance::default() })
+            Ok(Self { path, digest, modified, libraries, provenance: Provenance::default() })
         };
         open().map_err(|error| Error::Unusable(path.into(), error))
+    }
+
+    /// Opens an executable that cargo has just compiled, and takes in the shared libraries that it compiled for it. Those
+    /// are in the `directories` that lie under `build/` beside the executable's own directory.
+    pub fn open_compiled(path: &Path, directories: impl IntoIterator<Item = PathBuf>) -> Result<Self, Error> {
+        if let Some(outputs) = path.ancestors().nth(2).map(|profile| profile.join("build")) {
+            let directories =
+                Vec::from_iter(directories.into_iter().filter(|each| each.starts_with(&outputs)));
+            if !directories.is_empty() {
+                let gathered = Libraries::used_by(path, &directories).and_then(|used| used.put_beside(path));
+                gathered.map_err(|error| Error::Unusable(path.into(), error))?;
+            }
+        }
+        Self::open(path)
+    }
+
+    /// The variable that the build needs in order to load its own shared libraries, if it has any.
+    pub fn environment(&self) -> Option<(&'static str, OsString)> {
+        (!self.libraries.is_empty()).then(|| (SEARCH_PATH, Libraries::search_path(&self.path)))
     }
 
     /// The build that was kept for the trace stored at `file`, if it is there.
@@ -84,7 +109,7 @@ impl Build {
         &self.path
     }
 
-    /// The BLAKE3 of the executable.
+    /// The BLAKE3 of the executable, and of any shared libraries that cargo compiled for it.
     pub fn digest(&self) -> Digest {
         self.digest
     }
@@ -102,6 +127,7 @@ impl Build {
         }
         let mut source = File::open(&self.path).map_err(|error| Error::Unusable(self.path.clone(), error))?;
         self.check_unchanged()?;
+        self.libraries.put_beside(&kept).map_err(|error| Error::Io(kept.clone(), error))?;
         write_whole(&kept, 0o777, |copy| io::copy(&mut source, copy).map(drop))
             .map_err(|error| Error::Io(kept, error))
     }
@@ -128,12 +154,11 @@ impl Build {
         let own = Some(Self::kept_path(directory, self.digest)).filter(|own| own.exists())?;
         let builds = File::open(directory.join(KEPT)).ok()?;
         builds.try_lock().ok()?;
-        // A name with a dot is a copy that is still being written.
+        // A name with a dot is a copy that is still being written, or a build's libraries.
         let files = fs::read_dir(directory.join(KEPT)).ok()?.flatten().map(|file| file.path());
         let mut others: Vec<_> = files
             .filter(|path| {
-                *path != own
-                    && !path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."))
+                *path != own && !path.file_name().is_some_and(|name| name.as_encoded_bytes().contains(&b'.'))
             })
             .filter_map(|path| Some((Reverse(path.metadata().ok()?.modified().ok()?), path)))
             .collect();
@@ -150,7 +175,10 @@ impl Build {
                 Some(Err(_)) => return None,
             }
         }
-        unneeded.iter().for_each(|path| _ = fs::remove_file(path));
+        for path in unneeded {
+            fs::remove_file(&path).ok()?;
+            _ = fs::remove_dir_all(Libraries::directory(&path));
+        }
         Some(())
     }
 

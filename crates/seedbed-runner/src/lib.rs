@@ -28,6 +28,7 @@ mod interruption;
 mod jobs;
 mod judge;
 mod later_failures;
+mod libraries;
 mod limits;
 mod regressions;
 mod repeats;

@@ -76,6 +76,7 @@ impl Server {
             // A build ignores this. Any other test executable lists its tests instead of running them.
             .arg("--list")
             .env(protocol::SERVE, "1")
+            .envs(build.environment())
             .stdin(stdin)
             .stdout(stdout)
             .spawn()

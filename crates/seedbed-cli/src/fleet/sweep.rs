@@ -82,6 +82,10 @@ impl Args {
         // A wrong file is reported before a long compilation rather than after it.
         let endpoint = self.cluster.as_deref().map(ClientConfig::load).transpose()?;
         let build = self.build.resolve_for_suite(&suite)?;
+        if build.environment().is_some() {
+            let why = "the build loads a shared library that cargo compiled, which workers do not get; link it statically";
+            return Err(crate::exit::BadInput(why.into()).into());
+        }
         suite.check(self.limits.start(&build)?.scenarios())?;
         self.check_values(&suite, &build)?;
         if !self.detach {

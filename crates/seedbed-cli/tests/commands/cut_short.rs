@@ -253,7 +253,7 @@ fn a_failure_of_a_run_that_barely_fits_in_memory_is_replayed() {
         project.run(&format!("beats --seed 0 --strategy dense --set seconds=50 --memory-limit {limit}"))
     };
     // The failure must be reported under the least limit at which it is seen at all.
-    let seen = (4..100).map(|limit| run(limit)).find(|said| said.stderr.contains("says 0"));
+    let seen = (4..100).map(run).find(|said| said.stderr.contains("says 0"));
     seen.unwrap().exits(100);
 }
 

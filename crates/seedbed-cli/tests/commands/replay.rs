@@ -82,3 +82,30 @@ fn a_quiet_replay_does_not_clear_a_run_that_was_seen_to_fail() {
         project.sh(&format!("seedbed replay {}", passed["artifact"])).exits(status);
     }
 }
+
+#[test]
+fn a_shared_library_that_cargo_compiled_is_part_of_its_build() {
+    use seedbed_runner::Build;
+
+    // The script stands for an executable that cannot start without that version of its library.
+    let project = Project::new();
+    let script = "#!/bin/sh\ngrep -qs old \"${LD_LIBRARY_PATH%%:*}/libtally.so\" && exec ./build \"$@\"\n";
+    project.sh("mkdir -p debug/deps debug/build/out && touch debug/build/out/libunused.so").exits(0);
+    std::fs::write(project.path("debug/deps/tests"), script).unwrap();
+    let compile = |version: &str| {
+        project
+            .sh(&format!("chmod +x debug/deps/tests && echo {version} >debug/build/out/libtally.so"))
+            .exits(0);
+        Build::open_compiled(&project.path("debug/deps/tests"), [project.path("debug/build/out")])
+            .unwrap()
+            .digest()
+    };
+    let old = compile("old");
+    let said = project.sh("seedbed run wordy --seed 0 --build debug/deps/tests").exits(100);
+    assert_ne!(compile("new"), old);
+    project.sh(said.offered("replay")).exits(100);
+
+    assert_eq!(compile("old"), old);
+    std::fs::write(project.path("suite.toml"), "[[runs]]\nscenario = 'wordy'\nseeds = 1").unwrap();
+    project.sh("seedbed sweep suite.toml --build debug/deps/tests").exits(2).says("link it statically");
+}

@@ -111,6 +111,13 @@ struct Compiled {
     manifest_path: Option<PathBuf>,
 }
 
+/// What cargo says of a build script.
+#[derive(Deserialize)]
+struct ScriptOutput {
+    /// Each is a directory, perhaps after a kind such as `native=`.
+    linked_paths: Vec<String>,
+}
+
 #[derive(Deserialize)]
 struct CargoProfile {
     test: bool,
@@ -259,12 +266,16 @@ impl Target {
             return Err(Error::Compile(package.name));
         }
 
+        let scripts =
+            output.stdout.split(|byte| *byte == b'\n').flat_map(serde_json::from_slice::<ScriptOutput>);
+        let linked = scripts.flat_map(|script| script.linked_paths);
+        let linked = Vec::from_iter(linked.filter_map(|path| Some(PathBuf::from(&path[path.find('/')?..]))));
         let mut builds = Vec::new();
         let messages = output.stdout.split(|byte| *byte == b'\n').map(serde_json::from_slice::<Compiled>);
         let is_ours =
             |it: &Compiled| it.manifest_path.as_ref().is_none_or(|path| *path == package.manifest_path);
         for compiled in messages.flatten().filter(|compiled| compiled.profile.test && is_ours(compiled)) {
-            let mut build = Build::open(&compiled.executable)?;
+            let mut build = Build::open_compiled(&compiled.executable, linked.clone())?;
             build.provenance = Provenance { commit: package.commit(), features: Some(compiled.features) };
             if build.holds_scenarios()? {
                 builds.push((compiled.target.name, build));

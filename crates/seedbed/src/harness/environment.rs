@@ -54,7 +54,9 @@ impl Environment {
             }
         }
         let executable = env::current_exe()?;
-        let build = Build::open(&executable)?;
+        // Cargo tells a test where its shared libraries are.
+        let libraries = env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
+        let build = Build::open_compiled(&executable, env::split_paths(&libraries))?;
         let runner = Runner::start(&build, Options::default())?;
         runner.warnings().for_each(|warning| warn(&warning));
         // Cargo marks a target directory that it has made as a cache, and puts a test in `TARGET/PROFILE/deps` in any case.

@@ -154,6 +154,9 @@ impl TraceArgs {
 /// When to give an attempt up as unfinished.
 #[derive(clap::Args, Clone, Debug)]
 pub struct LimitArgs {
+    // Higher limits let a large run finish. The defaults end a hang or a leak soon, so raise them only when a correct
+    // run meets one, as 500 nodes do for memory after eight minutes. The limit on time was not measured. See
+    // `journal/long-runs.md`.
     /// Give up on an attempt that computes, or is stuck, for this long. Time spent waiting for a
     /// core or frozen does not count [default: 90s, or the scenario's own `wall_limit`]
     #[arg(long, value_name = "TIME", value_parser = positive_duration)]

@@ -44,6 +44,8 @@ pub struct Args {
     /// Run the seeds from A up to, but not including, B. A count N means 0..N [default: 0..100, one for `exhaustive`, or with --for as many as there is time for]
     #[arg(long, value_name = "A..B")]
     seeds: Option<Seeds>,
+    // This and `--fail-fast` end the command sooner. They are off because fewer runs find fewer bugs, so use them at a
+    // desk and not at night. The gain was not measured, and no journal entry has it.
     /// Stop starting seeds after this long, such as 10m. Runs that have started are finished
     #[arg(long = "for", value_name = "TIME", value_parser = positive_duration)]
     time_limit: Option<Duration>,
@@ -52,6 +54,9 @@ pub struct Args {
     known: Option<PathBuf>,
     #[command(flatten)]
     set: SetArgs,
+    // `dense`, `pct` and `plain` share no assumption with `guided`. They are not the default because a catch costs 4.2
+    // times as much with `dense`, and over 1,800 times with `plain`, at 50 nodes. Use them for a second opinion. See
+    // `journal/strategies.md` and `journal/figures-of-0.1.0.md`.
     /// What chooses the faults: guided, dense, pct, plain, exhaustive, or a `#[seedbed::strategy]` of the build
     #[arg(long, value_name = "NAME", default_value_t)]
     strategy: Strategy,
@@ -64,6 +69,8 @@ pub struct Args {
     /// Write artifacts here, and HTML, JUnit and Markdown reports too [default: only artifacts, in target/seedbed]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+    // A pass can then be read with `log` and `view`. It is off because it writes a file for each run, although of only
+    // a few hundred bytes. Turn it on to look into a pass. See `journal/traces.md`.
     /// Also save the traces of runs that pass, for `log` and `view`
     #[arg(long)]
     traces: bool,

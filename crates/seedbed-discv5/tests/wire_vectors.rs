@@ -60,6 +60,8 @@ fn assert_handshake(vectors: &Value, vector: &Value, record: &[u8]) {
     );
 }
 
+// This and the ignored tests below check the codec against the official vectors. They are off because the file is not
+// in the repository, so run them after a change to the codec. No journal entry has them.
 #[test]
 #[ignore = "needs DISCV5_WIRE_VECTORS"]
 fn ping_in_a_session() {

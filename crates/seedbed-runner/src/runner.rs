@@ -29,6 +29,8 @@ pub struct Options {
     pub wall_limit: Option<Duration>,
     /// The bytes that an attempt may have allocated at once.
     pub memory_limit: u64,
+    // This shows what the nodes thought. It is off because it costs one more execution of each run, so set it while
+    // reading one failure. The gain was not measured. See `journal/what-a-node-installs.md`.
     /// Which `tracing` events to print from a further replay of each run, written like `RUST_LOG`.
     pub log_filter: Option<String>,
     /// How many simulated events may be spent on shrinking one failure. It is counted in events, not

@@ -43,6 +43,8 @@ pub const HOOKS: &[&Hook] = &[
     &enr_hooks::VERIFY,
 ];
 
+// Curves were 80% of the `discv5` crate's storm, and this shares most of that. It is off because it patches the
+// libraries' code, so turn it on when they dominate a run. See `journal/sharing-for-unmodified-code.md`.
 /// Has all nodes of every scenario in this test target share their secp256k1 arithmetic.
 #[macro_export]
 macro_rules! share {

@@ -24,6 +24,9 @@ impl From<DiskFault> for Faults {
 pub struct Links {
     /// Each datagram's base latency is drawn evenly from this. The default is 10 to 60 ms.
     pub latency: Range<Duration>,
+    // Links that reorder bring races out with no fault allowed. They keep order by default, since this lasts through
+    // `calm` and cannot be shrunk. Turn it off to model such a network. The gain was not measured, and no journal entry
+    // has it.
     /// Whether a link keeps order while [`Faults::REORDER`] is not allowed. True by default.
     pub keep_order: bool,
     /// How long a disk sync takes. The default is 5 ms.
@@ -41,6 +44,8 @@ impl Default for Links {
 pub struct LinkQuality {
     /// Each datagram's base latency is drawn evenly from this. The default is that of [`Links`].
     pub latency: Range<Duration>,
+    // This models a lossy link. It is zero by default, since it lasts through `calm` and cannot be shrunk. Set it to
+    // measure a protocol, and allow `drop` to find bugs. The gain was not measured, and no journal entry has it.
     /// The chance that a datagram is lost, from 0, which is the default, to 1.
     pub loss: f64,
 }

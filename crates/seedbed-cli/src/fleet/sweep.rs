@@ -44,6 +44,8 @@ pub struct Args {
     /// Wait for a leader if there is none, print the sweep's id and return. `seedbed wait` follows it later
     #[arg(long, requires = "cluster")]
     detach: bool,
+    // A retried submission is then the same sweep. It is off because only the caller knows what counts as a retry, so
+    // set it in CI. The gain was not measured, and no journal entry has it.
     /// Make one sweep however often this is submitted, as when a CI job is retried. Any text that is
     /// unique to the job will do
     #[arg(long, value_name = "TEXT", requires = "cluster", value_parser = NonEmptyStringValueParser::new())]
@@ -51,9 +53,13 @@ pub struct Args {
     /// Write artifacts here, and HTML, JUnit and Markdown reports too [default: only artifacts, in target/seedbed]
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+    // Auditing every run finds rarer nondeterminism, and doubles a sweep's work, so the default is 5%. Raise it for new
+    // code or new machines. See `journal/figures-of-0.1.0.md` and `journal/fleet-histories.md`.
     /// The share of runs to repeat on another machine, comparing hashes
     #[arg(long, value_name = "PERCENT", default_value = "5", value_parser = per_thousand)]
     audit: u16,
+    // This saves the fleet's time on a broken build. It is off because the remaining runs may have other bugs, so set
+    // it for checks before a merge. The gain was not measured, and no journal entry has it.
     /// End the sweep once this many runs have failed or diverged. Known failures count too
     #[arg(long, value_name = "N")]
     stop_after: Option<NonZeroU64>,

@@ -25,6 +25,8 @@ pub struct Args {
     /// Where to cache builds and keep unconfirmed alarms [default: as in FILE]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    // This and `--memory-mib` leave room for other work. By default a worker measures its machine, so set them only on
+    // one that is shared. The gain was not measured, and no journal entry has it.
     /// How many attempts to execute at once [default: as in FILE, or one for each core]
     #[arg(long, value_name = "N")]
     slots: Option<NonZeroU32>,

@@ -36,6 +36,8 @@ pub struct CoordinatorConfig {
     pub listen: SocketAddr,
     /// Where its copy of the ledger lives.
     pub data: PathBuf,
+    // This, or `--metrics`, lets a monitor read the coordinator's state. It is off because it has no authentication, so
+    // turn it on only on a private address. The gain was not measured, and no journal entry has it.
     /// Where it serves Prometheus metrics, over plain HTTP. Unset, it serves none.
     pub metrics: Option<SocketAddr>,
     /// What it keeps, and for how long.

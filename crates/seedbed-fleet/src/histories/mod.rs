@@ -62,6 +62,8 @@ fn every_history_keeps_the_promises() {
         World::run(seed, true);
         return;
     }
+    // More histories reach rarer orders. The default keeps CI short, so raise it after a change to the fleet. See
+    // `journal/fleet-histories.md`.
     let count = setting("SEEDBED_FLEET_HISTORIES").unwrap_or(HISTORIES);
     let outcomes = (0..count).into_par_iter().map(|seed| {
         catch_unwind(|| World::run(seed, false))

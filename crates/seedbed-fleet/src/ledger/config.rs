@@ -28,12 +28,18 @@ pub struct LedgerConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LedgerSettings {
+    // This, `keep_days`, `log_kib` and `retire_seconds` trade disk for history, and patience for a quicker restart.
+    // Change them only if the defaults do not suit the disk or the network. The gain was not measured, and no journal
+    // entry has it.
     /// How many ended sweeps to keep.
     pub keep_sweeps: NonZeroUsize,
     /// How long to keep an ended sweep, counting only time in which the cluster was up.
     pub keep_days: u32,
     /// The most log to keep. A coordinator that is further behind is sent the whole state instead.
     pub log_kib: u64,
+    // This ends the stall of a cluster that has lost a majority of its disks. It is off because saved verdicts may be
+    // lost, so turn it on only when those disks are gone for good. The gain was not measured. See
+    // `journal/rejoin-rule.md`.
     /// Lets a blank disk catch up although another is blank too. Saved verdicts may then be lost.
     pub accept_loss: bool,
     /// How long a coordinator must be silent before it is retired, so that the others can restart without it.

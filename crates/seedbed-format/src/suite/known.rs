@@ -35,6 +35,9 @@ impl KnownFailure {
     }
 }
 
+// A list keeps a night green while its bugs wait. It is empty by default, since an entry also hides any bug that looks
+// alike. List only a bug that you have read. See `journal/known-failures.md` and
+// `journal/signatures-on-the-real-crate.md`.
 /// A list of known failures, in the order in which they were written.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownFailures(pub Vec<KnownFailure>);

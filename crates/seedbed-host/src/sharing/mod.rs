@@ -50,6 +50,9 @@ pub(crate) fn uncalled() -> Vec<String> {
     hooks().filter(|hook| hook.is_uncalled() && hook.trial.is_none()).map(|hook| hook.name.into()).collect()
 }
 
+// Sharing took the start of a storm from 17.9 s to 1.9 s. Nothing is shared by default, because only the user knows
+// that a function is pure. Share one that dominates a profile. See `journal/reference-node-speed.md` and
+// `journal/sharing-for-unmodified-code.md`.
 /// Declares that a function is pure, so that all nodes share its results. Write it once, anywhere in a test target.
 ///
 /// ```

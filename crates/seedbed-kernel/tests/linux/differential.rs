@@ -68,6 +68,8 @@ pub fn compare<Context>(seeds: u64, context: impl FnOnce() -> Context, steps: &[
     // Two comparisons at once would change which descriptors the real kernel gives out.
     static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
     let (_lock, context) = (ONE_AT_A_TIME.lock(), &context());
+    // More seeds find rarer differences from Linux. The default keeps CI short, so raise it after a change to a call.
+    // See `journal/modelling-linux.md`.
     let seeds = std::env::var("DIFFERENTIAL_SEEDS").map_or(seeds, |seeds| seeds.parse().unwrap());
     let weighted: Vec<_> = steps.iter().flat_map(|&(weight, step)| vec![step; weight]).collect();
     for seed in 0..seeds {

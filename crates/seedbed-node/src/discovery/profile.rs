@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use super::{Costs, Upkeep};
 
+// Each promise here makes a stock check stricter, and each limit, such as `parts_limit`, excuses some requests. They
+// are off because a correct node need not have them, so set each that is true of yours. Only the gain of
+// `survives_one_loss` was measured. See `journal/discovery-checks.md`.
 /// What a node promises. End a literal with `..Profile::DEFAULT`, since later releases add fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Profile {
@@ -110,6 +113,8 @@ impl Profile {
     };
 }
 
+// Giving a check up lets a node that cannot report what it needs be green. None is given up by default, since the
+// check's bugs then go unseen, so do it only as a last resort. The gain was not measured, and no journal entry has it.
 /// The bugs that a team agrees not to look for. End a literal with `..GivenUp::NOTHING`.
 ///
 /// The stock scenario is not green while a node lacks the [`Reports`] for one of these and has not given it up.
@@ -128,6 +133,8 @@ impl GivenUp {
     pub const NOTHING: GivenUp = GivenUp { split_replies: false, handshakes: false, nonces: false };
 }
 
+// Each field switches on stock checks. They are off because each needs events from the node, so turn on every one that
+// it can emit. Only the gain of `wire` was measured. See `journal/requests-from-the-wire.md`.
 /// Which of the optional [`Event`](super::Event)s a node emits.
 ///
 /// Every node emits `Published`, and the start and end of each request and lookup that a command asks for. The stock

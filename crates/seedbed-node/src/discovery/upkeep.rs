@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+// Each promise makes a stock check stricter. They are off because a correct node need not keep them, so make each that
+// yours does. The gain was not measured. See `journal/holding-a-node-to-its-duties.md`.
 /// What a node promises to do for its table without being asked. End a literal with `..Upkeep::NONE`.
 ///
 /// The promises about the table need [`Reports::table`](super::Reports::table). Those that count failed requests are

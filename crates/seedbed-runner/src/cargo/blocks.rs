@@ -47,6 +47,9 @@ pub(super) struct Blocks {
 }
 
 impl Blocks {
+    // `preempt-in` finds races that have no system call or allocation in their gap. It is off because it needs a build
+    // of its own. Turn it on for crates that share state between threads. Its cost was not measured. See
+    // `journal/threads.md`.
     /// Reads the table from a package's metadata, given the names of all the packages that its workspace uses.
     pub fn read(
         metadata: &serde_json::Value,

@@ -11,12 +11,17 @@ use toml::{Table, Value};
 /// The profile's name, which is also that of its directory in `target/`.
 const NAME: &str = "seedbed-run";
 
+// Fat LTO with one codegen unit gains 0 to 7%. It is off because a build then takes 40 s, and inlined functions are not
+// shared, so turn it on only for timed runs. See `journal/reference-node-speed.md`.
 /// The settings that are taken from the project's `release` profile.
 const SPEED: [&str; 3] = ["opt-level", "lto", "codegen-units"];
 
 /// The library with which the simulator hashes every payload. Its assertions make that about four times slower.
 const PAYLOAD_HASHER: &str = "twox-hash";
 
+// Switching assertions off in the test profile gains a few percent of a storm. They stay on because a bug that `cargo
+// test` finds would otherwise pass here, so switch off only those of a library that you trust. See
+// `journal/build-profile.md` and `journal/cost-of-a-storm.md`.
 /// Cargo's flags that define the profile and choose it, given the workspace's manifest and the environment. Its name
 /// ends with `suffix`.
 pub(super) fn flags(

@@ -52,8 +52,13 @@ faults! {
     const MOVE = 1 << 8;
     /// Ask nodes for extra requests, through the scenario's [`Prompter`](crate::Prompter).
     const PROMPT = 1 << 9;
+    // This finds races between a node's threads. `all` omits it, since a node with one thread gains nothing. Allow it
+    // for one with several. See `journal/threads.md`.
     /// Take the processor from a thread, perhaps for some virtual time.
     const PREEMPT = 1 << 10;
+    // This and the next three reach a node's handling of errors. `all` omits them, since correct code may simply give
+    // up at those. Allow each that the node claims to survive. The gain was not measured. See
+    // `journal/a-file-system.md`.
     /// Let a restart end only the process, so that its writes stay visible and unsynced. It brings `RESTART` with it.
     const KILL = 1 << 11;
     /// Fill a node's disk for a while, so that a write to a file fails with `ENOSPC` if it needs more space.
@@ -62,6 +67,9 @@ faults! {
     const FAILED_SYNC = 1 << 13;
     /// Make a node's sends fail.
     const FAILED_SEND = 1 << 14;
+    // This and the faults below add hostile peers, wrong calendars and awkward networks. `all` omits them, since few
+    // protocols promise to survive them all, and some excuse a node from stock checks. Allow each that yours does. See
+    // `journal/hazards.md` and `journal/false-alarms.md`.
     /// Truncate, extend or corrupt datagrams, or copies of them.
     const DAMAGE = 1 << 15;
     /// Deliver a copy of a datagram from another node's address.

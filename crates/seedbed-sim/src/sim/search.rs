@@ -8,6 +8,9 @@ use seedbed_format::VirtualTime;
 use seedbed_format::search::{Footprint, Precedence, SearchLimits};
 
 impl<L: Launch> Sim<L> {
+    // The `exhaustive` strategy proves that no order fails, where sampling only makes it unlikely. It is not the
+    // default, and places only one fault, because its attempts multiply. Use it, and raise these limits, for a few
+    // nodes and datagrams. See `journal/every-order.md`.
     /// Sets how many faults the `exhaustive` strategy places at once, and how many attempts it may make. Call it first.
     /// Other strategies ignore it.
     pub fn limit_search(&mut self, limits: SearchLimits) {
@@ -16,6 +19,8 @@ impl<L: Launch> Sim<L> {
         }
     }
 
+    // This saves the attempts that would vary the rest of the run. It is off because those orders then go untried, so
+    // use it when the whole search is too large. See `journal/every-order.md`.
     /// Runs `part`, and confines the `exhaustive` strategy to it. Outside the parts that are named like this, a search
     /// places no fault and every datagram takes its link's least latency. It still tries every option of a
     /// [choice](Self::choose) there.

@@ -43,8 +43,12 @@ pub struct Network {
     pub partitions: u32,
     /// The faults that the strategy may add: `all`, `none`, or names such as `drop,restart`.
     pub faults: Faults,
+    // One shape makes runs comparable, as a benchmark needs. The default draws one for each seed, which finds more, so
+    // fix it only to measure or to chase one bug. See `journal/judging-against-the-truth.md`.
     /// Which of those faults and that work each run has, and whether it goes on for longer.
     pub shape: Shape,
+    // Fewer checks make a run cheaper and its report shorter. All are on by default, since the others' bugs go unseen,
+    // so narrow them only to study one. See `journal/testing-a-real-crate.md`.
     /// The stock checks that are on.
     pub checks: CheckSet,
 }

@@ -15,9 +15,14 @@ use seedbed_runner::{Build, Options, Runner, recipe_of_this_test};
 use super::kept::Kept;
 use super::warn;
 
+// These three choose the seeds and the cores. They are unset so that a test is the same everywhere, and one seed skips
+// regressions and `sometimes`. Set them to repeat a failure or to search longer. The gain was not measured, and no
+// journal entry has it.
 const SEED: &str = "SEEDBED_SEED";
 const SEEDS: &str = "SEEDBED_SEEDS";
 const JOBS: &str = "SEEDBED_JOBS";
+// Without shrinking, three mutants' tests took about 0 s in place of 8 to 22 s. It stays on because a failure otherwise
+// has no artifact, so turn it off only for mutation testing. See `journal/mutants.md`.
 const SHRINK: &str = "SEEDBED_SHRINK";
 const VARIABLES: [&str; 4] = [SEED, SEEDS, JOBS, SHRINK];
 

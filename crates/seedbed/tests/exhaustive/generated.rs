@@ -238,6 +238,8 @@ fn the_search_has_the_outcomes_of_plain_enumeration_and_of_every_sample() {
     assert!(compare_all(20, 2) >= 15);
 }
 
+// This compares many more searches. It is off for its length, so run it after a change to the search. See
+// `journal/every-order.md`.
 #[test]
 #[ignore = "takes several core-minutes"]
 fn the_same_holds_of_a_thousand_scenarios() {

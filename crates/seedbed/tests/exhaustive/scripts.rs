@@ -150,6 +150,8 @@ fn a_complete_search_of_a_script_has_the_outcome_of_every_sample() {
     assert!(compare_all(40, 2) >= 30);
 }
 
+// This compares many more searches. It is off for its length, so run it after a change to the search. See
+// `journal/every-order.md`.
 #[test]
 #[ignore = "takes several core-minutes"]
 fn the_same_holds_of_two_thousand_scripts() {

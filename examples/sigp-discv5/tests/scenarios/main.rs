@@ -36,6 +36,8 @@ fn network(sim: &mut Sim<Discv5>) -> Outcome {
 fn stock(sim: &mut Sim<Discv5>) -> Outcome<(Network, NodeType<Discv5>)> {
     let (network, sends): (_, NonZeroU8) = (Network::read(sim)?, sim.param("sends")?);
     let (usual, session_limit) = (Config::for_run(sim, network.nodes, sends.get()), network.cache_limit(sim));
+    // With workers each node has a multi-threaded runtime, which can show races between its tasks. There are none by
+    // default, since runs are slower. Set some along with the fault `preempt`. See `journal/threads.md`.
     let workers = sim.param("workers")?;
     let sigp = NodeType::of::<Discv5>(move |identity, bootnodes| Config {
         session_limit,

@@ -55,6 +55,8 @@ fn every_timing(sim: &mut Sim<Device>) -> Outcome {
     recovers(sim, nodes)
 }
 
+// This tries every order of a handshake. It is off for its length, so run it after a change to the example or the
+// search. The gain was not measured, and no journal entry has it.
 #[seedbed::test(exhaustive)]
 #[ignore = "takes two core-minutes"]
 fn every_order(sim: &mut Sim<Device>) -> Outcome {

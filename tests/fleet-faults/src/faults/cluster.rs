@@ -30,6 +30,8 @@ pub struct ClusterOptions {
     /// How many workers, with one slot each
     #[arg(long, value_name = "N", default_value_t = 2)]
     pub workers: usize,
+    // This shows whether acknowledged data was really synced. It is off because it needs root, so turn it on after a
+    // change to the ledger's writes. See `journal/checking-from-outside.md`.
     /// Make every kill of a coordinator lose its unsynced writes. It mounts images, so it needs root
     #[arg(long)]
     pub power_cuts: bool,

@@ -29,6 +29,8 @@ fn they_agree_on_the_rare_seeds_that_once_showed_a_bug_in_the_simulator() {
 
 #[test]
 fn the_simulator_agrees_with_the_model() {
+    // More scripts reach rarer rules. The default keeps CI short, so raise it after a change to the simulator. See
+    // `journal/scenario-model.md`.
     let seeds: Seeds = variable("SEEDBED_SEEDS", SEEDS_DEFAULT).parse().expect("SEEDBED_SEEDS names seeds");
     let jobs: usize = variable("SEEDBED_JOBS", JOBS_DEFAULT).parse().expect("SEEDBED_JOBS is a number");
     let count = seeds.count().expect("there are fewer than 2^64 seeds");

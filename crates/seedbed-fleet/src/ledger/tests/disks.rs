@@ -268,6 +268,8 @@ async fn damage_to_any_file_is_repaired_from_a_peer() {
     damage_random_files(30).await;
 }
 
+// This tries many more damaged files. It is off for its length, so run it after a change to the store. See
+// `journal/ledger.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes several minutes"]
 async fn a_thousand_damaged_files() {

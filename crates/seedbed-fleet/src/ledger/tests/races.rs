@@ -105,6 +105,8 @@ async fn five_coordinators_give_each_run_one_verdict() {
     weather(5, 0, 8).await;
 }
 
+// This tries many more faults. It is off for its length, so run it after a change to the ledger. See
+// `journal/retirement.md`.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes a quarter of an hour"]
 async fn a_thousand_faults() {

@@ -70,6 +70,8 @@ fn bytes_in(data: &Path, directory: &str) -> u64 {
     files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
 }
 
+// This meets a really full disk. It is off because it needs one, so run it after a change to the ledger's use of space.
+// See `journal/backups.md`.
 /// The disk fills at another point of its work in each round.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "fills a file system: set SMALL_DISK to an empty one of 1 GiB, such as a tmpfs"]

@@ -19,8 +19,8 @@ two cases.
 | Record the revision of the simulator's rules with each schedule | Chosen for the first case |
 | Compare the datagrams that the decisions name | Chosen for the second |
 
-A schedule from other rules is still applied, so it is red if it finds its bug. It can never be a plain pass. The price is a warning
-for every regression of an earlier release, until someone keeps a fresh failure.
+A schedule from other rules is still applied, so it is red if it finds its bug. At first it could never be a plain pass, and its regression
+only warned. [Both have changed](bugs/M6-regression-guards-nothing.md).
 
 The second test compares sender, receiver, kind and part, from the last events that the artifact holds. It costs one more
 execution. It cannot judge an original schedule, whose events are not stored, or tell two unlabelled datagrams on one link apart.
@@ -52,3 +52,22 @@ with an equal number and other content still overwrote the stored one.
 
 `replay --bisect` exists because `--adapt` exits with 106 for a stale schedule and with 100 for any other bug, and `git bisect run`
 takes both for a bad commit.
+
+## How often a schedule is stale
+
+A stale regression is red, so this must be rare. These are 30 shrunk schedules: the first two failing seeds of each of the reference node's first 15 defects,
+with 12 nodes and 30 s. Each was given to `replay --adapt --shrunk`. The fix is `--set defect=none`.
+
+| Change | With the defect: fail | With the fix: pass | With the fix: stale | With the fix: fail |
+| --- | --- | --- | --- | --- |
+| None | Not run | 29 | 1 | 0 |
+| The node writes one more value at boot | 30 | 29 | 1 | 0 |
+| The node draws one more number before each timer's jitter | 30 | 29 | 1 | 0 |
+| The upgrade: 30 other schedules, found by 0.2.0 | 30 | 27 | 3 | 0 |
+
+The one stale schedule is of `request-stranded`, where a decision finds no event once the defect is off. No schedule was stale for needing rare random values.
+A fixed schedule took 2 s in the median and at most 10 s, on a machine with more than twice as many busy processes as cores. An edit that adds a datagram was not measured here.
+
+Calling every schedule of other rules stale would have made all 30 of the last row red, although all 30 still fail with their defects. Demanding that
+the logs agree past the last decision left 13 stale, since a fix often acts before that. Demanding it only up to the fix's first effect, and
+from there only that the common events keep their times and order, left 3. That step also began to count a timer as a node's own doing, and the two were not measured apart.

@@ -10,7 +10,8 @@ package, the kept build was tested.
 **Cause.** The search took a hang for "not found", and never asked whether the schedule got as far as its failure. Git reads exit status 2 as "bad".
 
 **Fix.** A hang ends the search as undecided. If nothing is found, the schedule is run to the failure's time. Another failure by then makes the trial undecided,
-unless the run goes on to its end and a panic has not taken decisions with it. That gives 125, and in `compare` "was not tried". A file that cannot be used gives 128,
+unless the run goes on to its end. After a panic, the last input before the stored failure must also still come. The first version asked only whether decisions were lost, and
+the tester's case showed that a crash can swallow a command under a schedule that has none. That gives 125, and in `compare` "was not tried". A file that cannot be used gives 128,
 which stops git. A stale schedule whose full search finds nothing is still good: most old commits make a schedule stale, and skipping them all would name no commit.
 A mistyped flag still exits 2.
 

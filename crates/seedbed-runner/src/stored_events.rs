@@ -89,7 +89,7 @@ impl StoredEvents {
     }
 }
 
-fn is_input(entry: &Entry) -> bool {
+pub(crate) fn is_input(entry: &Entry) -> bool {
     matches!(entry.what, What::Deliver(_) | What::Timer(..) | What::Command(_))
 }
 

@@ -199,12 +199,15 @@ fn steps(sim: &mut Sim<Peer>) -> Outcome {
     sim.run_for(secs(3))
 }
 
-#[seedbed::scenario(params(code = ""))]
+#[seedbed::scenario(params(code = "", is_bob_next = false))]
 fn two_panics(sim: &mut Sim<Peer>) -> Outcome {
     let (ada, bob) = pair(sim)?;
     sim.command(ada, Command::Ask(bob));
-    sim.run_for(secs(2))?;
-    sim.command(ada, Command::Tidy);
+    let second = if sim.param("is_bob_next")? { NodeId(1) } else { ada };
+    sim.run_for(millis(500))?;
+    if sim.view().is_up(second) {
+        sim.command(second, Command::Tidy);
+    }
     sim.run_for(secs(1))
 }
 
@@ -341,6 +344,13 @@ fn a_failure_without_circumstances_is_not_one_that_has_some() {
     list_as_known(&project, &datagram);
     regression(&project, &command, "panics-in-datagram").exits(0).says("KNOWN");
     regression(&project, &command, "panics-in-datagram,panics-in-command").exits(RED).says("is back");
+}
+
+#[test]
+fn a_panic_that_takes_the_failures_input_away_shows_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "two_panics --set code=panics-in-command --set is_bob_next=true");
+    assert_eq!(bisect(&project, &file, "panics-in-datagram,panics-in-command"), 125);
 }
 
 #[test]

@@ -13,6 +13,7 @@
 //! An attempt that hangs or dies ends the search with [`Error::Unfinished`].
 
 use fastrand::Rng;
+use seedbed_format::log::Filter;
 use seedbed_format::protocol::Version;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{
@@ -24,6 +25,7 @@ use super::wanted::Wanted;
 use crate::confirm::replay_of;
 use crate::later_failures::extent_of;
 use crate::runner::On;
+use crate::stored_events::is_input;
 use crate::{Error, Runner, Search};
 
 /// How many events may be spent on moving the schedule.
@@ -92,14 +94,31 @@ impl Runner {
                 _ => None,
             });
         };
-        // A panic is a crash too, and may take the schedule's events with it.
-        let has_crashed = failures.iter().any(|failure| failure.check == Failure::NO_PANIC);
+        // A panic is a crash too, and may take the race's events with it.
+        if let Some(panic) = failures.iter().find(|failure| failure.check == Failure::NO_PANIC)
+            && !self.has_last_input(wanted)?
+        {
+            return Ok(Some(Staleness::Preempted(panic.check.clone())));
+        }
         let came_after_others = wanted.stored.until != Until::FirstFailure && so_far.time >= time;
         let goes_on = came_after_others || {
             let whole = self.try_near(&Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() })?;
-            extent_of(&whole) == Extent::Whole && !(has_crashed && whole.unmatched > 0)
+            extent_of(&whole) == Extent::Whole
         };
         Ok((!goes_on).then(|| Staleness::Preempted(failures.last().check.clone())))
+    }
+
+    /// Whether the stored schedule still leads to the last input that a node handled before the failure.
+    fn has_last_input(&mut self, wanted: &Wanted<'_>) -> Result<bool, Error> {
+        let Some(input) = wanted.artifact.last_events.iter().rfind(|entry| is_input(entry)) else {
+            return Ok(false);
+        };
+        let log = Some(Filter { nodes: input.node.into_iter().collect(), ..Filter::default() });
+        let mut is_there = false;
+        self.execute(On::First, &self.as_understood(Attempt { log, ..wanted.itself() }), &mut |entry| {
+            is_there |= entry.id == input.id && is_input(&entry);
+        })?;
+        Ok(is_there)
     }
 
     /// Executes attempts until one has the wanted failure or they have used `budget` events. Returns its replay.

@@ -110,23 +110,34 @@ impl Runner {
     }
 }
 
-/// Whether the logs have the same events at the same times, past the last decision and up to something that a node or a
-/// check does differently. Other rules have then made no difference to the race.
+/// Whether other rules have made no difference to the race. The logs must have the same events at the same times, up to
+/// something that a node or a check does differently. From there to the last decision, the events that both have must keep
+/// their times and their order.
 fn agree_until_a_node_differs(old: &[Entry], new: &[Entry]) -> bool {
-    let is_output = |entry: &Entry| {
-        matches!(entry.what, What::Send(..) | What::Event(_) | What::Publish(..) | What::CheckFailed(_))
+    let is_own_doing = |entry: &Entry| {
+        matches!(
+            entry.what,
+            What::Send(..) | What::Timer(..) | What::Event(_) | What::Publish(..) | What::CheckFailed(_)
+        )
     };
+    let is_same =
+        |was: &Entry, is: &Entry| (was.id, discriminant(&was.what)) == (is.id, discriminant(&is.what));
     let at = |index| new.binary_search_by_key(&index, |entry| entry.index).ok().map(|place| &new[place]);
-    let agrees = |was: &Entry| {
-        at(was.index).is_some_and(|is| {
-            (was.id, was.time, discriminant(&was.what)) == (is.id, is.time, discriminant(&is.what))
-        })
-    };
+    let agrees = |was: &Entry| at(was.index).is_some_and(|is| is_same(was, is) && was.time == is.time);
     let Some(first) = old.iter().position(|was| !agrees(was)) else { return false };
     let follows_agreement = first > 0 && old[first - 1].index + 1 == old[first].index;
+    let end = old.iter().rposition(|entry| entry.decided).map_or(first, |last| last.max(first));
+    let mut common =
+        old[first..=end].iter().filter(|was| !is_own_doing(was) || matches!(was.what, What::Timer(..)));
+    let mut index = old[first].index;
+    let keeps_order = common.all(|was| {
+        new.iter()
+            .find(|is| is.index >= old[first].index && is_same(was, is))
+            .is_none_or(|is| was.time == is.time && std::mem::replace(&mut index, is.index) <= is.index)
+    });
     follows_agreement
-        && (is_output(&old[first]) || at(old[first].index).is_some_and(is_output))
-        && !old[first..].iter().any(|entry| entry.decided)
+        && keeps_order
+        && (is_own_doing(&old[first]) || at(old[first].index).is_some_and(is_own_doing))
 }
 
 /// A choice of the scenario's, or a crash's choice of writes, that has another result.

@@ -9,7 +9,8 @@ The walks were then changed to leave that case out.
 
 **Cause.** The rule was wrong; see `G1-late-snapshot-merges-histories.md`.
 
-**Fix.** The walks have the case again, and pass with the mended rule.
+**Fix.** The walks have the case again, and pass with the mended rule. The long search then found one more gap, which is
+`LA2-lost-history-returns-before-a-write.md`.
 
 The model's other gaps are open. It has no pre-votes, no wrong addresses and only one replaced process at a time. Wrong addresses
 did hide a loss, which has a test on real coordinators (`O10-old-file-revives-a-replaced-process.md`).

@@ -46,7 +46,6 @@ impl Logging {
             .with_ansi(io::stderr().is_terminal())
             .with_target(false)
             .finish();
-        // `init` would also set the `log` crate's logger, which the ledger needs for itself.
         tracing::subscriber::set_global_default(subscriber).expect("logging is started once");
 
         let for_panics = queue.clone();

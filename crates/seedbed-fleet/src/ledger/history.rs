@@ -4,9 +4,12 @@
 //! terms and indexes again, and a backup that still holds them looks like a longer copy of the same history. A
 //! write's [`Position`] includes a random incarnation id, and so never repeats.
 
+use std::cmp::Ordering;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::Position;
+use crate::ledger::raft_types::LogId;
 
 /// A summary of the writes on one disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,5 +43,15 @@ impl HistorySummary {
         let start = self.starts.iter().rfind(|start| start.index <= position.index);
         position.index <= self.last_index
             && position.incarnation == start.map_or(0, |start| start.incarnation)
+    }
+}
+
+/// Whether the entry `theirs`, at or before `applied`, shows that its log cannot have `applied`. Terms only rise
+/// along a log, so this can be told even if the entries before `applied` have been purged.
+pub fn contradicts(theirs: LogId, applied: LogId) -> bool {
+    match theirs.index.cmp(&applied.index) {
+        Ordering::Less => theirs.leader_id > applied.leader_id,
+        Ordering::Equal => theirs != applied,
+        Ordering::Greater => false,
     }
 }

@@ -35,8 +35,8 @@ const PHASE_INTERVAL: Duration = Duration::from_millis(20);
 enum IncarnationEnd {
     Store(StoreError),
     Stopped(StopReason),
-    /// A peer's address leads to a process that the rejoin rule has not checked.
-    Stranger,
+    /// It has met a process or a history that the rejoin rule has not checked.
+    Doubt,
 }
 
 thread_local! {
@@ -74,14 +74,14 @@ impl Replica {
             if let IncarnationEnd::Store(error) = &ending {
                 self.set_phase(LedgerPhase::DiskFailed { reason: error.to_string() });
             }
-            if let IncarnationEnd::Stranger = &ending {
+            if let IncarnationEnd::Doubt = &ending {
                 self.set_phase(LedgerPhase::Opening);
             }
             open.close();
             open.wait().await;
             match ending {
                 IncarnationEnd::Stopped(why) => break why,
-                IncarnationEnd::Stranger => {}
+                IncarnationEnd::Doubt => {}
                 IncarnationEnd::Store(StoreError::Damaged(what)) if self.is_alone() => {
                     let data = self.config.data.display();
                     break StopReason::UnusableData(format!(
@@ -138,7 +138,7 @@ impl Replica {
             () = self.shut_down.cancelled() => IncarnationEnd::Stopped(StopReason::ShutDown),
             &by = self.peers.fenced_by.wait() => IncarnationEnd::Stopped(StopReason::Fenced { by }),
             error = incarnation.store.failure.wait() => IncarnationEnd::Store(error.clone()),
-            () = self.peers.stranger_met() => IncarnationEnd::Stranger,
+            () = self.peers.doubted() => IncarnationEnd::Doubt,
             error = upkeep::watch_files(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_revocations(&incarnation.store, &self.peers.endpoint) => IncarnationEnd::Store(error),
             error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),

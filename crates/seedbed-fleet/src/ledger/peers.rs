@@ -128,7 +128,7 @@ enum Standing {
     /// They may, since rejoining will compare them with the peers'.
     Rejoining,
     Settled,
-    MetStranger,
+    InDoubt,
 }
 
 #[derive(Default)]
@@ -204,9 +204,18 @@ impl Peers {
         self.standing.send_replace(Standing::Rejoining);
     }
 
-    /// Completes when this coordinator must rejoin again before it can trust a peer.
-    pub async fn stranger_met(&self) {
-        let _met = self.standing.subscribe().wait_for(|now| *now == Standing::MetStranger).await.map(drop);
+    /// Makes this coordinator rejoin again, because of something that the rejoin rule has not checked.
+    pub fn doubt(&self) {
+        self.standing.send_if_modified(|now| {
+            let is_settled = *now == Standing::Settled;
+            *now = if is_settled { Standing::InDoubt } else { *now };
+            is_settled
+        });
+    }
+
+    /// Completes after [`doubt`](Self::doubt).
+    pub async fn doubted(&self) {
+        let _met = self.standing.subscribe().wait_for(|now| *now == Standing::InDoubt).await.map(drop);
     }
 
     /// This process's answer when `caller` asks who is at its address.
@@ -288,7 +297,7 @@ impl Peers {
                 tracing::warn!(
                     "coordinator {id}'s address leads to another process, which has rejoined without this one"
                 );
-                self.standing.send_replace(Standing::MetStranger);
+                self.doubt();
                 return false;
             }
             // Otherwise it is not known which of the two came first.

@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
+use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendError;
 use openraft::type_config::alias::SnapshotOf;
 use tokio::time::{Instant, timeout};
 
+use super::history::contradicts;
 use super::incarnation::Incarnation;
 use super::peers::{PeerError, PeerReply, PeerRequest, Stamped, within};
 use super::raft::Raft;
-use super::raft_types::{LogId, MESSAGE_BYTES, Types, Vote};
+use super::raft_types::{AppendRequest, LogId, MESSAGE_BYTES, Types, Vote};
 use super::replica::Replica;
 use super::snapshot::{self, Snapshot};
 use super::store::Store;
@@ -76,6 +78,7 @@ impl Caller<'_> {
             PeerRequest::RollCall => PeerReply::Present(self.replica.attendance()),
             PeerRequest::Copy { after } => return self.copy(&incarnation.store, after).await,
             PeerRequest::Append(request) => {
+                self.check_history(raft().await?, &request)?;
                 let appended = raft().await?.append_entries(request).await.map_err(unavailable)?;
                 if !matches!(appended, Err(AppendError::HigherVote(_))) {
                     *incarnation.led_at.lock().unwrap() = Some(Instant::now());
@@ -102,6 +105,26 @@ impl Caller<'_> {
             }
         };
         self.reply(reply).await
+    }
+
+    /// A disk from a lost history can rejoin while the new one has no write to show. Raft would then skip the leader's
+    /// entries up to those that it has applied, and so merge the two. Rejoining again finds the fork.
+    fn check_history(&self, raft: &Raft, request: &AppendRequest) -> Result<(), PeerError> {
+        let (vote, applied) = {
+            let metrics = raft.metrics();
+            let metrics = metrics.borrow_watched();
+            (metrics.vote.leader_id, metrics.last_applied)
+        };
+        let Some(applied) = applied else { return Ok(()) };
+        let mut theirs =
+            request.prev_log_id.into_iter().chain(request.entries.iter().map(|entry| entry.log_id));
+        // A leader that has been deposed may have any log.
+        if request.vote.leader_id >= vote && theirs.any(|id| contradicts(id, applied)) {
+            tracing::warn!("coordinator {} leads without entries that this one has applied", self.from);
+            self.replica.peers.doubt();
+            return Err(PeerError::Unexpected);
+        }
+        Ok(())
     }
 
     async fn copy(&mut self, store: &Arc<Store>, after: Option<LogId>) -> Result<(), PeerError> {

@@ -20,7 +20,6 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use twox_hash::XxHash3_64;
 
 use super::anchor::Anchor;
-use super::blob_sync;
 use super::inspect::{self, list};
 use super::journal::cut_torn_write;
 use super::receipt::Receipt;
@@ -127,7 +126,6 @@ impl Database {
         durability: Durability,
         open: TaskTrackerToken,
     ) -> Result<Database, StoreError> {
-        blob_sync::enable_for(directory)?;
         inspect::prepare(directory, durability)?;
         let try_open = || {
             fjall::Database::builder(directory)

@@ -4,7 +4,6 @@
 //! is acknowledged from it.
 
 mod anchor;
-mod blob_sync;
 pub(super) mod database;
 mod founder;
 mod inspect;

@@ -287,6 +287,9 @@ impl ClusterModel {
     fn send(&mut self, slot: Slot, to: Slot, length: usize) {
         let Some(request) = self.request(slot, to, length).filter(|_| self.is_running(to)) else { return };
         self.meet(slot, to);
+        if self.processes[to].is_contradicted_by(&request) {
+            return self.survey_again(to);
+        }
         let accepted = self.processes[to].handle(&request);
         let (peer, their_vote) = (self.processes[to].id, self.processes[to].disk.vote);
         let own = &mut self.processes[slot];

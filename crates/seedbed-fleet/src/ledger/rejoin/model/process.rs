@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::disk::{ModelDisk, ModelEntry, last_id};
+use crate::ledger::history::contradicts;
 use crate::ledger::raft_types::Ballot;
 use crate::ledger::rejoin::gate::RejoinGate;
 use crate::ledger::roster::Roster;
@@ -98,9 +99,19 @@ impl ModelProcess {
         Some(ModelRequest { from: (self.id, self.boot), ballot: self.disk.vote?, log, is_append })
     }
 
+    /// The counterpart of `serve::Caller::check_history`.
+    pub fn is_contradicted_by(&self, request: &ModelRequest) -> bool {
+        let Some(applied) = last_id(&self.disk.log[..self.disk.applied]) else { return false };
+        let mut theirs = (1..=request.log.len()).filter_map(|length| last_id(&request.log[..length]));
+        request.is_append
+            && Some(request.ballot) >= self.disk.vote
+            && theirs.any(|id| contradicts(id, applied))
+    }
+
     /// Whether it grants the vote or acknowledges the entries.
     pub fn handle(&mut self, request: &ModelRequest) -> bool {
         let accepted = self.is_running()
+            && !self.is_contradicted_by(request)
             && Some(request.ballot) >= self.disk.vote
             && (request.is_append || last_id(&request.log) >= last_id(&self.disk.log));
         if accepted {

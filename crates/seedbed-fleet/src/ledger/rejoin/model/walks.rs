@@ -118,3 +118,11 @@ fn the_walks_catch_shortcuts() {
         );
     }
 }
+
+/// In the long search, this walk was the first to bring a lost history back before the new one had a write.
+#[test]
+fn the_rule_holds_in_a_walk_that_once_broke_it() {
+    for size in [3, 5] {
+        assert_eq!(walk(size, None, 337_883).and_then(|mut model| model.check_progress()), Ok(()));
+    }
+}

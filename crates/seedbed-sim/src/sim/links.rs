@@ -37,6 +37,9 @@ impl<L: Launch> Sim<L> {
         }
     }
 
+    // This keeps a scenario's own set-up from being lost to a fault. Nothing is spared by default, since that hides
+    // races, so spare only what the node need not survive losing. The gain was not measured, and no journal entry has
+    // it.
     /// Keeps these faults away from every matching datagram from now on, whatever is allowed.
     ///
     /// `DROP` also covers a link's own loss. `REORDER` keeps the spared datagrams of a link in their order, and `PARTITION`

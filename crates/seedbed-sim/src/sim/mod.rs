@@ -175,6 +175,8 @@ impl<L: Launch> Sim<L> {
         &self.world.usage.bounds
     }
 
+    // Tighter bounds catch a runaway sooner. The default is loose, so that no correct node meets it. Set them once you
+    // know what your node needs. The gain was not measured, and no journal entry has it.
     /// Sets how much each node may send and hold from now on. A node that does more fails `no-runaway`.
     pub fn set_bounds(&mut self, bounds: crate::Bounds) {
         self.world.usage.bounds = bounds;

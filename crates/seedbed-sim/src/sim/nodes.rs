@@ -142,6 +142,8 @@ impl<L: Launch> Sim<L> {
         self.act_between_turns(|world| world.signal(node, id, signal));
     }
 
+    // This lets a scenario test a node that is meant to exit. It is off because an exit is usually a bug, so call it
+    // only for such a node. The gain was not measured, and no journal entry has it.
     /// Lets any node exit from now on, which otherwise fails `no-escape`. With a `downtime`, it boots again after that
     /// long, as under a service manager. An exit ends only the process, as a [`kill`](Self::kill) does.
     pub fn allow_exits(&mut self, downtime: Option<Duration>) {
@@ -201,6 +203,9 @@ impl<L: Launch> Sim<L> {
         self.act(|world| world.pause_by_script(node, id));
     }
 
+    // A check can then tell which datagram caused what after a pause. It is off because it hides bugs of a batch, so
+    // turn it on only for checks that need this, as the discovery kit's do. The gain was not measured. See
+    // `journal/modelling-linux.md`.
     /// Lets a resumed node's threads run after each datagram that waited for it. Otherwise, as on Linux, all are in its
     /// sockets first. Call this if your checks take what a node does to be its answer to the latest delivery.
     pub fn split_backlogs(&mut self) {

@@ -12,6 +12,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 impl<L: Launch> Sim<L> {
+    // Turning sharing off, here or by `--set sharing=false`, shows whether a shared function hides a bug. The default
+    // shares, since the start of a storm takes 17.9 s without and 1.9 s with. Turn it off if you doubt that a function
+    // is pure. See `journal/reference-node-speed.md`.
     /// Whether nodes share the results of pure functions. They do by default; the log is the same either way.
     ///
     /// This cannot turn sharing on in a run with `--set sharing=false`, or in a repeat that checks sharing.
@@ -21,6 +24,9 @@ impl<L: Launch> Sim<L> {
         self.world.turns.processes.set_sharing(sharing);
     }
 
+    // Faults are what brings races out. None is allowed by default, here or by `faults = [...]`, because a check that
+    // was not written for one fails correct code. Allow each that the node claims to survive. See
+    // `journal/strategies.md`.
     /// Lets the strategy use exactly these faults from now on.
     pub fn allow(&mut self, faults: Faults) {
         self.act(|world| world.allow(faults));
@@ -31,6 +37,9 @@ impl<L: Launch> Sim<L> {
         self.allow(Faults::empty());
     }
 
+    // A longer limit reaches bugs that need a node's own timers to expire. It is short by default because every
+    // deadline must allow for it, so raise it when the scenario's deadlines do. See
+    // `journal/long-outages-and-raced-commands.md`.
     /// Limits every hold, delay, pause, partition and downtime that a strategy causes.
     ///
     /// Until this is called the limit is 2 s. With a greater one, `guided` also makes pauses, partitions and downtimes that
@@ -74,6 +83,9 @@ impl<L: Launch> Sim<L> {
         true
     }
 
+    // Failures then shrink further, and need no controls. It is off because a false promise lets a shrunk schedule fail
+    // correct code, so make it only if it is true. The gain was measured only for the stock scenario. See
+    // `journal/keeping-the-bug.md`.
     /// Promises that the checks hold with any subset of the background nodes and declared steps, and with any
     /// prompt at any time.
     ///

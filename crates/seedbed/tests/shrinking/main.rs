@@ -67,6 +67,8 @@ fn no_shrunk_schedule_fails_on_the_fix() {
     assert!(tally.nodes[1] < tally.nodes[0] && tally.decisions[1] < tally.decisions[0] / 2, "{tally:?}");
 }
 
+// This shrinks many more failures. It is off for its length, so run it after a change to the shrinker. See
+// `journal/keeping-the-bug.md`.
 #[test]
 #[ignore = "it takes several minutes"]
 fn none_of_two_thousand_fails_on_the_fix() {

@@ -97,6 +97,8 @@ fn the_rule_holds_for_five_coordinators() {
     assert_rule_holds(5, 6_000);
 }
 
+// This reaches rarer orders. It is off for its length, so run it after a change to the rule. See
+// `journal/rejoin-rule.md`.
 #[test]
 #[ignore = "takes a quarter of an hour"]
 fn the_rule_holds_in_a_long_search() {

@@ -28,3 +28,10 @@ for every worker that might hold one would let one dead machine hold up every sw
 
 The mutants `no-parking` and `ignored-lease` put back two hangs that needed a worker to hold an early result until its run ended. No worker
 does that now, so `forgotten-alarm` and `hasty-drain` have taken their places.
+
+## Which tests were seen to fail
+
+Sixteen fixes in the dispatcher, the leader and the worker were undone together in one build. Each of their unit tests failed, and the seeded
+histories reported both new mutants, each by its own message. The tests of U7 and U11 failed against the last release's command. The other
+tests with real processes, the service tests and that of TC2 were not run without their fixes. The testers' cases, which had shown those bugs,
+were run again instead. The two old mutants were not tried on the new code.

@@ -131,6 +131,22 @@ impl Trace {
     }
 }
 
+/// This process's stdout or stderr, if `path` is a link to the same file.
+#[cfg(unix)]
+fn standard_stream_behind(path: &Path) -> Option<File> {
+    use std::os::fd::AsFd;
+    use std::os::unix::fs::MetadataExt;
+
+    let identity = |file: std::fs::Metadata| (file.dev(), file.ino());
+    let target = identity(path.is_symlink().then(|| path.metadata().ok())??);
+    let streams = [io::stdout().as_fd().try_clone_to_owned(), io::stderr().as_fd().try_clone_to_owned()];
+    streams
+        .into_iter()
+        .flatten()
+        .map(File::from)
+        .find(|stream| stream.metadata().is_ok_and(|it| identity(it) == target))
+}
+
 /// Creates or replaces the file at `path`, and any missing directory above it, so that no reader and
 /// no crash sees a part of it. On Unix the file gets `mode`, less the umask.
 ///
@@ -138,6 +154,11 @@ impl Trace {
 pub fn write_whole(path: &Path, mode: u32, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
     if path.exists() && !path.is_file() || path.is_symlink() && !path.exists() {
         return fill(&mut File::create(path)?);
+    }
+    // `/dev/stdout` may lead to a file that others write to as well.
+    #[cfg(unix)]
+    if let Some(mut stream) = standard_stream_behind(path) {
+        return fill(&mut stream);
     }
     let path = &if path.is_symlink() { path.canonicalize()? } else { path.into() };
     let directory = path.parent().unwrap_or(Path::new("."));

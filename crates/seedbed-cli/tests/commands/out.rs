@@ -235,3 +235,13 @@ fn a_command_whose_reader_has_stalled_still_reports_when_it_is_terminated() {
         assert!(fs::read_to_string(project.path("out/junit.xml")).unwrap().contains("<error"));
     }
 }
+
+#[test]
+fn output_to_a_link_to_stdout_is_added_to_the_file_behind_it() {
+    let project = Project::new();
+    let (_, file) = project.catch("");
+    let job = format!("{{ echo before; seedbed view {file} --out stdout; echo after; }} >> job.log");
+    project.sh(&format!("ln -s /proc/self/fd/1 stdout && {job}")).exits(0);
+    let log = fs::read_to_string(project.path("job.log")).unwrap();
+    assert!(log.starts_with("before\n") && log.contains("<html") && log.ends_with("after\n"));
+}

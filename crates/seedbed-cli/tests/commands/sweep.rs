@@ -287,3 +287,9 @@ fn a_local_sweep_gives_up_on_workers_that_cannot_store_its_build() {
         said.exits(1).says("unable to work");
     }
 }
+
+#[test]
+fn a_refused_value_in_a_matrix_is_blamed_on_its_own_table() {
+    let runs = "scenario = 'duplicate'\nseeds = 1\nmatrix = { size = [1, 2, 4294967296] }";
+    sweep_locally(&Project::new(), runs, "").exits(2).says("table 1, with size=4294967296");
+}

@@ -82,7 +82,7 @@ pub struct Backlog {
     pub(super) waiting_since: Option<Instant>,
     /// How long an attempt may take, unless its scenario says otherwise.
     pub(super) wall_limit: Duration,
-    /// Whether the sweep's build is known to have started on some worker.
+    /// Whether the sweep's build has started on some worker, or may have on one that can no longer say.
     pub(super) has_started: bool,
     /// Until then, the workers on which it did not.
     pub(super) not_started_on: HashSet<WorkerKey>,

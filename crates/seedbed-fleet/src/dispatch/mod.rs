@@ -112,6 +112,8 @@ impl Dispatcher {
     pub fn hold_until(&mut self, time: Instant) {
         self.held_until = Some(time);
         self.expects_machines_until = Some(time + RECONNECT_TIME);
+        // A new leader cannot know where the builds of open sweeps have started.
+        self.backlogs.values_mut().for_each(|backlog| backlog.has_started = true);
     }
 
     /// Learns what a run cost under an earlier leader.
@@ -164,6 +166,10 @@ impl Dispatcher {
     pub fn leave(&mut self, worker: WorkerKey, now: Instant) -> Vec<Job> {
         let Some(holder) = self.holders.get(&worker) else { return Vec::new() };
         let started = self.running(worker);
+        for job in &started {
+            let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
+            backlog.has_started |= !backlog.not_started_on.contains(&worker);
+        }
         for job in holder.jobs().collect::<Vec<_>>() {
             self.release(worker, job, now);
             self.requeue(job);

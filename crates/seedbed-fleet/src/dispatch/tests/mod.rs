@@ -554,6 +554,21 @@ fn an_audit_waits_for_a_machine_that_is_reconnecting() {
     }
 }
 
+#[test]
+fn a_build_is_not_blamed_if_it_may_have_started_on_a_worker_that_has_gone() {
+    for is_new_leader in [false, true] {
+        let mut fleet = Model::with_workers(1);
+        let (sound, sweep) = (fleet.workers()[0], fleet.submit(plan(&series("storm", 1))));
+        fleet.run_for(secs(1.0));
+        fleet.lose(sound);
+        if is_new_leader {
+            fleet.fail_over();
+        }
+        let broken = fleet.add("broken", PLAIN);
+        assert!(!fleet.dispatcher.did_not_start(broken, sweep));
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
 

@@ -90,3 +90,18 @@ reference node's defects, with one failure each. The command of 0.2.0 and the pr
 ```sh
 seedbed run network --package larkspur --set nodes=500 --set defect=NAME --seed 5000000 --json
 ```
+
+### The property test
+
+It generates scenarios with declared restarts, wipes and prompts, replicas, choices, raced commands, waits, later failures and schedules that are too long to store. Of 1,000 further
+seeds, none of the 1,451 failures had a schedule that did not replay or that failed on the fix, and 131 still lost nodes. It applies the schedule alone, without the search near it.
+
+```sh
+cargo test --release -p seedbed --test shrinking -- --ignored --nocapture the_same_holds
+```
+
+| Undone | Wrong schedules in the 60 seeds of the ordinary test |
+| --- | --- |
+| N1: declared steps can be deleted | 6 |
+| N2: a later failure's schedule is cut from the whole run's | 2 |
+| N12 and TA2, together: no silence with faults, and no choices in a control | 1 |

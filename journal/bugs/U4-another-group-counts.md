@@ -14,7 +14,7 @@ must not fail without the kind that its group names. That is two attempts, where
 a declared fault that it does not need.
 
 The shrinker cannot know beforehand which kind of fault a run's failure needs, since removing one kind changes the ids of much else. So it asks afterwards. If the result has another message
-than the original, and the original has the same message at the same time without the kind that the result needs, shrinking starts again from there with that kind barred. The second
-result is taken only if it needs another kind. That is one more replay for such a failure, and a second budget when it has strayed. Two bugs whose messages are the same can still change places.
+than the original, and the original has the same message at about the same time without the kind that the result needs, shrinking starts again from there with that kind barred. The second
+result is taken only if it needs another kind. That is one more replay for such a failure, and a second budget when it has strayed. Two bugs whose messages are the same can still change places. The first version still let 1 of 39 failures stray. Giving the remaining faults plain times did not mend that alone: the message held the time, which is now left out of the comparison.
 
 **Test.** `trials::a_bug_that_needs_another_fault_is_not_the_stored_one` and `trials::a_failure_without_circumstances_is_not_one_that_has_some`, and `groups::a_failure_does_not_shrink_into_a_bug_that_needs_another_fault` in `seedbed`'s `shrinking`.

@@ -1,0 +1,30 @@
+# K57. A shrunk schedule can be nearly the original
+
+Status: open
+
+The manual and the journal admitted it, and a reader of them listed it.
+
+## How it shows
+
+These are foca 2.0.0's failures among ten nodes, with a minute of faults of up to 20 s, in seeds 0 to 149.
+
+| Failure | With `allow_any_workload` | Without, in seeds 0 to 76 |
+| --- | --- | --- |
+| A missed wait after `calm` | All 10 have 2 nodes and 1 to 5 decisions | All 5 have 10 nodes and 155 to 2,689 decisions |
+| foca reports an error | 3 nodes and 7 decisions; 10 and 157; 10 and 1,992 | The only one has 10 nodes and 161 decisions |
+
+## Cause
+
+A decision is tied to the ancestry of its event, so deletion stalls in a long conversation among many nodes. The passes that get round that need a small network, or a run of under 100,000 events.
+The search for foca's error mostly tries runs of a few seconds, which we take to be too short. That was not tested. The races between threads that keep up to 45 decisions were not looked at.
+
+## What was done
+
+Nothing that makes it better, for lack of time. [N12's fix](N12-replicas-removed.md) made it worse on purpose: the missed waits above used to get the search among two nodes without that call, and
+such a result can fail correct code. A long schedule is still right, since it replays and passes on the fix. The story names the call when much is left.
+
+The next things to try are whole runs in the search for any failure, and a search among two nodes whose find is kept only if it still fails with the others put back.
+
+## Test
+
+None in the suite. The case runs the scenario above, and expects no more than 50 decisions.

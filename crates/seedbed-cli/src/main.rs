@@ -3,7 +3,7 @@
 //! Each command is a module with an `Args` and its `execute`. Text for people goes to stderr, so
 //! that stdout holds only what a script asked for.
 
-#![forbid(unsafe_code)]
+#![deny(unsafe_code)]
 
 mod args;
 mod build;
@@ -80,6 +80,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    keep_exit_statuses();
     let Cli { command, json } = Cli::parse();
     let result = match command {
         Command::Init(args) => args.execute(),
@@ -100,6 +101,13 @@ fn main() -> ExitCode {
         Command::Completions { shell } => completions(shell),
     };
     result.unwrap_or_else(|error| exit::report(&error))
+}
+
+/// An ignored `SIGCHLD` outlasts `exec`, and the kernel would then discard the statuses of cargo and of builds.
+#[expect(unsafe_code)]
+fn keep_exit_statuses() {
+    // SAFETY: this installs no handler, and no other thread exists yet.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }
 
 fn completions(shell: clap_complete::Shell) -> anyhow::Result<ExitCode> {

@@ -40,6 +40,7 @@ fn code_that_does_not_compile_exits_101() {
     let project = Project::new();
     fs::write(project.path("lib.rs"), "not rust").unwrap();
     project.sh("seedbed build").exits(101).says("lib.rs:1");
+    project.sh("env --ignore-signal=CHLD seedbed build").exits(101).says("lib.rs:1");
 }
 
 #[test]

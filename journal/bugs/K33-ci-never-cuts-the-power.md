@@ -18,6 +18,9 @@ Power cuts need root, and were left to a manual run. Each mutant takes a compila
 if it cannot. That part is fixed. CI still does not compile the five mutants, since each takes a build of the fleet's tests.
 `tests/mutants/expose-seeded` does.
 
+The mutants `no-parking` and `ignored-lease` went with the two hangs that exposed them. A tester pointed out that the lines which they
+removed are still there, so only the dispatcher's own tests now cover those.
+
 ## Test
 
 `.ci/faults`.

@@ -1,6 +1,6 @@
 # K61. A schedule of faults stopped because shrinking starts again with each attempt
 
-Status: not a bug
+Status: open
 
 Found by a reading of the project's own journal and manual.
 
@@ -21,7 +21,7 @@ that for a run that is longer than the gaps, short of saving half-done shrinking
 such a run from passing meanwhile.
 
 The suite and the patience of `.ci/faults` were not changed for it. The schedule in question was a manual one, and was not played
-again.
+again, so this stays open: the argument has no run behind it.
 
 ## Test
 

@@ -15,8 +15,11 @@ keeps rising.
 
 A rejoin that copies takes one more round trip, and waits if a peer dies just then.
 
-The new round also stops the story of the shortcut `TrustSkipper`, so that shortcut now ignores restarts too. No story is known in
-which that rule alone is still needed; it stays. The longer time between copying and opening showed a gap in the seeded histories:
-their coordinator, unlike the real store, accepted a partly copied history of another size. It now refuses as the store does.
+The new round also stops the story of the shortcut `TrustSkipper`, so that story now hides restarts, both with the shortcut and
+without it. At first only the shortcut hid them, and a tester saw that the story would then pass with the real rule removed. No
+story is known in which that rule alone is still needed; it stays.
+
+The longer time between copying and opening showed a gap in the seeded histories: their coordinator, unlike the real store,
+accepted a partly copied history of another size. It now refuses as the store does.
 
 **Test.** `a_snapshot_that_outlives_its_history_does_not_join_the_next`, which also shows the merge when restarts are ignored.

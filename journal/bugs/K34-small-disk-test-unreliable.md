@@ -8,7 +8,8 @@ Status: fixed
 
 **Cause.** A compaction could free space after the test had measured it.
 
-**Fix.** Until the follower's disk has failed, the test goes on taking the space away and sending builds. It then passed 5 of 5.
-It is still ignored by default, since it needs a small file system.
+**Fix.** Until the follower's disk has failed, the test takes back any space beyond the round's level and sends another build. A
+first form also deleted those builds and went on at 1 MiB free, which a tester found weaker. It is still ignored by default, since
+it needs a small file system.
 
 **Test.** `a_disk_that_filled_recovers_and_a_nearly_full_one_gets_its_space_back`.

@@ -14,7 +14,8 @@ a leader's entries up to those that it has applied, which merges the two histori
 rejoins again, which finds the fork. A leader that sends a snapshot instead still replaces the lost history without a word, but
 merges nothing.
 
-The 21,000 walks that CI makes had passed, so the exclusion had first been lifted on too little evidence.
+The 21,000 walks that CI makes had passed, so the exclusion had first been lifted on too little evidence. With the
+check in nearly its final form, a million walks of three coordinators passed. Those of five were stopped unfinished, with no failure.
 
 **Test.** `a_disk_that_returns_before_the_new_history_has_a_write_is_not_merged_with_it` and
 `the_rule_holds_in_a_walk_that_once_broke_it`. Both run the product's check in the model. No test stages it on real coordinators.

@@ -81,7 +81,11 @@ async fn a_disk_that_filled_recovers_and_a_nearly_full_one_gets_its_space_back()
     let ballast = small.join("ballast");
     let leave_free = |bytes: u64| {
         let mut zeros = io::repeat(0).take(free_bytes().saturating_sub(bytes));
-        let _may_fill_up = io::copy(&mut zeros, &mut File::create(&ballast).unwrap());
+        let mut file = File::options().create(true).append(true).open(&ballast).unwrap();
+        // The follower may take the last of the space first.
+        if let Err(error) = io::copy(&mut zeros, &mut file) {
+            assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+        }
     };
     let cluster = Cluster::new(3).await;
     let [_, _, follower] = cluster.roles().await;
@@ -93,13 +97,11 @@ async fn a_disk_that_filled_recovers_and_a_nearly_full_one_gets_its_space_back()
     for (round, (id, free)) in (1..).zip(sweeps) {
         leave_free(free);
         submit_large(&cluster, id).await;
-        // A compaction may have made room meanwhile, so more builds follow until the disk has failed.
+        // A compaction may have made room meanwhile, so the round is repeated until the disk has failed.
         let fill = async {
             for more in (1..).map(|count| SweepId(id.0 + 1000 * count)) {
+                leave_free(free);
                 submit_large(&cluster, more).await;
-                cluster.write(vec![Command::Delete(more)]).await;
-                fs::remove_file(&ballast).unwrap();
-                leave_free(1 << 20);
             }
         };
         tokio::select! {

@@ -111,6 +111,8 @@ pub struct ClusterModel {
     pub many_bad: bool,
     /// Whether a backup stays available after the cluster has forgotten its entries.
     pub keep_orphans: bool,
+    /// Whether surveys hide restarts, for a story of another rule that the round after a copy would stop too.
+    pub hide_restarts: bool,
     pub tally: Tally,
     in_flight: Option<(Slot, ModelRequest)>,
     elections: u32,
@@ -133,6 +135,7 @@ impl ClusterModel {
             commit_points: vec![1],
             many_bad: true,
             keep_orphans: false,
+            hide_restarts: false,
             tally: Tally::default(),
             in_flight: None,
             elections: 0,

@@ -270,7 +270,8 @@ impl Args {
                 origin.and_then(|it| it.debug.then_some("test").or(it.release.then_some("release")));
             Recipe { profile: profile.map(String::from), ..Recipe::default() }
         };
-        let is_guessed = trace.recipe.is_none() && !build.is_given() && package?.has_features_around;
+        let is_told = trace.recipe.is_some() || build.package.is_some() || build.chooses_features();
+        let is_guessed = !is_told && package?.has_features_around;
         let recipe = trace.recipe.clone().unwrap_or_else(guess);
         let compiled = build.resolve_as(target.clone(), &recipe)?;
         let recipe = Some(build.amend(&recipe, target.package.as_deref())).filter(|_| !is_guessed);

@@ -52,6 +52,7 @@ fn a_pass_confirms_nothing_while_the_features_of_the_failure_are_unknown() {
     let replay =
         |how: &str| project.sh(&format!("CARGO=./cargo seedbed replay {file} --set fixed=true {how}"));
     replay("--adapt --shrunk").exits(106).says("which features");
+    replay("--adapt --shrunk --test commands").exits(106).says("which features");
     replay("--bisect").exits(125).says("which features");
     replay("--adapt --shrunk --package seedbed-cli").exits(0);
 

@@ -347,6 +347,15 @@ fn a_failure_without_circumstances_is_not_one_that_has_some() {
 }
 
 #[test]
+fn a_regression_whose_own_failure_is_known_hides_no_other() {
+    let project = Project::new();
+    let file = failure(&project, "two_panics --set code=panics-in-datagram");
+    list_as_known(&project, &file);
+    regression(&project, &file, "panics-in-datagram").exits(0).says("KNOWN");
+    regression(&project, &file, "panics-in-datagram,panics-in-command").exits(RED).says("in another way");
+}
+
+#[test]
 fn a_panic_that_takes_the_failures_input_away_shows_no_fix() {
     let project = Project::new();
     let file = failure(&project, "two_panics --set code=panics-in-command --set is_bob_next=true");

@@ -40,21 +40,25 @@ fn parse(line: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Recipe> {
     if !["cargo", "cargo-nextest"].contains(&program) {
         return None;
     }
-    words.find(|word| ["test", "t", "nextest"].contains(word))?;
+    // Any other name may be an alias with flags of its own, and that includes `t`.
+    words.find(|word| !word.starts_with(['-', '+'])).filter(|word| ["test", "nextest"].contains(word))?;
     let (mut features, mut packages, mut directory) = (Features::default(), Vec::new(), Path::new(""));
     while let Some(word) = words.next() {
-        let (flag, attached) = match word.split_at_checked(2) {
-            Some((flag @ ("-F" | "-p"), rest)) if !rest.is_empty() => {
-                (flag, Some(rest.trim_start_matches('=')))
-            }
+        // Short flags can share a dash, as in `-qF`.
+        let short = word.strip_prefix('-').map(|letters| letters.trim_start_matches(['q', 'r', 'v']));
+        let (flag, attached) = match short.and_then(|letters| letters.split_at_checked(1)) {
+            Some((letter @ ("F" | "p"), rest)) => (
+                if letter == "F" { "--features" } else { "--package" },
+                (!rest.is_empty()).then(|| rest.trim_start_matches('=')),
+            ),
             _ => word.split_once('=').map_or((word, None), |(flag, value)| (flag, Some(value))),
         };
         let mut value = || attached.or_else(|| words.next());
         match flag {
-            "-F" | "--features" => features.features.push(value()?.into()),
+            "--features" => features.features.push(value()?.into()),
             "--all-features" => features.all_features = true,
             "--no-default-features" => features.no_default_features = true,
-            "-p" | "--package" => packages.push(format!("--package={}", value()?)),
+            "--package" => packages.push(format!("--package={}", value()?)),
             "--exclude" => packages.push(format!("--exclude={}", value()?)),
             "--workspace" | "--all" => packages.push("--workspace".into()),
             "--manifest-path" => directory = Path::new(value()?).parent()?,
@@ -94,7 +98,8 @@ mod tests {
     fn a_command_line_gives_its_features_and_packages() {
         for (line, starts_in_member, expected) in [
             ("/bin/cargo test", false, ""),
-            ("cargo -q t name -- --features x", true, "alone"),
+            ("cargo -q test name -- --features x", true, "alone"),
+            ("cargo test -qF fast -rvpsim", true, "--package=sim --features=fast"),
             ("cargo test --manifest-path sim/Cargo.toml -Fb,a", false, "alone --features=a --features=b"),
             (
                 "cargo test -p sim --package=app --all-features",
@@ -110,7 +115,12 @@ mod tests {
         ] {
             assert_eq!(flags(line, starts_in_member).as_deref(), Some(expected), "{line}");
         }
-        for line in ["sh -c test", "cargo an-alias", "cargo-nextest nextest run --archive-file a.tar.zst"] {
+        for line in [
+            "sh -c test",
+            "cargo an-alias test",
+            "cargo t",
+            "cargo-nextest nextest run --archive-file a.tar.zst",
+        ] {
             assert_eq!(flags(line, true), None, "{line}");
         }
     }

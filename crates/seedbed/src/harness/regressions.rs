@@ -61,16 +61,22 @@ impl Regression<'_> {
             Adapted::Fail(_, again) => (again, ""),
             Adapted::FailNearby(_, again) => (again, ", under a schedule near it,"),
         };
-        if let Some(failed) =
-            again.artifact().filter(|failed| failed.shrunk.fails_like(&self.artifact.shrunk))
-        {
-            // Its schedule is not shrunk, so the kept one says better which fault it needs.
-            let is_excused = self.excuses(self.artifact) || self.excuses(failed);
-            return Ok((!is_excused).then(|| self.red(&build, &again, &format!("{place} is back"))));
-        }
+        let is_own =
+            |trace: &Trace| trace.artifact().is_some_and(|it| it.shrunk.fails_like(&self.artifact.shrunk));
         let may_be_excused =
             self.fails.is_some() || !self.environment.kept.known.of_scenario(self.test.scenario).0.is_empty();
         let others = match again.artifact() {
+            Some(failed) if is_own(&again) => {
+                // Its schedule is not shrunk, so the kept one says better which fault it needs.
+                if !self.excuses(self.artifact) && !self.excuses(failed) {
+                    return Ok(Some(self.red(&build, &again, &format!("{place} is back"))));
+                }
+                match runner.failures_under(self.trace) {
+                    // The regression has just found its bug, so it is not stale.
+                    Err(Error::Undecided(_)) => Vec::new(),
+                    all => all?.into_iter().filter(|other| !is_own(other)).collect(),
+                }
+            }
             Some(_) if may_be_excused => runner.failures_under(self.trace)?,
             _ => vec![*again],
         };

@@ -269,7 +269,7 @@ impl World {
                 let peer = peer.and_then(|peer| routes.owner(peer));
                 let id = turns.next_id(cause, Branch::Timer, peer);
                 let timer = Timer { id, cause, peer, deadline, token };
-                if nodes.set_overdue_timer(node, number, timer, now) {
+                if turns.is_split() && nodes.set_overdue_timer(node, number, timer, now) {
                     self.record_overdue_timer(node);
                 } else {
                     nodes.set_timer(node, number, Timer { deadline: deadline.max(now), ..timer }, timeline);

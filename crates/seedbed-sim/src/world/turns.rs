@@ -42,6 +42,8 @@ struct OpenTurn {
     cause: EventId,
     /// Whether the input is a prompt that stands in for the event with that id.
     is_stand_in: bool,
+    /// Whether a pause has split it.
+    is_split: bool,
     /// How many of the effects have been applied.
     applied: usize,
 }
@@ -100,7 +102,7 @@ impl Turns {
         cause: EventId,
         is_stand_in: bool,
     ) -> Option<Box<Failure>> {
-        self.open = Some(OpenTurn { handled, cause, is_stand_in, applied: 0 });
+        self.open = Some(OpenTurn { handled, cause, is_stand_in, is_split: false, applied: 0 });
         self.effects.failure.take()
     }
 
@@ -172,6 +174,11 @@ impl Turns {
         self.open.is_some_and(|turn| turn.is_stand_in)
     }
 
+    /// Whether the open turn began before a pause.
+    pub(super) fn is_split(&self) -> bool {
+        self.open.is_some_and(|turn| turn.is_split)
+    }
+
     /// Takes the rest of the turn away, if it is this node's.
     pub(super) fn interrupt(&mut self, node: NodeId) -> Option<Box<InterruptedTurn>> {
         let turn = self.open.take_if(|turn| turn.handled.node == node)?;
@@ -181,7 +188,7 @@ impl Turns {
 
     /// Carries on with a turn that was interrupted.
     pub(super) fn restore(&mut self, interrupted: InterruptedTurn) {
-        self.open = Some(interrupted.turn);
+        self.open = Some(OpenTurn { is_split: true, ..interrupted.turn });
         self.effects = interrupted.effects;
         self.effect_ids = interrupted.effect_ids;
     }

@@ -19,6 +19,8 @@ enum Job {
     Send(Vec<SocketAddr>),
     /// Waits for a datagram, and counts those that can then be read.
     CountBatch,
+    /// Blocks its thread for 100 ms, and counts the datagrams that can then be read.
+    SleepAndCount,
     /// Connects, sends, and waits a second for an answer.
     Ask(SocketAddr),
     /// Sends ten times a second, and panics at an error if it is careless.
@@ -46,6 +48,11 @@ impl Job {
             Self::CountBatch => {
                 socket.readable().await?;
                 return Ok(std::iter::from_fn(|| socket.try_recv(&mut [0]).ok()).count());
+            }
+            Self::SleepAndCount => {
+                let socket = socket.into_std()?;
+                std::thread::sleep(millis(100));
+                return Ok(std::iter::from_fn(|| socket.recv(&mut [0]).ok()).count());
             }
             Self::Ask(peer) => {
                 socket.connect(peer).await?;
@@ -113,6 +120,18 @@ fn a_resumed_node_reads_its_backlog_at_once_even_if_the_last_datagram_is_refused
     let (bob, open, closed) = listener(sim);
     sim.pause(bob);
     sim.start("ada", Job::Send(vec![open, open, open, closed]));
+    sim.run_for(secs(1))?;
+    sim.resume(bob);
+    expect(sim, bob, Ok(3))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_sleep_that_ends_in_a_pause_holds_up_no_later_datagram(sim: &mut Workers) -> Outcome {
+    let bob = sim.start("bob", Job::SleepAndCount);
+    sim.run_for(millis(50))?;
+    sim.pause(bob);
+    sim.run_for(millis(500))?;
+    sim.start("ada", Job::Send(vec![sim.view().address(bob); 3]));
     sim.run_for(secs(1))?;
     sim.resume(bob);
     expect(sim, bob, Ok(3))

@@ -217,13 +217,14 @@ fn lucky(sim: &mut Sim<Asker>) -> Outcome {
 #[seedbed::test(seeds = 3, sometimes = ["a helper is called"])]
 #[ignore = "red on purpose; `harness` runs it"]
 fn untaken(sim: &mut Sim<Asker>) -> Outcome {
+    sim.start("ada", Flaw::None);
     if sim.now() > VirtualTime::ZERO {
         sim.sometimes("the branch is taken", true);
         note_a_retry(sim);
     }
     #[cfg(not(test))]
     sim.sometimes("it is compiled out", true);
-    Ok(())
+    sim.run_for(secs(1))
 }
 
 fn note_a_retry(sim: &mut Sim<Asker>) {

@@ -9,6 +9,7 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
+use futures_util::FutureExt;
 use seedbed_format::{KnownFailures, Plan, RaisedLimits, RunOutcome, Seeds, Series, Strategy};
 use seedbed_report::{Output, Reporter, Saved, Subject, Tally};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
@@ -180,7 +181,11 @@ async fn execute_until_stopped(
             () = &mut stop => return Ok(Ended::Interrupted),
             _ = ticks.tick() => reporter.long_runs(&long_runs.try_iter().collect()),
             verdict = verdicts.recv() => match verdict {
-                Some((number, judged)) => on_verdict(reporter, number, judged)?,
+                Some((number, judged)) => match on_verdict(reporter, number, judged) {
+                    // The signal also ends a write to a stalled reader, and the reports are still due.
+                    Err(_) if stop.as_mut().now_or_never().is_some() => return Ok(Ended::Interrupted),
+                    reported => reported?,
+                },
                 None => break,
             },
         }

@@ -279,6 +279,10 @@ impl Fixture {
         self.see(Observation::Delivered { datagram: packet.seen(), again: false, astray: false })
     }
 
+    pub fn deliver_astray(&mut self, packet: &Packet) -> &mut Fixture {
+        self.see(Observation::Delivered { datagram: packet.seen(), again: false, astray: true })
+    }
+
     pub fn duplicate(&mut self, packet: &Packet) -> &mut Fixture {
         self.see(Observation::Delivered { datagram: packet.seen(), again: true, astray: false })
     }

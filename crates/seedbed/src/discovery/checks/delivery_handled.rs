@@ -58,7 +58,7 @@ impl Checker for DeliveryHandled {
                 self.defer_latest(history, findings);
                 // Only a node with a stalled thread gets a datagram while it counts as paused. A timer may then overtake it.
                 if !history[datagram.to].is_paused() {
-                    self.delivered(datagram, !again && !astray, history, findings);
+                    self.delivered(datagram, again, astray, history, findings);
                 }
             }
             Observation::Woke { node } => {
@@ -112,20 +112,21 @@ impl DeliveryHandled {
     fn delivered(
         &mut self,
         datagram: MemberDatagram<'_>,
-        deserves_answer: bool,
+        again: bool,
+        astray: bool,
         history: &History,
         findings: &mut Findings,
     ) {
         let MemberDatagram { from: peer, to: node, label, .. } = datagram;
         // A node may say nothing of a packet that it cannot read while its last challenge is unanswered.
-        // That may be one which it failed to send.
+        // That may be one which it failed to send. Nor does a challenge show, if it goes to an address's new owner.
         let member = &history[node];
         let may_ignore = || {
-            history.challenges.may_be_open(node, peer, member.unpaused(history.now))
+            astray
+                || history.challenges.may_be_open(node, peer, member.unpaused(history.now))
                 || member.has_been_mute_since(history.now - member.profile.settling)
         };
-        let can_answer =
-            deserves_answer && member.is_ready() && Rule::RequestAnswered.judges(&member.profile);
+        let can_answer = !again && member.is_ready() && Rule::RequestAnswered.judges(&member.profile);
         match label.kind {
             kind::Opener | kind::Ping | kind::FindNodes | kind::TalkRequest
                 if can_answer && !may_ignore() =>
@@ -305,6 +306,16 @@ mod tests {
         reply(&[2, 0, 1], true).holds();
         reply(&[2, 0, 0], false).holds();
         reply(&[2, 0, 1], false).fails("a whole reply arrived and was ignored");
+    }
+
+    #[test]
+    fn a_reply_from_an_address_that_has_changed_hands_may_be_challenged_unseen() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        let parts = fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+        parts.iter().for_each(|part| _ = fixture.deliver_astray(part));
+        fixture.wait(REPLY_TIMEOUT).end(request, Reply::Missing).wake(CAL).wait(secs(1));
+        assert!(fixture.failed_checks().is_empty());
     }
 
     #[test]

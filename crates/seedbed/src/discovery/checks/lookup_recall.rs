@@ -144,16 +144,29 @@ mod tests {
         fixture.fails(MISSED);
     }
 
-    #[test]
-    fn a_lookup_whose_time_ran_out_on_dead_nodes_does_not_count() {
+    /// Each of Ada's lookups asks Cal in vain so many times, and ends empty just before its deadline.
+    fn time_runs_out(requests: usize) -> Fixture {
         let mut fixture = Fixture::of(super::CHECK);
         fixture.store(ADA, DEE, 1).store(DEE, BOB, 1).calm();
         for lookup in (0..64).map(LookupId) {
             fixture.emit(ADA, Event::LookupStarted { lookup, ticket: Some(Ticket(1)), target: tag(BOB) });
-            let request = fixture.ask_for(lookup, ADA, CAL);
-            fixture.end(request, Reply::Missing).wait(LOOKUP_DEADLINE - REQUEST_DEADLINE);
+            for _ in 0..requests {
+                let request = fixture.ask_for(lookup, ADA, CAL);
+                fixture.end(request, Reply::Missing);
+            }
+            fixture.wait(LOOKUP_DEADLINE - REQUEST_DEADLINE);
             fixture.emit(ADA, Event::LookupEnded { lookup, found: records([]) });
         }
-        fixture.undecided();
+        fixture
+    }
+
+    #[test]
+    fn a_lookup_whose_time_ran_out_on_dead_nodes_does_not_count() {
+        time_runs_out(1).undecided();
+    }
+
+    #[test]
+    fn a_lookup_that_spent_its_time_on_one_dead_node_counts() {
+        time_runs_out(7).fails(MISSED);
     }
 }

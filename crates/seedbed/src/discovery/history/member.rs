@@ -12,6 +12,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+/// How many requests a lookup may spend on one silent peer: three distances, each asked twice.
+const VAIN_REQUESTS_MAX: usize = 6;
+
 /// A value for each node, made when it is first needed.
 pub(crate) struct NodeMap<T>(Vec<T>);
 
@@ -265,10 +268,12 @@ impl Member {
     }
 
     /// Whether waiting on dead nodes may have used up a lookup's time. It need start no request that could end after
-    /// its deadline.
+    /// its deadline. Time that went on asking one peer again and again is the node's own doing.
     pub fn has_run_out_of_time(&self, lookup: &Lookup, now: VirtualTime) -> bool {
+        let times_asked = |peer| lookup.unanswered.iter().filter(|&asked| asked == peer).count();
         self.unpaused(now) + self.profile.request_deadline >= lookup.due
             && (!lookup.unanswered.is_empty() || !self.profile.reports.shows_lookup_requests())
+            && lookup.unanswered.iter().all(|peer| times_asked(peer) <= VAIN_REQUESTS_MAX)
     }
 
     /// Notes that a lookup has made a request or ended one, if `origin` is an open lookup, and returns it.

@@ -1,6 +1,6 @@
 # TH1. A lookup that spends all its time on the same dead peers passes, since K25's fix
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit.
 
@@ -9,6 +9,6 @@ Status: open
 **Cause.** The new excuse for a lookup whose time ran out does not ask whether dead nodes account for that time. Since C9, nothing else
 bounds the requests to a silent peer.
 
-**Fix.** None yet. Excuse only a lookup that asked no peer in vain more than a few times.
+**Fix.** A lookup is not excused if it asked one peer in vain over six times. That allows three distances, each asked twice.
 
-**Test.** Expected to fail: `tests/open-bugs/variants/retries-dead.sh`.
+**Test.** `a_lookup_that_spent_its_time_on_one_dead_node_counts`. The tester's broken node is now caught, and the correct one passes its 16 seeds.

@@ -1,6 +1,6 @@
 # TH2. With `swap_addresses`, the correct node can fail `delivery-handled`
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit.
 
@@ -9,6 +9,6 @@ challenge went to the address's new owner.
 
 **Cause.** The check excuses a request whose answer would go astray, but not a reply. By reading, 0.2.0 excused both.
 
-**Fix.** None yet. Pass the same excuse to the arm for replies.
+**Fix.** Such a reply is excused as a request is, since the challenge may go to nobody who can be seen.
 
-**Test.** Expected to fail: `tests/open-bugs/variants/challenged-reply-after-swap.sh`.
+**Test.** `a_reply_from_an_address_that_has_changed_hands_may_be_challenged_unseen`.

@@ -359,8 +359,11 @@ async fn an_alarm_outlives_its_worker_until_it_is_confirmed() {
     assert_eq!(successor.alarms, leader.alarms);
 
     successor.tell(ToWorker::AlarmSaved(leader.alarms[0].id)).await;
-    passed(successor.have_done(canary(2, "map-order")).await);
+    // This report shows that the worker has read the confirmation. It stays unconfirmed itself, so it comes again.
+    successor.tell(ToWorker::Leases(vec![canary(2, "map-order")])).await;
+    passed(successor.report().await.result);
     let mut last = fleet.elect().await;
+    assert_eq!(last.report().await.job, job(2));
     passed(last.have_done(canary(3, "map-order")).await);
     assert_eq!(last.alarms, []);
 }

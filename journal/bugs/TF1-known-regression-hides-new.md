@@ -12,4 +12,7 @@ test` stayed green.
 **Fix.** The other failures are looked up then too, at the cost of shrinking each. If the schedule no longer applies, and the bug was found
 only near it, there are none to look at.
 
+The first version still hid a later missed wait, as a reviewer saw: it asked whether anything kept the schedule from its own failure, and a
+run that ends early counts as that.
+
 **Test.** `trials::a_regression_whose_own_failure_is_known_hides_no_other`.

@@ -199,7 +199,7 @@ fn steps(sim: &mut Sim<Peer>) -> Outcome {
     sim.run_for(secs(3))
 }
 
-#[seedbed::scenario(params(code = "", is_bob_next = false))]
+#[seedbed::scenario(params(code = "", is_bob_next = false, waits = false))]
 fn two_panics(sim: &mut Sim<Peer>) -> Outcome {
     let (ada, bob) = pair(sim)?;
     sim.command(ada, Command::Ask(bob));
@@ -207,6 +207,9 @@ fn two_panics(sim: &mut Sim<Peer>) -> Outcome {
     sim.run_for(millis(500))?;
     if sim.view().is_up(second) {
         sim.command(second, Command::Tidy);
+        if sim.param("waits")? {
+            sim.wait(event!(Event::Tidied)).within(secs(1))?;
+        }
     }
     sim.run_for(secs(1))
 }
@@ -349,10 +352,12 @@ fn a_failure_without_circumstances_is_not_one_that_has_some() {
 #[test]
 fn a_regression_whose_own_failure_is_known_hides_no_other() {
     let project = Project::new();
-    let file = failure(&project, "two_panics --set code=panics-in-datagram");
+    let file = failure(&project, "two_panics --set code=panics-in-datagram --set waits=true");
     list_as_known(&project, &file);
     regression(&project, &file, "panics-in-datagram").exits(0).says("KNOWN");
-    regression(&project, &file, "panics-in-datagram,panics-in-command").exits(RED).says("in another way");
+    for other in ["panics-in-command", "stays-silent"] {
+        regression(&project, &file, &format!("panics-in-datagram,{other}")).exits(RED).says("in another way");
+    }
 }
 
 #[test]

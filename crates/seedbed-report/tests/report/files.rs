@@ -73,7 +73,7 @@ fn a_report_that_cannot_be_written_is_an_error_that_names_the_file() {
     let file = tempfile::NamedTempFile::new().unwrap();
     let output = Output { folder: Some(file.path().into()), ..Output::default() };
     let error = Reporter::start(Tally::new(1), output).finish().unwrap_err();
-    assert!(error.to_string().contains("junit.xml"), "{error}");
+    assert!(error.to_string().contains("summary.md"), "{error}");
 }
 
 #[test]

@@ -202,11 +202,12 @@ impl Runner {
 
     /// Every failure that the shrunk schedule of `trace` has on this build, each shrunk and so in its own group. If the
     /// schedule is stale, or they keep it from getting as far as its own failure, the error is [`Error::Undecided`].
-    pub fn failures_under(&mut self, trace: &Trace) -> Result<Vec<Trace>, Error> {
+    /// `has_recurred` says that its own failure has been seen on this build, so nothing keeps it from that.
+    pub fn failures_under(&mut self, trace: &Trace, has_recurred: bool) -> Result<Vec<Trace>, Error> {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::new(&run, artifact);
-        if let Some(why) = self.obstacle(&wanted)? {
+        if !has_recurred && let Some(why) = self.obstacle(&wanted)? {
             return Err(Error::Undecided(why));
         }
         let whole = Attempt { until: Until::End, give_up_at: VirtualTime::NEVER, ..wanted.itself() };

@@ -71,13 +71,13 @@ impl Regression<'_> {
                 if !self.excuses(self.artifact) && !self.excuses(failed) {
                     return Ok(Some(self.red(&build, &again, &format!("{place} is back"))));
                 }
-                match runner.failures_under(self.trace) {
+                match runner.failures_under(self.trace, true) {
                     // The regression has just found its bug, so it is not stale.
                     Err(Error::Undecided(_)) => Vec::new(),
                     all => all?.into_iter().filter(|other| !is_own(other)).collect(),
                 }
             }
-            Some(_) if may_be_excused => runner.failures_under(self.trace)?,
+            Some(_) if may_be_excused => runner.failures_under(self.trace, false)?,
             _ => vec![*again],
         };
         let new = others.iter().find(|other| !other.artifact().is_some_and(|failed| self.excuses(failed)));

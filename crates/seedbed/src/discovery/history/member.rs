@@ -273,7 +273,8 @@ impl Member {
         let times_asked = |peer| lookup.unanswered.iter().filter(|&asked| asked == peer).count();
         self.unpaused(now) + self.profile.request_deadline >= lookup.due
             && (!lookup.unanswered.is_empty() || !self.profile.reports.shows_lookup_requests())
-            && lookup.unanswered.iter().all(|peer| times_asked(peer) <= VAIN_REQUESTS_MAX)
+            // A tap counts a request for every lookup that may have made it.
+            && (!self.profile.reports.lookup_requests || lookup.unanswered.iter().all(|peer| times_asked(peer) <= VAIN_REQUESTS_MAX))
     }
 
     /// Notes that a lookup has made a request or ended one, if `origin` is an open lookup, and returns it.

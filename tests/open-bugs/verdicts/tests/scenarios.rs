@@ -60,7 +60,7 @@ fn many_sometimes(sim: &mut Sim<Adder>) -> Outcome {
     Ok(())
 }
 
-#[derive(Debug, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 struct Evicted {
     count: u32,
     #[serde(skip)]

@@ -33,6 +33,9 @@ const SEEDS_DEFAULT: u64 = 100;
 /// How often the virtual times of long runs are shown. Each of them has reported at least once in this time.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
 
+/// How long a signal may take to get here from the thread that listens for it.
+const SIGNAL_DELAY_MAX: Duration = Duration::from_secs(1);
+
 /// Run a scenario on this machine, and shrink its failures
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -190,6 +193,11 @@ async fn execute_until_stopped(
             },
         }
     }
-    executing.join().unwrap_or_else(|panic| resume_unwind(panic))?;
+    let executed = executing.join().unwrap_or_else(|panic| resume_unwind(panic));
+    // Ctrl-C reaches the builds too, and one's death can be heard of before the signal.
+    if executed.is_err() && tokio::time::timeout(SIGNAL_DELAY_MAX, stop).await.is_ok() {
+        return Ok(Ended::Interrupted);
+    }
+    executed?;
     Ok(Ended::Finished)
 }

@@ -6,7 +6,7 @@
 use std::convert::Infallible;
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -95,6 +95,8 @@ pub struct LocalCluster {
     _temporary: Option<TempDir>,
     /// Keeps a second launcher from mistaking this one's processes for its own.
     _lock: File,
+    /// See [`reserve_ports`].
+    _ports: Vec<UdpSocket>,
 }
 
 impl LocalCluster {
@@ -136,10 +138,18 @@ impl LocalCluster {
     ) -> Result<Self> {
         let root = std::path::absolute(temporary.as_ref().map_or(directory, TempDir::path))?;
         let mut files = ClusterFiles(std::path::absolute(directory)?);
+        let mut ports = Vec::new();
         if !files.client().exists() {
-            files = config::init(&files.0, &Layout { coordinators: free_addresses(shape.coordinators)? })?;
+            ports = reserve_ports(
+                std::iter::repeat_with(|| fastrand::u16(PORTS)).take(1000),
+                shape.coordinators,
+            )?;
+            let addresses = ports.iter().map(|socket| Ok(socket.local_addr()?.to_string()));
+            files = config::init(&files.0, &Layout { coordinators: addresses.collect::<Result<_>>()? })?;
         }
         let endpoint = ClientConfig::load(&files.client())?;
+        // Those of a cluster that is started again.
+        ports.extend(endpoint.coordinators().filter_map(|id| UdpSocket::bind(endpoint.address_of(id)?).ok()));
         let existing = endpoint.coordinators().count();
         if existing != shape.coordinators {
             let problem = format!("its cluster has {existing} coordinators; pass --coordinators {existing}");
@@ -172,7 +182,16 @@ impl LocalCluster {
             processes.push(spawn(seedbed, "worker", data, arguments.collect())?);
         }
         let (_, for_status) = CoordinatorConfig::load(&files.coordinator(1))?;
-        Ok(Self { files, endpoint, for_status, processes, root, _temporary: temporary, _lock: lock })
+        Ok(Self {
+            files,
+            endpoint,
+            for_status,
+            processes,
+            root,
+            _temporary: temporary,
+            _lock: lock,
+            _ports: ports,
+        })
     }
 
     /// Where its configuration is.
@@ -296,9 +315,20 @@ pub fn tether(launcher: i32, program: &Path, arguments: &[OsString]) -> Result<I
     Err(Command::new(program).args(arguments).exec().into())
 }
 
-fn free_addresses(count: usize) -> Result<Vec<String>> {
-    let candidates = std::iter::repeat_with(|| (Ipv4Addr::LOCALHOST, fastrand::u16(PORTS))).take(1000);
-    let held: Vec<_> = candidates.flat_map(TcpListener::bind).take(count).collect();
+/// Chooses free ports, which no other launcher will choose while the sockets are open.
+///
+/// A coordinator's own port is free until it starts and whenever it restarts, so the UDP port of that number stands for it.
+fn reserve_ports(candidates: impl Iterator<Item = u16>, count: usize) -> Result<Vec<UdpSocket>> {
+    let reserve = |address| UdpSocket::bind(address).ok().filter(|_| TcpListener::bind(address).is_ok());
+    let held = Vec::from_iter(candidates.filter_map(|port| reserve((Ipv4Addr::LOCALHOST, port))).take(count));
     ensure!(held.len() == count, "cannot find {count} free ports on 127.0.0.1");
-    held.iter().map(|listener| Ok(listener.local_addr()?.to_string())).collect()
+    Ok(held)
+}
+
+#[test]
+fn two_launchers_that_try_the_same_ports_choose_different_ones() {
+    let candidates = Vec::from_iter(std::iter::repeat_with(|| fastrand::u16(PORTS)).take(1000));
+    let held = [(); 2].map(|()| reserve_ports(candidates.iter().copied(), 3).unwrap());
+    let addresses = held.iter().flatten().map(|socket| socket.local_addr().unwrap());
+    assert_eq!(std::collections::BTreeSet::from_iter(addresses).len(), 6);
 }

@@ -9,7 +9,7 @@ mod share;
 use crate::record::{GroupRecord, SweepRecord};
 use crate::text::{command, counted, grouped, printable};
 use crate::{ComparedMeasurement, Status, Subject};
-use hidden::{HiddenBug, Untried};
+use hidden::{Findings, HiddenBug, Untried};
 use seedbed_format::{GroupId, Signature};
 use serde::Serialize;
 use share::Share;
@@ -76,8 +76,8 @@ pub struct ComparedGroup {
     known: bool,
     reason: Option<String>,
     trial: Option<Trial>,
-    hidden_bug: Option<HiddenBug>,
-    untried: Option<Untried>,
+    #[serde(flatten)]
+    findings: Findings,
     artifact: Option<String>,
 }
 
@@ -109,12 +109,9 @@ impl Comparison {
                 Some(file) => try_example(file.clone(), other, Search::Wide),
                 None => Trial::Untried("the group has no artifact".into()),
             });
-            let (hidden_bug, untried) = HiddenBug::find(group.id, [old, new], &mut try_example);
-            let file = hidden_bug.as_ref().map(|bug| bug.example.clone()).or(file);
-            ComparedGroup {
-                untried,
-                ..ComparedGroup::new(group, [&old.record, &new.record], trial, hidden_bug, file)
-            }
+            let findings = Findings::of(group.id, [old, new], &mut try_example);
+            let file = findings.bug().map(|bug| bug.example.clone()).or(file);
+            ComparedGroup::new(group, [&old.record, &new.record], trial, findings, file)
         };
         let mut groups: Vec<_> = in_new.chain(only_in_old.map(|group| (group, old))).map(compare).collect();
         groups.sort_by_key(|group| (group.status, !group.size_changed));
@@ -144,12 +141,12 @@ impl ComparedGroup {
         group: &GroupRecord,
         [old, new]: [&SweepRecord; 2],
         trial: Option<Trial>,
-        hidden_bug: Option<HiddenBug>,
+        findings: Findings,
         file: Option<PathBuf>,
     ) -> Self {
         let (before, after) = (old.group(group.id), new.group(group.id));
         let status = match (before, after) {
-            _ if hidden_bug.is_some() => Change::New,
+            _ if findings.hidden_bug.is_some() => Change::New,
             _ if trial == Some(Trial::Fails) => Change::Still,
             (None, _) if !old.lists(group) => Change::New,
             (_, None) if trial == Some(Trial::Passes) => Change::Gone,
@@ -174,16 +171,17 @@ impl ComparedGroup {
             known: group.known.is_some(),
             reason: group.known.clone(),
             trial,
-            hidden_bug,
-            untried: None,
+            findings,
             artifact: file.map(|file| file.to_string_lossy().into_owned()),
         }
     }
 
-    /// Whether its status rests on examples that could not be tried.
+    /// Whether its status rests on examples that could not be tried, or that showed nothing.
     fn is_in_doubt(&self) -> bool {
         let may_be_gone = self.runs == 0 && matches!(self.trial, Some(Trial::Untried(_)));
-        may_be_gone || self.untried.as_ref().is_some_and(|untried| untried.may_hide_bug)
+        may_be_gone
+            || self.findings.possible_bug.is_some()
+            || self.findings.untried.as_ref().is_some_and(|untried| untried.may_hide_bug)
     }
 }
 
@@ -221,23 +219,29 @@ impl fmt::Display for ComparedGroup {
             }
             None => {}
         }
-        if let Some(HiddenBug { only_on_new: new, only_on_old: old, .. }) = self.hidden_bug {
+        if let Some(HiddenBug { only_on_new: new, only_on_old: old, .. }) = self.findings.bug() {
+            let what = match self.findings.hidden_bug {
+                Some(_) => "shares this group",
+                None => "may have taken an old one's place in this group, or an edit has moved its races",
+            };
             writeln!(
                 f,
-                "  a new bug shares this group: {} of {} do not fail on the old build, against {} of {} the other way",
+                "  a new bug {what}: {} of {} do not fail on the old build, against {} of {} the other way",
                 new.count,
                 counted(new.total, "example"),
                 old.count,
                 old.total,
             )?;
         }
-        if let Some(Untried { examples, reason, may_hide_bug }) = &self.untried {
+        if let Some(Untried { examples, reason, may_hide_bug }) = &self.findings.untried {
             let (count, total) = (examples.count, counted(examples.total, "example"));
             let so = if *may_hide_bug { ", so a new bug may share this group" } else { "" };
             writeln!(f, "  {count} of {total} were not tried on the other build{so}: {}", printable(reason))?;
         }
         match &self.artifact {
-            Some(file) if self.status == Change::New || self.size_changed => {
+            Some(file)
+                if self.status == Change::New || self.size_changed || self.findings.bug().is_some() =>
+            {
                 writeln!(f, "  {} --shrunk", printable(&command("replay", file.as_ref())))
             }
             _ => Ok(()),
@@ -348,6 +352,18 @@ mod tests {
                 (comparison.status(), comparison.to_string().contains("no build")),
                 (status, count > 0)
             );
+        }
+    }
+
+    #[test]
+    fn many_misses_both_ways_are_no_pass_since_a_new_bug_may_have_replaced_an_old_one() {
+        for (misses, status) in [(6, Status::Passed), (7, Status::Inconclusive), (20, Status::Inconclusive)] {
+            let comparison = Comparison::new(&sweep("old"), &sweep("new"), |file, _, _| {
+                let number: usize = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
+                if number < misses { Trial::Passes } else { Trial::Fails }
+            });
+            assert_eq!(comparison.status(), status, "{comparison}");
+            assert_eq!(comparison.to_string().contains("an old one's place"), status != Status::Passed);
         }
     }
 

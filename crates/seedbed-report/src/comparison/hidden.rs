@@ -26,6 +26,16 @@ pub(super) struct HiddenBug {
     pub example: PathBuf,
 }
 
+/// What the examples of a group show on the other sweep's build.
+#[derive(Debug, Default, Serialize)]
+pub(super) struct Findings {
+    pub hidden_bug: Option<HiddenBug>,
+    /// As many misses as a new bug would have, and about as many the other way. A large edit does that, but so does a
+    /// new bug that came as an old one was fixed.
+    pub possible_bug: Option<HiddenBug>,
+    pub untried: Option<Untried>,
+}
+
 /// The examples that could not be tried on the other build.
 #[derive(Debug, Serialize)]
 pub(super) struct Untried {
@@ -53,17 +63,22 @@ impl Tried {
     }
 }
 
-impl HiddenBug {
+impl Findings {
+    /// The new bug that the group has, or may have.
+    pub fn bug(&self) -> Option<&HiddenBug> {
+        self.hidden_bug.as_ref().or(self.possible_bug.as_ref())
+    }
+
     /// Tries each sweep's examples of a group on the other's build.
-    pub fn find(
+    pub fn of(
         group: GroupId,
         [old, new]: [&SweepFolder; 2],
         try_example: &mut impl FnMut(PathBuf, &SweepFolder, Search) -> Trial,
-    ) -> (Option<Self>, Option<Untried>) {
+    ) -> Self {
         let examples = [old, new].map(|sweep| Some(&sweep.record.group(group)?.examples));
-        let [Some(old_examples), Some(new_examples)] = examples else { return (None, None) };
+        let [Some(old_examples), Some(new_examples)] = examples else { return Self::default() };
         if old.record.subject.build == new.record.subject.build {
-            return (None, None);
+            return Self::default();
         }
         let mut try_all = |examples: &[PathBuf], own: &SweepFolder, other: &SweepFolder| {
             let mut tried = Tried { total: examples.len() as u64, ..Tried::default() };
@@ -78,20 +93,27 @@ impl HiddenBug {
         };
         let of_new = try_all(new_examples, new, old);
         if of_new.missed.is_empty() && of_new.untried.is_empty() {
-            return (None, None);
+            return Self::default();
         }
         let of_old = try_all(old_examples, old, new);
         let (only_on_new, only_on_old) = (of_new.misses(), of_old.misses());
+        let bug =
+            of_new.missed.first().cloned().map(|example| HiddenBug { only_on_new, only_on_old, example });
         if only_on_new.exceeds(only_on_old, STANDARD_ERRORS) {
-            let found =
-                of_new.missed.into_iter().next().map(|example| Self { only_on_new, only_on_old, example });
-            return (found, None);
+            return Self { hidden_bug: bug, ..Self::default() };
         }
+        let could_be_a_bug = |misses: Share| {
+            misses.count * 3 >= misses.total
+                && misses.exceeds(Share { count: 0, total: of_old.total }, STANDARD_ERRORS)
+        };
+        let possible_bug = bug.filter(|_| could_be_a_bug(only_on_new));
         // At worst, every untried example of the new sweep would have missed, and none of the old one's.
         let worst = Share { count: only_on_new.count + of_new.untried.len() as u64, total: of_new.total };
-        let may_hide_bug = worst.exceeds(Share { total: of_old.total, ..only_on_old }, STANDARD_ERRORS);
+        let may_hide_bug = could_be_a_bug(worst)
+            || worst.exceeds(Share { total: of_old.total, ..only_on_old }, STANDARD_ERRORS);
         let reasons = [of_new.untried, of_old.untried].concat();
         let examples = Share { count: reasons.len() as u64, total: of_new.total + of_old.total };
-        (None, reasons.into_iter().next().map(|reason| Untried { examples, reason, may_hide_bug }))
+        let untried = reasons.into_iter().next().map(|reason| Untried { examples, reason, may_hide_bug });
+        Self { hidden_bug: None, possible_bug, untried }
     }
 }

@@ -8,6 +8,7 @@ use seedbed_report::{json, say};
 use seedbed_runner::{Options, Package, Regressions, Runner};
 
 use crate::args::{BuildArgs, origin};
+use crate::exit::BadInput;
 
 /// Turn a failure into a regression that `cargo test` tries before any seed
 #[derive(clap::Args)]
@@ -35,6 +36,10 @@ impl Args {
             );
         }
         let package = Package::find(origin.package.as_deref())?;
+        if package.skips_tests_of(&origin.target) {
+            let why = Package::why_skipped(&origin.target);
+            return Err(BadInput(format!("nothing would try this regression, because {why}")).into());
+        }
         let kept = Regressions::of(package.directory(), &origin.target).keep(&trace)?;
         say(&format!(
             "Kept {}\nCommit it. `cargo test` now applies its schedule before any seed.",

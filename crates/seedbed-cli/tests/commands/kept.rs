@@ -22,6 +22,23 @@ fn a_kept_failure_whose_target_has_lost_its_last_scenario_is_red() {
 }
 
 #[test]
+fn a_kept_failure_whose_target_cargo_does_not_test_is_red_and_no_more_are_kept() {
+    let project = Project::new();
+    let file = project.catch("").1;
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    trace.run.scenario = "its_own".into();
+    Regressions::of(&project.path(""), "other").keep(&trace).unwrap();
+    project.sh("mkdir tests && touch tests/other.rs").exits(0);
+    project.test("", "lucky").exits(0);
+    project.sh(r#"printf '\n[[test]]\nname = "other"\ntest = false\n' >> Cargo.toml"#).exits(0);
+    project.test("", "lucky").exits(RED).says("leaves out the target `other`");
+
+    let manifest = "[package]\nname = 'seedbed-cli'\n[lib]\nname = 'commands'\npath = 'lib.rs'\ntest = false\n[workspace]";
+    std::fs::write(project.path("Cargo.toml"), manifest).unwrap();
+    project.sh(&format!("seedbed keep {file}")).exits(2).says("leaves out the target `commands`");
+}
+
+#[test]
 fn the_kept_failures_of_an_ignored_test_are_tried() {
     let project = Project::new();
     project.sh(project.test("", "red").offered("keep")).exits(0);

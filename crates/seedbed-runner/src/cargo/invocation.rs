@@ -41,7 +41,14 @@ fn parse(line: &str, is_in_member: impl Fn(&Path) -> bool) -> Option<Recipe> {
         return None;
     }
     // Any other name may be an alias with flags of its own, and that includes `t`.
-    words.find(|word| !word.starts_with(['-', '+'])).filter(|word| ["test", "nextest"].contains(word))?;
+    loop {
+        match words.next()? {
+            "test" | "nextest" => break,
+            "--color" | "--config" | "-C" | "-Z" => _ = words.next(),
+            flag if flag.starts_with(['-', '+']) => {}
+            _ => return None,
+        }
+    }
     let (mut features, mut packages, mut directory) = (Features::default(), Vec::new(), Path::new(""));
     while let Some(word) = words.next() {
         // Short flags can share a dash, as in `-qF`.
@@ -99,6 +106,7 @@ mod tests {
         for (line, starts_in_member, expected) in [
             ("/bin/cargo test", false, ""),
             ("cargo -q test name -- --features x", true, "alone"),
+            ("cargo --color always --config net.offline=true -Z x test -F a", true, "alone --features=a"),
             ("cargo test -qF fast -rvpsim", true, "--package=sim --features=fast"),
             ("cargo test --manifest-path sim/Cargo.toml -Fb,a", false, "alone --features=a --features=b"),
             (
@@ -119,6 +127,7 @@ mod tests {
             "sh -c test",
             "cargo an-alias test",
             "cargo t",
+            "cargo --config test t",
             "cargo-nextest nextest run --archive-file a.tar.zst",
         ] {
             assert_eq!(flags(line, true), None, "{line}");

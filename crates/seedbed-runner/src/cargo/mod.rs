@@ -167,6 +167,19 @@ impl Package {
         self.targets.iter().any(|target| target.name.replace('-', "_") == name)
     }
 
+    /// Whether plain `cargo test` leaves out every target whose crate has this name, as it does one with `test = false`.
+    pub fn skips_tests_of(&self, name: &str) -> bool {
+        self.has_crate(name) && !self.targets.iter().any(|it| it.test && it.name.replace('-', "_") == name)
+    }
+
+    /// Why no test tries the kept regressions of such a target, and what to do.
+    pub fn why_skipped(target: &str) -> String {
+        format!(
+            "`cargo test` leaves out the target `{target}`. Give it `test = true` in `Cargo.toml`, and put `#[ignore]` on \
+             its slow tests, whose regressions are still tried"
+        )
+    }
+
     /// The root source file of each of its targets whose crate has this name.
     pub fn crate_roots<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Path> {
         let named = self.targets.iter().filter(move |target| target.name.replace('-', "_") == name);

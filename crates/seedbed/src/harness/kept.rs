@@ -95,6 +95,10 @@ impl Kept {
             self.complain(file, &why);
             return;
         }
+        if package.skips_tests_of(target) {
+            self.complain(file, &Package::why_skipped(target));
+            return;
+        }
         let Ok(Trace { run, .. }) = Trace::read(file) else { return };
         // A target that has lost its last scenario has no test left to complain.
         if *self.is_bare.entry(target.into()).or_insert_with(|| has_no_scenario(package, target)) {

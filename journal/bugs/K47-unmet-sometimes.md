@@ -10,11 +10,14 @@ Status: open
 
 **Fix.** An unmet `sometimes` has an id to list, and no other excuse. A team whose every run has a known failure may have to list some.
 
-The attribute also reads its own file, and registers the names in private functions that only this scenario uses.
+The attribute also registers the names in functions and methods that only this scenario uses. At first it read only private functions of its own file. It now counts
+uses by name over the scenario's folder, such as `tests`, so public helpers and those of `common/mod.rs` count too. That also mends a false alarm: a private function that a
+child module's scenario used as well was taken for this one's own. The folder is parsed once for each crate, and only if it has a `sometimes`.
 
-**Still open:** a `sometimes` that no run reaches, in a function that is public, in another file, or used by several scenarios. Demanding those was
-tried on paper and fails correct tests: `if restarts { sim.sometimes(…) }` in a shared function is rightly never reached by the scenario that passes
-`false`, and nothing in the source tells that from a branch that a bug has closed. The attribute's `sometimes = […]` says which is meant.
+**Still open:** a `sometimes` that no run reaches, in a function that several scenarios use, or that a library exports. No fix is possible from the source. Take
+`if has_restarted { sim.sometimes(…) }` in a shared function. A scenario without restarts rightly never reaches it, and one whose restarts a mistake has turned off
+wrongly never does, and the two can be the same text. Demanding it fails the first. Demanding it of some scenario of the sweep fails any test or suite that runs only the first. The
+attribute's `sometimes = […]` says which is meant.
 
-**Test.** `a_sometimes_that_never_held_is_excused_only_by_its_own_id`, `a_sometimes_that_no_run_reaches_is_unmet`, and
-`only_a_function_that_nothing_else_uses_is_the_scenarios_own`.
+**Test.** `a_sometimes_that_never_held_is_excused_only_by_its_own_id`, `a_sometimes_that_no_run_reaches_is_unmet`, and the tests of `helpers.rs` in `seedbed-macros`. A shared
+function is kept as a case that is expected to fail.

@@ -24,8 +24,8 @@ The line would have told every two apart, but most edits move it. The column alo
 alone confuses the arms of a `match` and has no name in a closure, so both are used. The price is that renaming a variable on that line can change the
 id of an `unwrap()`, which makes a known bug red and never a new one green. A build without line tables has no function in its ids.
 
-Three kinds still share an id: two `unwrap()`s in one column of one function or of unnamed closures, one wait in a helper that is called twice, and
-two like waits of which a run reaches only one. Those look alike in the sense of K22.
+Three kinds still shared an id. [TG2](TG2-panics-still-share-ids.md) tells apart two `unwrap()`s in one column of one function or of unnamed closures, and
+[TG3](TG3-different-waits-share-an-id.md) two like waits of which a run reaches only one. One wait in a helper that is called twice looks alike in the sense of K22.
 
 ## Test
 

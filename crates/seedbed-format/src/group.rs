@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
 use crate::schedule::{Action, Decision, Fate, Impairment, Step};
-use crate::{Digest, Failure, FailureSummary, Reproduction};
+use crate::{Coverage, Digest, Failure, FailureSummary, Reproduction};
 
 const AFTER_RESTART: &str = "after a restart";
 const AFTER_DUPLICATE: &str = "after a duplicate";
@@ -196,10 +196,39 @@ impl GroupId {
     const BYTES: usize = 5;
     const DIGITS: usize = 2 * Self::BYTES;
 
-    /// The id by which a `sometimes` that never holds can be listed as known.
+    /// The id by which a `sometimes` that never holds can be listed as known. Its [short name](Coverage::shorten_sometimes)
+    /// has the same.
     pub fn of_sometimes(name: &str) -> Self {
+        if let Some(id) = name.strip_prefix('#').and_then(|digits| digits.parse().ok()) {
+            return id;
+        }
         let circumstances = vec!["it held in no run".into()];
         Signature { check: "sometimes".into(), cause: name.into(), circumstances }.group()
+    }
+}
+
+impl Coverage {
+    /// How many different `sometimes` a run may have. Their short names all fit in a verdict.
+    pub const SOMETIMES_MAX: usize = 50_000;
+
+    /// Calls as many `sometimes` by their ids as it takes for all to fit in a verdict, since each decides whether a sweep
+    /// is green. Those that held come first, because no report shows them.
+    pub fn shorten_sometimes(&mut self) {
+        const BYTES_MAX: usize = 640 << 10;
+        let mut bytes: usize = self.sometimes.keys().map(|name| name.len() + 2).sum();
+        if bytes <= BYTES_MAX {
+            return;
+        }
+        let mut all = Vec::from_iter(std::mem::take(&mut self.sometimes));
+        all.sort_by_key(|&(_, held)| !held);
+        for (mut name, held) in all {
+            let short = format!("#{}", GroupId::of_sometimes(&name));
+            if bytes > BYTES_MAX && short.len() < name.len() {
+                bytes -= name.len() - short.len();
+                name = short;
+            }
+            *self.sometimes.entry(name).or_default() |= held;
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The scenarios of a build, gathered by the linker.
 
+use seedbed_format::Parameter;
 use seedbed_format::protocol::{BuildOrigin, ScenarioListing};
 use seedbed_sim::Scenario;
 use std::time::Duration;
@@ -13,8 +14,8 @@ pub static SCENARIOS: [Registered];
 #[doc(hidden)]
 pub struct Registered {
     pub scenario: fn() -> Scenario,
-    /// The limit that the scenario asks for, if it asks for one.
-    pub wall_limit: Option<Duration>,
+    /// The limit that a scenario with these parameters asks for, if it asks for one.
+    pub wall_limit: fn(&[Parameter]) -> Option<Duration>,
     pub package: Option<&'static str>,
     pub module: &'static str,
     pub has_assertions: bool,
@@ -39,7 +40,7 @@ impl Registered {
             name: name.into(),
             parameters: parameters(),
             strategies: seedbed_sim::strategy::custom_names(),
-            wall_limit: self.wall_limit,
+            wall_limit: (self.wall_limit)(&parameters()),
             origin,
         }
     }
@@ -49,10 +50,10 @@ impl Registered {
 #[macro_export]
 macro_rules! register {
     ($scenario:expr $(,)?) => {
-        $crate::register!(@with $scenario, ::core::option::Option::None);
+        $crate::register!(@with $scenario, |_| ::core::option::Option::None);
     };
     ($scenario:expr, $wall_limit:expr) => {
-        $crate::register!(@with $scenario, ::core::option::Option::Some($wall_limit));
+        $crate::register!(@with $scenario, |_| ::core::option::Option::Some($wall_limit));
     };
     (@with $scenario:expr, $wall_limit:expr) => {
         const _: () = {

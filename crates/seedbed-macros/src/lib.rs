@@ -7,6 +7,7 @@ mod helpers;
 mod options;
 mod sometimes;
 mod strategy;
+mod waits;
 
 use proc_macro::TokenStream;
 use proc_macro2::{TokenStream as Tokens, TokenTree};
@@ -139,14 +140,18 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
     let ident = &function.sig.ident;
     let found =
         sometimes::names(function.block.to_token_stream().into_iter().chain(helpers::of(function)).collect());
+    let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
-        |stage| stage.play_expecting(&[#(#declared,)* #(#found),*], #ident)
+        |stage| stage.with_waits(&[#(#waits),*]).play_expecting(&[#(#declared,)* #(#found),*], #ident)
     };
     let (names, defaults): (Vec<_>, Vec<_>) =
         parameters.iter().map(|(name, default)| (name, default)).unzip();
-    let wall_limit = options.wall_limit.iter();
+    let wall_limit = options.wall_limit.as_ref().map_or(
+        quote!(::seedbed::harness::usual_wall_limit),
+        |limit| quote!(|_| ::core::option::Option::Some(#limit)),
+    );
     quote! {
-        ::seedbed::harness::register!(::seedbed::backend::Scenario {
+        ::seedbed::harness::register!(@with ::seedbed::backend::Scenario {
             name: #name,
             parameters: || ::seedbed::harness::parameters(
                 [#(::core::iter::Iterator::collect(::core::iter::IntoIterator::into_iter(#inherited)),)*
@@ -154,6 +159,6 @@ fn register(options: &Options, function: &ItemFn) -> Tokens {
             ),
             faults: ::seedbed::Faults::empty() #(.union(::seedbed::Faults::#faults))*,
             body: #body,
-        } #(, #wall_limit)*);
+        }, #wall_limit);
     }
 }

@@ -70,7 +70,7 @@ fn scan(code: TokenStream, outer: &[TokenStream], found: &mut Vec<Found>) {
 }
 
 /// Whether the token is this word or this punctuation mark.
-fn is(token: &TokenTree, text: &str) -> bool {
+pub(crate) fn is(token: &TokenTree, text: &str) -> bool {
     match token {
         TokenTree::Ident(word) => word == text,
         TokenTree::Punct(mark) => text.chars().eq([mark.as_char()]),

@@ -1,5 +1,6 @@
 //! The process around the simulator, which guards node code and carries the log away.
 
+use crate::panics::Code;
 use crate::prefetch::Depth;
 use crate::{Input, Port, Process, Program};
 use seedbed_format::log::Entry;
@@ -61,8 +62,8 @@ pub trait Host {
         None
     }
 
-    /// Where the scenario's own code has just panicked, if the host knows.
-    fn panic_location(&mut self) -> Option<Location> {
+    /// Where the scenario's own code has just panicked, and that code, if the host knows.
+    fn latest_panic(&mut self) -> Option<(Location, Box<dyn Code>)> {
         None
     }
 }

@@ -77,7 +77,7 @@ pub use seedbed_format::schedule::{
 };
 pub use seedbed_format::{Coverage, EventId, Exit, Failure, Label, NodeId, Parameter, Signal};
 pub use setup::Setup;
-pub use sim::{AfterEach, Gate, Outcome, Sim, Stopped, Wait, Watch, Window};
+pub use sim::{AfterEach, Gate, Outcome, Sim, Stopped, Wait, Watch, Window, WrittenWait};
 pub use stand_in::{StandIn, StandIns};
 pub use strategy::Strategy;
 pub use view::View;

@@ -4,6 +4,7 @@
 //! line or value. Where those words say too little, a detail follows in brackets. Release 0.2.0 had no such detail.
 
 use seedbed_format::{Failure, Former, Location};
+use serde::{Deserialize, Serialize};
 
 const DETAIL: &str = " [";
 
@@ -34,6 +35,55 @@ const STOCK_OPENINGS: [&str; 23] = [
     "slice index",
 ];
 
+/// The stock messages that the user's own words may follow.
+const WRAPPERS: [&str; 5] = [
+    "assertion `left != right` failed: ",
+    "assertion `left == right` failed: ",
+    "internal error: entered unreachable code: ",
+    "not implemented: ",
+    "not yet implemented: ",
+];
+const UNWRAPPED_ERROR: &str = "called `Result::unwrap()` on an `Err` value: ";
+
+/// What the executable tells about a panic. The defaults know nothing.
+pub trait Code {
+    /// Whether the text is written in the code, and so is no value.
+    fn has_text(&self, _text: &str) -> bool {
+        false
+    }
+
+    /// The same, but only where it does not end in the middle of a word.
+    fn has_words(&self, _text: &str) -> bool {
+        false
+    }
+
+    /// What tells a location from the others in its file.
+    fn site(&self, location: &Location) -> Site {
+        Site { function: None, column: location.column, earlier: 0 }
+    }
+
+    /// The user's call, if the location is inside the standard library, tokio or seedbed.
+    fn caller(&self, _location: &Location) -> Option<Site> {
+        None
+    }
+}
+
+/// Code of which nothing is known.
+pub(crate) struct Unknown;
+
+impl Code for Unknown {}
+
+/// A place in a file, without its line, which most edits move.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Site {
+    /// The function's own name, if it has one and the build has line tables.
+    pub function: Option<String>,
+    /// From 1.
+    pub column: u32,
+    /// How many earlier places that can panic have the same [`short_path`], function and column.
+    pub earlier: usize,
+}
+
 /// The words of a clause, as far as its first value.
 fn plain_words(clause: &str) -> String {
     let is_plain = |word: &&str| !word.contains(|c: char| c.is_ascii_digit() || "{[\"'".contains(c));
@@ -48,33 +98,85 @@ fn is_stock(message: &str) -> bool {
     opening_words(message).is_empty() || STOCK_OPENINGS.iter().any(|opening| message.starts_with(opening))
 }
 
-fn file_name(location: &Location) -> &str {
-    location.file.rsplit('/').next().unwrap_or_default()
+/// As much of a path as a cause has: the file's name, and the folder of a `mod.rs`.
+pub fn short_path(path: &str) -> (Option<&str>, &str) {
+    let mut parts = path.rsplit('/');
+    let name = parts.next().unwrap_or_default();
+    (parts.next().filter(|_| name == "mod.rs"), name)
 }
 
-/// What tells a panic from others that open with the same words. `function` names the one that it is in, if that is known.
-fn detail(
-    message: &str,
-    location: Option<&Location>,
-    function: impl FnOnce() -> Option<String>,
-) -> Option<String> {
-    let rest = message.lines().next().and_then(|line| line.split_once(": ")).map_or("", |(_, rest)| rest);
-    // What follows a colon is often an error's `Debug`, which starts with a capital.
-    let own_words = Some(plain_words(rest)).filter(|words| words.starts_with(char::is_lowercase));
-    if !is_stock(message) || message.starts_with("assertion `") && own_words.is_some() {
-        return own_words;
+/// The plain words of a clause, if it is a phrase. An error's or a state's `Debug` is a capitalised word by itself.
+fn phrase(clause: &str) -> Option<String> {
+    Some(plain_words(clause))
+        .filter(|words| words.split(' ').take(2).any(|it| it.starts_with(char::is_lowercase)))
+}
+
+/// The words of `line` after its first `skipped` bytes that are not values: a phrase after a colon, and what the code has.
+fn later_words(line: &str, skipped: usize, code: &dyn Code) -> Vec<String> {
+    let after_colon = line.find(": ").map(|colon| colon + 2);
+    let clause = after_colon.and_then(|start| Some(start..start + phrase(&line[start..])?.len()));
+    let literals = [line, line.split(": ").next().unwrap_or_default()];
+    let literal =
+        literals.into_iter().find(|text| text.len() > skipped && code.has_text(text)).unwrap_or_default();
+    let (mut words, mut start, mut depth, mut is_quoted) = (Vec::new(), 0, 0, false);
+    // Where the present stretch of a template began. A value does not bring the space before it.
+    let mut stretch = None;
+    for whole in line.split(' ') {
+        let word = whole.trim_end_matches([',', ':', ';', '.']);
+        if start > skipped && !word.is_empty() {
+            let is_prose =
+                depth == 0 && !is_quoted && word.chars().all(|c| c.is_lowercase() || "_-'".contains(c));
+            let began = stretch.unwrap_or(start - 1);
+            let is_value =
+                !is_prose || is_common_value(word) || !code.has_words(&line[began..start + word.len()]);
+            stretch = (!is_value).then_some(began);
+            if !is_value || start < literal.len() || clause.as_ref().is_some_and(|it| it.contains(&start)) {
+                words.push(word.to_owned());
+            }
+        }
+        is_quoted ^= whole.matches('"').count() % 2 == 1;
+        depth += whole.matches(['{', '[']).count() as i64 - whole.matches(['}', ']']).count() as i64;
+        start += whole.len() + 1;
+    }
+    words
+}
+
+/// Whether a word in lower case is a truth value, or may be a short id in hexadecimal.
+fn is_common_value(word: &str) -> bool {
+    word.chars().all(|c| c.is_ascii_hexdigit()) || ["true", "false"].contains(&word)
+}
+
+/// What tells a panic from others that open with the same words.
+fn detail(message: &str, location: Option<&Location>, code: &dyn Code) -> Option<String> {
+    let line = message.lines().next().unwrap_or_default();
+    let caller = location.and_then(|at| code.caller(at));
+    let wrapped = WRAPPERS.iter().find_map(|wrapper| line.strip_prefix(wrapper));
+    let words = match wrapped.and_then(|own| Some((own, phrase(&opening_words(own))?))) {
+        _ if caller.is_some() => None,
+        Some((own, opening)) => Some([vec![opening.clone()], later_words(own, opening.len(), code)].concat()),
+        None if is_stock(message) => None,
+        None => Some(later_words(line, opening_words(line).len(), code)),
+    };
+    if let Some(words) = words {
+        return Some(words.join(" ")).filter(|words| !words.is_empty());
     }
     let condition = message
         .strip_prefix("assertion failed: ")
         .map(|text| text.split_whitespace().collect::<Vec<_>>().join(" "));
-    let column = location.filter(|_| condition.is_none()).map(|at| format!("at column {}", at.column));
-    let is_module = |at: &&Location| matches!(file_name(at), "mod.rs");
-    let folder = location
-        .filter(is_module)
-        .and_then(|at| at.file.rsplit('/').nth(1))
-        .map(|name| format!("in {name}/"));
-    let parts = [condition, folder, function().map(|name| format!("in `{name}`")), column];
-    Some(parts.into_iter().flatten().collect::<Vec<_>>().join(", ")).filter(|detail| !detail.is_empty())
+    // One `unwrap()` at the top of a task can stand for every error beneath it.
+    let error = line
+        .strip_prefix(UNWRAPPED_ERROR)
+        .and_then(|error| error.trim_start_matches('"').split(['(', '"']).next());
+    let folder = location.and_then(|at| short_path(&at.file).0).map(|name| format!("in {name}/"));
+    let site = caller.or_else(|| Some(code.site(location?)));
+    let function = site.as_ref().and_then(|site| site.function.as_ref()).map(|name| format!("in `{name}`"));
+    let site = site.filter(|_| condition.is_none());
+    let column = site.as_ref().map(|site| format!("at column {}", site.column));
+    let number =
+        site.filter(|site| site.earlier > 0).map(|site| format!("number {} of its kind", site.earlier + 1));
+    let parts = [condition, error.map(opening_words), folder, function, column, number];
+    let parts = Vec::from_iter(parts.into_iter().flatten().filter(|part| !part.is_empty()));
+    Some(parts.join(", ")).filter(|detail| !detail.is_empty())
 }
 
 /// A cause with a detail, if there is one.
@@ -82,21 +184,17 @@ pub fn with_detail(cause: String, detail: Option<String>) -> String {
     detail.map_or(cause.clone(), |detail| format!("{cause}{DETAIL}{detail}]"))
 }
 
-/// The cause of a node's panic. `function` is called only if the message does not say where the panic is.
-pub fn of_node(
-    message: &str,
-    location: Option<&Location>,
-    function: impl FnOnce() -> Option<String>,
-) -> String {
-    let place = location.map_or(String::new(), |at| format!(" in {}", file_name(at)));
+/// The cause of a node's panic.
+pub fn of_node(message: &str, location: Option<&Location>, code: &dyn Code) -> String {
+    let place = location.map_or(String::new(), |at| format!(" in {}", short_path(&at.file).1));
     let cause = format!("a node panicked{place}: {}", opening_words(message));
-    with_detail(cause.trim_end_matches([':', ' ']).into(), detail(message, location, function))
+    with_detail(cause.trim_end_matches([':', ' ']).into(), detail(message, location, code))
 }
 
 /// The cause of a panic in the scenario's own code.
-pub(crate) fn of_scenario(message: &str, location: Option<&Location>) -> String {
+pub(crate) fn of_scenario(message: &str, location: Option<&Location>, code: &dyn Code) -> String {
     let parts =
-        [Some(opening_words(message)).filter(|words| !words.is_empty()), detail(message, location, || None)];
+        [Some(opening_words(message)).filter(|words| !words.is_empty()), detail(message, location, code)];
     let detail = parts.into_iter().flatten().reduce(|opening, detail| format!("{opening}: {detail}"));
     with_detail("the scenario's code panicked".into(), detail)
 }
@@ -111,9 +209,78 @@ pub(crate) fn former(failure: &Failure) -> Option<Former> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeSet;
+
+    /// An executable with one function.
+    struct Function<'a>(&'a str);
+
+    impl Code for Function<'_> {
+        fn has_text(&self, text: &str) -> bool {
+            [
+                "peer 3 of 4",
+                " lost its key to ",
+                " sent twice",
+                "step 1",
+                "step 2",
+                "broken: Table",
+                "Idle",
+                " true",
+            ]
+            .iter()
+            .any(|literal| literal.contains(text))
+        }
+
+        fn has_words(&self, text: &str) -> bool {
+            self.has_text(text)
+        }
+
+        fn site(&self, location: &Location) -> Site {
+            Site { function: Some(self.0.into()), column: location.column, earlier: 0 }
+        }
+    }
 
     fn cause(message: &str, file: &str, line: u32, column: u32, function: &str) -> String {
-        of_node(message, Some(&Location { file: file.into(), line, column }), || Some(function.into()))
+        of_node(message, Some(&Location { file: file.into(), line, column }), &Function(function))
+    }
+
+    #[test]
+    fn words_tell_panics_apart_and_values_do_not() {
+        let bugs: [&[&str]; _] = [
+            &[
+                "peer 3 lost its key to ada",
+                "peer [1, 2] lost its key to Idle",
+                "peer \"a b\" lost its key to true",
+            ],
+            &["peer 3 sent twice", "peer 10.0.0.1:80 sent twice: Os { code: 4, kind: Interrupted }"],
+            &["step 1", "step 1: Idle"],
+            &["step 2"],
+            &["broken: Idle", "broken: Busy", "broken: 17"],
+            &["broken: Table"],
+            &["broken: The table lost an entry"],
+            &["broken: Two leaders in term 3", "broken: Two leaders in term 4"],
+            &["assertion `left != right` failed: The table lost an entry\n left: 1"],
+            &["assertion `left != right` failed: Two leaders in one term\n left: 1"],
+            &["assertion `left != right` failed: step 1"],
+            &["assertion `left != right` failed: step 2"],
+            &["assertion `left != right` failed: Idle", "assertion `left != right` failed: Busy"],
+            &["internal error: entered unreachable code: a reply without a request"],
+            &["internal error: entered unreachable code: a session without keys"],
+            &["not yet implemented: eviction"],
+            &["not yet implemented: compaction"],
+            &[
+                "called `Result::unwrap()` on an `Err` value: Timeout(3)",
+                "called `Result::unwrap()` on an `Err` value: Timeout(Idle)",
+            ],
+            &["called `Result::unwrap()` on an `Err` value: BadSignature { from: 3 }"],
+            &["called `Result::unwrap()` on an `Err` value: \"no route\""],
+        ];
+        let causes = bugs.map(|messages| {
+            let causes =
+                BTreeSet::from_iter(messages.iter().map(|message| cause(message, "a.rs", 1, 9, "f")));
+            assert_eq!(causes.len(), 1, "{causes:#?}");
+            causes
+        });
+        assert_eq!(BTreeSet::from_iter(&causes).len(), causes.len(), "{causes:#?}");
     }
 
     #[test]
@@ -130,7 +297,7 @@ mod tests {
         for message in ["no session with 127.0.0.2:9000", "no session with: Timeout"] {
             assert_eq!(cause(message, "a.rs", 1, 1, "f"), "a node panicked in a.rs: no session with");
         }
-        assert_eq!(of_node("17", None, || None), "a node panicked");
+        assert_eq!(of_node("17", None, &Unknown), "a node panicked");
     }
 
     #[test]
@@ -154,6 +321,6 @@ mod tests {
             cause(unwrap, "table/mod.rs", 1, 9, "g"),
             cause(unwrap, "session/mod.rs", 1, 9, "f"),
         ];
-        assert_eq!(std::collections::BTreeSet::from_iter(&causes).len(), causes.len(), "{causes:#?}");
+        assert_eq!(BTreeSet::from_iter(&causes).len(), causes.len(), "{causes:#?}");
     }
 }

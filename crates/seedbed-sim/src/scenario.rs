@@ -2,7 +2,7 @@
 
 use crate::host::panic_message;
 use crate::strategy::StrategyError;
-use crate::{Faults, Host, Launch, Outcome, Sim, panics};
+use crate::{Faults, Host, Launch, Outcome, Sim, WrittenWait, panics};
 use seedbed_format::{Attempt, Choices, Ending, Failure, Location, Parameter, Strategy};
 use std::mem::ManuallyDrop;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -25,9 +25,17 @@ pub struct Stage<'a> {
     pub(crate) scenario: &'a Scenario,
     pub(crate) attempt: &'a Attempt,
     pub(crate) host: Box<dyn Host>,
+    pub(crate) waits: &'static [WrittenWait],
 }
 
 impl Stage<'_> {
+    /// Says which unnamed waits the scenario's function has.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_waits(self, waits: &'static [WrittenWait]) -> Self {
+        Self { waits, ..self }
+    }
+
     /// Plays the attempt to its end.
     ///
     /// The simulation is leaked, not dropped: a node that failed may be in no state to be dropped,
@@ -57,10 +65,15 @@ impl Stage<'_> {
             let reader = sim.world.misreader.take().map(Location::from);
             // That message begins with a node's name, which no cause may have.
             let text = if reader.is_some() { "a value is read as another type" } else { &message };
-            let location = reader.or(sim.world.host.panic_location());
+            let (location, code) = sim.world.host.latest_panic().unzip();
+            let location = reader.or(location);
             let failure = Failure {
                 check: "scenario-completes".into(),
-                cause: panics::of_scenario(text, location.as_ref()),
+                cause: panics::of_scenario(
+                    text,
+                    location.as_ref(),
+                    code.as_deref().unwrap_or(&panics::Unknown),
+                ),
                 circumstances: Vec::new(),
                 subject: None,
                 message,
@@ -70,7 +83,9 @@ impl Stage<'_> {
             let former = panics::former(&failure);
             sim.world.fail_for_good(failure, former);
         }
-        sim.ending()
+        let mut ending = sim.ending();
+        ending.coverage.shorten_sometimes();
+        ending
     }
 }
 
@@ -81,5 +96,5 @@ pub fn execute(scenario: &Scenario, attempt: &Attempt, host: Box<dyn Host>) -> E
         let Attempt { choices, horizon, .. } = Attempt::of_search(attempt.run.clone(), Vec::new());
         return execute(scenario, &Attempt { choices, horizon, ..attempt.clone() }, host);
     }
-    (scenario.body)(Stage { scenario, attempt, host })
+    (scenario.body)(Stage { scenario, attempt, host, waits: &[] })
 }

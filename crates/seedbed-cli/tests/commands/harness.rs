@@ -60,7 +60,15 @@ fn a_sometimes_that_no_run_reaches_is_unmet() {
     let project = Project::new();
     project.test("", "untaken").exits(RED).says("the branch is taken").says("a helper is called");
     let unmet = &project.run("untaken --seeds 0..3").exits(100).last("summary")["unmet"];
-    assert_eq!(*unmet, serde_json::json!(["a helper is called", "a retry completes", "the branch is taken"]));
+    assert_eq!(
+        *unmet,
+        serde_json::json!([
+            "a helper is called",
+            "a late reply comes",
+            "a retry completes",
+            "the branch is taken"
+        ])
+    );
 }
 
 #[test]

@@ -9,7 +9,7 @@ use seedbed_format::schedule::Action;
 kinds! { Greeting, Question, Answer }
 
 #[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
-enum Flaw {
+pub enum Flaw {
     None,
     /// Reports an answer each time that it arrives.
     CountsDuplicates,
@@ -24,7 +24,7 @@ enum Flaw {
 }
 
 /// Asks the address that it is given one question, and reports how many answers it has counted.
-struct Asker {
+pub struct Asker {
     flaw: Flaw,
     answers: u32,
 }
@@ -221,6 +221,7 @@ fn untaken(sim: &mut Sim<Asker>) -> Outcome {
     if sim.now() > VirtualTime::ZERO {
         sim.sometimes("the branch is taken", true);
         note_a_retry(sim);
+        crate::size::note_a_late_reply(sim);
     }
     #[cfg(not(test))]
     sim.sometimes("it is compiled out", true);

@@ -2,11 +2,13 @@
 
 use std::fs;
 
+use seedbed::{Launch, Outcome, Sim};
 use seedbed_format::log::Entry;
-use seedbed_format::{Artifact, Digest, StoredSchedule, Trace, Which};
+use seedbed_format::{Artifact, Digest, GroupId, StoredSchedule, Trace, Which};
 use seedbed_runner::{Build, Options, Runner};
 
 use crate::fixture::Project;
+use crate::planted::Asker;
 
 /// The artifact of a failure that comes after this many decisions.
 fn failure_after(project: &Project, restarts: u32) -> (String, Trace) {
@@ -127,4 +129,45 @@ fn a_divergence_among_huge_events_has_a_small_file_that_shows_it() {
     assert!(file.metadata().unwrap().len() < 1 << 20);
     let seedbed_format::Evidence::Diverged(found) = Trace::read(&file).unwrap().evidence else { panic!() };
     assert!(found.at.is_some() && found.first.entries != found.second.entries);
+}
+
+/// A helper of a scenario in another file, which no run reaches.
+pub fn note_a_late_reply<L: Launch>(sim: &mut Sim<L>) {
+    sim.sometimes("a late reply comes", true);
+}
+
+/// The first situation never comes about. Each other one does in every second seed.
+#[seedbed::scenario(params(situations = 40_000))]
+fn many_situations(sim: &mut Sim<Asker>) -> Outcome {
+    for number in 0..sim.param::<u64>("situations")? {
+        let holds = number > 0 && (number + sim.seed()).is_multiple_of(2);
+        sim.sometimes(&format!("the situation with the number {number}"), holds);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_run_with_a_great_many_sometimes_has_one_verdict_under_run_and_sweep() {
+    let project = Project::new();
+    fs::write(project.path("suite.toml"), "[[runs]]\nscenario = 'many_situations'\nseeds = 2").unwrap();
+    let sweep = project.sh("seedbed sweep suite.toml --build ./build --json");
+    for said in [sweep, project.run("many_situations --seeds 2")] {
+        let summary = said.exits(100).last("summary");
+        let id = GroupId::of_sometimes("the situation with the number 0");
+        assert_eq!((&summary["pass"], &summary["unmet_ids"]), (&2.into(), &serde_json::json!([id])));
+    }
+    project.run("many_situations --seed 0 --set situations=50001").exits(100).says("at most 50000 different");
+}
+
+#[seedbed::scenario(params(own = 1, ..seedbed::discovery::Network::STOCK.parameters()))]
+fn stock_sized(sim: &mut Sim<Asker>) -> Outcome {
+    sim.check("it is only listed", true)
+}
+
+#[test]
+fn the_stock_scenario_has_time_for_a_large_run_without_asking() {
+    let runner =
+        Runner::start(&Build::open(&std::env::current_exe().unwrap()).unwrap(), Options::default()).unwrap();
+    let limits = ["stock_sized", "many_situations"].map(|name| runner.scenario(name).unwrap().wall_limit);
+    assert_eq!(limits, [Some(seedbed::secs(300)), None]);
 }

@@ -67,6 +67,16 @@ impl Executable {
         self.segments(libc::PT_GNU_RELRO).map(|(_, range)| range)
     }
 
+    /// The data that never changes: strings, and constants with addresses in them.
+    pub(super) fn constants(&self) -> impl Iterator<Item = &'static [u8]> {
+        let plain =
+            self.segments(libc::PT_LOAD).filter(|&(flags, _)| flags == libc::PF_R).map(|(_, range)| range);
+        // SAFETY: these stay mapped and read-only.
+        plain
+            .chain(self.frozen())
+            .map(|range| unsafe { std::slice::from_raw_parts(range.start as _, range.len()) })
+    }
+
     /// The large statics that need special treatment. Without a symbol table there are none, which is slower but changes
     /// nothing else.
     pub(super) fn large_statics(&self) -> Option<LargeStatics> {

@@ -15,6 +15,7 @@ use super::advice::advice;
 use super::current::{ENTROPY, NODE, NOW, SKEW};
 use super::heap::Heap;
 use super::outside::IS_OUTSIDE;
+use super::panic_sites::Panicked;
 use super::private::PrivateMemory;
 use super::source::{Backtrace, Source};
 use super::stack::Continuation;
@@ -42,7 +43,7 @@ seal_state! {
     static SIMULATOR: Continuation = Continuation::new();
     static FAULT: Cell<Option<Box<Fault>>> = Cell::new(None);
     /// Where the scenario's own code last panicked.
-    pub(crate) static SCENARIO_PANIC: Cell<Option<Location>> = Cell::new(None);
+    pub(crate) static SCENARIO_PANIC: Cell<Option<(Location, Backtrace)>> = Cell::new(None);
 }
 
 /// Runs `code` as the node that `activation` names, on the stack and in the `memory` of its boot.
@@ -140,8 +141,8 @@ impl Fault {
             Self::Panic { message, location, backtrace } => {
                 let location =
                     location.or_else(|| unsealed(|| backtrace.clone().before_panic_hook().source())?.line());
-                let function = || unsealed(|| backtrace.function_at(location.as_ref()?));
-                (Failure::NO_PANIC, panics::of_node(&message, location.as_ref(), function), message, location)
+                let cause = panics::of_node(&message, location.as_ref(), &Panicked(backtrace));
+                (Failure::NO_PANIC, cause, message, location)
             }
             Self::Escape { action, detail, backtrace } => {
                 let mut message =

@@ -7,7 +7,7 @@
 //! | The processor's entropy and cycle counter | [`processor`] |
 //! | Code that runs before `main` | [`startup`] |
 //! | The names of hosts and users | [`names`] |
-//! | Panics | [`panics`] |
+//! | Panics | [`panics`], [`panic_sites`], [`memo`] |
 //! | The C library's record of each thread | [`thread_record`] |
 //! | Sockets, files, processes | [`hooks`], [`traps`], [`anonymous_memory`], [`fault`], [`source`] |
 //! | Results that differ between releases of the C library | [`math`], [`sorting`] |
@@ -42,11 +42,13 @@ pub(crate) mod map_keys;
 pub(crate) mod mapped_files;
 mod mappings;
 mod math;
+mod memo;
 pub(crate) mod mmap;
 mod names;
 mod operator_new;
 pub(crate) mod output;
 pub(crate) mod outside;
+pub(crate) mod panic_sites;
 mod panics;
 pub(crate) mod patch;
 pub(crate) mod private;
@@ -79,7 +81,8 @@ pub(crate) use layout::Region;
 pub(crate) fn map_memory() -> io::Result<()> {
     // SAFETY: the server has only one thread so far, and holds nothing that it has allocated.
     unsafe { allocators::redirect() };
-    Region::SHARED.into_iter().try_for_each(Region::map)
+    Region::SHARED.into_iter().try_for_each(Region::map)?;
+    memo::map()
 }
 
 /// Does in the server what its attempts can inherit. Returns the guards that the kernel withholds.

@@ -16,6 +16,8 @@ use seedbed_format::Location;
 
 use super::current::NODE;
 use super::outside::outside;
+use super::source::Backtrace;
+use super::state::unsealed;
 use super::{fault, interpose, output};
 
 const NO_MESSAGE: &str = "a panic without a message";
@@ -35,7 +37,7 @@ impl Hook {
             fault::panicked(panic.payload_as_str().unwrap_or(NO_MESSAGE), location);
         }
         outside(|| output::print(format!("{panic}\n").as_bytes()));
-        fault::SCENARIO_PANIC.set(location);
+        outside(|| fault::SCENARIO_PANIC.set(location.map(|at| (at, unsealed(Backtrace::capture)))));
     }
 }
 

@@ -5,8 +5,9 @@
 use std::cell::OnceCell;
 use std::ffi::{CStr, c_int, c_void};
 use std::ops::Range;
+use std::sync::Arc;
 
-use addr2line::gimli::{Dwarf, EndianSlice, LittleEndian};
+use addr2line::gimli::{self, AttributeValue, Dwarf, EndianSlice, LittleEndian};
 use elf::ElfBytes;
 use elf::endian::NativeEndian;
 use seedbed_format::Location;
@@ -25,6 +26,7 @@ seal_state! {
 /// The executable's symbols and line tables.
 struct DebugInfo {
     file: ElfBytes<'static, NativeEndian>,
+    dwarf: Arc<Dwarf<EndianSlice<'static, LittleEndian>>>,
     lines: addr2line::Context<EndianSlice<'static, LittleEndian>>,
 }
 
@@ -37,7 +39,45 @@ impl DebugInfo {
         };
         let dwarf =
             Dwarf::load(|id| Ok::<_, ()>(EndianSlice::new(section(id.name()).unwrap_or(&[]), LittleEndian)));
-        Some(Self { lines: addr2line::Context::from_dwarf(dwarf.ok()?).ok()?, file })
+        let dwarf = Arc::new(dwarf.ok()?);
+        Some(Self { lines: addr2line::Context::from_arc_dwarf(dwarf.clone()).ok()?, dwarf, file })
+    }
+
+    /// Addresses of the code at these lines, and of what it calls inline, in the files with this name.
+    fn addresses_of(&self, file_name: &str, lines: &[u64]) -> gimli::Result<Vec<u64>> {
+        let (mut addresses, mut units) = (Vec::new(), self.dwarf.units());
+        while let Some(header) = units.next()? {
+            let unit = self.dwarf.unit(header)?;
+            let Some(program) = unit.line_program.clone() else { continue };
+            let has_name = |&index: &u64| {
+                let path =
+                    program.header().file(index).map(|file| self.dwarf.attr_string(&unit, file.path_name()));
+                matches!(path, Some(Ok(path)) if path.ends_with(file_name.as_bytes()))
+            };
+            let files = Vec::from_iter((0..=program.header().file_names().len() as u64).filter(has_name));
+            if files.is_empty() {
+                continue;
+            }
+            let mut rows = program.rows();
+            while let Some((_, row)) = rows.next_row()? {
+                if files.contains(&row.file_index())
+                    && row.line().is_some_and(|line| lines.contains(&line.get()))
+                {
+                    addresses.push(row.address());
+                }
+            }
+            let mut entries = unit.entries();
+            while let Some(entry) = entries.next_dfs()? {
+                if let Some(AttributeValue::FileIndex(file)) = entry.attr_value(gimli::DW_AT_call_file)
+                    && let Some(AttributeValue::Udata(line)) = entry.attr_value(gimli::DW_AT_call_line)
+                    && files.contains(&file)
+                    && lines.contains(&line)
+                {
+                    addresses.extend(self.dwarf.die_ranges(&unit, entry)?.next()?.map(|range| range.begin));
+                }
+            }
+        }
+        Ok(addresses)
     }
 }
 
@@ -151,8 +191,7 @@ impl Backtrace {
 
     /// The name of the function in which the stack is at this line. A closure has none.
     pub(super) fn function_at(&self, line: &Location) -> Option<String> {
-        let is_there = |at: &Location| at.line == line.line && at.file.ends_with(&line.file);
-        outside(|| self.functions().find(|(at, _)| is_there(at))?.1)
+        outside(|| self.functions().find(|(at, _)| is_on_line(at, line))?.1)
     }
 
     /// One of the user's functions that are on the stack again and again. Which comes last is chance, so it is the first by name.
@@ -179,7 +218,7 @@ impl Backtrace {
     }
 
     fn read_frames(&self) -> Option<Blame> {
-        let DebugInfo { file, lines } = DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?;
+        let DebugInfo { file, lines, .. } = DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?;
         let bias = Executable::locate().bias();
         let (mut function, mut in_dependency, mut dependencies) = (None, None, Vec::new());
         for address in self.0.iter().filter_map(|address| address.checked_sub(bias)) {
@@ -205,6 +244,36 @@ impl Backtrace {
         }
         Some(Blame { source: function.or(in_dependency), dependencies })
     }
+}
+
+/// The name of the function around each of these places, whose files have one name.
+pub(super) fn functions_around(places: &[Location]) -> Vec<Option<String>> {
+    let frames = || {
+        let (info, name) =
+            (DEBUG_INFO.get_or_init(DebugInfo::read).as_ref()?, places.first()?.file.rsplit('/').next()?);
+        let addresses =
+            info.addresses_of(name, &Vec::from_iter(places.iter().map(|at| at.line.into()))).ok()?;
+        Some(Vec::from_iter(
+            addresses.into_iter().flat_map(|address| frames_at(&info.lines, address as usize)),
+        ))
+    };
+    let frames = frames().unwrap_or_default();
+    let around = |place: &Location| {
+        // A line may hold a closure as well.
+        let on_line = frames.iter().filter(|(at, _)| is_on_line(at, place));
+        on_line.map(|(at, name)| (at.column.abs_diff(place.column), name)).min()?.1.clone()
+    };
+    places.iter().map(around).collect()
+}
+
+/// Whether a frame, whose path is absolute, is on the line of `place`.
+fn is_on_line(frame: &Location, place: &Location) -> bool {
+    frame.line == place.line && frame.file.ends_with(&place.file)
+}
+
+/// Whether a line is in the standard library, tokio or seedbed.
+pub(super) fn is_plumbing(line: &Location) -> bool {
+    matches!(Source::Line(line.clone()).owner(), Owner::Plumbing)
 }
 
 /// The addresses of the executable's function or static that holds `address`.

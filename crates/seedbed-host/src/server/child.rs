@@ -9,9 +9,11 @@ use seedbed_format::log::Entry;
 use seedbed_format::protocol::{self, Reply, Terms};
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Attempt, Coverage, Failure, Location, NodeId, Schedule};
+use seedbed_sim::panics::Code;
 use seedbed_sim::{Activation, Host, HostedBoot};
 
 use crate::seal::outside::outside;
+use crate::seal::panic_sites::Panicked;
 use crate::seal::source::Backtrace;
 use crate::seal::state::unsealed;
 use crate::seal::{self, SealedBoot, fault, stop};
@@ -163,8 +165,9 @@ impl Host for SealedHost {
         outside(|| unsealed(|| Backtrace::from_bytes(backtrace).source()?.line()))
     }
 
-    fn panic_location(&mut self) -> Option<Location> {
-        fault::SCENARIO_PANIC.take()
+    fn latest_panic(&mut self) -> Option<(Location, Box<dyn Code>)> {
+        let (location, backtrace) = fault::SCENARIO_PANIC.take()?;
+        Some((location, Box::new(Panicked(backtrace))))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The fork server that a build becomes when a runner starts it.
 //!
-//! Each attempt is a fork of the server, so nothing survives from one to the next, and a hang or a
+//! Each attempt is a fork of the server, so nothing that it could notice survives from one to the next, and a hang or a
 //! crash costs one attempt. The server's own past cannot show through either: it allocates from the
 //! C library's heap, which no sealed code uses, and it decodes no attempt and runs none of the user's code.
 

@@ -1,7 +1,7 @@
 //! The evidence that a scenario's passes were not empty, summed over its runs.
 
-use seedbed_format::Coverage;
-use std::collections::BTreeMap;
+use seedbed_format::{Coverage, GroupId};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// How often a situation occurred.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,7 +24,8 @@ impl Reached {
 pub(crate) struct Sum {
     pub reached: BTreeMap<String, Reached>,
     pub exercised: BTreeMap<String, Reached>,
-    sometimes: BTreeMap<String, bool>,
+    /// The longest name of each, since a large run calls some by their ids, and whether it ever held.
+    sometimes: BTreeMap<GroupId, (String, bool)>,
     faults: BTreeMap<String, bool>,
 }
 
@@ -33,12 +34,19 @@ impl Sum {
         let count = |sum: &mut Reached, times| sum.add(Reached { times, runs: u64::from(times > 0) });
         merge(&mut self.reached, &coverage.reached, count);
         merge(&mut self.exercised, &coverage.exercised, count);
-        merge(&mut self.sometimes, &coverage.sometimes, |ever, held| *ever |= held);
+        for (name, held) in &coverage.sometimes {
+            let (longest, ever) = self.sometimes.entry(GroupId::of_sometimes(name)).or_default();
+            if name.len() > longest.len() {
+                longest.clone_from(name);
+            }
+            *ever |= held;
+        }
         merge(&mut self.faults, &coverage.faults, |ever, occurred| *ever |= occurred);
     }
 
     pub fn unmet(&self) -> Vec<&str> {
-        never(&self.sometimes)
+        let unmet = self.sometimes.values().filter(|(_, ever)| !ever);
+        BTreeSet::from_iter(unmet.map(|(name, _)| name.as_str())).into_iter().collect()
     }
 
     pub fn unexercised(&self) -> Vec<&str> {

@@ -5,7 +5,7 @@ mod either;
 mod events;
 mod exits;
 mod holds;
-mod outline;
+pub(crate) mod outline;
 mod packets;
 mod picked;
 mod scope;
@@ -61,7 +61,7 @@ pub trait Condition<E>: 'static {
     /// A short phrase that is the same in every run.
     fn describe(&self) -> String;
 
-    /// The same without any count, length of time or name of a variable. It names a missed wait, and so gives it its id.
+    /// The same without any count, length of time or name that a pattern binds. It names a missed wait, and so gives it its id.
     fn outline(&self) -> String {
         self.describe()
     }

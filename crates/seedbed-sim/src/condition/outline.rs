@@ -6,9 +6,9 @@ const RESERVED: [&str; 22] = [
     "true", "u128", "u16", "u32", "u64", "u8", "usize", "self",
 ];
 
-/// The text on one line, with variables named by their places: after the field that binds one, or else `a`, `b` and so on.
-/// One that is bound and not used again is `_`.
-pub(super) fn outline(text: &str) -> String {
+/// The text on one line, with the variables that the pattern binds named by their places: after the field that binds one, or
+/// else `a`, `b` and so on. One that is not used again is `_`. The scenario's variables in a guard say what is awaited, and stay.
+pub(crate) fn outline(text: &str) -> String {
     let mut tokens = split(text);
     // A comma after the last item comes and goes with the breaking of lines.
     for place in (0..tokens.len()).rev() {
@@ -49,9 +49,8 @@ pub(super) fn outline(text: &str) -> String {
         }
         let is_spaced = is_spaced && !matches!(previous, "(" | "[") && !matches!(text, ")" | "]" | ".");
         outline.extend((is_spaced && place > 0).then_some(' '));
-        if is_variable(place) && names.iter().all(|(name, _)| *name != text) {
-            let is_used = place > guard
-                || (place + 1..tokens.len()).any(|later| is_variable(later) && text_at(later) == text);
+        if place < guard && is_variable(place) && names.iter().all(|(name, _)| *name != text) {
+            let is_used = (place + 1..tokens.len()).any(|later| is_variable(later) && text_at(later) == text);
             let name = match () {
                 () if is_field && matches!(previous, "{" | ",") => text.to_owned(),
                 () if is_used => letters.next().expect("they go round").to_string(),
@@ -108,10 +107,10 @@ mod tests {
     fn a_pattern_keeps_its_outline_whatever_its_variables_are_called() {
         for (texts, expected) in [
             (["Event::Reported(n)", "Event::Reported(report)"], "Event::Reported(_)"),
-            (["Got(n) if *n > limit", "Got(count) if\n*count > most"], "Got(a) if *a > b"),
+            (["Got(n) if *n > limit", "Got(count) if\n*count > limit"], "Got(a) if *a > limit"),
             (
-                ["Asked { id, .. } if *id == x.id", "Asked { id: got, .. } if *got == y.id"],
-                "Asked { id, .. } if *id == a.id",
+                ["Asked { id, .. } if *id == x.id", "Asked { id: got, .. } if *got == x.id"],
+                "Asked { id, .. } if *id == x.id",
             ),
             (["Lost { by: Some(n) }", "Lost {\n    by: Some(peer),\n}"], "Lost { by: Some(_) }"),
             ([r#"text if text != "a \" b""#, r#"t if t != "a \" b""#], r#"a if a != "a \" b""#),

@@ -22,6 +22,7 @@ mod workload;
 
 pub use gates::Gate;
 pub use responses::AfterEach;
+pub use wait_names::WrittenWait;
 pub use waits::Wait;
 pub use watches::Watch;
 pub use windows::Window;
@@ -85,7 +86,7 @@ pub struct Sim<L: Launch> {
 }
 
 impl<L: Launch> Sim<L> {
-    pub(crate) fn new(Stage { scenario, attempt, host }: Stage<'_>) -> Self {
+    pub(crate) fn new(Stage { scenario, attempt, host, waits }: Stage<'_>) -> Self {
         let run = &attempt.run;
         let root = EventId(Dice::new(run.seed, "events").bits());
         let (strategy, error) = match host.run_outside(|| strategy::of(run, &attempt.choices)) {
@@ -110,7 +111,7 @@ impl<L: Launch> Sim<L> {
             used_up: 0,
             latest_command: None,
             missed: missed_events::MissedEvents::default(),
-            wait_names: wait_names::WaitNames::default(),
+            wait_names: wait_names::WaitNames::new(waits),
             prompting: Prompting { prompter: None, is_closure: false, stand_ins: None, unprompted: None },
             wording: Box::new(DebugWording),
             entries: attempt.log.clone().map(Entries::new),
@@ -262,9 +263,18 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Notes something that must be true in at least one run of a test or sweep.
+    ///
+    /// # Panics
+    /// If the run has over 50,000 different names, which no verdict could hold.
+    #[track_caller]
     pub fn sometimes(&mut self, name: &str, holds: bool) {
         self.has_reached_a_sometimes = true;
         *self.coverage.sometimes.entry(name.into()).or_default() |= holds;
+        let limit = Coverage::SOMETIMES_MAX;
+        assert!(
+            self.coverage.sometimes.len() <= limit,
+            "a run may have at most {limit} different `sometimes`"
+        );
     }
 
     /// Notes a `sometimes` that the scenario has, whether or not this run reaches it.

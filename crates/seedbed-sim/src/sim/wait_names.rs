@@ -1,13 +1,37 @@
 //! What a missed wait is called if the scenario has not named it. Its group's id comes from that.
 
+use crate::condition::outline::outline;
 use seedbed_format::Location;
 use std::collections::BTreeMap;
 
-/// The places of the unnamed waits so far, in the order in which they were first reached.
-#[derive(Default)]
+/// An unnamed wait as the scenario's attribute saw it, so that it counts even in a run that skips it.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug)]
+pub struct WrittenWait {
+    pub file: &'static str,
+    pub line: u32,
+    /// The source of its condition, without the choice of nodes.
+    pub text: &'static str,
+    /// The patterns, calls and names in that.
+    pub parts: &'static [&'static str],
+}
+
+impl WrittenWait {
+    fn is_at(&self, location: &Location) -> bool {
+        (self.file, self.line) == (&location.file, location.line)
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        self.parts.iter().map(|part| outline(part)).eq(other.parts.iter().map(|part| outline(part)))
+    }
+}
+
+/// The places of the unnamed waits.
 pub(super) struct WaitNames {
-    /// For each outline, the places that have it. Each comes with the description that it first had.
-    places: BTreeMap<String, Vec<(Location, String)>>,
+    written: &'static [WrittenWait],
+    /// For each outline, the places that have had it, in the order in which they were first reached. Each comes with the
+    /// description that it first had.
+    reached: BTreeMap<String, Vec<(Location, String)>>,
 }
 
 pub(super) struct WaitName {
@@ -17,20 +41,33 @@ pub(super) struct WaitName {
 }
 
 impl WaitNames {
-    /// Notes a wait, and names it. Waits that have one outline are told apart by the order of their places.
-    pub fn add(&mut self, outline: String, description: &str, location: &Location) -> WaitName {
-        let mut name = format!("wait for {outline}");
-        let places = self.places.entry(outline).or_default();
-        let earlier = places.iter().position(|(place, _)| place == location).unwrap_or_else(|| {
+    pub fn new(written: &'static [WrittenWait]) -> Self {
+        Self { written, reached: BTreeMap::new() }
+    }
+
+    /// Notes that a wait has been reached.
+    pub fn add(&mut self, outline: &str, description: &str, location: &Location) {
+        let places = self.reached.entry(outline.into()).or_default();
+        if places.iter().all(|(place, _)| place != location) {
             places.push((location.clone(), description.into()));
-            places.len() - 1
-        });
-        if earlier > 0 {
-            name += &format!(" (number {} of its kind)", earlier + 1);
         }
-        WaitName {
-            name,
-            is_described_uniquely: places[..earlier].iter().all(|(_, other)| other != description),
-        }
+    }
+
+    /// Waits that have one outline are numbered: in the scenario's function as they are written, and elsewhere as they
+    /// are reached.
+    pub fn name(&self, outline: &str, description: &str, location: &Location) -> WaitName {
+        let own = self.written.iter().find(|wait| wait.is_at(location));
+        let is_twin = |wait: &&WrittenWait| own.is_some_and(|own| wait.line != own.line && wait.is_like(own));
+        let twins = Vec::from_iter(self.written.iter().filter(is_twin));
+        let written = twins.iter().filter(|twin| twin.line < location.line);
+        let reached = self.reached[outline].iter().take_while(|(place, _)| place != location);
+        let is_described_uniquely = reached.clone().all(|(_, other)| other != description)
+            && written.clone().all(|twin| own.is_some_and(|own| own.text != twin.text));
+        let others = reached.filter(|(place, _)| !twins.iter().any(|twin| twin.is_at(place)));
+        let name = match written.count() + others.count() {
+            0 => format!("wait for {outline}"),
+            earlier => format!("wait for {outline} (number {} of its kind)", earlier + 1),
+        };
+        WaitName { name, is_described_uniquely }
     }
 }

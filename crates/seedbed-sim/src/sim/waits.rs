@@ -125,7 +125,8 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
     /// Fails the run, showing the nearest miss, if it has not held by the end of `limit`.
     pub fn within(self, limit: Duration) -> Outcome<C::Output> {
         let Self { sim, name, is_named, condition, location } = self;
-        let own_name = (!is_named).then(|| sim.wait_names.add(condition.outline(), &name, &location));
+        let outline = (!is_named).then(|| condition.outline());
+        outline.iter().for_each(|outline| sim.wait_names.add(outline, &name, &location));
         let command = sim.latest_command.filter(|&position| position >= sim.used_up);
         let watch = sim.begin_wait(&name, condition, &location);
         if let Some(output) = sim.await_watch(&name, &watch, sim.now() + limit)? {
@@ -134,6 +135,7 @@ impl<L: Launch, C: Condition<L::Event>> Wait<'_, L, C> {
         let (reason, subject) = sim.explain_miss(&mut *watch.0.borrow_mut().condition.inner, command);
         let threads = sim.describe_threads(&watch.0.borrow().condition.inner.interests());
         let mut message = format!("not within {limit:?}; {reason}{threads}");
+        let own_name = outline.map(|outline| sim.wait_names.name(&outline, &name, &location));
         let (mut check, mut former) = (name, None);
         if let Some(own) = own_name.filter(|own| own.name != check) {
             let description = watch.0.borrow().condition.inner.describe();

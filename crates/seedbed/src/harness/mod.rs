@@ -11,12 +11,14 @@ mod siblings;
 
 use std::io::{self, Write};
 use std::ops::Range;
+use std::time::Duration;
 
 use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::{Artifact, GroupId, Parameter, Plan, Recipe, Seeds, Series, Strategy, Trace};
 use seedbed_report::{Saved, Tally, shell_word, story, without_ci_commands};
 use seedbed_runner::{Build, Error, Jobs, JudgedRun, Options};
 
+use crate::discovery::Network;
 use environment::Environment;
 pub use seedbed_host::{linkme, register};
 pub use seedbed_sim::strategy::{CUSTOM_STRATEGIES, Registration};
@@ -42,6 +44,13 @@ pub fn parameters<const N: usize>(lists: [Vec<Parameter>; N]) -> Vec<Parameter> 
         }
     }
     joined
+}
+
+/// The wall limit of a scenario that names none, if it is not the usual one. The stock scenario takes up to 500 nodes, and a
+/// run of that size needs minutes.
+pub fn usual_wall_limit(parameters: &[Parameter]) -> Option<Duration> {
+    let is_declared = |stock: &Parameter| parameters.iter().any(|own| own.name == stock.name);
+    Network::STOCK.parameters().iter().all(is_declared).then_some(Duration::from_secs(300))
 }
 
 /// A registered scenario, seen from `cargo test`.

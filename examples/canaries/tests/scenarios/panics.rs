@@ -1,5 +1,7 @@
 //! Nothing that a node does about its panics hides one.
 
+mod ids;
+
 use std::panic::{self, catch_unwind, set_hook, take_hook};
 
 use seedbed::{Link, Outcome, Sim, Tokio, TokioNode, millis};

@@ -17,13 +17,13 @@ use seedbed::prelude::*;
 seedbed_secp256k1::share!();
 
 /// Nodes join, look each other up, come and go, and suffer every kind of fault.
-#[seedbed::test(seeds = 8, wall_limit = secs(300), params(defect = "none", ..Network::STOCK.parameters()))]
+#[seedbed::test(seeds = 8, params(defect = "none", ..Network::STOCK.parameters()))]
 fn network(sim: &mut Sim<Larkspur>) -> Outcome {
     stock(sim)
 }
 
 /// At least five million datagrams among 500 nodes, most of them parts of split replies.
-#[seedbed::scenario(wall_limit = secs(300), params(defect = "none", ..Network::STORM.parameters()))]
+#[seedbed::scenario(params(defect = "none", ..Network::STORM.parameters()))]
 fn storm(sim: &mut Sim<Larkspur>) -> Outcome {
     stock(sim)
 }

@@ -39,25 +39,24 @@ fn one_bug_two_checks(sim: &mut Sim<Adder>) -> Outcome {
     sim.never(name, event!(sum if *sum != 5)).during(secs(1))
 }
 
-pub fn note_a_retry(sim: &mut Sim<Adder>, retried: bool) {
+fn note_a_retry(sim: &mut Sim<Adder>, retried: bool) {
     if retried {
         sim.sometimes("a retry completes", true);
     }
 }
 
 #[seedbed::scenario]
-fn sometimes_in_a_public_helper(sim: &mut Sim<Adder>) -> Outcome {
+fn sometimes_in_a_shared_helper(sim: &mut Sim<Adder>) -> Outcome {
     let ada = sim.start("ada", "none".into());
     note_a_retry(sim, !sim.view().is_up(ada));
     sim.run_for(secs(1))
 }
 
-#[seedbed::scenario(params(names = 100))]
-fn many_sometimes(sim: &mut Sim<Adder>) -> Outcome {
-    for number in 0..sim.param::<u32>("names")? {
-        sim.sometimes(&format!("the situation with the number {number}"), true);
-    }
-    Ok(())
+#[seedbed::scenario]
+fn never_retries(sim: &mut Sim<Adder>) -> Outcome {
+    sim.start("ada", "none".into());
+    note_a_retry(sim, false);
+    sim.run_for(secs(1))
 }
 
 #[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]

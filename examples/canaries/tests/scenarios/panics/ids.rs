@@ -1,0 +1,184 @@
+//! Plainly different panics and waits have different ids, and each has one.
+
+use std::collections::BTreeSet;
+use std::hint::black_box;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::task::{self, Waker};
+use std::time::Duration;
+
+use seedbed::prelude::*;
+use seedbed_format::Run;
+
+use crate::fixture::{attempt, run, runner};
+
+const BUGS: u8 = 16;
+
+#[derive(Default)]
+struct Buggy {
+    table: Option<u8>,
+    store: Option<u8>,
+}
+
+struct Table(Option<u8>);
+struct Session(Option<u8>);
+
+impl Table {
+    fn get(&self) -> u8 {
+        self.0.unwrap()
+    }
+}
+
+impl Session {
+    fn get(&self) -> u8 {
+        self.0.unwrap()
+    }
+}
+
+async fn refresh(entry: Option<u8>) {
+    entry.unwrap();
+}
+
+async fn expire(entry: Option<u8>) {
+    entry.unwrap();
+}
+
+impl Buggy {
+    // Once these two are inlined, they share a call of the panic function.
+    fn evict(&self) {
+        assert_eq!(self.table, Some(1));
+    }
+
+    fn compact(&self) {
+        assert_eq!(self.store, Some(2));
+    }
+
+    fn check(&self, bug: u8) {
+        assert_ne!(bug, 6);
+        assert_ne!(bug, 7);
+    }
+
+    // These two panic inside the standard library.
+    #[inline(never)]
+    fn age(then: Duration) -> Duration {
+        Duration::ZERO - then
+    }
+
+    #[inline(never)]
+    fn time_left(now: Duration) -> Duration {
+        millis(1) - now
+    }
+}
+
+impl Node for Buggy {
+    type Config = ();
+    type Command = (u8, String);
+    type Event = u8;
+
+    fn boot((): &(), _: &mut Context<u8>) -> Self {
+        Self::default()
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<u8>, _: SocketAddr, payload: &[u8]) {
+        (self.table, self.store) = (payload.first().copied(), payload.last().copied());
+    }
+
+    fn on_command(&mut self, cx: &mut Context<u8>, (bug, value): (u8, String)) {
+        let (none, mut task) = (black_box(None), task::Context::from_waker(Waker::noop()));
+        match bug {
+            0 => self.evict(),
+            1 => self.compact(),
+            2 => _ = black_box(Table(none).get()),
+            3 => _ = black_box(Session(none).get()),
+            4 => _ = pin!(refresh(none)).poll(&mut task),
+            5 => _ = pin!(expire(none)).poll(&mut task),
+            6 | 7 => self.check(bug),
+            8 => _ = black_box(Self::age(black_box(secs(1)))),
+            9 => _ = black_box(Self::time_left(black_box(secs(1)))),
+            10 => panic!("peer {bug} lost the key of {value}"),
+            11 => panic!("peer {bug} answered {value} twice"),
+            12 => _ = none.expect("invariant 1"),
+            13 => _ = none.expect("invariant 2"),
+            14 => panic!("broken: Table"),
+            15 => panic!("broken: Leaders"),
+            _ => cx.emit(&bug),
+        }
+    }
+}
+
+#[seedbed::scenario(params(bug = 0, value = "ada"))]
+fn buggy(sim: &mut Sim<Buggy>) -> Outcome {
+    let (ada, command) = (sim.start("ada", ()), (sim.param("bug")?, sim.param("value")?));
+    sim.command(ada, command);
+    sim.run_for(secs(1))
+}
+
+#[test]
+fn each_panic_of_a_node_has_a_cause_of_its_own_whatever_its_values() {
+    let mut runner = runner();
+    let causes = Vec::from_iter((0..BUGS).map(|bug| {
+        let causes = ["ada", "bob", "1", "Timeout"].map(|value| {
+            let ending = attempt(&mut runner, &run("buggy", &[("bug", &bug.to_string()), ("value", value)]));
+            ending.conclusion.failure().unwrap().cause.clone()
+        });
+        assert!(causes.iter().all(|cause| *cause == causes[0]), "{causes:#?}");
+        causes[0].clone()
+    }));
+    assert_eq!(BTreeSet::from_iter(&causes).len(), causes.len(), "{causes:#?}");
+    for (cause, detail) in causes.iter().zip(["[in `evict`, at column 9]", "[in `compact`, at column 9]"]) {
+        assert!(cause.ends_with(detail), "{cause}");
+    }
+}
+
+/// Each wait but the one that is `missed` is skipped in odd seeds.
+#[seedbed::scenario(params(missed = 0))]
+fn like_waits(sim: &mut Sim<Buggy>) -> Outcome {
+    let (ada, bob, missed) = (sim.start("ada", ()), sim.start("bob", ()), sim.param::<u8>("missed")?);
+    let (acknowledged, committed) = (100, 101);
+    let reaches = |sim: &mut Sim<Buggy>, wait, node, events: &[u8]| {
+        let is_met = wait != missed && sim.seed().is_multiple_of(2);
+        events.iter().filter(|_| is_met).for_each(|&event| sim.command(node, (event, String::new())));
+        is_met || wait == missed
+    };
+    if reaches(sim, 0, ada, &[acknowledged]) {
+        sim.wait(event!(n if *n == acknowledged).on(ada)).within(secs(1))?;
+    }
+    if reaches(sim, 1, ada, &[committed]) {
+        sim.wait(event!(n if *n == committed).on(ada)).within(secs(1))?;
+    }
+    if reaches(sim, 2, bob, &[committed]) {
+        sim.wait(event!(n if *n == committed).on(bob)).within(secs(1))?;
+    }
+    if reaches(sim, 3, bob, &[committed]) {
+        sim.wait(event!(got if *got == committed)).within(secs(1))?;
+    }
+    if reaches(sim, 4, ada, &[102; 2]) {
+        sim.wait(event!(102).times(2)).within(secs(1))?;
+    }
+    if reaches(sim, 5, ada, &[102; 3]) {
+        sim.wait(event!(102).times(3)).within(secs(1))?;
+    }
+    assert_ne!(missed, 6);
+    assert_ne!(missed, 7);
+    Ok(())
+}
+
+#[test]
+fn each_wait_of_a_scenario_has_one_name_whichever_others_a_run_reaches() {
+    let mut runner = runner();
+    let mut miss = |wait: u8, seed| {
+        let ending =
+            attempt(&mut runner, &Run { seed, ..run("like_waits", &[("missed", &wait.to_string())]) });
+        let failure = ending.conclusion.failure().unwrap();
+        (
+            format!("{}: {}", failure.check, failure.cause),
+            ending.former.is_none_or(|former| former.is_accepted),
+        )
+    };
+    let (names, keeps_former_id): (Vec<_>, Vec<_>) = (0..8).map(|wait| miss(wait, 0)).unzip();
+    assert_eq!(BTreeSet::from_iter(&names).len(), names.len(), "{names:#?}");
+    assert_eq!(keeps_former_id, [true, true, false, true, true, true, false, false]);
+    for wait in 0..6 {
+        assert_eq!(miss(wait, 1), (names[usize::from(wait)].clone(), keeps_former_id[usize::from(wait)]));
+    }
+}

@@ -12,9 +12,11 @@ Status: open
 have the same log hash and the same empty schedule, so no function of a run can give them different ids. Only the code differs, and an id that
 followed the code would change with every harmless edit, which turns each listed bug red.
 
+Five finer ids were [tried on 14 defects](../finer-and-coarser-ids.md). Today's hid another defect in 4 nights of 145. Each that hid fewer turned at least 8 of 11 nights of the listed defect red.
+
 What could be mended has been: failures that differ in their assertion or their wait have ids of their own, and every distinct failure of a run is
 listed. One gap lies between. A run looks only at the first instance of each signature, so a later instance that needs another fault gets its id only
-in runs where it comes first. Shrinking every instance would cost a run's length for each of thousands. `compare` has both builds, and remains the
-only way to see a new bug inside an old group.
+in runs where it comes first. Shrinking every instance would cost a run's length for each of thousands. Two panics of one file in the same words of the user's, and one wait in a helper that is called twice, look alike too.
+`compare` has both builds, and remains the only way to see a new bug inside an old group. Since [TF6](TF6-compare-passes-a-replaced-bug.md) that holds even if the old bug was fixed on the same day.
 
 **Test.** None can pass. The two bugs above are kept as a case that is expected to fail.

@@ -14,7 +14,7 @@ Only a wait or a window judges a watch.
 
 ## Fix
 
-A watch that never held, and that nothing ever took, cloned or asked, fails `checks-complete` at its line. One that held is let be.
+A watch that never held, and that nothing ever took or asked, fails `checks-complete` at its line. One that held is let be.
 
 That at first failed three of Larkspur's tests, since the kit makes a watch for every request and a scenario may ignore it. So a watch can be
 `optional()`, and the kit's are.

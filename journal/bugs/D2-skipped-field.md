@@ -1,6 +1,8 @@
-# D2. A field that serde skips reaches a check with its default value
+# D2. A field that serde skips reached a check with its default value
 
 Status: open
+
+It is fixed except for the events of tokio and blocking nodes.
 
 Found by a developer who read the closing notes of earlier work.
 
@@ -14,9 +16,24 @@ Events cross the node's boundary as postcard bytes, and serde tells nobody what 
 
 ## Fix
 
-None. Comparing an event with its round trip would find it, but would also fail correct code that skips a cache or a handle. The manual says what
-happens.
+`Debug` does show the field. So an event or a command is decoded again where it is written, and refused if both of these hold:
+
+- The copy's `Debug` text has other words than the original's. Their order is ignored, because a hash map's changes.
+- `Debug` shows more fields of some struct or variant than serde writes under that name.
+
+The first alone would fail correct code, such as a key whose point is held in projective coordinates. The second alone would refuse a field that
+has its default and loses nothing. A published value need not have `Debug`, so there the reader's type is refused on the second alone.
+
+Handing the value itself to the checks was rejected on paper: it may point into a heap that a crash unmaps, and the log's hash would not cover it.
+
+A skipped field still arrives with its default if `Debug` does not show it, which is the way out for a cache or a handle. So it does in a `Config`, which
+need not have `Debug`, and in a struct or variant whose name `#[serde(rename)]` has changed. The manual says so.
+
+## Cost
+
+A program whose events carry a skipped cache must leave it out of `Debug`. Each event and command is decoded once more and formatted twice. That was not
+measured. The discovery kit's own events, which are most of a storm's, are exempt. Real UDP checks nothing.
 
 ## Test
 
-None.
+`tests/sim/messages.rs` of `seedbed-sim`, and the tests of `round_trip.rs` in `seedbed-node`.

@@ -1,6 +1,8 @@
-# TG5. An event can still be misread after a field that serde left out
+# TG5. An event could still be misread after a field that serde left out
 
 Status: open
+
+It is fixed except for the events of tokio and blocking nodes.
 
 **Found by** a tester of the fixes to searches, ids and shrinking.
 
@@ -8,6 +10,9 @@ Status: open
 
 **Cause.** M14's fix compares bytes, and the misread value encodes to the very same ones.
 
-**Fix.** None yet. Serde calls `skip_field` for such a field, so the serializer could refuse it.
+**Fix.** An event or a command is decoded where it is written, and the copy must have the shape of the original, as a published value always had to.
+The tester proposed to refuse serde's call of `skip_field`. Serde makes no such call for a field of a tuple variant, and the shape covers both.
+[D2](D2-skipped-field.md) has the cost. A `Config` is still checked only by its bytes.
 
-**Test.** Expected to fail: `tests/open-bugs/searches/left-out.sh`.
+**Test.** `an_event_or_a_command_that_would_lose_a_field_or_be_misread_is_refused` in `seedbed-sim`, and
+`a_value_is_not_read_as_another_that_has_its_bytes` in `seedbed-node`.

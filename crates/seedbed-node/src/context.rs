@@ -1,8 +1,7 @@
 //! A node's typed view of its driver.
 
-use crate::{Driver, Label, TimerId, ValueType, VirtualTime};
+use crate::{Driver, Label, Message, TimerId, ValueType, VirtualTime, check_round_trip};
 use serde::Serialize;
-use std::marker::PhantomData;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -10,13 +9,23 @@ use std::time::Duration;
 pub struct Context<'a, E> {
     driver: &'a mut dyn Driver,
     scratch: &'a mut Vec<u8>,
-    event: PhantomData<fn(E)>,
+    check: Option<Check<E>>,
+}
+
+/// Says what is wrong with an event, given its encoding.
+type Check<E> = fn(&E, &[u8]) -> Result<(), String>;
+
+impl<'a, E: Message> Context<'a, E> {
+    /// As [`new`](Self::new), for a driver that tests the node. An event that would not arrive intact then panics.
+    pub fn checking(driver: &'a mut dyn Driver, scratch: &'a mut Vec<u8>) -> Self {
+        Self { driver, scratch, check: Some(check_round_trip) }
+    }
 }
 
 impl<'a, E: Serialize> Context<'a, E> {
     /// For drivers. `scratch` holds each event while it is encoded; reuse it between inputs.
     pub fn new(driver: &'a mut dyn Driver, scratch: &'a mut Vec<u8>) -> Self {
-        Self { driver, scratch, event: PhantomData }
+        Self { driver, scratch, check: None }
     }
 
     /// Where peers reach this boot of the node.
@@ -72,8 +81,12 @@ impl<'a, E: Serialize> Context<'a, E> {
     }
 
     /// Reports an event.
+    #[track_caller]
     pub fn emit(&mut self, event: &E) {
         encode(self.scratch, event);
+        if let Some(Err(problem)) = self.check.map(|check| check(event, self.scratch)) {
+            panic!("{problem}");
+        }
         self.driver.emit(self.scratch);
     }
 

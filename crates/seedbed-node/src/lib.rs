@@ -36,6 +36,7 @@ mod context;
 mod driver;
 mod label;
 mod node;
+mod round_trip;
 mod time;
 mod value_type;
 
@@ -43,5 +44,7 @@ pub use context::Context;
 pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transport};
 pub use label::{Kind, Label};
 pub use node::{Message, Node};
+#[doc(hidden)]
+pub use round_trip::{check_round_trip, part_with_skipped_field};
 pub use time::{VirtualTime, micros, millis, secs};
 pub use value_type::ValueType;

@@ -1,6 +1,7 @@
 //! Encoding the values that cross a node's boundary, and refusing any that would be misread.
 
 use postcard::ser_flavors::Flavor;
+use seedbed_node::{Message, check_round_trip};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -8,6 +9,17 @@ pub(crate) fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap_or_else(|error| {
         panic!("cannot encode `{}` with postcard: {error}", std::any::type_name::<T>())
     })
+}
+
+/// # Panics
+/// If the command would not arrive intact.
+#[track_caller]
+pub(crate) fn encode_command(command: &impl Message) -> Vec<u8> {
+    let bytes = encode(command);
+    if let Err(problem) = check_round_trip(command, &bytes) {
+        panic!("{problem}");
+    }
+    bytes
 }
 
 /// Reads a configuration, a command or an event that has crossed a node's boundary.

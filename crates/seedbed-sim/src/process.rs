@@ -112,7 +112,7 @@ impl<N: Node> Launch for N {
     fn program(config: N::Config) -> Program {
         let program = Program::new(&config, |config, port| {
             let mut scratch = Vec::with_capacity(64);
-            let node = N::boot(&decode(config), &mut Context::new(port, &mut scratch));
+            let node = N::boot(&decode(config), &mut Context::checking(port, &mut scratch));
             Box::new(NodeProcess { node, scratch })
         });
         Program { has_exact_timers: true, ..program }
@@ -135,7 +135,7 @@ impl<N: Node> Process for NodeProcess<N> {
             port.exit(Exit::Signal(signal.number()));
             return;
         }
-        let cx = &mut Context::new(port, &mut self.scratch);
+        let cx = &mut Context::checking(port, &mut self.scratch);
         match input {
             Input::Boot => unreachable!("the simulator boots only a node that is down"),
             Input::Signal(_) => unreachable!("a signal has ended the node"),

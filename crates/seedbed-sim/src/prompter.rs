@@ -1,6 +1,6 @@
 //! How a scenario lets schedules and strategies ask things of its nodes.
 
-use crate::message::encode;
+use crate::message::encode_command;
 use crate::world::{Prompts, World};
 use crate::{Dice, Launch, Seen, StandIns, View};
 use rustc_hash::FxHashSet;
@@ -80,7 +80,9 @@ impl<L: Launch> Prompts for Prompting<L> {
     }
 
     fn command(&self, world: &World, prompt: &Prompt) -> Option<Vec<u8>> {
-        world.host.run_outside(|| self.prompter.as_ref()?.command(prompt, View(world)).as_ref().map(encode))
+        world
+            .host
+            .run_outside(|| self.prompter.as_ref()?.command(prompt, View(world)).as_ref().map(encode_command))
     }
 
     /// A closure can draw from a generator of its own, so a replay must make every call of it that the run made.

@@ -93,6 +93,7 @@ pub(crate) const COUNTED: [(usize, &str); 8] = [
 ];
 
 pub(crate) const SEND_TAG: usize = 0;
+pub(crate) const COMMAND_TAG: usize = 8;
 pub(crate) const TAGS: usize = 35;
 
 impl RecordKind {
@@ -108,7 +109,7 @@ impl RecordKind {
             Self::Hold(_) => 5,
             Self::Timer(..) => 6,
             Self::Synced(_) => 7,
-            Self::Command(_) => 8,
+            Self::Command(_) => COMMAND_TAG,
             Self::Event(_) => 9,
             Self::Publish(..) => 10,
             Self::Boot(_) => 11,

@@ -4,7 +4,8 @@ use crate::record::RecordKind;
 use crate::world::{NodeState, Status, World};
 use crate::{Datagram, Gate, Happening, Seen, address};
 use seedbed_format::{Exit, NodeId, VirtualTime};
-use seedbed_node::{Message, ValueType};
+use seedbed_node::{Message, ValueType, part_with_skipped_field};
+use std::any::TypeId;
 use std::net::SocketAddr;
 use std::panic::Location;
 
@@ -104,6 +105,11 @@ impl<'a> View<'a> {
     /// Whether the node takes part in the run and has booted at least once.
     pub(crate) fn has_booted(self, node: NodeId) -> bool {
         self.is_present(node) && self.boots(node) > 0
+    }
+
+    /// Whether the node was declared once the run was under way, and has not restarted.
+    pub(crate) fn is_newcomer(self, node: NodeId) -> bool {
+        self.0.nodes[node.index()].is_newcomer && self.boots(node) <= 1
     }
 
     /// Whether the schedule leaves out any of the nodes declared so far, as a shrunk one may.
@@ -230,6 +236,17 @@ impl<'a> View<'a> {
             self.0.misreader.set(Some(reader));
             panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
         };
+        // Nothing tells whether a skipped field had a value, since a published one need not have `Debug`.
+        if self.0.shapes_read.borrow_mut().insert((TypeId::of::<T>(), value_type.shape))
+            && let Some(part) = part_with_skipped_field(&value)
+        {
+            self.0.misreader.set(Some(reader));
+            let node = self.name(node);
+            panic!(
+                "{node} published `{name}`, but serde skips a field of `{part}`. Stop skipping it, or leave it out of \
+                 `Debug` if no check reads it"
+            )
+        }
         value
     }
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use seedbed_format::VirtualTime;
+use seedbed_format::schedule::Impairment;
 use serde::{Deserialize, Serialize};
 
 use crate::puppet::Act;
@@ -68,10 +69,18 @@ pub enum Line {
         acts: Vec<Act>,
         span: (Nanos, Nanos),
     },
+    /// It sends `SIGTERM`, for which no puppet has a handler.
+    Signal(Node),
+    AllowExits(Option<Nanos>),
     Crash(Node),
+    Kill(Node),
     Restart(Node),
     Wipe(Node),
     Relocate(Node),
+    SwapAddresses(Node, Node),
+    /// Any but failed sends.
+    Impair(Node, Impairment),
+    Restore(Node),
     Pause(Node),
     Resume(Node),
     Partition(Cut),
@@ -218,6 +227,8 @@ pub enum Condition {
     Delivered(Pattern),
     /// A node's published value is high.
     Published(State),
+    /// The node has exited. No other condition or watch has this as a part.
+    Exited(Node),
     /// The gate has caught this many datagrams.
     Caught(Name, u64),
     /// The gate holds a datagram from each of these nodes.
@@ -308,10 +319,21 @@ pub struct AfterEach {
     pub name: Name,
     /// The emitted value that triggers.
     pub trigger: u8,
-    /// The emitted value that responds.
-    pub response: u8,
+    /// What responds.
+    pub response: Response,
     /// How long after the trigger the response may come.
     pub within: Nanos,
+}
+
+/// What a node must do after a trigger.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Response {
+    /// It emits this value.
+    Emits(u8),
+    /// Its value with the name at this index is not 0.
+    IsHigh(usize),
+    /// It exits.
+    Exits,
 }
 
 impl Script {

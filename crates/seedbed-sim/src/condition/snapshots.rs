@@ -5,6 +5,7 @@ use crate::{Condition, Flaw, Happening, Interest, Seen, View};
 use seedbed_format::NodeId;
 use seedbed_node::Message;
 use std::marker::PhantomData;
+use std::ops::Range;
 use std::panic::Location;
 
 /// How many nodes a missed agreement names.
@@ -92,9 +93,15 @@ impl<T: Message + PartialEq> Agreed<T> {
     }
 
     fn common_value(&self, view: View<'_>) -> Option<T> {
-        let mut values = self.values(view).map(|(_, value)| value);
-        let first = values.next()??;
-        values.all(|value| value.as_ref() == Some(&first)).then_some(first)
+        only_value(self.values(view))
+    }
+
+    /// Whether the nodes agree, apart from newcomers that have joined unnamed and have no value yet.
+    fn stands_despite_newcomers(&self, view: View<'_>) -> bool {
+        let is_joining = |(node, value): &(NodeId, Option<T>)| {
+            value.is_none() && self.scope.listed().is_none() && view.is_newcomer(*node)
+        };
+        only_value(self.values(view).filter(|each| !is_joining(each))).is_some()
     }
 
     /// The nodes that must agree now, each with its value.
@@ -108,6 +115,11 @@ impl<T: Message + PartialEq> Agreed<T> {
     }
 }
 
+fn only_value<T: PartialEq>(mut values: impl Iterator<Item = (NodeId, Option<T>)>) -> Option<T> {
+    let first = values.next()?.1?;
+    values.all(|(_, value)| value.as_ref() == Some(&first)).then_some(first)
+}
+
 impl<E, T: Message + PartialEq> Condition<E> for Agreed<T> {
     type Output = T;
 
@@ -117,6 +129,17 @@ impl<E, T: Message + PartialEq> Condition<E> for Agreed<T> {
         }
         self.had_value = self.had_value || self.values(view).any(|(_, value)| value.is_some());
         self.common_value(view)
+    }
+
+    /// A node that joins and then agrees is no break, or a window would miss all that came before it.
+    fn held_since(&mut self, view: View<'_>, positions: Range<usize>) -> usize {
+        let agrees_at =
+            |&position: &usize| view.passes_at(position, |view| self.common_value(view).is_some());
+        if positions.is_empty() || !agrees_at(&positions.end) {
+            return view.position();
+        }
+        let since = view.unbroken_since(positions.clone(), |view| self.stands_despite_newcomers(view));
+        (since..positions.end).find(agrees_at).unwrap_or(positions.end)
     }
 
     fn stands(&self, view: View<'_>) -> bool {

@@ -3,6 +3,7 @@
 use super::stepping::TimeLimit;
 use super::{Outcome, Sim};
 use crate::record::{COUNTED, SEND_TAG};
+use crate::world::World;
 use crate::{Launch, View};
 use seedbed_format::schedule::Decisions;
 use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
@@ -32,15 +33,27 @@ impl<L: Launch> Sim<L> {
             let message = format!("{}, so the race never formed", gate.why_nothing_was_caught());
             return Err(self.fail("gates-catch", "a gate caught nothing", message, gate.location.clone()));
         }
-        if let Some(node) = self.world.node_kept_from_its_command() {
-            let message = format!("the scenario left {} down or paused", self.view().name(node));
-            self.fail_as_incomplete("a command in a span was never given", message);
-        }
+        self.account_for_ungiven_inputs();
         if self.checked_nothing() {
             let message = "no node booted, and the scenario reached no `check` or `sometimes`";
             self.fail_as_incomplete("the run checked nothing", message.into());
         }
         self.proceed()
+    }
+
+    /// Fails if the scenario has kept a node from a command or a signal. A command that a fault has kept from it is lost.
+    fn account_for_ungiven_inputs(&mut self) {
+        let kept =
+            self.world.node_kept_from_its_command().map(|node| (node, "a command in a span was never given"));
+        let paused = self.world.nodes.left_paused_with_an_order();
+        match kept.or(paused.map(|node| (node, "a command or a signal waited for a node that never resumed")))
+        {
+            Some((node, cause)) => {
+                let message = format!("the scenario left {} down or paused", self.view().name(node));
+                self.fail_as_incomplete(cause, message);
+            }
+            None => self.act(World::lose_ungiven_commands),
+        }
     }
 
     fn fail_as_incomplete(&mut self, cause: &str, message: String) {

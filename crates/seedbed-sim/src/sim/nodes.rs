@@ -1,7 +1,7 @@
 //! Starting nodes, and the scenario's own actions on them. Shrinking never removes these actions.
 
 use super::Sim;
-use crate::message::encode;
+use crate::message::encode_command;
 use crate::world::Basis;
 use crate::{Group, Launch, Program, Setup};
 use seedbed_format::{NodeId, Signal, VirtualTime};
@@ -97,16 +97,16 @@ impl<L: Launch> Sim<L> {
     }
 
     /// Gives a node a command. A paused node gets it on resuming; one that is down never does, and the log says so.
-    /// If the scenario itself has taken the node down, the run fails, since it is not what its script says.
+    /// If the scenario itself has taken the node down, or leaves it paused, the run fails, since it is not what its script says.
     #[track_caller]
     pub fn command(&mut self, node: NodeId, command: L::Command) {
         self.refuse_if_taken_down(node, "a command");
         self.boot_if_due(node);
         let id = self.action_id();
-        let mut logged_at = None;
+        let (bytes, mut logged_at) = (encode_command(&command), None);
         self.act_between_turns(|world| {
             let position = world.log().end();
-            world.command(node, id, &encode(&command));
+            world.command(node, id, &bytes);
             logged_at = (world.log().end() > position).then_some(position);
         });
         self.latest_command = logged_at;
@@ -126,9 +126,8 @@ impl<L: Launch> Sim<L> {
         assert!(node.index() < self.world.nodes.len(), "a command needs a node that has been declared");
         let (id, span) = (self.action_id(), self.now() + span.start..self.now() + span.end);
         if self.view().is_present(node) {
-            self.act(|world| {
-                world.scheduler.add_command(node, id, encode(&command), span, &mut world.timeline)
-            });
+            let bytes = encode_command(&command);
+            self.act(|world| world.scheduler.add_command(node, id, bytes, span, &mut world.timeline));
         }
     }
 

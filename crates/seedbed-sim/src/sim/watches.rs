@@ -21,13 +21,12 @@ pub(super) struct Watched<E, T> {
     judged_at: usize,
     /// A wait is shown more than its condition needs, so that it can report the nearest miss.
     is_wait: bool,
-    /// Where the scenario made it, until anything is made of it.
+    /// Where the scenario made it, until a wait or a window takes it or a clone of it.
     unused_since: Option<Location>,
 }
 
 impl<E, T> Clone for Watch<E, T> {
     fn clone(&self) -> Self {
-        self.0.borrow_mut().unused_since = None;
         Self(Rc::clone(&self.0))
     }
 }

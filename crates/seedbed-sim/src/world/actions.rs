@@ -142,6 +142,8 @@ impl World {
                 }
                 if let Some(downtime) = downtime {
                     self.nodes.boot_at(now + downtime, node, follow(id, Branch::End, 0), &mut self.timeline);
+                } else if is_declared {
+                    self.nodes.note_declared_gone(node);
                 }
             }
             Action::Pause { node, duration } if self.nodes.is_running(node) => {

@@ -40,8 +40,10 @@ use crate::queue::{Due, Task};
 use crate::record::{NO_NODE, RecordKind};
 use crate::strategy::{Move, Strategy};
 use crate::{Host, Program};
+use rustc_hash::FxHashSet;
 use seedbed_format::{Conclusion, EventId, NodeId, VirtualTime};
-use std::cell::Cell;
+use std::any::TypeId;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::panic::Location;
 use strategy_view::StrategyView;
@@ -65,6 +67,8 @@ pub(crate) struct World {
     pub recorder: Option<Box<search::Recorder>>,
     /// The scenario's line that has read a value as another type, while the panic for that unwinds.
     pub misreader: Cell<Option<&'static Location<'static>>>,
+    /// The types as which published values have been read, each with the shape of such a value.
+    pub shapes_read: RefCell<FxHashSet<(TypeId, Option<u64>)>>,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
 }
@@ -87,6 +91,7 @@ impl World {
             usage: bounds::Usage::default(),
             recorder: None,
             misreader: Cell::new(None),
+            shapes_read: RefCell::default(),
             conclusion: None,
         };
         world.set_links(Links::default());

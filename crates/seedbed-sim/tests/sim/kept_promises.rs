@@ -3,7 +3,7 @@
 use crate::fixture::*;
 use seedbed_format::log::What;
 use seedbed_format::schedule::Action;
-use seedbed_format::{Choices, Conclusion, Strategy};
+use seedbed_format::{Choices, Conclusion, Signal, Strategy};
 use seedbed_node::{millis, secs};
 use seedbed_sim::{
     Faults, Impairment, LinkQuality, NodeId, Outcome, Packets, PromptContext, Sim, event, packet,
@@ -171,10 +171,18 @@ fn a_watch_that_never_held_and_that_nothing_waited_for_fails_the_run() {
         Ok(())
     });
     assert_eq!(failure.cause, "a watch was never waited for");
+    let failure = fails(|sim| {
+        pair(sim);
+        let forgotten = sim.watch(event!(Event::Synced));
+        let _both = [forgotten.clone(), forgotten];
+        Ok(())
+    });
+    assert_eq!(failure.cause, "a watch was never waited for");
     passes(|sim| {
         pair(sim);
         let (_met, asked) = (sim.watch(lowered()), sim.watch(event!(Event::Synced)));
         let _optional = sim.watch(event!(Event::Synced)).optional();
+        let _kept = asked.clone();
         sim.wait(asked).at_most(secs(1)).map(drop)
     });
 }
@@ -195,6 +203,45 @@ fn a_command_to_a_node_that_the_script_took_down_fails_the_run() {
         Ok(())
     });
     assert_eq!(failure.cause, "a command in a span was never given");
+}
+
+#[test]
+fn a_command_or_a_signal_that_the_script_keeps_from_its_node_fails_the_run() {
+    fn left_paused<const IS_SIGNAL: bool>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (ada, _) = pair(sim);
+        sim.pause(ada);
+        if IS_SIGNAL {
+            sim.signal(ada, Signal::Terminate)
+        } else {
+            sim.command(ada, Command::Panic)
+        }
+        sim.run_for(secs(1))
+    }
+    for script in [left_paused::<false> as Script, left_paused::<true>] {
+        assert_eq!(fails(script).cause, "a command or a signal waited for a node that never resumed");
+    }
+    let failure = fails(|sim| {
+        let (node, _) = pair(sim);
+        sim.declare(sim.now(), Action::Restart { node, downtime: None, wiped: false, moved: false });
+        sim.command_within(node, Command::Panic, secs(1)..secs(2));
+        Ok(())
+    });
+    assert_eq!(failure.cause, "a command in a span was never given");
+}
+
+#[test]
+fn a_command_that_a_fault_or_an_exit_keeps_from_its_node_until_the_end_is_logged() {
+    let (ending, log) = play_attempt(&attempt(1, Strategy::Guided, Choices::Strategy), |sim| {
+        let (ada, bob) = pair(sim);
+        sim.declare(sim.now(), Action::Pause { node: ada, duration: secs(9) });
+        sim.signal(bob, Signal::Terminate);
+        sim.run_for(secs(1))?;
+        sim.command(ada, Command::Panic);
+        sim.command_within(bob, Command::Panic, secs(0)..secs(1));
+        Ok(())
+    });
+    let lost = log.iter().filter(|entry| entry.what == What::CommandLost).flat_map(|entry| entry.node);
+    assert_eq!((ending.conclusion, Vec::from_iter(lost)), (Conclusion::Passed, vec![NodeId(0), NodeId(1)]));
 }
 
 #[test]

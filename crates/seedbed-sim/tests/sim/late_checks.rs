@@ -257,6 +257,23 @@ fn the_past_has_no_node_that_was_declared_later() {
 }
 
 #[test]
+fn a_node_that_joins_and_agrees_does_not_put_off_a_window() {
+    fn join(sim: &mut Sim<Puppet>) {
+        commands(sim, "a");
+        sim.start("cyd", ());
+        sim.start("dee", ());
+    }
+    let cause = verdict!(sim, join(sim), sim.never("a sum", added()).after(agreed::<bool>("alarm"), secs(1)));
+    assert_eq!(cause.as_deref(), Some("it happened"));
+    // The nodes that a run starts with have not agreed until they all have.
+    passes(|sim| {
+        pair(sim);
+        sim.never("a boot", event!(Event::Booted { .. })).after(agreed::<bool>("alarm"), secs(1));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_gate_held_in_the_past_what_it_has_since_released() {
     passes(|sim| {
         let (_, bob) = pair(sim);

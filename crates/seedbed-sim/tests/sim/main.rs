@@ -11,6 +11,7 @@ mod hazards;
 mod kept_promises;
 mod late_checks;
 mod lives;
+mod messages;
 mod monitors;
 mod network;
 mod order;

@@ -58,33 +58,3 @@ fn never_retries(sim: &mut Sim<Adder>) -> Outcome {
     note_a_retry(sim, false);
     sim.run_for(secs(1))
 }
-
-#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
-struct Evicted {
-    count: u32,
-    #[serde(skip)]
-    skipped_count: u32,
-}
-
-struct Evicter;
-
-impl Node for Evicter {
-    type Config = ();
-    type Command = ();
-    type Event = Evicted;
-
-    fn boot((): &(), cx: &mut Context<Evicted>) -> Self {
-        cx.emit(&Evicted { count: 3, skipped_count: 3 });
-        Self
-    }
-
-    fn on_datagram(&mut self, _: &mut Context<Evicted>, _: SocketAddr, _: &[u8]) {}
-}
-
-#[seedbed::scenario(params(skipped = true))]
-fn skipped_field(sim: &mut Sim<Evicter>) -> Outcome {
-    let is_skipped: bool = sim.param("skipped")?;
-    sim.start("ada", ());
-    let evicts = event!(Evicted { count, skipped_count } if *(if is_skipped { skipped_count } else { count }) > 0);
-    sim.never("an eviction", evicts).during(secs(1))
-}

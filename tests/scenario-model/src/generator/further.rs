@@ -96,6 +96,7 @@ impl Author {
             self.push(Line::Command(node, vec![Act::Send(Address::of(node), message)]));
             self.push(Line::Release(gate));
         }
+        let reaction = self.pick(&[Response::Emits(response), Response::IsHigh(name)]);
         let (high, name) = (State { name, least: 1, scope: None, lasting: None }, self.name());
         let window = |rule, opener| {
             Line::Window(Box::new(Window {
@@ -108,7 +109,7 @@ impl Author {
         let line = match self.rng.u32(..4) {
             0 => window(Rule::Never(Condition::Event(trigger, None)), Condition::Published(high)),
             1 => window(Rule::AlwaysLow(high), Condition::Event(trigger, None)),
-            2 => Line::AfterEach(AfterEach { name, trigger, response, within }),
+            2 => Line::AfterEach(AfterEach { name, trigger, response: reaction, within }),
             _ => Line::Monitor(Monitor {
                 name,
                 question: trigger,
@@ -121,10 +122,15 @@ impl Author {
     }
 
     fn after_each(&mut self) {
-        let (trigger, response, within) = (self.value(), self.value(), self.time());
+        let (trigger, value, within) = (self.value(), self.value(), self.time());
+        let name = self.rng.usize(..NAMES.len());
+        let (response, act) = match self.chance(50) {
+            true => (Response::Emits(value), Act::Emit(value)),
+            false => (Response::IsHigh(name), Act::Publish { name, value: 1 }),
+        };
         self.push(Line::AfterEach(AfterEach { name: self.name(), trigger, response, within }));
         for _ in 0..self.rng.u32(..3) {
-            let later = Act::SetTimer { after: self.time(), peer: None, then: vec![Act::Emit(response)] };
+            let later = Act::SetTimer { after: self.time(), peer: None, then: vec![act.clone()] };
             let node = self.node();
             self.push(Line::Command(node, vec![Act::Emit(trigger), later]));
         }

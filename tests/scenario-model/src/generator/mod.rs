@@ -5,6 +5,7 @@
 //! end in the middle of turns and the next lines act there.
 
 mod further;
+mod machines;
 
 use fastrand::Rng;
 
@@ -13,7 +14,7 @@ use crate::script::*;
 
 /// The script of this seed.
 pub fn generate(seed: u64) -> Script {
-    let mut script = draw(seed, &[WRITERS, further::WRITERS].concat());
+    let mut script = draw(seed, &[WRITERS, further::WRITERS, machines::WRITERS].concat());
     if !seed.is_multiple_of(8) {
         spare_nodes_that_are_down(&mut script);
     }
@@ -25,9 +26,12 @@ fn spare_nodes_that_are_down(script: &mut Script) {
     let mut down = std::collections::BTreeSet::new();
     for line in &mut script.lines {
         match *line {
-            Line::Crash(node) | Line::Wipe(node) | Line::Relocate(node) => _ = down.insert(node),
+            Line::Crash(node) | Line::Kill(node) | Line::Wipe(node) | Line::Relocate(node) => {
+                _ = down.insert(node)
+            }
+            Line::SwapAddresses(one, other) => down.extend([one, other]),
             Line::Restart(node) => _ = down.remove(&node),
-            Line::Command(node, _) if down.contains(&node) => *line = Line::Look,
+            Line::Command(node, _) | Line::Signal(node) if down.contains(&node) => *line = Line::Look,
             _ => {}
         }
     }

@@ -9,7 +9,6 @@ use super::time::Due;
 use super::turns::Input;
 use super::{Failure, Model, Outcome, Stop};
 use crate::notes::{Look, NodeLook, marker, note};
-use crate::puppet::Act;
 use crate::script::{Line, Node, Script, check_name};
 
 impl Model<'_> {
@@ -57,9 +56,14 @@ impl Model<'_> {
                     self.queue.add_at(self.now + after, Due::Input(node, Input::Boot));
                 }
             }
-            Line::Command(node, acts) => self.command(*node, acts)?,
+            Line::Command(node, acts) => {
+                self.order(*node, Input::Command { acts: acts.clone(), prompt: None })?
+            }
+            Line::Signal(node) => self.order(*node, Input::Signal)?,
+            Line::AllowExits(downtime) => self.downtime_after_exit = *downtime,
             Line::CommandWithin { node, acts, span } => self.command_within(*node, acts, *span)?,
             Line::Crash(node) => self.crash(*node, None)?,
+            Line::Kill(node) => self.kill(*node)?,
             Line::Restart(node) => self.restart(*node)?,
             Line::Wipe(node) => {
                 self.crash(*node, None)?;
@@ -67,8 +71,11 @@ impl Model<'_> {
             }
             Line::Relocate(node) => {
                 self.crash(*node, None)?;
-                self.node_mut(*node).moves += 1;
+                self.relocate(*node);
             }
+            Line::SwapAddresses(one, other) => self.swap_addresses(*one, *other)?,
+            Line::Impair(node, impairment) => self.impair(*node, *impairment).and_then(|()| self.review())?,
+            Line::Restore(node) => self.restore(*node).and_then(|()| self.review())?,
             Line::Pause(node) => {
                 self.boot_if_due(*node)?;
                 self.pause(*node, Pauser::Scenario)?;
@@ -112,16 +119,18 @@ impl Model<'_> {
         Ok(())
     }
 
-    fn command(&mut self, node: Node, acts: &[Act]) -> Outcome {
+    /// Gives a node a command or a signal.
+    fn order(&mut self, node: Node, input: Input) -> Outcome {
         if self.is_down_by_script(node) {
             return self.fail(self.incomplete(self.line));
         }
+        self.node_mut(node).latest_command = self.line;
         self.catch_up()?;
         self.boot_if_due(node)?;
         if self.node(node).is_up() {
-            self.give(node, Input::Command { acts: acts.to_vec(), prompt: None })?;
+            self.give(node, input)?;
             self.finish_turn()?;
-        } else if self.node(node).present {
+        } else if self.node(node).present && matches!(input, Input::Command { .. }) {
             self.log(Predicted::at(node, What::CommandLost))?;
         }
         Ok(())
@@ -138,7 +147,11 @@ impl Model<'_> {
     }
 
     fn restart(&mut self, node: Node) -> Outcome {
-        self.crash(node, None)?;
+        if self.node(node).is_up() {
+            self.crash(node, None)?
+        } else {
+            self.kill(node)?
+        }
         if self.node(node).present {
             self.catch_up()?;
             let time = self.node(node).crashed_at.map_or(0, |crash| crash + BOOT_GAP);

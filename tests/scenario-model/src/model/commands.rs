@@ -74,10 +74,23 @@ impl Model<'_> {
 
     pub(super) fn check_commands_given(&mut self) -> Outcome {
         let is_kept = |node| self.is_down_by_script(node) || self.node(node).paused == Some(Pauser::Scenario);
-        match self.commands.overdue.iter().find(|moment| is_kept(moment.node)) {
-            Some(moment) => self.fail(self.incomplete(moment.line)),
-            None => Ok(()),
+        if let Some(moment) = self.commands.overdue.iter().find(|moment| is_kept(moment.node)) {
+            return self.fail(self.incomplete(moment.line));
         }
+        let waiting = |test: fn(&Input) -> bool| {
+            self.queue.pending.iter().filter_map(move |pending| match &pending.due {
+                Due::Input(node, input) if test(input) => Some(*node),
+                _ => None,
+            })
+        };
+        let mut ordered = waiting(|input| matches!(input, Input::Command { .. } | Input::Signal));
+        if let Some(node) = ordered.find(|node| is_kept(*node)) {
+            return self.fail(self.incomplete(self.node(node).latest_command));
+        }
+        let mut waiting = Vec::from_iter(waiting(|input| matches!(input, Input::Command { .. })));
+        waiting.sort();
+        waiting.extend(self.commands.overdue.iter().map(|moment| moment.node));
+        waiting.into_iter().try_for_each(|node| self.log(Predicted::at(node, What::CommandLost)).map(drop))
     }
 
     fn will_run(&self, node: Node) -> bool {

@@ -21,7 +21,9 @@ pub enum Fact {
         name: usize,
         value: u8,
     },
-    Crashed,
+    Crashed {
+        is_exit: bool,
+    },
     /// An event that no condition looks at.
     Other,
 }
@@ -41,7 +43,7 @@ impl Noted {
             Fact::Published { name: published, value } if (self.node, published) == (node, name) => {
                 Some(Some(value))
             }
-            Fact::Crashed if self.node == node => Some(None),
+            Fact::Crashed { .. } if self.node == node => Some(None),
             _ => None,
         }
     }
@@ -264,6 +266,10 @@ impl Part {
             Condition::Published(state) if state.lasting.unwrap_or(0) == 0 => {
                 self.high_since.keys().next().map(|node| Sight::Node(*node))
             }
+            Condition::Exited(node) => {
+                let node = model.node(*node);
+                (node.has_exited && node.latest_turn <= position).then_some(Sight::Nothing)
+            }
             Condition::Caught(gate, count) => {
                 let caught = model.gates[gate].caught.iter().filter(|sent| **sent <= position).count();
                 (caught as u64 >= *count).then_some(Sight::Nothing)
@@ -332,6 +338,9 @@ impl Part {
                 if matches(pattern, datagram, *receiver) =>
             {
                 self.sight = Some(Sight::Datagram(*datagram));
+            }
+            (Condition::Exited(of), Fact::Crashed { is_exit: true }) if *of == node => {
+                self.sight = Some(Sight::Nothing)
             }
             (Condition::Published(state), _) if counts => {
                 if let Some(value) = noted.sets(node, state.name) {

@@ -17,9 +17,9 @@ pub type Contents = [Option<u8>; KEYS.len()];
 type Write = (usize, u8);
 
 pub struct Disk {
-    /// What it held at the latest boot. While the node is down, each thing that it may hold.
+    /// What it held after the latest crash. Until the next boot, each thing that it may hold.
     possible: Vec<Contents>,
-    /// The writes since that boot.
+    /// The writes since that crash.
     writes: Vec<Write>,
     /// How many of them a finished sync covers.
     durable: usize,
@@ -49,11 +49,26 @@ impl Disk {
     pub fn settle(&mut self, was_reported: impl Fn(Contents) -> bool) -> Contents {
         let found = self.possible.iter().copied().find(|one| was_reported(*one)).unwrap_or(self.possible[0]);
         self.possible = vec![found];
-        found
+        self.writes.iter().fold(found, with_write)
+    }
+
+    pub fn unsynced(&self) -> usize {
+        self.writes.len() - self.durable
     }
 }
 
 impl Model<'_> {
+    /// Leaves the writes of a process that has ended unsynced.
+    pub(super) fn keep_disk(&mut self, node: Node) -> Outcome {
+        let (written, real) = (self.node(node).disk.written(), self.peek().map(|real| &real.what));
+        let is_logged = |covers: &usize| real == Some(&What::Killed((written - covers) as u32));
+        let finished = self.queue.syncs_that_may_have_finished(node).find(is_logged);
+        let disk = &mut self.node_mut(node).disk;
+        disk.finish_sync(finished.unwrap_or(0));
+        let unsynced = disk.unsynced() as u32;
+        self.log(Predicted::at(node, What::Killed(unsynced))).map(drop)
+    }
+
     /// Leaves on a node's disk what is durable, and the unsynced writes that the schedule keeps.
     pub(super) fn crash_disk(&mut self, node: Node) -> Outcome {
         let real = self.peek().map(|real| &real.what);

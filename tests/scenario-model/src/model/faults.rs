@@ -242,7 +242,9 @@ impl<'a> Model<'a> {
                 if wiped {
                     self.wipe(node, true)?;
                 }
-                self.node_mut(node).moves += u8::from(moved);
+                if moved {
+                    self.relocate(node);
+                }
                 self.queue.add_at(self.now + downtime.max(BOOT_GAP), Due::Input(node, Input::Boot));
             }
             Declared::Pause { node, length } => {

@@ -111,7 +111,7 @@ impl Model<'_> {
         let catches = |gate: &Gate| {
             gate.in_place
                 && gate.pattern.first.is_none_or(|first| (gate.caught.len() as u64) < first)
-                && matches(&gate.pattern, &flight.datagram, flight.destination.node)
+                && matches(&gate.pattern, &flight.datagram, flight.link().1)
         };
         self.gates
             .iter()
@@ -157,7 +157,7 @@ impl Model<'_> {
         self.catch_up()?;
         let is_wanted = |flight: &usize| {
             let flight = &self.network.flights[*flight];
-            matches(pattern, &flight.datagram, flight.destination.node)
+            matches(pattern, &flight.datagram, flight.link().1)
         };
         let count = pattern.first.map_or(usize::MAX, |first| first as usize);
         let flights: Vec<_> = self.gates[&gate].held.iter().copied().filter(is_wanted).take(count).collect();

@@ -43,10 +43,11 @@ impl Model<'_> {
     }
 
     pub(super) fn is_spared(&self, flight: usize, fault: Fault) -> bool {
-        let flight = &self.network.flights[flight];
-        self.link_rules.spared.iter().any(|(pattern, faults)| {
-            faults.contains(&fault) && matches(pattern, &flight.datagram, flight.destination.node)
-        })
+        let (datagram, receiver) = (&self.network.flights[flight].datagram, self.receiver(flight));
+        self.link_rules
+            .spared
+            .iter()
+            .any(|(pattern, faults)| faults.contains(&fault) && matches(pattern, datagram, receiver))
     }
 
     /// Whether the schedule may do this to a datagram now.

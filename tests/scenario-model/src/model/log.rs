@@ -60,6 +60,9 @@ fn is_shown_to_monitors(what: &What) -> bool {
             | What::Kept { .. }
             | What::Order(_)
             | What::CommandLost
+            | What::Killed(_)
+            | What::Signal(_)
+            | What::Exit(_)
             | What::Choice(_)
     )
 }

@@ -10,6 +10,7 @@
 //! | `time` | What happens next while time passes |
 //! | `nodes`, `turns`, `disk` | Boots, crashes and pauses; what a puppet does with an input; what a crash keeps |
 //! | `network`, `links`, `gates` | When a datagram arrives, and what becomes of it |
+//! | `hazards` | Swapped addresses and impairments |
 //! | `faults`, `commands` | What a schedule may decide, and what its decisions do |
 //! | `conditions`, `checks`, `windows`, `responses` | Waits, watches, monitors, windows and the end of a run |
 
@@ -20,6 +21,7 @@ mod conditions;
 mod disk;
 mod faults;
 mod gates;
+mod hazards;
 mod links;
 mod log;
 mod network;
@@ -106,6 +108,8 @@ struct Model<'a> {
     now: Nanos,
     links: Links,
     nodes: Vec<nodes::NodeState>,
+    /// How long after its exit a node boots again, if it does.
+    downtime_after_exit: Option<Nanos>,
     /// The turn that has begun and is not finished, unless its node is paused.
     turn: Option<turns::Turn>,
     queue: time::Queue,
@@ -128,6 +132,7 @@ impl<'a> Model<'a> {
             now: 0,
             links: Links { least: 10 * MILLI, greatest: 60 * MILLI, keep_order: true, sync: 5 * MILLI },
             nodes: Vec::new(),
+            downtime_after_exit: None,
             turn: None,
             queue: time::Queue::default(),
             network: network::Network::default(),

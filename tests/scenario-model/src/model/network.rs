@@ -11,7 +11,7 @@ use super::log::Predicted;
 use super::time::{Bounds, Due};
 use super::turns::Input;
 use super::{Model, Outcome};
-use crate::puppet::{Address, Message};
+use crate::puppet::{Address, Message, PORT};
 use crate::script::{Cut, Fault, Nanos, Node};
 
 /// A datagram, or a copy of one.
@@ -21,6 +21,8 @@ pub struct Flight {
     /// As its send was logged.
     pub datagram: Datagram,
     pub destination: Address,
+    /// The node that had that address at the send.
+    meant_for: Node,
     pub message: Message,
     /// How many facts there were once it was sent.
     pub facts_at_send: usize,
@@ -39,9 +41,9 @@ pub struct Flight {
 }
 
 impl Flight {
-    /// Its sender and its receiver.
+    /// Its sender, and its receiver as that was at the send.
     pub fn link(&self) -> (Node, Node) {
-        (self.datagram.from.0, self.destination.node)
+        (self.datagram.from.0, self.meant_for)
     }
 }
 
@@ -56,6 +58,8 @@ pub struct Network {
     pub held_up_until: BTreeMap<(Node, Node), Nanos>,
     /// For each link and latency, the latest flight that a gate delayed.
     pub last_delayed: BTreeMap<((Node, Node), Nanos), usize>,
+    /// For each address that has changed hands, by its node and its moves, the last node to have it.
+    pub new_owners: BTreeMap<(Node, u8), Node>,
     /// The open cuts, oldest first, each with its id and whether the schedule made it.
     cuts: Vec<(EventId, Cut, bool)>,
 }
@@ -102,25 +106,27 @@ impl Network {
 
 impl Model<'_> {
     pub(super) fn send(&mut self, from: Node, cause: EventId, to: Address, message: Message) -> Outcome {
+        let meant_for = self.owner(to);
         let datagram = Datagram {
             from: NodeId(from),
             to: self.node_at(to),
-            source: self.address(from).socket_address(),
+            source: self.source(from, to),
             destination: to.socket_address(),
             label: message.label(),
             length: message.encode().len() as u32,
             sent: VirtualTime::ZERO + Duration::from_nanos(self.now),
         };
         let entry = Predicted::at(from, What::Send(datagram, message.encode()));
-        let id = self.log(entry.caused_by(cause).meaning(Fact::Sent(datagram, to.node)))?;
+        let id = self.log(entry.caused_by(cause).meaning(Fact::Sent(datagram, meant_for)))?;
         let flight = self.add_flight(Flight {
             id,
             datagram,
             destination: to,
+            meant_for,
             message,
             facts_at_send: self.checks.facts.len(),
-            bounds: self.base_arrival((from, to.node)),
-            arrival: self.base_arrival((from, to.node)),
+            bounds: self.base_arrival((from, meant_for)),
+            arrival: self.base_arrival((from, meant_for)),
             behind: Vec::new(),
             arrived: false,
             released: false,
@@ -209,13 +215,17 @@ impl Model<'_> {
 
     pub(super) fn fly(&mut self, flight: usize) {
         self.network.update_arrivals(flight);
-        let receiver = self.network.flights[flight].destination.node;
-        self.queue.add_at(self.now, Due::Input(receiver, Input::Datagram(flight)));
+        self.queue.add_at(self.now, Due::Input(self.receiver(flight), Input::Datagram(flight)));
+    }
+
+    /// The node that a flight would reach now.
+    pub(super) fn receiver(&self, flight: usize) -> Node {
+        self.owner(self.network.flights[flight].destination)
     }
 
     /// The declared node that has, had or will have an address.
     pub(super) fn node_at(&self, address: Address) -> Option<NodeId> {
-        ((address.node as usize) < self.nodes.len()).then_some(NodeId(address.node))
+        Some(NodeId(self.owner(address))).filter(|node| node.index() < self.nodes.len())
     }
 
     /// A datagram as it is logged on arrival, when its receiver may have been declared.
@@ -227,14 +237,16 @@ impl Model<'_> {
     /// Why a flight that arrived now would be lost, if it would.
     fn loss(&self, flight: usize) -> Option<Loss> {
         let is_spared = self.is_spared(flight, Fault::Partition);
-        let flight = &self.network.flights[flight];
-        let (from, to) = flight.link();
+        let (index, flight) = (flight, &self.network.flights[flight]);
+        let (from, to) = (flight.datagram.from.0, self.receiver(index));
         if self.node_at(flight.destination).is_none() {
             Some(Loss::Unreachable)
         } else if self.network.is_stopped(from, to, is_spared) {
             Some(Loss::Partitioned)
-        } else if self.node(to).moves != flight.destination.moves {
+        } else if self.address(to) != (Address { port: PORT, ..flight.destination }) {
             Some(Loss::Unreachable)
+        } else if let Some(loss) = self.impairment_loss(index) {
+            Some(loss)
         } else if !self.node(to).is_up() {
             Some(Loss::Down)
         } else if flight.original.is_some_and(|original| self.network.flights[original].is_lost) {
@@ -246,15 +258,14 @@ impl Model<'_> {
 
     /// Whether a flight that arrived now would wait for a paused node.
     pub(super) fn would_wait(&self, flight: usize) -> bool {
-        self.loss(flight).is_none()
-            && self.node(self.network.flights[flight].destination.node).paused.is_some()
+        self.loss(flight).is_none() && self.node(self.receiver(flight)).paused.is_some()
     }
 
     pub(super) fn arrive(&mut self, flight: usize) -> Outcome {
         self.network.settle(flight, Bounds::exactly(self.now));
         match self.loss(flight) {
             Some(loss) => self.lose(flight, loss),
-            None => self.give(self.network.flights[flight].destination.node, Input::Datagram(flight)),
+            None => self.give(self.receiver(flight), Input::Datagram(flight)),
         }
     }
 

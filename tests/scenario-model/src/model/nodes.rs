@@ -1,15 +1,16 @@
 //! Boots, crashes and pauses: the section "Restarts and pauses" of `docs/order.md`.
 
 use seedbed_format::log::{Loss, What};
-use seedbed_format::{EventId, NodeId};
+use seedbed_format::{EventId, Exit, NodeId, Signal};
 
 use super::conditions::Fact;
 use super::disk::Disk;
+use super::hazards::Machine;
 use super::log::Predicted;
 use super::time::{Due, Pending};
 use super::turns::{Input, Memory, Turn};
 use super::{Model, Outcome};
-use crate::puppet::{Address, PORT};
+use crate::puppet::Address;
 use crate::script::{MILLI, Nanos, Node, Puppet};
 
 /// No node boots sooner than this after its crash.
@@ -20,7 +21,11 @@ pub struct NodeState {
     /// False if the schedule leaves it out.
     pub present: bool,
     pub boots: u32,
-    pub moves: u8,
+    pub address: Address,
+    moves: u8,
+    pub machine: Machine,
+    /// Whether it is down because it exited.
+    pub has_exited: bool,
     pub was_crashed_by_script: bool,
     pub crashed_at: Option<Nanos>,
     pub paused: Option<Pauser>,
@@ -32,6 +37,8 @@ pub struct NodeState {
     pub memory: Option<Memory>,
     /// Where among the facts its latest turn began, or its crash ended.
     pub latest_turn: usize,
+    /// The line of the latest command or signal to it.
+    pub latest_command: usize,
     pub disk: Disk,
 }
 
@@ -39,6 +46,15 @@ impl NodeState {
     pub fn is_up(&self) -> bool {
         self.memory.is_some()
     }
+}
+
+/// What takes a node down.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    /// A loss of power, by the step with this id or else by the scenario.
+    Crash(Option<EventId>),
+    Kill,
+    Exit,
 }
 
 /// Who paused a node.
@@ -67,7 +83,13 @@ impl Model<'_> {
     }
 
     pub(super) fn address(&self, node: Node) -> Address {
-        Address { node, moves: self.node(node).moves, port: PORT }
+        self.node(node).address
+    }
+
+    pub(super) fn relocate(&mut self, node: Node) {
+        let state = self.node_mut(node);
+        state.moves += 1;
+        state.address = Address { moves: state.moves, ..Address::of(node) };
     }
 
     pub(super) fn add_node(&mut self, puppet: &Puppet, removable: bool) -> Outcome<Node> {
@@ -82,7 +104,10 @@ impl Model<'_> {
             puppet: puppet.clone(),
             present,
             boots: 0,
+            address: Address::of(node),
             moves: 0,
+            machine: Machine::default(),
+            has_exited: false,
             crashed_at: None,
             was_crashed_by_script: false,
             paused: None,
@@ -90,6 +115,7 @@ impl Model<'_> {
             interrupted: None,
             memory: None,
             latest_turn: 0,
+            latest_command: 0,
             disk: Disk::default(),
         });
         Ok(node)
@@ -101,11 +127,31 @@ impl Model<'_> {
 
     /// Crashes a node. `step` is the id of the schedule's step that does so, unless the scenario does.
     pub(super) fn crash(&mut self, node: Node, step: Option<EventId>) -> Outcome {
-        if self.node(node).is_up() {
-            self.log(
-                Predicted::at(node, What::Crash).with_id(step).decided(step.is_some()).meaning(Fact::Crashed),
-            )?;
-            self.crash_disk(node)?;
+        self.stop(node, Ending::Crash(step))
+    }
+
+    pub(super) fn kill(&mut self, node: Node) -> Outcome {
+        self.stop(node, Ending::Kill)
+    }
+
+    /// Ends the process of a node that has been given a signal: "Signals and exits" in `docs/stacks.md`.
+    pub(super) fn take_signal(&mut self, node: Node) -> Outcome {
+        self.log(Predicted::at(node, What::Signal(Signal::Terminate)))?;
+        self.log(Predicted::at(node, What::Exit(Exit::Signal(Signal::Terminate.number()))))?;
+        self.node_mut(node).has_exited = true;
+        self.stop(node, Ending::Exit)
+    }
+
+    fn stop(&mut self, node: Node, ending: Ending) -> Outcome {
+        let step = if let Ending::Crash(step) = ending { step } else { None };
+        let fact = Fact::Crashed { is_exit: ending == Ending::Exit };
+        let entry = Predicted::at(node, What::Crash).with_id(step).decided(step.is_some()).meaning(fact);
+        let (loses_power, was_up) = (matches!(ending, Ending::Crash(_)), self.node(node).is_up());
+        if was_up || loses_power && self.node(node).disk.unsynced() > 0 {
+            self.log(entry)?;
+            if loses_power { self.crash_disk(node)? } else { self.keep_disk(node)? }
+        }
+        if was_up {
             let is_datagram = |input: &Input| matches!(input, Input::Datagram(_));
             while let Some(Input::Datagram(flight)) = self.take_waiting(node, is_datagram)? {
                 self.lose(flight, Loss::Down)?;
@@ -125,8 +171,11 @@ impl Model<'_> {
             _ => false,
         });
         let state = self.node_mut(node);
-        state.was_crashed_by_script = step.is_none();
+        state.was_crashed_by_script = step.is_none() && ending != Ending::Exit;
         (state.memory, state.interrupted, state.paused, state.resuming) = (None, None, None, false);
+        if let (Ending::Exit, Some(downtime)) = (ending, self.downtime_after_exit) {
+            self.queue.add_at(self.now + downtime.max(BOOT_GAP), Due::Input(node, Input::Boot));
+        }
         self.review()
     }
 

@@ -4,7 +4,7 @@ use super::checks::Observer;
 use super::conditions::Fact;
 use super::{Failure, Model, Outcome};
 use crate::puppet::Event;
-use crate::script::{AfterEach, Nanos, Node, check_name};
+use crate::script::{AfterEach, Nanos, Node, Response, check_name};
 
 pub struct Responses {
     line: usize,
@@ -51,11 +51,18 @@ impl Model<'_> {
                 self.miss_response(&mut responses)?;
             }
             let Responses { rule, owed, .. } = &mut responses;
-            let Fact::Emitted(Event::Value(value)) = noted.fact else { continue };
-            if value == rule.response {
+            let is_emitted = |value| matches!(noted.fact, Fact::Emitted(Event::Value(real)) if real == value);
+            let is_high = |name| self.published(noted.node, name, index + 1) > Some(0);
+            let has_responded = match rule.response {
+                Response::Emits(value) => is_emitted(value),
+                Response::IsHigh(name) => is_high(name),
+                Response::Exits => matches!(noted.fact, Fact::Crashed { is_exit: true }),
+            };
+            if has_responded {
                 owed.retain(|owed| owed.node != noted.node);
             }
-            if value == rule.trigger {
+            // An event is no response to itself, but a value that stands is one at once.
+            if is_emitted(rule.trigger) && !matches!(rule.response, Response::IsHigh(name) if is_high(name)) {
                 let (alarm, prolongs_run) = (noted.time + rule.within + 1, !self.checks.has_returned);
                 owed.push(Owed { node: noted.node, alarm, prolongs_run });
             }

@@ -56,9 +56,9 @@ fn ties_by_id(due: &Due) -> bool {
     matches!(due, Due::Input(_, Input::Datagram(_) | Input::Timer { .. } | Input::Synced { .. }))
 }
 
-/// Whether an entry is of a datagram that met a cut, and so never waited.
+/// Whether an entry is of a datagram that met a cut or an impairment, and so never waited.
 fn was_cut_off(real: &Entry) -> bool {
-    matches!(real.what, What::Drop(_, Loss::Partitioned))
+    matches!(real.what, What::Drop(_, Loss::Partitioned | Loss::TooLarge | Loss::Nat))
 }
 
 /// Whether something has fallen due without an entry in the log.
@@ -351,7 +351,7 @@ impl Model<'_> {
     fn was_given(&self, pending: &Pending) -> bool {
         match pending.due {
             Due::Input(_, Input::Datagram(flight)) => self.network.flights[flight].released,
-            Due::Input(_, Input::Command { .. }) => true,
+            Due::Input(_, Input::Command { .. } | Input::Signal) => true,
             _ => false,
         }
     }

@@ -27,6 +27,7 @@ pub enum Input {
         acts: Vec<Act>,
         prompt: Option<EventId>,
     },
+    Signal,
     /// The flight with this index.
     Datagram(usize),
     Timer {
@@ -73,6 +74,7 @@ impl Model<'_> {
             Input::Boot => {
                 let state = self.node_mut(node);
                 state.boots += 1;
+                state.has_exited = false;
                 state.memory = Some(Memory::default());
                 let acts = state.puppet.on_boot.clone();
                 let id = self.log(entry(What::Boot(self.address(node).socket_address())))?;
@@ -85,6 +87,7 @@ impl Model<'_> {
                 let command = entry(What::Command(format!("{acts:?}")));
                 (self.log(command.with_id(prompt).decided(prompt.is_some()))?, None, acts)
             }
+            Input::Signal => return self.take_signal(node),
             Input::Datagram(index) => {
                 let flight = &self.network.flights[index];
                 if flight.destination.port != PORT {
@@ -134,6 +137,7 @@ impl Model<'_> {
                 real.id == self.network.flights[*flight].id
             }
             (Input::Boot, What::Boot(_)) | (Input::Command { .. }, What::Command(_)) => at_node,
+            (Input::Signal, What::Signal(_)) => at_node,
             (Input::Timer { token, .. }, What::Timer(real, _)) => at_node && token == real,
             // The entry of a sync has no token, but the event that follows it has.
             (Input::Synced { token, .. }, What::Synced) => {

@@ -279,6 +279,7 @@ fn scopes(condition: &Condition) -> Vec<Scope> {
     match condition {
         Condition::Event(_, scope) | Condition::Agreed(_, scope) => vec![scope.clone()],
         Condition::AllHigh(..) => vec![None],
+        Condition::Exited(node) => vec![Some(vec![*node])],
         Condition::Times(inner, _) => scopes(inner),
         Condition::Published(state) => vec![state.scope.clone()],
         Condition::Sent(pattern) => vec![end(pattern, &pattern.from)],

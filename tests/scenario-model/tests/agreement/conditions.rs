@@ -130,6 +130,12 @@ impl<A: Output, B: Output> Output for Either<A, B> {
     }
 }
 
+impl Output for seedbed::Exit {
+    fn sight(self) -> Sight {
+        Sight::Nothing
+    }
+}
+
 impl Output for u8 {
     fn sight(self) -> Sight {
         Sight::Value(self)
@@ -218,6 +224,7 @@ macro_rules! with_any {
                 with_per_node!(&**other, |other| bind!(Condition::<Event>::or(one, other), |$name| $body))
             }),
             script::Condition::Times(inner, count) => with_count!(&**inner, *count, |$name| $body),
+            script::Condition::Exited(node) => bind!(seedbed::exited(NodeId(*node)), |$name| $body),
             script::Condition::AllHigh(name, least) => bind!(all_high(*name, *least), |$name| $body),
             script::Condition::Agreed(name, scope) => bind!(agreement(*name, scope), |$name| $body),
             other => with_simple!($handles, other, |$name| $body),

@@ -6,9 +6,14 @@ use std::time::Duration;
 
 use scenario_model::notes::{Look, NodeLook, Sight, marker, note};
 use scenario_model::puppet::{Act, Event, NAMES, VALUES, prompted};
-use scenario_model::script::{self, Declared, Fault, Line, Rule, Script, Span, Treatment, check_name};
+use scenario_model::script::{
+    self, Declared, Fault, Line, Response, Rule, Script, Span, Treatment, check_name,
+};
 use seedbed::prelude::*;
-use seedbed::{Action, Happening, LinkQuality, Links, Monitor, Prompt, Prompter, Review, Seen, Tokio, View};
+use seedbed::{
+    Action, Happening, LinkQuality, Links, Monitor, Prompt, Prompter, Review, Seen, Signal, Tokio, View,
+    exited,
+};
 
 use crate::conditions::*;
 use crate::puppets::{Async, Native};
@@ -69,6 +74,12 @@ fn play_line(sim: &mut Sim<Native>, handles: &mut Handles, line: &Line) -> Outco
             sim.command_within(NodeId(*node), acts.clone(), nanos(*from)..nanos(*to));
         }
         Line::Crash(node) => sim.crash(NodeId(*node)),
+        Line::Signal(node) => sim.signal(NodeId(*node), Signal::Terminate),
+        Line::AllowExits(downtime) => sim.allow_exits(downtime.map(nanos)),
+        Line::Kill(node) => sim.kill(NodeId(*node)),
+        Line::SwapAddresses(one, other) => sim.swap_addresses(NodeId(*one), NodeId(*other)),
+        Line::Impair(node, impairment) => sim.impair(NodeId(*node), *impairment),
+        Line::Restore(node) => sim.restore(NodeId(*node)),
         Line::Restart(node) => sim.restart(NodeId(*node)),
         Line::Wipe(node) => sim.wipe(NodeId(*node)),
         Line::Relocate(node) => sim.relocate(NodeId(*node)),
@@ -104,8 +115,19 @@ fn play_line(sim: &mut Sim<Native>, handles: &mut Handles, line: &Line) -> Outco
         }
         &Line::AfterEach(script::AfterEach { name, trigger, response, within }) => {
             let trigger = event!(Event::Value(value) if *value == trigger => ()).with_node();
-            let response = move |(node, ()): (NodeId, ())| events(response, &Some(vec![node.0]));
-            sim.after_each(&check_name(name), trigger, response).within(nanos(within));
+            let (name, within) = (&check_name(name), nanos(within));
+            match response {
+                Response::Emits(value) => {
+                    let response = move |(node, ()): (NodeId, ())| events(value, &Some(vec![node.0]));
+                    sim.after_each(name, trigger, response).within(within);
+                }
+                Response::IsHigh(value) => {
+                    let response =
+                        move |(node, ())| published(NAMES[value], |value: &u8| *value > 0).on(node);
+                    sim.after_each(name, trigger, response).within(within);
+                }
+                Response::Exits => sim.after_each(name, trigger, |(node, ())| exited(node)).within(within),
+            }
         }
         Line::Watch { name, condition } => {
             let watch = with_simple!(handles, condition, |it| SimpleOutput::erase(sim.watch(it)));
@@ -150,6 +172,9 @@ fn open_window(sim: &mut Sim<Native>, handles: &Handles, script: &script::Window
         Span::During(length) => window.during(nanos(*length))?,
         Span::Over(from, to) => window.over(nanos(*from)..nanos(*to)),
         Span::Onwards(from) => window.over(nanos(*from)..),
+        Span::After(script::Condition::Exited(node), length) => {
+            window.after(exited(NodeId(*node)), nanos(*length))
+        }
         Span::After(opener, length) => with_simple!(handles, opener, |it| window.after(it, nanos(*length))),
     }
     Ok(())

@@ -16,7 +16,7 @@ use crate::dice::{Branch, follow};
 use crate::disk::DiskLog;
 use crate::log::Log;
 use crate::queue::{Due, Task};
-use crate::record::RecordKind;
+use crate::record::{COMMAND_TAG, RecordKind};
 use seedbed_format::{EventId, Exit, NodeId, VirtualTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
@@ -40,10 +40,14 @@ pub(crate) struct NodeState {
     pub pause: Option<EventId>,
     /// The position at which the log ended when the scenario declared it.
     pub declared_at: usize,
+    /// Whether time had passed by then, or a command had been given.
+    pub is_newcomer: bool,
     /// Whether the scenario has paused it. It may be down, and then does not boot.
     pub paused_by_script: bool,
     /// Whether the scenario has taken it down, and it has not booted since.
     pub down_by_script: bool,
+    /// Whether a step that the scenario declared has taken it down for good, and it has not booted since.
+    pub is_declared_gone: bool,
     /// Whether the scenario has sent its latest boot a signal.
     pub is_signalled: bool,
     /// How its latest boot ended, if that was not by a crash.
@@ -125,12 +129,14 @@ impl NodeTable {
             present,
             removable,
             declared_at: timeline.log.end(),
+            is_newcomer: timeline.now() > VirtualTime::ZERO || timeline.log.counts[COMMAND_TAG] > 0,
             up: false,
             boots: 0,
             boot_id: follow(timeline.root(), Branch::FirstBoot, node.0.into()),
             pause: None,
             paused_by_script: false,
             down_by_script: false,
+            is_declared_gone: false,
             is_signalled: false,
             exit: None,
             disk: DiskLog::default(),
@@ -154,6 +160,10 @@ impl NodeTable {
     pub fn note_down_by_script(&mut self, node: NodeId) {
         let state = &mut self.states[node.index()];
         state.down_by_script = state.present;
+    }
+
+    pub fn note_declared_gone(&mut self, node: NodeId) {
+        self.states[node.index()].is_declared_gone = true;
     }
 
     pub fn note_signal(&mut self, node: NodeId) {
@@ -183,7 +193,7 @@ impl NodeTable {
     pub(super) fn boot(&mut self, node: NodeId, id: EventId, address: SocketAddr, timeline: &mut Timeline) {
         let state = &mut self.states[node.index()];
         state.keep_status(&timeline.log);
-        (state.up, state.down_by_script) = (true, false);
+        (state.up, state.down_by_script, state.is_declared_gone) = (true, false, false);
         state.boots += 1;
         (state.is_signalled, state.exit) = (false, None);
         state.boot_id = id;

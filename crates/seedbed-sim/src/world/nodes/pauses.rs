@@ -111,6 +111,25 @@ impl NodeTable {
             .any(|(_, waiting)| !self.splits_backlogs && matches!(waiting, Waiting::Datagram(_)))
     }
 
+    /// The scenario's commands that wait for paused nodes, each with its node.
+    pub fn waiting_commands(&self) -> impl Iterator<Item = (NodeId, EventId)> {
+        (0..).map(NodeId).zip(&self.states).flat_map(|(node, state)| {
+            state.waiting.iter().filter_map(move |(_, waiting)| match *waiting {
+                Waiting::Command { id, .. } => Some((node, id)),
+                _ => None,
+            })
+        })
+    }
+
+    /// A node that the scenario has paused, and for which one of its commands or signals waits.
+    pub fn left_paused_with_an_order(&self) -> Option<NodeId> {
+        let is_order =
+            |(_, waiting): &(_, Waiting)| matches!(waiting, Waiting::Command { .. } | Waiting::Signal(..));
+        let index =
+            self.iter().position(|state| state.paused_by_script && state.waiting.iter().any(is_order))?;
+        Some(NodeId(index as u32))
+    }
+
     /// The node that has just resumed, if anything still waits for it.
     pub fn next_to_catch_up(&self) -> Option<NodeId> {
         self.resumed.filter(|&node| self.is_running(node) && !self[node.index()].waiting.is_empty())

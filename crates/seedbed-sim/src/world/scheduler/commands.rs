@@ -132,8 +132,18 @@ impl World {
     /// A node that is owed a command, and that the scenario has left down or paused.
     pub fn node_kept_from_its_command(&self) -> Option<NodeId> {
         let mut nodes = self.scheduler.commands.overdue.iter().map(|&(node, _)| node);
-        nodes
-            .find(|node| self.nodes[node.index()].down_by_script || self.nodes[node.index()].paused_by_script)
+        nodes.find(|node| {
+            let state = &self.nodes[node.index()];
+            state.down_by_script || state.paused_by_script || state.is_declared_gone
+        })
+    }
+
+    /// Logs as lost the commands that still wait for their nodes, because the run is ending.
+    pub fn lose_ungiven_commands(&mut self) {
+        for (node, id) in self.nodes.waiting_commands().chain(self.scheduler.commands.overdue.iter().copied())
+        {
+            self.timeline.record(id, None, node, false, RecordKind::CommandLost);
+        }
     }
 
     /// The place and node of the oldest command whose moment has come and whose node is running.

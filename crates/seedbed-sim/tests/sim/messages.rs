@@ -1,0 +1,81 @@
+//! An event, a command or a value that would not cross a node's boundary intact fails the run.
+
+use crate::fixture::attempt;
+use seedbed_format::{Choices, Failure, Strategy};
+use seedbed_node::{Context, Node, secs};
+use seedbed_sim::{Faults, Outcome, Scenario, Sim, Stage, Unsealed, execute, published};
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Report {
+    Evicted {
+        #[serde(skip)]
+        count: u8,
+    },
+    Status {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        error: Option<u8>,
+        term: u8,
+        leaders: Vec<u8>,
+    },
+}
+
+/// Publishes and emits the report that has its number.
+struct Reporter;
+
+fn report(number: usize) -> Report {
+    let two_leaders = Report::Status { error: None, term: 1, leaders: vec![3, 0] };
+    [Report::Evicted { count: 0 }, Report::Evicted { count: 3 }, two_leaders][number].clone()
+}
+
+impl Node for Reporter {
+    type Config = usize;
+    type Command = Report;
+    type Event = Report;
+
+    fn boot(&number: &usize, cx: &mut Context<Report>) -> Self {
+        cx.publish("report", &report(number));
+        cx.emit(&report(number));
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Report>, _: SocketAddr, _: &[u8]) {}
+}
+
+fn failure(body: fn(Stage<'_>) -> seedbed_format::Ending) -> Option<Failure> {
+    let scenario = Scenario { name: "test", parameters: Vec::new, faults: Faults::empty(), body };
+    let attempt = attempt(1, Strategy::Guided, Choices::Strategy);
+    execute(&scenario, &attempt, Box::new(Unsealed(drop))).conclusion.failure().cloned()
+}
+
+fn exchange<const EVENT: usize, const COMMAND: usize>(sim: &mut Sim<Reporter>) -> Outcome {
+    let ada = sim.start("ada", EVENT);
+    sim.command(ada, report(COMMAND));
+    Ok(())
+}
+
+#[test]
+fn an_event_or_a_command_that_would_lose_a_field_or_be_misread_is_refused() {
+    assert_eq!(failure(|stage| stage.play(exchange::<0, 0>)), None);
+    for (failure, problem) in [
+        (failure(|stage| stage.play(exchange::<1, 0>)), "a field of `Evicted`"),
+        (failure(|stage| stage.play(exchange::<0, 1>)), "a field of `Evicted`"),
+        (failure(|stage| stage.play(exchange::<2, 0>)), "another value than was written"),
+        (failure(|stage| stage.play(exchange::<0, 2>)), "another value than was written"),
+    ] {
+        assert!(failure.as_ref().is_some_and(|failure| failure.message.contains(problem)), "{failure:?}");
+    }
+}
+
+#[test]
+fn a_published_value_is_not_read_as_a_type_that_skips_a_field() {
+    let failure = failure(|stage| {
+        stage.play(|sim: &mut Sim<Reporter>| {
+            sim.start("ada", 0);
+            let evicted = published("report", |report| matches!(report, Report::Evicted { count: 1.. }));
+            sim.never("an eviction", evicted).during(secs(1))
+        })
+    });
+    assert!(failure.unwrap().message.contains("serde skips a field of `Evicted`"));
+}

@@ -1,7 +1,7 @@
 //! How fast real coordinator processes save verdicts, in how much memory, and how a failover feels.
 //!
 //!     cargo build --release -p seedbed-cli
-//!     cargo bench -p seedbed-fleet --bench ledger -- [--rate 25000] [--fault kill|pause|empty]
+//!     cargo bench -p seedbed-fleet --bench ledger -- [--rate 25000] [--audit 100] [--fault kill|pause|empty]
 //!
 //! A real build first executes every run of the suite. The workers are stand-ins that answer each lease at once
 //! with that run's result, so the coordinators are all that is measured: TLS, dispatch, the check of every trace,
@@ -53,6 +53,9 @@ struct Options {
     /// Verdicts offered a second. Without it, workers report as fast as they are confirmed.
     #[arg(long)]
     rate: Option<u32>,
+    /// The percentage of runs to audit.
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..=100))]
+    audit: u16,
     /// What happens to the leader halfway.
     #[arg(long)]
     fault: Option<Fault>,
@@ -85,16 +88,23 @@ async fn main() -> Result<()> {
 
     let mut cluster = Coordinators::start(&options.seedbed, options.coordinators).await?;
     let mut client = Client::new(&ClientConfig::load(&cluster.files.client())?);
-    submit(&cluster, &mut client, &build, suite.plan()).await?;
+    let spec = SweepSpec { audits_per_thousand: options.audit * 10, ..SweepSpec::default() };
+    submit(&cluster, &mut client, spec, &build, suite.plan()).await?;
     sweep(&mut cluster, &corpus, &options).await?;
     read_back(&mut client, &corpus).await?;
     rejoin(&mut cluster).await
 }
 
-async fn submit(cluster: &Coordinators, client: &mut Client, build: &Build, plan: &Plan) -> Result<()> {
+async fn submit(
+    cluster: &Coordinators,
+    client: &mut Client,
+    spec: SweepSpec,
+    build: &Build,
+    plan: &Plan,
+) -> Result<()> {
     let executable = fs::read(build.path())?;
     let (term, start) = (cluster.leader().await.term, Instant::now());
-    client.submit(SWEEP, SweepSpec::default(), plan.clone(), &executable).await?;
+    client.submit(SWEEP, spec, plan.clone(), &executable).await?;
     let (took, elections) = (start.elapsed(), cluster.leader().await.term - term);
     println!("submitting a build of {} bytes: {took:.2?}, {elections} elections", executable.len());
     Ok(())

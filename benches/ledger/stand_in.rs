@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use seedbed_fleet::ledger::AuditFinding;
 use seedbed_fleet::protocol::work::{FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
 use seedbed_fleet::wire::{Endpoint, LeaderEvent, LeaderLink, Service};
 use tokio::sync::watch;
@@ -65,7 +66,7 @@ pub async fn work(
 ) {
     let mut link = LeaderLink::<ToWorker, FromWorker>::new(&endpoint, Service::Work);
     let mut leases = VecDeque::<Lease>::new();
-    let mut unconfirmed = BTreeMap::<Job, Instant>::new();
+    let mut unconfirmed = BTreeMap::<Job, (Instant, Lease)>::new();
     let mut next_batch = tokio::time::Instant::now() + pace.unwrap_or_default().mul_f64(fastrand::f64());
     loop {
         let may_report = !leases.is_empty() && (pace.is_some() || unconfirmed.len() < WINDOW);
@@ -75,28 +76,32 @@ pub async fn work(
                     let held = unconfirmed.keys().copied().chain(leases.iter().map(|lease| lease.job)).collect();
                     let machine = format!("stand-in-{number}");
                     link.send(FromWorker::Join(Join { machine, process: number, port: 0, slots: SLOTS, memory: 1 << 40, glibc: None, held }));
-                    let again: Vec<_> = unconfirmed.keys().map(|&job| report(job, &corpus)).collect();
+                    let again: Vec<_> = unconfirmed.values().map(|(_, lease)| report(lease, &corpus)).collect();
                     again.chunks(BATCH).for_each(|batch| link.send(FromWorker::Reports(batch.to_vec())));
                 }
                 LeaderEvent::Message(ToWorker::Leases(more)) => leases.extend(more),
                 LeaderEvent::Message(ToWorker::Cancel(jobs)) => leases.retain(|lease| !jobs.contains(&lease.job)),
                 LeaderEvent::Message(ToWorker::Confirmed(jobs)) => {
-                    tally.confirm(jobs.into_iter().filter_map(|job| Some((job, unconfirmed.remove(&job)?))));
+                    let sent = jobs.into_iter().filter_map(|job| Some((job, unconfirmed.remove(&job)?.0)));
+                    tally.confirm(sent.filter(|(job, _)| !job.is_audit()));
                 }
                 LeaderEvent::Message(_) | LeaderEvent::Lost => {}
             },
             () = tokio::time::sleep_until(next_batch), if may_report => {
                 next_batch += pace.unwrap_or_default();
-                let batch = leases.drain(..leases.len().min(BATCH));
-                let reports: Vec<_> = batch.map(|lease| report(lease.job, &corpus)).collect();
-                unconfirmed.extend(reports.iter().map(|report| (report.job, Instant::now())));
+                let batch: Vec<_> = leases.drain(..leases.len().min(BATCH)).collect();
+                let reports = batch.iter().map(|lease| report(lease, &corpus)).collect();
+                unconfirmed.extend(batch.into_iter().map(|lease| (lease.job, (Instant::now(), lease))));
                 link.send(FromWorker::Reports(reports));
             }
         }
     }
 }
 
-fn report(job: Job, corpus: &Corpus) -> JobReport {
+fn report(&Lease { job, ref audited, .. }: &Lease, corpus: &Corpus) -> JobReport {
+    if audited.is_some() {
+        return JobReport { job, result: JobResult::Audited(AuditFinding::Match) };
+    }
     let (verdict, trace) = (Box::new(corpus.verdict(job.run)), corpus.trace(job.run).clone());
     JobReport { job, result: JobResult::Verdict { verdict, trace } }
 }

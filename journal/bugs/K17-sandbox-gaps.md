@@ -2,6 +2,8 @@
 
 Status: open
 
+Only the signals before Linux 6.12 are open.
+
 Found by a reading of the project's own journal and manual.
 
 ## How it showed
@@ -22,12 +24,24 @@ read an attempt's virtual time from `/proc/PID/mem`, and now uses `process_vm_re
 build of 0.2.0 cannot read that time on a worker any more. If its run fails and then hangs, the hang is taken for a slow machine,
 and the run may be inconclusive. A worker refuses to start without Landlock, root or not.
 
-The other two are open. A seccomp filter cannot tell a build's children from other processes, and a namespace for process ids is
-not to be had in most containers. Refusing ordinary users before Linux 6.12 would end local sweeps on most machines. Such a signal
-costs time, and changes no verdict. For the download, workers would have to learn the revoked keys from the leader. That was not
-attempted. It needs a build's digest, and an address that only the leader gives out.
+The download is fixed too. The leader sends each worker the revoked keys when it joins, and again when they change. The worker then refuses
+those keys and ends their transfers, as a coordinator does. It costs one new message in the work protocol. A worker that is cut off from the
+leader learns of a revocation only when it is back.
+
+The signals are open. With Landlock's version given as 5, a confined shell did reach another process of its user. These ways out were
+examined, and none was built:
+
+| Way | Why it fails |
+| --- | --- |
+| Forbid the calls with seccomp | A build kills its attempts by process id, and `abort` signals its own. A filter is fixed before those ids exist, so it cannot tell them from others |
+| A namespace for process ids | An ordinary user needs a user namespace for it, which containers and some distributions deny. The gap would stay on those |
+| Let the worker judge each call, through seccomp's notifications | An id can be reused between the judgement and the call, and it needs unsafe code in the fleet |
+| Refuse to start | It ends local sweeps on most machines, and drives operators to run workers as root |
+
+Such a signal takes a hostile submitter, who can waste a worker's time anyway. It cannot make a run pass.
 
 ## Test
 
-`a_build_cannot_read_the_command_lines_of_other_processes` and `nothing_is_confined_without_landlock`. The signals cannot be shown
-on the kernel at hand.
+`a_build_cannot_read_the_command_lines_of_other_processes`, `nothing_is_confined_without_landlock`,
+`a_worker_is_told_of_each_key_that_is_revoked_and_of_those_from_before_it_joined` and `a_worker_passes_no_build_to_one_whose_key_is_revoked`.
+The last two need the new message, so they were not seen to fail. The signals have the expected failure `ledger/signals-before-6.12.py`.

@@ -15,11 +15,12 @@ Power cuts need root, and were left to a manual run. Each mutant takes a compila
 ## Fix
 
 `.ci/faults` cuts the power in one schedule wherever it is root and has loop devices, in a mount namespace of its own, and says so
-if it cannot. That part is fixed. CI still does not compile the five mutants, since each takes a build of the fleet's tests.
+if it cannot. That part is fixed. CI still does not compile the seven mutants, since each takes a build of the fleet's tests.
 `tests/mutants/expose-seeded` does.
 
-The mutants `no-parking` and `ignored-lease` went with the two hangs that exposed them. A tester pointed out that the lines which they
-removed are still there, so only the dispatcher's own tests now cover those.
+The mutants `no-parking` and `ignored-lease` had been dropped, in the belief that their hangs were gone. Their guards are still there and still
+needed, so they are back: of 20,000 histories, 34 catch the first and 63 the second. The second's cancellation by itself is caught only by
+`an_audit_is_leased_anew_after_each_of_two_early_results_from_the_authors_machine`.
 
 ## Test
 

@@ -2,17 +2,32 @@
 
 Status: open
 
+The first half is open, and has no fix. The second is fixed.
+
 **Found by** a reading of the project's own journal and manual.
 
 **How it showed.** A sweep was saved on two of three disks, both were replaced by old copies, and the cluster said that it had no
 sweeps. By reading, a power cut could also undo the evidence of two histories.
 
-**Cause.** For the first half, the three disks are byte for byte those of a cluster that was stopped before the sweep was
-submitted. That cluster must serve, and any rule gives both the same answer. For the second, the evidence is an applied write, and
-the state was not synced as it was written.
+**Why the first half has no fix.** Take two pasts. In both, coordinator 3 stops, and then the disks of 1 and 2 are copied, block for block.
 
-**Fix.** The second half is fixed: the state is synced at each leader's first write, before that write is answered, at the cost of
-one sync for each election. The first half has no fix within the cluster, as shown above. A client that saw the verdict is told.
+- In A, 1 and 2 lose power at that instant.
+- In B they go on, save a sweep, and stop. The copies are then put back.
 
-**Test.** `a_leaders_first_write_is_synced_in_its_state_before_it_is_answered`, and for the first half
-`a_client_finds_out_that_every_disk_was_rolled_back`.
+Now all three start, and a new client asks for the sweep. Every disk and file is the same in both pasts, and no process remembers anything,
+so any program gives both the same answer. In A it must serve, since a power cut is a fault to survive, and must deny a sweep that
+never was. So it denies it in B. Only something that differs between the two could help:
+
+| Witness | Why it is no fix |
+| --- | --- |
+| Coordinator 3 | It was down. Saving nothing without it breaks the promise that two of three carry on, and three old copies would then do the same |
+| A worker, or the submitter | One that has seen the write is told. But a sweep needs no worker to be saved, and a submitter need never return |
+| A counter in hardware, or another service | It is a further disk that must never be old, and that the cluster does not have |
+| The clock | A's outage can be as long as B |
+| Inode numbers and times of birth | They show a copy made with `cp`, but not a volume's snapshot. They would also stall a cluster whose directories were only moved, as each restore's are |
+
+**The second half.** The evidence of a fork is an applied write, and the state was not synced as it was written. It is now synced at each
+leader's first write, before that write is answered, at the cost of one sync for each election.
+
+**Test.** `a_leaders_first_write_is_synced_in_its_state_before_it_is_answered`, which fails without that sync. For the first half,
+`a_client_finds_out_that_every_disk_was_rolled_back`, and the expected failure `ledger/every-copy-is-old.py`.

@@ -1,6 +1,6 @@
 # K60: The walks of the rejoin model left out a case that had failed
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -12,7 +12,13 @@ The walks were then changed to leave that case out.
 **Fix.** The walks have the case again, and pass with the mended rule. The long search then found one more gap, which is
 `LA2-lost-history-returns-before-a-write.md`.
 
-The model's other gaps are open. It has no pre-votes, no wrong addresses and only one replaced process at a time. Wrong addresses
-did hide a loss, which has a test on real coordinators (`O10-old-file-revives-a-replaced-process.md`).
+A second family of walks has the three things that the model lacked: pre-votes, files that lead to a replaced process, and two replaced
+processes at once. The model gained counterparts of the rules for strangers and for comparing whom peers trust, and the walks catch the
+removal of either within about a hundred seeds. They found [a loop](LA5-retired-stranger-restarts-a-peer.md), and no loss. The first family
+takes the same steps as before.
 
-**Test.** `the_rule_holds_for_three_coordinators` and `the_rule_holds_for_five_coordinators`.
+A replaced process has an old disk, so a wrong address counts as a bad disk, and these walks have one at a time. With a second one, a verdict can
+be on no disk that anybody reaches, which is [K41](K41-every-copy-is-old.md).
+
+**Test.** `the_rule_holds_for_three_coordinators`, `the_rule_holds_for_five_coordinators`,
+`the_rule_holds_when_files_lead_to_replaced_processes` and `the_walks_catch_shortcuts_in_whom_to_trust`.

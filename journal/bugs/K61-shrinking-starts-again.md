@@ -20,9 +20,16 @@ stopped was the schedule's own wait for progress, which assumes that some run ca
 that for a run that is longer than the gaps, short of saving half-done shrinking, which is a new feature. The stored alarm keeps
 such a run from passing meanwhile.
 
-The suite and the patience of `.ci/faults` were not changed for it. The schedule in question was a manual one, and was not played
-again, so this stays open: the argument has no run behind it.
+The situation was played again with real processes. A failure that took 9 s to its verdict got none while its only worker was killed twelve
+times, every 4.5 s. It was saved as `fail` 8 s after the last death, so no try had been used.
+
+Two cheaper ways were examined. Sending a run that is lost again and again to the back of its sweep lets the others go first, but the schedule would
+stop all the same once only such runs were left. Cutting the shrinking short after some losses would make a run's file depend on the fleet's
+faults, and it must be the same on any machine.
+
+The suite and the patience of `.ci/faults` were never changed for it.
 
 ## Test
 
-`a_failure_whose_worker_was_lost_cannot_pass_and_can_still_be_confirmed` covers the part that is promised.
+`a_failure_whose_worker_was_lost_cannot_pass_and_can_still_be_confirmed` covers the part that is promised. The expected failure
+`ledger/shrinking-starts-again.py` is the situation above, and is broken unless the run fails in the end.

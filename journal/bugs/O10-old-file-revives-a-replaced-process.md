@@ -21,5 +21,5 @@ since its own address may be the wrong one.
 
 A retired coordinator that kept running now rejoins again if a peer has restarted without it. It could not vote meanwhile anyway.
 
-**Test.** `a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_never_goes_back_to_it`. The model does not have
-wrong addresses.
+**Test.** `a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_never_goes_back_to_it`. The model gained
+wrong addresses [later](K60-walks-left-a-case-out.md).

@@ -9,12 +9,12 @@ use std::time::Duration;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, kill_process_group, pidfd_open};
 use seedbed_fleet::builds::{BuildSource, Pack, serve_pack};
-use seedbed_fleet::config::{self, CoordinatorConfig, Layout};
+use seedbed_fleet::config::{self, ClusterFiles, CoordinatorConfig, Holder, Layout, WorkerConfig};
 use seedbed_fleet::ledger::{AuditFinding, SweepId};
 use seedbed_fleet::protocol::work::{
     Alarm, AuditStage, FromWorker, Job, JobReport, JobResult, Lease, ToWorker,
 };
-use seedbed_fleet::wire::{Connection, LeaderStatus, Service};
+use seedbed_fleet::wire::{Connection, LeaderStatus, Service, WireError};
 use seedbed_format::{Digest, Evidence, RunOutcome, Seeds, Series, Trace};
 use seedbed_runner::{Build, Options, Runner, Target};
 use tokio::process::{Child, Command};
@@ -121,6 +121,7 @@ impl Fleet {
                 return Leader {
                     connection,
                     held: join.held,
+                    port: join.port,
                     reports: Vec::new(),
                     alarms: Vec::new(),
                     kept: None,
@@ -149,6 +150,8 @@ struct Leader {
     connection: Connection,
     /// What the worker said that it held when it joined.
     held: Vec<Job>,
+    /// Where it serves builds.
+    port: u16,
     reports: Vec<JobReport>,
     alarms: Vec<Alarm>,
     /// What the worker said that it kept, if it is draining.
@@ -330,14 +333,17 @@ async fn a_worker_that_cannot_store_the_build_uses_no_try() {
 
 #[tokio::test]
 async fn the_sandbox_changes_no_byte_of_a_trace_or_an_artifact() {
-    let mut fleet = Fleet::new();
-    let mut leader = fleet.elect().await;
     let mut unconfined =
         Runner::start(&BUILD, Options { wall_limit: Some(10 * PATIENCE), ..Options::default() }).unwrap();
     let cases = ["heap-address", "os-random", "wall-clock", "thread", "real-socket", "real-file", "abort"];
-    for (run, case) in (0..).zip(cases) {
+    // These come first, since the leader is silent meanwhile and a worker would hang up on it.
+    let traces = Vec::from_iter(
+        (0..).zip(cases).map(|(run, case)| unconfined.try_run(&canary(run, case).run).unwrap().trace),
+    );
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    for ((run, case), expected) in (0..).zip(cases).zip(traces) {
         let lease = canary(run, case);
-        let expected = unconfined.try_run(&lease.run).unwrap().trace;
         match leader.have_done(lease).await {
             JobResult::Verdict { trace, .. } => {
                 assert_eq!(Trace::decode(&trace).unwrap(), expected, "{case}")
@@ -397,4 +403,20 @@ async fn a_cached_build_that_cannot_be_executed_costs_a_download_and_no_try() {
     let (reason, uses_try) = unfinished(leader.have_done(lease.clone()).await);
     assert!(!uses_try, "{reason}");
     passed(leader.have_done(lease).await);
+}
+
+#[tokio::test]
+async fn a_worker_passes_no_build_to_one_whose_key_is_revoked() {
+    let mut fleet = Fleet::new();
+    let file = fleet.directory.path().join("leaked.toml");
+    let key = config::issue(&ClusterFiles(fleet.directory.path().into()), Holder::Worker, &file).unwrap();
+    let leaked = WorkerConfig::load(&file).unwrap().1;
+    let mut leader = fleet.elect().await;
+    let address = ([127, 0, 0, 1], leader.port).into();
+    leaked.connect_worker(address).await.unwrap();
+
+    leader.tell(ToWorker::Revoked(vec![key])).await;
+    passed(leader.have_done(canary(0, "map-order")).await);
+
+    assert!(matches!(leaked.connect_worker(address).await, Err(WireError::Revoked(_))));
 }

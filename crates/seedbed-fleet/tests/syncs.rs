@@ -5,13 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::num::NonZeroU32;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 
-use seedbed_fleet::config::{self, ClientConfig, CoordinatorConfig, Layout};
+use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig, Layout};
 use seedbed_fleet::ledger::{self, Ledger, LedgerConfig, LedgerPhase};
 use seedbed_fleet::wire::Endpoint;
 use seedbed_fleet::{client, coordinator};
@@ -30,6 +31,8 @@ static SYNCED_UP_TO: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new(
 /// How many bytes were last written over the start of each file.
 static WRITTEN_AGAIN: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new());
 static FAULTS: Mutex<BTreeMap<PathBuf, Option<Fault>>> = Mutex::new(BTreeMap::new());
+/// The paths of which a sync has met [`Fault::Hang`].
+static HUNG: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 static FAULTS_CHANGED: Condvar = Condvar::new();
 
 // SAFETY: it has the signature of the function that it replaces.
@@ -68,10 +71,15 @@ fn path_of(file: BorrowedFd) -> PathBuf {
     fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).unwrap_or_default()
 }
 
+/// Longer than a call between coordinators usually may take.
+const SLOW_SYNC: Duration = Duration::from_millis(2200);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Fault {
     Hang,
     Fail,
+    /// It takes [`SLOW_SYNC`].
+    Lag,
 }
 
 /// Makes syncs under `directory` suffer `fault`, or ends that.
@@ -84,9 +92,16 @@ fn set_fault(directory: &Path, fault: Option<Fault>) {
 fn suffers_no_fault(path: &Path) -> bool {
     let fault =
         |faults: &BTreeMap<PathBuf, Option<Fault>>| path.ancestors().find_map(|it| *faults.get(it)?);
-    let faults =
-        FAULTS_CHANGED.wait_while(FAULTS.lock().unwrap(), |faults| fault(faults) == Some(Fault::Hang));
-    fault(&faults.unwrap()).is_none()
+    let hangs = |faults: &mut _| {
+        let hangs = fault(faults) == Some(Fault::Hang);
+        HUNG.lock().unwrap().extend(hangs.then(|| path.to_owned()));
+        hangs
+    };
+    let suffered = fault(&FAULTS_CHANGED.wait_while(FAULTS.lock().unwrap(), hangs).unwrap());
+    if suffered == Some(Fault::Lag) {
+        std::thread::sleep(SLOW_SYNC);
+    }
+    suffered != Some(Fault::Fail)
 }
 
 fn note_sync(path: PathBuf) {
@@ -288,12 +303,20 @@ async fn a_coordinator_recovers_from_a_flush_that_fails_while_writes_wait_for_it
         |path: &PathBuf| path.ends_with("blobs") && !path.starts_with(lone.config.data.join("ledger/log"));
     let blobs = paths_under(&lone.root).into_iter().find(is_of_the_state).unwrap();
     set_fault(&blobs, Some(Fault::Hang));
-    // Nothing announces that a write is being held up, but the end of the test does not depend on when that is.
-    for command in ledger::Command::upload(vec![7; 100 << 20].into()) {
-        if tokio::time::timeout(Duration::from_secs(1), ledger.write(vec![command])).await.is_err() {
-            break;
+    let flush_hangs = || HUNG.lock().unwrap().iter().any(|path| path.starts_with(&blobs));
+    // Nothing announces that a write is being held up. One that is late before the flush hangs is merely slow.
+    let write_until_held_up = async {
+        for command in ledger::Command::upload(vec![7; 100 << 20].into()) {
+            let mut write = std::pin::pin!(ledger.write(vec![command]));
+            while tokio::time::timeout(Duration::from_secs(1), &mut write).await.is_err() {
+                if flush_hangs() {
+                    return;
+                }
+            }
         }
-    }
+        panic!("no write waited for the flush");
+    };
+    soon(write_until_held_up).await;
 
     set_fault(&blobs, Some(Fault::Fail));
 
@@ -303,17 +326,38 @@ async fn a_coordinator_recovers_from_a_flush_that_fails_while_writes_wait_for_it
     ledger.shut_down().await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_follower_whose_disk_hangs_says_so_and_is_retired() {
+fn start_three(retire_seconds: NonZeroU32) -> (tempfile::TempDir, ClusterFiles) {
     let directory = tempfile::tempdir().unwrap();
     let host = format!("127.{}.{}.{}", fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
     let layout = Layout { coordinators: (17411..17414).map(|port| format!("{host}:{port}")).collect() };
     let files = config::init(&directory.path().canonicalize().unwrap(), &layout).unwrap();
     for id in 1..=3 {
         let (mut config, endpoint) = CoordinatorConfig::load(&files.coordinator(id)).unwrap();
-        config.ledger.retire_seconds = std::num::NonZeroU32::MIN;
+        config.ledger.retire_seconds = retire_seconds;
         tokio::spawn(coordinator::run(config, endpoint, std::future::pending()));
     }
+    (directory, files)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_whose_disks_are_all_slow_still_writes() {
+    let (_directory, files) = start_three(ledger::LedgerSettings::default().retire_seconds);
+    let mut client = client::Client::new(&ClientConfig::load(&files.client()).unwrap());
+    client.never_give_up(drop);
+    soon(client.sweeps()).await.unwrap();
+
+    set_fault(&files.0, Some(Fault::Lag));
+
+    for sweep in 1..=2 {
+        soon(client.cancel(ledger::SweepId(sweep))).await.unwrap_err();
+    }
+    soon(client.sweeps()).await.unwrap();
+    set_fault(&files.0, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_whose_disk_hangs_says_so_and_is_retired() {
+    let (_directory, files) = start_three(NonZeroU32::MIN);
     let endpoint = ClientConfig::load(&files.client()).unwrap();
     let find = async |wanted: &dyn Fn(&ledger::LedgerStatus) -> bool| loop {
         let statuses = client::status(&endpoint).await.into_iter().filter_map(|(_, status)| status.ok());

@@ -59,8 +59,9 @@ impl Distributor {
             let Accepted { connection, caller, .. } = listener.accept().await;
             let relays = self.relays.clone();
             let find = async move |file| Some(Relay::clone(&*relays.lock().unwrap().get(&file)?.upgrade()?));
+            let endpoint = self.endpoint.clone();
             tokio::spawn(async move {
-                if let Err(error) = transfer::serve(connection, find).await {
+                if let Err(error) = endpoint.until_revoked(caller, transfer::serve(connection, find)).await {
                     tracing::debug!("stopped serving a build to {}: {error}", caller.address);
                 }
             });

@@ -130,23 +130,13 @@ impl Coordinator {
             let Some(place) = admission.admit(caller.role, accepted.service) else { continue };
             callers.spawn(async move {
                 let _place = place;
-                if let Err(error) = coordinator.until_revoked(caller, coordinator.serve(accepted)).await {
+                if let Err(error) =
+                    coordinator.endpoint.until_revoked(caller, coordinator.serve(accepted)).await
+                {
                     tracing::debug!("the connection from {} ended: {error:#}", caller.address);
                 }
             });
             while callers.try_join_next().is_some() {}
-        }
-    }
-
-    async fn until_revoked(
-        &self,
-        caller: Caller,
-        serve: impl Future<Output = anyhow::Result<()>>,
-    ) -> anyhow::Result<()> {
-        tokio::select! {
-            biased;
-            revoked = self.endpoint.revocation_of(caller.key), if caller.role.is_revocable() => Err(revoked.into()),
-            served = serve => served,
         }
     }
 
@@ -171,7 +161,7 @@ impl Coordinator {
                 // The follower may be wrong about who leads. Hanging up makes the caller ask it again.
                 let mut terms = self.term.subscribe();
                 timeout(QUIET_AFTER, async { terms.wait_for(Option::is_some).await.map(drop) }).await??;
-                self.until_revoked(caller, self.serve_as_leader(caller, connection)).await?;
+                self.endpoint.until_revoked(caller, self.serve_as_leader(caller, connection)).await?;
             }
         }
         Ok(())
@@ -182,7 +172,9 @@ impl Coordinator {
         let term = self.wait_for_term(&mut connection).await?;
         connection.echo_heartbeats();
         let served = match caller.role {
-            Role::Worker => term.during(workers::serve(&term, connection, caller.address.ip())).await,
+            Role::Worker => {
+                term.during(workers::serve(&term, &self.endpoint, connection, caller.address.ip())).await
+            }
             Role::Submitter => term.during(clients::serve(&term, connection)).await,
             Role::Coordinator(_) => bail!("a coordinator has no session with the leader"),
         };

@@ -2,6 +2,7 @@
 //!
 //! A worker is lost when its connection closes or falls silent.
 
+use std::convert::Infallible;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +13,7 @@ use seedbed_format::Digest;
 use super::leader::{InspectedReport, LeaderEvent, SessionId};
 use super::term::Term;
 use crate::protocol::work::{FromWorker, Join, ToWorker};
-use crate::wire::{Connection, Receiver, WireError, encoded_size};
+use crate::wire::{Connection, Endpoint, Receiver, WireError, encoded_size};
 
 /// A worker that has sent nothing for this long, not even a heartbeat, is lost.
 const WORKER_SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -20,7 +21,12 @@ const SLOTS_MAX: u32 = 4096;
 const MACHINE_NAME_BYTES_MAX: usize = 255;
 
 /// Serves a worker that calls from `ip`, until it is lost or opens another session.
-pub(super) async fn serve(term: &Arc<Term>, connection: Connection, ip: IpAddr) -> anyhow::Result<()> {
+pub(super) async fn serve(
+    term: &Arc<Term>,
+    endpoint: &Endpoint,
+    connection: Connection,
+    ip: IpAddr,
+) -> anyhow::Result<()> {
     let Connection { mut sender, mut receiver } = connection;
     receiver.limit_silence(WORKER_SILENCE_MAX);
     let FromWorker::Join(join) = receiver.recv().await? else { bail!("the worker did not introduce itself") };
@@ -31,6 +37,7 @@ pub(super) async fn serve(term: &Arc<Term>, connection: Connection, ip: IpAddr) 
     term.glibcs().insert(session, join.glibc);
     term.tell(LeaderEvent::Joined(session, join));
     let ended = tokio::select! {
+        never = pass_on_revocations(term, endpoint, session) => match never {},
         ended = receive_messages(term, receiver, session, serves_at) => ended,
         ended = sender.forward(&mut messages) => ended,
     };
@@ -54,6 +61,15 @@ impl Drop for Presence<'_> {
             self.term.sources().remove(self.serves_at);
             self.term.tell(LeaderEvent::Lost(self.session, why));
         }
+    }
+}
+
+async fn pass_on_revocations(term: &Term, endpoint: &Endpoint, session: SessionId) -> Infallible {
+    let mut told = 0;
+    loop {
+        let keys = endpoint.revoked_beyond(told).await;
+        told = keys.len();
+        term.send(session, ToWorker::Revoked(keys));
     }
 }
 

@@ -25,6 +25,11 @@ impl Bench {
         self.strikes >= STRIKES_TO_BENCH
     }
 
+    /// Whether it has failed every trial for a minute, and so is not worth waiting for.
+    pub(super) fn is_hopeless(&self) -> bool {
+        self.strikes >= STRIKES_TO_BENCH + BENCH_SECONDS_MAX.ilog2()
+    }
+
     pub(super) fn strike(&mut self, now: Instant) {
         if !self.holds(now) {
             self.strikes += 1;

@@ -227,6 +227,12 @@ impl LeaseHolder {
         self.takes_leases(now) && self.sweep_benches.get(&sweep).is_none_or(|bench| !bench.holds(now))
     }
 
+    /// Whether it serves this sweep, or is benched and may well do so afterwards.
+    pub(super) fn may_yet_serve(&self, sweep: SweepId, now: Instant) -> bool {
+        let mut benches = self.sweep_benches.get(&sweep).into_iter().chain([&self.bench]);
+        !self.is_draining && !benches.any(|bench| bench.holds(now) && bench.is_hopeless())
+    }
+
     /// Whether it may be given one more of this sweep's jobs now.
     pub(super) fn welcomes(&self, sweep: SweepId, now: Instant) -> bool {
         let is_on_trial = self.sweep_benches.get(&sweep).is_some_and(Bench::is_on_trial);

@@ -30,15 +30,20 @@ impl Placement<'_> {
     /// one's next free slot. A worker that holds the job already cannot take its second copy, and does not count.
     pub(super) fn is_best(&self, progress: &JobProgress, cost: Cost) -> bool {
         let fitness = self.holder.fitness(progress, cost);
+        let is_beside_author =
+            |holder: &LeaseHolder| progress.author.is_some_and(|it| it.shares_machine_with(holder.location));
         let better = |other: &LeaseHolder| {
-            other.serves(self.sweep, self.now)
+            // An audit proves too little on its author's machine, so it waits for another that is benched.
+            let is_available = match is_beside_author(self.holder) && !is_beside_author(other) {
+                true => other.may_yet_serve(self.sweep, self.now),
+                false => other.serves(self.sweep, self.now),
+            };
+            is_available
                 && !progress.holders.contains(&other.location.worker)
                 && other.fitness(progress, cost) > fitness
         };
-        let is_beside_author =
-            progress.author.is_some_and(|author| author.shares_machine_with(self.holder.location));
         self.holder.welcomes(self.sweep, self.now)
-            && !(is_beside_author && self.expects_machines)
+            && !(is_beside_author(self.holder) && self.expects_machines)
             && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }
 }

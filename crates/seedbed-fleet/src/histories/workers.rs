@@ -209,7 +209,9 @@ impl World {
                     self.check_confirmation(job, claim.expect("only a report that was sent is confirmed"));
                 }
             }
-            ToWorker::BuildSource { .. } => unreachable!("simulated builds arrive by themselves"),
+            ToWorker::BuildSource { .. } | ToWorker::Revoked(_) => {
+                unreachable!("simulated builds arrive by themselves")
+            }
         }
     }
 

@@ -4,14 +4,16 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{LogIdOptionExt, ReadPolicy};
+use openraft::{LinearizerOption, LogIdOptionExt, ReadPolicy};
 use tokio::sync::watch;
 
 use super::backup::BackupOffer;
 use super::incarnation::Incarnation;
 use super::raft::Raft;
+use super::raft::timing::ELECTION_MS_MAX;
 use super::replica::{LedgerError, Replica, propose, while_leading};
 use super::roster::Roster;
 use super::snapshot::{self, Snapshot};
@@ -181,7 +183,10 @@ impl Ledger {
     async fn confirm_leadership(&self) -> Result<Arc<Incarnation>, LedgerError> {
         let incarnation = self.incarnation()?;
         while_leading(&self.0, &incarnation, async |raft| {
-            raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()
+            let limit = Duration::from_millis(ELECTION_MS_MAX) + self.0.peers.pace.slack();
+            raft.ensure_linearizable(LinearizerOption::from(ReadPolicy::ReadIndex).with_wait_timeout(limit))
+                .await
+                .ok()
         })
         .await?;
         Ok(incarnation)

@@ -140,6 +140,7 @@ impl Replica {
             error = incarnation.store.failure.wait() => IncarnationEnd::Store(error.clone()),
             () = self.peers.doubted() => IncarnationEnd::Doubt,
             error = upkeep::watch_files(&incarnation.store) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::keep_spare_room(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_revocations(&incarnation.store, &self.peers.endpoint) => IncarnationEnd::Store(error),
             error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),
         };
@@ -200,6 +201,8 @@ impl Replica {
     ) -> StoreError {
         let (metrics, mut quorum) = (raft.metrics(), QuorumWatch::default());
         loop {
+            let (slack, led_at) = (self.peers.pace.slack(), *incarnation.led_at.lock().unwrap());
+            let was_led_within = |limit| led_at.is_some_and(|at| at.elapsed() < limit);
             let phase = {
                 let metrics = metrics.borrow_watched();
                 if let Err(fatal) = &metrics.running_state {
@@ -208,11 +211,10 @@ impl Replica {
                 let silence = metrics.last_quorum_acked.map(|at| at.elapsed());
                 // A lone coordinator is its own quorum, and has nobody to send heartbeats to.
                 let has_quorum =
-                    self.is_alone() || silence.is_some_and(|silence| silence < QUORUM_SILENCE_MAX);
+                    self.is_alone() || silence.is_some_and(|silence| silence < QUORUM_SILENCE_MAX + slack);
                 quorum.note(silence.filter(|_| !self.is_alone()));
                 // Raft keeps its last leader for as long as no other can be elected.
-                let is_led =
-                    incarnation.led_at.lock().unwrap().is_some_and(|at| at.elapsed() < QUORUM_SILENCE_MAX);
+                let is_led = was_led_within(QUORUM_SILENCE_MAX + slack);
                 match (metrics.state, metrics.current_leader) {
                     _ if incarnation.disk_hangs() => {
                         LedgerPhase::DiskFailed { reason: "a write hangs".into() }
@@ -227,7 +229,7 @@ impl Replica {
                 }
             };
             self.set_phase(phase);
-            raft.runtime_config().elect(backoff.may_campaign());
+            raft.runtime_config().elect(backoff.may_campaign() && !was_led_within(slack));
             sleep(PHASE_INTERVAL).await;
         }
     }

@@ -13,8 +13,8 @@
 //! rejoined takes on only a boot that has yet to survey it. Meeting any other, a *stranger*, makes it rejoin again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,7 @@ use super::raft_types::{
     AppendRequest, LogId, RaftEntry, TransferRequest, TransferResponse, Vote, VoteRequest, VoteResponse,
     payload_bytes,
 };
+use super::stalls::DiskPace;
 use super::survey::{Attendance, Boots, DiskReport, DiskSurvey};
 use crate::wire::{Connection, CoordinatorId, Endpoint, KeyId, Service, WireError};
 
@@ -119,6 +120,8 @@ pub struct Peers {
     has_ever_rejoined: AtomicBool,
     started_at: Instant,
     pub endpoint: Endpoint,
+    /// This coordinator's own disk, as a guess at theirs.
+    pub pace: Arc<DiskPace>,
     peers: BTreeMap<CoordinatorId, Peer>,
 }
 
@@ -135,6 +138,8 @@ enum Standing {
 struct Peer {
     trusted_boot: Mutex<Option<u64>>,
     replaced_boots: Mutex<BTreeSet<u64>>,
+    /// The stranger that has answered at its address since a boot was last trusted.
+    stranger: Mutex<Option<u64>>,
     /// Held while asking, so that a slow answer cannot overwrite a later one.
     identifying: tokio::sync::Mutex<()>,
     idle: Mutex<Vec<Connection>>,
@@ -156,6 +161,7 @@ impl Peers {
             has_ever_rejoined: AtomicBool::new(false),
             started_at: Instant::now(),
             endpoint,
+            pace: Arc::default(),
             peers,
         }
     }
@@ -199,8 +205,13 @@ impl Peers {
         Ok(())
     }
 
-    /// Undoes [`settle`](Self::settle), once Raft has stopped.
+    /// Undoes [`settle`](Self::settle), once Raft has stopped. Strangers are trusted from here, and checked by rejoining.
+    /// That may skip a retired peer without calling it, and the same stranger would then start it all over again.
     pub fn unsettle(&self) {
+        for peer in self.peers.values() {
+            let mut trusted = peer.trusted_boot.lock().unwrap();
+            *trusted = peer.stranger.lock().unwrap().take().or(*trusted);
+        }
         self.standing.send_replace(Standing::Rejoining);
     }
 
@@ -297,6 +308,7 @@ impl Peers {
                 tracing::warn!(
                     "coordinator {id}'s address leads to another process, which has rejoined without this one"
                 );
+                *peer.stranger.lock().unwrap() = Some(boot);
                 self.doubt();
                 return false;
             }
@@ -305,7 +317,7 @@ impl Peers {
                 replaced.insert(earlier);
             }
         }
-        *trusted = Some(boot);
+        (*trusted, *peer.stranger.lock().unwrap()) = (Some(boot), None);
         true
     }
 
@@ -332,7 +344,7 @@ impl PeerCall<'_> {
             PeerRequest::Copy { .. } => TRANSFER_LIMIT,
             _ => CALL_LIMIT,
         };
-        let reply = within(limit, async {
+        let reply = within(limit + self.peers.pace.slack(), async {
             self.connection.send(&Stamped { boot: self.peers.boot, message: request }).await?;
             self.connection.recv().await
         });
@@ -376,4 +388,21 @@ pub async fn within<T>(
     work: impl Future<Output = Result<T, WireError>>,
 ) -> Result<T, PeerError> {
     Ok(tokio::time::timeout(limit, work).await.map_err(|_| WireError::Silent(limit))??)
+}
+
+#[test]
+fn a_stranger_makes_a_coordinator_rejoin_only_once_even_if_that_skips_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let layout = crate::config::Layout { coordinators: vec!["127.0.0.1:0".into(); 3] };
+    let file = crate::config::init(directory.path(), &layout).unwrap().coordinator(1);
+    let peers = Peers::new(1, crate::config::CoordinatorConfig::load(&file).unwrap().1);
+    let rejoin = || peers.settle(|| Ok::<_, ()>(())).unwrap();
+    assert!(peers.trust(2, 10, false));
+    rejoin();
+
+    assert!(!peers.trust(2, 11, false) && !peers.trust(2, 11, false), "Raft is still running");
+    peers.unsettle();
+    rejoin();
+
+    assert!(peers.trust(2, 11, false));
 }

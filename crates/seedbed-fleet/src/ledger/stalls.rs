@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -16,9 +17,35 @@ const STALL: Duration = Duration::from_millis(300);
 const HANG: Duration = Duration::from_secs(5);
 const PULSE: Duration = Duration::from_millis(50);
 
+/// A call may wait behind a sync at its sender, and behind two at its receiver.
+const SYNCS_TO_ALLOW: u32 = 4;
+
+/// How long the last two synced writes of the log took. Raft is silent during each, so if every disk is as slow as
+/// this one, fixed limits would end each call and depose each leader.
+#[derive(Default)]
+pub struct DiskPace(Mutex<[Duration; 2]>);
+
+impl DiskPace {
+    /// How much longer than usual to wait for a peer. One slow write alone adds nothing.
+    pub fn slack(&self) -> Duration {
+        let [before, last] = *self.0.lock().unwrap();
+        Some(before.min(last).min(HANG)).filter(|&sync| sync >= STALL).unwrap_or_default() * SYNCS_TO_ALLOW
+    }
+
+    fn note(&self, took: Duration) {
+        let mut times = self.0.lock().unwrap();
+        *times = [times[1], took];
+    }
+}
+
 /// Does a synced write of the log, during which Raft sends and answers nothing, and warns if it is slow.
 /// `hangs` is set while it seems that the write will never return.
-pub async fn watch_disk<T>(hangs: &AtomicBool, what: &str, write: impl Future<Output = T>) -> T {
+pub async fn watch_disk<T>(
+    hangs: &AtomicBool,
+    pace: &DiskPace,
+    what: &str,
+    write: impl Future<Output = T>,
+) -> T {
     let (start, mut write) = (Instant::now(), pin!(write));
     let written = match timeout(HANG, &mut write).await {
         Ok(written) => written,
@@ -31,6 +58,7 @@ pub async fn watch_disk<T>(hangs: &AtomicBool, what: &str, write: impl Future<Ou
         }
     };
     let took = start.elapsed();
+    pace.note(took);
     if took >= STALL {
         tracing::warn!("slow disk: {what} took {} ms", took.as_millis());
     }
@@ -67,4 +95,14 @@ impl QuorumWatch {
             }
         }
     }
+}
+
+#[test]
+fn only_a_disk_that_stays_slow_lengthens_the_waits_for_peers() {
+    let pace = DiskPace::default();
+    let slacks = [60_000, 5, 200, 200, 2000, 3000, 60_000, 60_000, 5].map(|ms| {
+        pace.note(Duration::from_millis(ms));
+        pace.slack().as_secs()
+    });
+    assert_eq!(slacks, [0, 0, 0, 0, 0, 8, 12, 20, 0]);
 }

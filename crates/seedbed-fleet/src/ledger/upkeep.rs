@@ -79,14 +79,26 @@ impl Backlog {
     }
 }
 
-/// Returns once the store's files have been removed or replaced. A write would find that out too, but may be long in
-/// coming.
+/// Returns once the store's files have been removed, replaced or overwritten. A write would find that out too, but may
+/// be long in coming.
 pub async fn watch_files(store: &Arc<Store>) -> StoreError {
     loop {
         sleep(CHECK_INTERVAL).await;
         if let Err(error) = store.run(Store::check_in_place).await {
             return error;
         }
+    }
+}
+
+/// Keeps the room that is held back for deletions in step with the store's size.
+pub async fn keep_spare_room(store: &Arc<Store>) -> Result<Infallible, StoreError> {
+    loop {
+        let keep = |store: &Store| {
+            store.keep_spare_room();
+            Ok(())
+        };
+        store.run(keep).await?;
+        sleep(CHECK_INTERVAL).await;
     }
 }
 

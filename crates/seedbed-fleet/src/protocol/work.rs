@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::builds::{BuildSource, Glibc, Manifest};
 use crate::ledger::{AuditFinding, SweepId};
-use crate::wire::encoded_size;
+use crate::wire::{KeyId, encoded_size};
 
 /// The largest trace or artifact that a worker may report.
 pub const TRACE_BYTES_MAX: usize = 48 << 20;
@@ -271,6 +271,8 @@ pub enum ToWorker {
         /// Who has it, or soon will.
         source: BuildSource,
     },
+    /// These keys are to be refused by the worker too, since it passes builds on.
+    Revoked(Vec<KeyId>),
 }
 
 /// A job and everything needed to do it.

@@ -136,14 +136,28 @@ impl Endpoint {
         self.directory.send_if_modified(|directory| directory.hear_revoked(keys));
     }
 
-    /// Completes once `key` has been revoked.
-    pub async fn revocation_of(&self, key: KeyId) -> WireError {
-        let mut directory = self.directory.subscribe();
-        directory
-            .wait_for(|directory| directory.revoked.contains(&key))
-            .await
-            .expect("`self` holds the sender");
-        WireError::Revoked(key)
+    /// The keys that this process refuses, once they are more than `known`.
+    pub(crate) async fn revoked_beyond(&self, known: usize) -> Vec<KeyId> {
+        self.until_directory(|directory| directory.revoked.len() > known).await;
+        self.revoked()
+    }
+
+    /// Serves `caller`, unless its key is revoked first.
+    pub(crate) async fn until_revoked(
+        &self,
+        caller: Caller,
+        serve: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let revocation = self.until_directory(|directory| directory.revoked.contains(&caller.key));
+        tokio::select! {
+            biased;
+            () = revocation, if caller.role.is_revocable() => Err(WireError::Revoked(caller.key).into()),
+            served = serve => served,
+        }
+    }
+
+    async fn until_directory(&self, test: impl FnMut(&Directory) -> bool) {
+        self.directory.subscribe().wait_for(test).await.expect("`self` holds the sender");
     }
 
     /// A handle through which edits to this process's file are applied.

@@ -83,6 +83,7 @@ pub async fn run(
     alarm_files.recall().into_iter().for_each(|alarm| worker.handle_alarm(alarm));
     let shared = Arc::new(Shared { worker: Mutex::new(worker), alarm_files, changed: Notify::new() });
     let driver = Driver {
+        endpoint: endpoint.clone(),
         link: LeaderLink::new(endpoint, Service::Work),
         local_builds: LocalBuilds::new(distributor.clone()),
         slots: (0..capacity.slots as usize * ATTEMPTS_PER_SLOT_MAX)
@@ -136,6 +137,7 @@ fn start_slot(id: SlotId, shared: &Arc<Shared>, sandbox: &Sandbox) -> Slot {
 
 struct Driver {
     shared: Arc<Shared>,
+    endpoint: Endpoint,
     link: LeaderLink<ToWorker, FromWorker>,
     local_builds: LocalBuilds,
     slots: Vec<Slot>,
@@ -221,6 +223,7 @@ impl Driver {
             LeaderEvent::Message(ToWorker::BuildSource { build_file, manifest, source }) => {
                 self.local_builds.answer(build_file, &manifest, source);
             }
+            LeaderEvent::Message(ToWorker::Revoked(keys)) => self.endpoint.hear_revoked(&keys),
         }
     }
 

@@ -174,6 +174,20 @@ fn a_worker_whose_key_is_revoked_loses_its_leases() {
 }
 
 #[test]
+fn a_worker_is_told_of_each_key_that_is_revoked_and_of_those_from_before_it_joined() {
+    story(async {
+        let (cluster, directory) = (Cluster::start(1), tempfile::tempdir().unwrap());
+        let (mut worker, file) = (cluster.worker("early").await, directory.path().join("leaked.toml"));
+        config::issue(&cluster.files, config::Holder::Worker, &file).unwrap();
+
+        let key = config::revoke(&cluster.files, file.to_str().unwrap()).unwrap();
+
+        worker.is_told_to_refuse(key).await;
+        cluster.worker("late").await.is_told_to_refuse(key).await;
+    });
+}
+
+#[test]
 fn a_suite_that_no_message_could_hold_is_refused_at_once() {
     story(async {
         let name = "x".repeat(seedbed_fleet::wire::FRAME_BYTES_MAX);

@@ -10,7 +10,7 @@ use seedbed_fleet::config::{self, ClientConfig, ClusterFiles, CoordinatorConfig,
 use seedbed_fleet::coordinator;
 use seedbed_fleet::ledger::{self, SweepId, SweepSpec};
 use seedbed_fleet::protocol::work::{Alarm, FromWorker, Job, JobReport, JobResult, Join, Lease, ToWorker};
-use seedbed_fleet::wire::{CoordinatorId, Endpoint, LeaderEvent, LeaderLink, Service};
+use seedbed_fleet::wire::{CoordinatorId, Endpoint, KeyId, LeaderEvent, LeaderLink, Service};
 use seedbed_format::{Digest, Divergence, Evidence, LogSummary, Plan, Series, Side, Trace, VirtualTime};
 use seedbed_runner::FailureAlarm;
 use tempfile::TempDir;
@@ -136,8 +136,14 @@ impl Cluster {
             held: vec![],
         };
         let link = LeaderLink::new(&self.worker_endpoint(), Service::Work);
-        let mut worker =
-            Worker { join, link, leases: VecDeque::new(), unconfirmed: BTreeMap::new(), cancelled: vec![] };
+        let mut worker = Worker {
+            join,
+            link,
+            leases: VecDeque::new(),
+            unconfirmed: BTreeMap::new(),
+            cancelled: vec![],
+            revoked: vec![],
+        };
         while !worker.link.is_connected() {
             worker.hear().await;
         }
@@ -161,6 +167,7 @@ pub struct Worker {
     leases: VecDeque<Lease>,
     unconfirmed: BTreeMap<Job, JobReport>,
     cancelled: Vec<Job>,
+    revoked: Vec<KeyId>,
 }
 
 impl Worker {
@@ -189,6 +196,7 @@ impl Worker {
                 self.leases.retain(|lease| !jobs.contains(&lease.job));
                 self.cancelled.extend(jobs);
             }
+            LeaderEvent::Message(ToWorker::Revoked(keys)) => self.revoked = keys,
             LeaderEvent::Message(ToWorker::BuildSource { .. } | ToWorker::AlarmSaved(_))
             | LeaderEvent::Lost => {}
         }
@@ -255,6 +263,12 @@ impl Worker {
         tokio::select! {
             () = audit => unreachable!(),
             result = work => result,
+        }
+    }
+
+    pub async fn is_told_to_refuse(&mut self, key: KeyId) {
+        while !self.revoked.contains(&key) {
+            self.hear().await;
         }
     }
 

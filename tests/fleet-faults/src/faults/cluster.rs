@@ -13,6 +13,7 @@ use rustix::process::Signal;
 use serde::Deserialize;
 use tokio::process::Command;
 use tokio::task::block_in_place;
+use tokio::time::error::Elapsed;
 use tokio::time::{sleep, timeout};
 
 use super::disk::Disk;
@@ -41,6 +42,8 @@ pub struct ClusterOptions {
 }
 
 const POLL: Duration = Duration::from_millis(100);
+/// A verdict and its trace take more of the log than this.
+const VERDICT_BYTES_MIN: usize = 256;
 
 /// The processes, their disks and the network between them.
 pub struct Cluster<'a> {
@@ -56,6 +59,7 @@ pub struct Cluster<'a> {
     pub directory: &'a Path,
     /// The build and the suite that clients submit.
     pub workload: &'a Workload,
+    log_bytes: usize,
     running: RefCell<BTreeMap<Party, Process>>,
     disks: RefCell<BTreeMap<Party, Disk>>,
     addresses: RefCell<BTreeMap<Party, SocketAddr>>,
@@ -90,8 +94,19 @@ impl<'a> Cluster<'a> {
         let coordinators: Vec<_> = (1..=options.coordinators).map(Party::Coordinator).collect();
         let workers: Vec<_> = (1..=options.workers).map(Party::Worker).collect();
         let (network, running, disks, addresses) = Default::default();
-        let mut cluster =
-            Self { coordinators, workers, network, recorder, directory, workload, running, disks, addresses };
+        let log_bytes = usize::try_from(options.log_kib)? << 10;
+        let mut cluster = Self {
+            coordinators,
+            workers,
+            network,
+            recorder,
+            directory,
+            workload,
+            log_bytes,
+            running,
+            disks,
+            addresses,
+        };
 
         let founded = directory.join("founded");
         let names: Vec<_> = (1..=options.coordinators).map(|port| format!("127.0.0.1:{port}")).collect();
@@ -269,16 +284,26 @@ impl<'a> Cluster<'a> {
     }
 
     /// Waits until the others have purged what a coordinator that is cut off needs next, so that only a snapshot helps.
+    /// Only writes bring a purge, so the wait goes on while verdicts come and are still too few to have filled the log.
     pub async fn left_behind(&self, coordinator: Party) -> Result<()> {
-        self.until_status("the log to be purged", &self.coordinators, |statuses| {
+        let is_left_behind = |statuses: &Statuses| {
             let applied = statuses[&coordinator].ledger?.applied;
             let mut others = statuses.iter().filter(|(party, _)| **party != coordinator);
             // It may hold a few entries more than it has applied.
             others
                 .all(|(_, status)| status.ledger.is_some_and(|ledger| ledger.purged > applied + 50))
                 .then_some(())
-        })
-        .await
+        };
+        let enough = self.recorder.verdicts() + 2 * self.log_bytes / VERDICT_BYTES_MIN;
+        let is_still_filling = || {
+            self.recorder.verdicts() < enough && self.recorder.quiet_for().as_secs() < self.workload.patience
+        };
+        loop {
+            match self.until_status("the log to be purged", &self.coordinators, is_left_behind).await {
+                Err(error) if error.is::<Elapsed>() && is_still_filling() => {}
+                ended => return ended,
+            }
+        }
     }
 
     /// Waits until clients have seen more verdicts than were on their way.

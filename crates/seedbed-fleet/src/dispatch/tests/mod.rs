@@ -554,6 +554,45 @@ fn an_audit_waits_for_a_machine_that_is_reconnecting() {
     }
 }
 
+/// A fleet whose one run is under way at ada, while bob has just been benched for its own fault.
+fn audited_run_beside_a_benched_machine() -> (Model, SweepId, WorkerKey) {
+    let mut fleet = Model::with_workers(0);
+    fleet.is_audited = |_| true;
+    fleet.add("ada", PLAIN);
+    let sweep = fleet.submit(plan(&networks(1, "50")));
+    fleet.run_for(secs(0.2));
+    let (bob, now) = (fleet.add("bob", PLAIN), fleet.now());
+    (0..3).for_each(|_| fleet.dispatcher.unfinished(bob, Job::run(sweep, 0), false, now));
+    (fleet, sweep, bob)
+}
+
+#[test]
+fn an_audit_waits_for_a_machine_that_is_benched() {
+    let (mut fleet, sweep, _) = audited_run_beside_a_benched_machine();
+    fleet.finish(sweep);
+    assert_eq!(fleet.starts.last().unwrap().machine, "bob");
+}
+
+#[test]
+fn an_audit_waits_about_a_minute_for_a_machine_that_fails_every_trial() {
+    let (mut fleet, sweep, bob) = audited_run_beside_a_benched_machine();
+    let (began, audit) = (fleet.now(), Job::audit(sweep, 0));
+    let ada = fleet.workers().into_iter().find(|&worker| worker != bob).unwrap();
+    fleet.dispatcher.finished(ada, Job::run(sweep, 0), None, began);
+    fleet.dispatcher.audit(sweep, 0, fleet.dispatcher.holders[&ada].location);
+
+    let waited = (0..200).find(|&seconds| {
+        let now = began + secs(seconds.into());
+        fleet.dispatcher.tick(now);
+        if fleet.dispatcher.running(bob) == [audit] {
+            fleet.dispatcher.unfinished(bob, audit, false, now);
+            fleet.dispatcher.requeue(audit);
+        }
+        fleet.dispatcher.running(ada) == [audit]
+    });
+    assert!((Some(60)..Some(70)).contains(&waited), "{waited:?}");
+}
+
 #[test]
 fn a_build_is_not_blamed_if_it_may_have_started_on_a_worker_that_has_gone() {
     for is_new_leader in [false, true] {

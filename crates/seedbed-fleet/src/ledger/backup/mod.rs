@@ -7,6 +7,7 @@ mod file;
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::panic::resume_unwind;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -112,8 +113,9 @@ pub fn restore(
     create_directory(parent_of(directory))?;
     let staging = tempfile::tempdir_in(if exists { directory } else { parent_of(directory) })?;
     let files = config::init(staging.path(), layout)?;
-    let (incarnation, mut restored) = (fastrand::u64(1..), None);
-    for path in (1..).take(layout.coordinators.len()).map(|id| files.coordinator(id)) {
+    let incarnation = fastrand::u64(1..);
+    let restore_one = |id| {
+        let path = files.coordinator(id);
         let (config, _) = CoordinatorConfig::load(&path)?;
         fs::remove_dir_all(&config.data)?;
         let store = found_on(backup, &config.data, config.cluster.identity(), incarnation, stop)
@@ -123,8 +125,17 @@ pub fn restore(
         let (settings, has_old_settings) = (settings_for(&view)?, view.retention()?.is_some());
         config::set_retention(&path, &settings)?;
         let (files, sweeps) = (ClusterFiles(directory.clone()), view.sweeps()?);
-        restored = Some(Restored { files, sweeps, settings, has_old_settings });
-    }
+        anyhow::Ok(Restored { files, sweeps, settings, has_old_settings })
+    };
+    // Each takes hundreds of syncs in a row, so on a busy disk they would take minutes in turn.
+    let restored = std::thread::scope(|scope| {
+        let ids = (1..).take(layout.coordinators.len());
+        let threads = Vec::from_iter(ids.map(|id| scope.spawn(move || restore_one(id))));
+        let results =
+            threads.into_iter().map(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)));
+        results.collect::<anyhow::Result<Vec<_>>>()
+    })?
+    .pop();
     ensure!(!stop.load(Ordering::Relaxed), INTERRUPTED);
     let published =
         if exists { move_contents(staging.path(), directory) } else { fs::rename(&staging, directory) };

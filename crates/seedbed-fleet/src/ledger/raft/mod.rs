@@ -46,7 +46,8 @@ pub async fn start(
     let config = Arc::new(config.validate().expect("the constants above are consistent"));
     let reachability = Arc::new(reachability::Reachability::new(peers.ids().count() + 1));
     let network = network::PeerNetwork { peers: peers.clone(), store: store.clone(), reachability };
-    let storage = storage::Storage { store: store.clone(), backoff: backoff.clone() };
+    let storage =
+        storage::Storage { store: store.clone(), backoff: backoff.clone(), pace: peers.pace.clone() };
     let raft = Raft::new(id, config, network, storage.clone(), storage).await;
     raft.map_err(|error| StoreError::Failed(error.to_string()))
 }

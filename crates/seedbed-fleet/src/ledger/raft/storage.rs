@@ -17,7 +17,7 @@ use crate::ledger::raft_types::{
     LogId, MESSAGE_BYTES, RaftEntry, SnapshotMeta, StoredMembership, Types, Vote, payload_bytes,
 };
 use crate::ledger::snapshot::Snapshot;
-use crate::ledger::stalls::watch_disk;
+use crate::ledger::stalls::{DiskPace, watch_disk};
 use crate::ledger::store::Store;
 
 /// Entries are applied together up to about this size. More would only delay the first one's answer.
@@ -27,6 +27,7 @@ const BATCH_BYTES: u64 = 512 << 10;
 pub struct Storage {
     pub store: Arc<Store>,
     pub backoff: Arc<ElectionBackoff>,
+    pub pace: Arc<DiskPace>,
 }
 
 impl Storage {
@@ -35,6 +36,14 @@ impl Storage {
         work: impl FnOnce(&Store) -> Result<T, StoreError> + Send + 'static,
     ) -> io::Result<T> {
         self.store.run(work).await.map_err(io::Error::other)
+    }
+
+    async fn write_log(
+        &self,
+        what: &str,
+        write: impl FnOnce(&Store) -> Result<(), StoreError> + Send + 'static,
+    ) -> io::Result<()> {
+        watch_disk(&self.store.hangs, &self.pace, what, self.run(write)).await
     }
 }
 
@@ -79,8 +88,8 @@ impl RaftLogStorage<Types> for Storage {
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let vote = *vote;
-        let save = self.run(move |store| store.log.save_vote(vote));
-        self.backoff.while_voting(watch_disk(&self.store.hangs, "syncing a vote", save)).await
+        let save = self.write_log("syncing a vote", move |store| store.log.save_vote(vote));
+        self.backoff.while_voting(save).await
     }
 
     /// Waits for the sync, though openraft would let it return sooner: entries become readable when this
@@ -92,28 +101,17 @@ impl RaftLogStorage<Types> for Storage {
         I::IntoIter: Send,
     {
         let entries: Vec<_> = entries.into_iter().collect();
-        watch_disk(
-            &self.store.hangs,
-            "syncing new entries",
-            self.run(move |store| store.log.append(&entries)),
-        )
-        .await?;
+        self.write_log("syncing new entries", move |store| store.log.append(&entries)).await?;
         flushed.io_completed(Ok(()));
         Ok(())
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
-        watch_disk(
-            &self.store.hangs,
-            "truncating the log",
-            self.run(move |store| store.log.truncate_after(last)),
-        )
-        .await
+        self.write_log("truncating the log", move |store| store.log.truncate_after(last)).await
     }
 
     async fn purge(&mut self, through: LogId) -> io::Result<()> {
-        watch_disk(&self.store.hangs, "purging the log", self.run(move |store| store.log.purge(through)))
-            .await
+        self.write_log("purging the log", move |store| store.log.purge(through)).await
     }
 }
 

@@ -3,6 +3,7 @@
 //! An election takes several syncs in a row, on the candidate and on its voters. If they outlast the fixed
 //! timeout, every election is interrupted by the next, for ever. So after storing a vote, a coordinator does
 //! not campaign for several times as long as that took. On a healthy disk this ends long before the timeout.
+//! Between elections, `stalls::DiskPace` does the same.
 
 use std::sync::Mutex;
 

@@ -1,50 +1,138 @@
-//! Noticing that an open database's files were removed or replaced.
+//! Noticing that an open database's files were removed, replaced or overwritten.
 //!
-//! Writing and syncing a file whose name is gone succeeds, and nothing of it is left after a restart.
+//! Writing and syncing succeed all the same, and a restart then finds none of it, or an old copy's files around it.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use fjall::{AbstractTree, Keyspace};
+
 use super::inspect::or_empty;
-use super::journal::journals;
+use super::journal::{BatchEnd, batch_end, journals};
 use crate::ledger::StoreError;
 
-/// A database's directory and its newest journal. They are held open, so that no other file gets their inodes.
+/// A database's directory, and the place of its latest batch. They are held open, so that no other file gets their
+/// inodes.
 pub struct Anchor {
     path: PathBuf,
     directory: File,
-    journal: Option<(u64, File)>,
+    journal: Journal,
+    /// The number of the oldest journal at the latest check.
+    oldest: u64,
+}
+
+struct Journal {
+    number: u64,
+    file: File,
+    /// How far it has been written, and the last of those bytes.
+    length: u64,
+    end: Option<BatchEnd>,
+}
+
+impl Journal {
+    /// fjall has either just made it, full of zeros, or cut it after its last batch.
+    fn open((number, path): &(u64, PathBuf)) -> io::Result<Journal> {
+        let file = File::open(path)?;
+        let length = if is_unused(&file)? { 0 } else { file.metadata()?.len() };
+        Ok(Journal { number: *number, end: batch_end(&file, length)?, file, length })
+    }
+
+    fn is_intact(&self) -> io::Result<bool> {
+        Ok(batch_end(&self.file, self.length)? == self.end)
+    }
 }
 
 impl Anchor {
     pub fn new(path: &Path) -> Result<Anchor, StoreError> {
-        let mut anchor = Anchor { path: path.into(), directory: File::open(path)?, journal: None };
-        anchor.check().map(|()| anchor)
+        let newest = journals(path)?.pop().ok_or_else(|| removed(path))?;
+        Ok(Anchor {
+            path: path.into(),
+            directory: File::open(path)?,
+            journal: Journal::open(&newest)?,
+            oldest: 0,
+        })
     }
 
-    /// Fails unless opening the database again would find the journal that is being written.
-    pub fn check(&mut self) -> Result<(), StoreError> {
-        if or_empty(self.holds())? {
+    /// Fails unless the batch of `bytes` that was just written follows the one before it.
+    pub fn follow(&mut self, bytes: u64) -> Result<(), StoreError> {
+        let length = self.journal.length + bytes;
+        let end = batch_end(&self.journal.file, length)?;
+        // This comes second, so that a copy which has not reached the earlier batch yet is found by the next check.
+        if !self.journal.is_intact()? {
+            return Err(overwritten(&self.path));
+        }
+        if end.is_some() {
+            (self.journal.length, self.journal.end) = (length, end);
             return Ok(());
         }
-        Err(StoreError::Failed(format!("{} was emptied or replaced while in use", self.path.display())))
+        // fjall may have begun another journal.
+        let number = self.journal.number + 1;
+        let next = journals(&self.path)?.into_iter().find(|it| it.0 == number);
+        let file = File::open(next.ok_or_else(|| overwritten(&self.path))?.1)?;
+        let end = batch_end(&file, bytes)?.ok_or_else(|| overwritten(&self.path))?;
+        self.journal = Journal { number, file, length: bytes, end: Some(end) };
+        Ok(())
     }
 
-    fn holds(&mut self) -> io::Result<bool> {
-        let Some((number, newest)) = journals(&self.path)?.pop() else { return Ok(false) };
-        if self.journal.as_ref().is_none_or(|(held, _)| number > *held) {
-            self.journal = Some((number, File::open(&newest)?));
+    /// Fails unless opening the database again would find its `trees`, and every batch that was followed. No batch may
+    /// be written meanwhile.
+    pub fn check<'a>(&mut self, trees: impl Iterator<Item = &'a Keyspace>) -> Result<(), StoreError> {
+        if !or_empty(self.is_in_place())? {
+            return Err(removed(&self.path));
         }
-        let (held, journal) = self.journal.as_ref().expect("it was set above");
-        // fjall may have begun another journal and removed this one since they were listed.
-        let has_moved_on = || Ok::<_, io::Error>(journals(&self.path)?.last().is_some_and(|it| it.0 > *held));
-        Ok(is_at(&self.directory, &self.path)? && (or_empty(is_at(journal, &newest))? || has_moved_on()?))
+        let mut is_intact = self.journal.is_intact()? && self.has_only_its_own_journals()?;
+        for tree in trees {
+            is_intact &= names_its_manifest(tree)?;
+        }
+        if is_intact { Ok(()) } else { Err(overwritten(&self.path)) }
     }
+
+    fn is_in_place(&self) -> io::Result<bool> {
+        let held = self.path.join(format!("{}.jnl", self.journal.number));
+        // fjall may have begun another journal and removed this one.
+        let has_moved_on =
+            || Ok::<_, io::Error>(journals(&self.path)?.last().is_some_and(|it| it.0 > self.journal.number));
+        Ok(is_at(&self.directory, &self.path)?
+            && (or_empty(is_at(&self.journal.file, &held))? || has_moved_on()?))
+    }
+
+    /// A copy may bring back a journal that fjall has removed, or add one that it has not reached.
+    fn has_only_its_own_journals(&mut self) -> io::Result<bool> {
+        let journals = journals(&self.path)?;
+        let oldest = journals.first().map_or(self.oldest, |it| it.0);
+        let mut is_own = std::mem::replace(&mut self.oldest, oldest) <= oldest;
+        for (_, later) in journals.iter().filter(|it| it.0 > self.journal.number) {
+            is_own &= is_unused(&File::open(later)?)?;
+        }
+        Ok(is_own)
+    }
+}
+
+/// A tree's `current` file gives the number of its manifest, and changes just before the tree does.
+fn names_its_manifest(tree: &Keyspace) -> io::Result<bool> {
+    let least = tree.tree.current_version().id();
+    let current = fs::read(tree.path().join("current"))?;
+    let expected = least..=tree.tree.current_version().id() + 1;
+    Ok(current.first_chunk().is_some_and(|number| expected.contains(&u64::from_le_bytes(*number))))
+}
+
+fn is_unused(journal: &File) -> io::Result<bool> {
+    let mut first = [0];
+    journal.read_at(&mut first, 0).map(|_| first == [0])
 }
 
 fn is_at(file: &File, path: &Path) -> io::Result<bool> {
     let (open, named) = (file.metadata()?, fs::metadata(path)?);
     Ok((open.dev(), open.ino()) == (named.dev(), named.ino()))
+}
+
+fn removed(path: &Path) -> StoreError {
+    StoreError::Failed(format!("{} was emptied or replaced while in use", path.display()))
+}
+
+/// The files are now a mixture of two times, which opening them might not notice.
+fn overwritten(path: &Path) -> StoreError {
+    StoreError::Damaged(format!("{} was overwritten while in use", path.display()))
 }

@@ -21,7 +21,7 @@ use twox_hash::XxHash3_64;
 
 use super::anchor::Anchor;
 use super::inspect::{self, list};
-use super::journal::cut_torn_write;
+use super::journal::{batch_bytes, cut_torn_write};
 use super::receipt::Receipt;
 use crate::descriptors::DescriptorBudget;
 use crate::durable::sync_directory;
@@ -186,24 +186,32 @@ impl Database {
             Durability::Synced => PersistMode::SyncData,
             Durability::Later => PersistMode::Buffer,
         }));
-        for (key, value) in writes {
+        let mut sizes = Vec::new();
+        let mut add = |key: Vec<u8>, value: Option<Bytes>| {
+            let value = value.map(|value| with_checksum(&key, &value));
+            sizes.push(key.len() + value.as_ref().map_or(0, Vec::len));
             match value {
-                Some(value) => batch.insert(self.shared.tree(&key), &key[..], with_checksum(&key, &value)),
+                Some(value) => batch.insert(self.shared.tree(&key), &key[..], value),
                 None => batch.remove(self.shared.tree(&key), &key[..]),
             }
-        }
+        };
+        writes.into_iter().for_each(|(key, value)| add(key, value));
         let mut receipt = self.receipt.lock().unwrap();
         self.wait_while(|tree| {
             tree.sealed_memtable_count() >= SEALED_MEMTABLES_MAX || tree.tree.l0_run_count() >= RUNS_MAX
         })?;
-        if let Some(receipt) = receipt.as_mut().filter(|_| durability == Durability::Synced) {
-            let key = batches_key().bytes;
-            batch.insert(self.shared.tree(&key), &key[..], with_checksum(&key, &receipt.next().encode()));
+        let receipt = receipt.as_mut().filter(|_| durability == Durability::Synced);
+        if let Some(receipt) = &receipt {
+            add(batches_key().bytes, Some(receipt.next().encode()));
+        }
+        if !sizes.is_empty() {
+            let mut anchor = self.anchor.lock().unwrap();
             batch.commit()?;
+            anchor.follow(batch_bytes(&sizes))?;
+        }
+        if let Some(receipt) = receipt {
             self.check_in_place()?;
             receipt.advance()?;
-        } else {
-            batch.commit()?;
         }
         self.publish();
         Ok(())
@@ -218,9 +226,9 @@ impl Database {
         Ok(())
     }
 
-    /// Fails if what is written would not be found after a restart, because the files were removed or replaced.
+    /// Fails if what is written would not be found after a restart, because something else has changed the files.
     pub fn check_in_place(&self) -> Result<(), StoreError> {
-        self.anchor.lock().unwrap().check()
+        self.anchor.lock().unwrap().check(self.shared.trees.iter().map(|(_, tree)| tree))
     }
 
     /// Fills an empty database from rows in key order, durably, without passing them through its journal.
@@ -239,7 +247,8 @@ impl Database {
 
     /// Makes every earlier batch durable.
     pub fn sync(&self) -> Result<(), StoreError> {
-        Ok(self.shared.database.persist(PersistMode::SyncData)?)
+        self.shared.database.persist(PersistMode::SyncData)?;
+        self.check_in_place()
     }
 
     /// Rewrites one tree without its removed rows. Left alone, fjall frees their space only as new rows push the
@@ -282,6 +291,12 @@ impl Database {
     /// The size of one tree's files.
     pub fn disk_bytes(&self, tree: usize) -> u64 {
         self.shared.trees[tree].1.disk_space()
+    }
+
+    /// The size of all its trees, in files and in memory.
+    pub fn stored_bytes(&self) -> u64 {
+        self.shared.database.write_buffer_size()
+            + self.shared.trees.iter().map(|(_, tree)| tree.disk_space()).sum::<u64>()
     }
 
     fn publish(&self) {

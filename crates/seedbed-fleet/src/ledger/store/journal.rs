@@ -10,7 +10,7 @@
 //!
 //! This reads the journal format of the pinned version of fjall. Tests tear and damage real journals.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -33,6 +33,27 @@ const START_TAG: u8 = 1;
 const SEQUENCE_NUMBER_AT: usize = 5;
 const ITEM_TAG: u8 = 2;
 const END_TAG: u8 = 3;
+
+/// The last bytes of a batch, which hold its checksum.
+pub type BatchEnd = [u8; END_BYTES];
+
+/// The size of a batch whose items' keys and values have these sizes together.
+pub fn batch_bytes(items: &[usize]) -> u64 {
+    (START_BYTES + items.iter().map(|bytes| ITEM_BYTES + bytes).sum::<usize>() + END_BYTES) as u64
+}
+
+/// The end of the batch that ends after `length` bytes of a journal, if one does.
+pub fn batch_end(journal: &File, length: u64) -> io::Result<Option<BatchEnd>> {
+    let (Some(at), mut end) = (length.checked_sub(END_BYTES as u64), [0; END_BYTES]) else { return Ok(None) };
+    match journal.read_exact_at(&mut end, at) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+        read => read.map(|()| is_end(&end).then_some(end)),
+    }
+}
+
+fn is_end(end: &BatchEnd) -> bool {
+    end[0] == END_TAG && end.ends_with(b"FJL\x03")
+}
 
 /// The journals in `directory` with their numbers, oldest first.
 pub fn journals(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
@@ -104,9 +125,9 @@ fn batch_at(journal: &[u8], start: usize) -> Option<(usize, bool)> {
         let value = u32::from_le_bytes(field(journal, at + STORED_LENGTH_AT)?);
         at += ITEM_BYTES + key as usize + value as usize;
     }
-    let end: [u8; END_BYTES] = field(journal, at)?;
+    let end: BatchEnd = field(journal, at)?;
     let checksum = || XxHash3_64::oneshot(&journal[items..at]).to_le_bytes();
-    Some((at + END_BYTES, end[0] == END_TAG && end.ends_with(b"FJL\x03") && end[1..9] == checksum()))
+    Some((at + END_BYTES, is_end(&end) && end[1..9] == checksum()))
 }
 
 fn field<const N: usize>(journal: &[u8], at: usize) -> Option<[u8; N]> {

@@ -11,6 +11,7 @@ mod journal;
 mod layout;
 pub(super) mod log;
 mod receipt;
+mod spare;
 mod state;
 
 use std::fs;
@@ -28,6 +29,7 @@ pub use self::layout::set_aside;
 use self::layout::{LEDGER, LOG};
 pub use self::log::LogView;
 use self::log::{DiskIdentity, LogStore};
+use self::spare::SpareRoom;
 pub use self::state::{StateStore, StateView};
 use super::history::HistorySummary;
 use super::machine::LedgerView;
@@ -68,7 +70,11 @@ impl DiskSpace {
     }
 
     pub fn has_room_for_verdicts(&self) -> bool {
-        self.free_bytes >= self.reserve() / 16
+        self.free_bytes >= self.room_for_deletions()
+    }
+
+    fn room_for_deletions(&self) -> u64 {
+        self.reserve() / 16
     }
 
     fn reserve(&self) -> u64 {
@@ -91,6 +97,8 @@ impl DiskSpace {
 
 /// The open log and state.
 pub struct Store {
+    /// Dropped first, so that the room is there once the databases have closed.
+    spare: Mutex<SpareRoom>,
     pub log: LogStore,
     state: Mutex<Arc<StateStore>>,
     /// The size of the entries applied since the log was last purged.
@@ -125,6 +133,7 @@ impl Store {
         sync_directory(&root)?;
         sync_directory(data)?;
         let store = Store {
+            spare: Mutex::default(),
             log,
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
@@ -281,7 +290,19 @@ impl Store {
         DiskSpace::at(&self.data).is_none_or(|space| space.has_room_for_sweeps())
     }
 
-    /// Fails if the files of the log or the state are no longer in the data directory.
+    /// Holds room back for deletions, unless the disk is low already.
+    pub fn keep_spare_room(&self) {
+        if let Some(space) = DiskSpace::at(&self.data).filter(DiskSpace::has_room_for_sweeps) {
+            let stored = self.log.0.stored_bytes() + self.state().stored_bytes();
+            if let Err(error) =
+                self.spare.lock().unwrap().grow(&self.data, stored, space.room_for_deletions())
+            {
+                tracing::debug!("cannot hold room back for deletions: {error}");
+            }
+        }
+    }
+
+    /// Fails if the files of the log or the state are no longer those in the data directory.
     pub fn check_in_place(&self) -> Result<(), StoreError> {
         self.log.0.check_in_place()?;
         self.state().check_in_place()

@@ -130,6 +130,10 @@ impl StateStore {
         (0..TREES.len()).map(|tree| self.database.disk_bytes(tree)).sum()
     }
 
+    pub fn stored_bytes(&self) -> u64 {
+        self.database.stored_bytes()
+    }
+
     pub fn removed_bytes(&self) -> u64 {
         self.removed_bytes.iter().map(|bytes| bytes.load(Ordering::Relaxed)).sum()
     }

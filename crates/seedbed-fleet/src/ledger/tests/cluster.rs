@@ -172,7 +172,7 @@ impl Cluster {
         fs::rename(self.backup(id), self.data(id)).unwrap();
     }
 
-    fn backup(&self, id: CoordinatorId) -> PathBuf {
+    pub fn backup(&self, id: CoordinatorId) -> PathBuf {
         self.data(id).with_extension("backup")
     }
 

@@ -177,3 +177,55 @@ fn a_second_process_neither_judges_nor_touches_a_store_that_is_open() {
         Err(StoreError::Failed("another process has the data open".into()))
     );
 }
+
+/// Writes the files of `from` into those of `to`, which keep their inodes.
+fn copy_over(from: &Path, to: &Path) {
+    assert!(std::process::Command::new("cp").arg("-rT").arg(from).arg(to).status().unwrap().success());
+}
+
+#[test]
+fn a_store_that_is_overwritten_in_place_acknowledges_nothing_more() {
+    let write = |store: &Store| store.log.save_copying_from(&"a cluster".into());
+    // fjall appends to a journal that it has recovered, and keeps its own position in a new one.
+    for (file, is_recovered) in
+        [("0.jnl", false), ("0.jnl", true), ("keyspaces/1/current", false), ("7.jnl", false)]
+    {
+        let [data, old] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        is_recovered.then(|| open(data.path()).map(drop).unwrap());
+        let (store, log) = (open(data.path()).unwrap(), data.path().join("ledger/log"));
+        copy_over(&log, old.path());
+        fs::copy(old.path().join("0.jnl"), old.path().join("7.jnl")).unwrap();
+        store.log.compact().unwrap();
+        write(&store).unwrap();
+
+        copy_over(&old.path().join(file), &log.join(file));
+
+        for found in [store.check_in_place(), write(&store)] {
+            assert!(matches!(found, Err(StoreError::Damaged(_))), "{file}: {found:?}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_idle_coordinator_that_is_overwritten_with_an_old_copy_copies_a_peers_data() {
+    let cluster = Cluster::new(3).await;
+    cluster.back_up(3).await;
+    cluster.save(0..10).await;
+    cluster.assert_saved(3, 10).await;
+    let (mut phase, ledger) = (cluster.ledger(3).phase(), cluster.data(3).join("ledger"));
+    let journals = files_named(&ledger, |name| name.ends_with(".jnl"));
+    let open = |path| File::options().write(true).open(path).unwrap();
+    let mut journals: Vec<_> = journals.iter().map(|path| (path, open(path))).collect();
+    // It cannot rejoin now, so its failure cannot be missed.
+    cluster.cut_off(&[3]);
+
+    for (path, file) in &mut journals {
+        file.set_len(0).unwrap();
+        let old = cluster.backup(3).join(path.strip_prefix(cluster.data(3)).unwrap());
+        std::io::copy(&mut File::open(old).unwrap(), file).unwrap();
+    }
+
+    soon("the failure", phase.wait_for(|phase| !phase.has_rejoined())).await.unwrap();
+    cluster.cut_off(&[]);
+    cluster.assert_saved(3, 10).await;
+}

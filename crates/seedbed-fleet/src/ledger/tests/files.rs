@@ -206,6 +206,19 @@ async fn call_3(from: &Endpoint) -> Result<PeerReply, WireError> {
     Ok(connection.recv::<Stamped<PeerReply>>().await?.message)
 }
 
+/// Calls until coordinator 3 neither hangs up nor says that its store is closed.
+async fn first_answer_of_3(from: &Endpoint) -> PeerReply {
+    let calls = async {
+        loop {
+            match call_3(from).await {
+                Err(_) | Ok(PeerReply::Unavailable) => tokio::task::yield_now().await,
+                Ok(answer) => return answer,
+            }
+        }
+    };
+    soon("an answer", calls).await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_never_goes_back_to_it() {
     let cluster = Cluster::new(3).await;
@@ -214,14 +227,16 @@ async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_neve
 
     cluster.cut_links(&[(1, 3)]);
 
-    assert!(call_3(&replaced).await.is_err(), "it answered a process that it never checked");
+    // It may meet that process by a call of its own first. Either way it must have stopped voting before it answers.
+    assert!(matches!(first_answer_of_3(&replaced).await, PeerReply::Present(_)));
+    assert!(!cluster.ledger(3).status().phase.has_rejoined(), "it answered a process that it never checked");
 
     cluster.until(3, |phase| matches!(phase, LedgerPhase::Surveying { .. })).await;
-    call_3(&replaced).await.unwrap();
     cluster.cut_links(&[]);
     cluster.until(3, |phase| matches!(phase, LedgerPhase::TwoProcesses { of: 2, .. })).await;
-    cluster.edit_file(3, &cluster.membership(3));
+    // The stop comes first, so that the next process to be trusted is a new one, and marks the other as replaced.
     cluster.stop(2).await;
+    cluster.edit_file(3, &cluster.membership(3));
     cluster.start(2);
     cluster.assert_saved(3, 10).await;
     let (replaced, _task) = lead_3_to_another_process(&cluster).await;

@@ -70,6 +70,48 @@ fn bytes_in(data: &Path, directory: &str) -> u64 {
     files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
 }
 
+/// The story needs a small file system, so it runs in a mount namespace of its own.
+#[test]
+fn a_disk_that_another_program_has_filled_still_applies_deletions() {
+    let small = tempfile::tempdir().unwrap();
+    let on_a_small_disk = |program: &Path| {
+        let script = r#"mount -t tmpfs -o size=700m tmpfs "$TMPDIR" && exec "$@""#;
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]).arg(program);
+        command.env("TMPDIR", small.path()).env("SMALL_DISK", small.path());
+        command
+    };
+    if !on_a_small_disk("true".as_ref()).status().is_ok_and(|status| status.success()) {
+        return eprintln!("left out, since this user cannot make a mount namespace");
+    }
+    let story = ["--ignored", "--exact", "ledger::tests::space::delete_on_a_filled_disk"];
+    let output = on_a_small_disk(&std::env::current_exe().unwrap()).args(story).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "`a_disk_that_another_program_has_filled_still_applies_deletions` runs it, on a small disk"]
+async fn delete_on_a_filled_disk() {
+    let small = PathBuf::from(std::env::var_os("SMALL_DISK").expect("SMALL_DISK is set"));
+    let cluster = Cluster::new(1).await;
+    let sweeps = Vec::from_iter((100..140).map(SweepId));
+    cluster.write(sweeps.iter().map(|&id| submit(id, spec(), 1)).collect()).await;
+    cluster.save(0..500).await;
+    let free_bytes = || DiskSpace::at(&small).unwrap().free_bytes;
+    let held_back =
+        || DiskSpace::at(&small).unwrap().total_bytes - free_bytes() - cluster.ledger(1).status().disk_bytes;
+    soon("the spare room", poll_until(|| held_back() > 1 << 20)).await;
+
+    let filler = File::create(small.join("filler")).unwrap();
+    while rustix::fs::fallocate(&filler, rustix::fs::FallocateFlags::empty(), 0, free_bytes()).is_err() {}
+
+    for id in sweeps.into_iter().chain([SWEEP]) {
+        cluster.write(vec![Command::Delete(id)]).await;
+    }
+    assert_eq!(cluster.ledger(1).read_local(|view| view.sweeps()).await.unwrap(), []);
+}
+
 // This meets a really full disk. It is off because it needs one, so run it after a change to the ledger's use of space.
 // See `journal/backups.md`.
 /// The disk fills at another point of its work in each round.

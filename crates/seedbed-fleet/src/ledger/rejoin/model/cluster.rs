@@ -1,4 +1,4 @@
-//! An abstract Raft cluster, with bad disks, late requests and a replaced process that lives on.
+//! An abstract Raft cluster, with bad disks, late requests, wrong addresses and replaced processes that live on.
 //!
 //! Each action is atomic, and stands for one message handled or one durable write. Requests can outlive their
 //! sender, and a copy can lose its source or crash between any two writes. Time is not modelled, so any coordinator
@@ -29,6 +29,10 @@ pub enum RestartDisk {
 /// One step. `to` is a peer, and `length` a number of entries, which is cut to fit.
 #[derive(Clone, Copy, Debug)]
 pub enum ModelAction {
+    /// Asks for a pre-vote. The answer can tell of a higher vote, and a campaign is allowed without one.
+    PreVote {
+        to: Slot,
+    },
     Campaign,
     /// Asks for a vote or appends, as the role requires.
     Send {
@@ -63,6 +67,10 @@ pub enum ModelAction {
     Restart(RestartDisk),
     /// Starts a replacement on an empty disk, while the old process lives on.
     Replace,
+    /// Changes an address in its file, so that it leads to `to`.
+    Readdress {
+        to: Slot,
+    },
     /// Restarts, after leaving a seal on its own disk and with `holder`.
     StopCleanly {
         holder: Slot,
@@ -96,11 +104,12 @@ pub struct Tally {
     pub snapshots_installed: u64,
     pub skips: u64,
     pub promotions: u64,
+    pub strangers: u64,
 }
 
 pub struct ClusterModel {
     pub size: usize,
-    /// The process at each coordinator's address, in order, and then perhaps one that was replaced.
+    /// The process at each coordinator's address, in order, and then the latest that were replaced.
     pub processes: Vec<ModelProcess>,
     backups: Vec<ModelDisk>,
     pub committed: Vec<ModelEntry>,
@@ -109,6 +118,8 @@ pub struct ClusterModel {
     commit_points: Vec<usize>,
     /// Whether a disk may go bad while another is.
     pub many_bad: bool,
+    /// Whether files may lead to replaced processes, of which two then live on, and not one.
+    pub has_wrong_addresses: bool,
     /// Whether a backup stays available after the cluster has forgotten its entries.
     pub keep_orphans: bool,
     /// Whether surveys hide restarts, for a story of another rule that the round after a copy would stop too.
@@ -125,6 +136,7 @@ impl ClusterModel {
         let founder = |id| ModelProcess {
             trusted: (1..).take(size).filter(|&peer| peer != id).map(|peer| (peer, 0)).collect(),
             unsurveyed: Vec::new(),
+            has_ever_rejoined: true,
             ..ModelProcess::new(id, 0, disk.clone(), size)
         };
         ClusterModel {
@@ -134,6 +146,7 @@ impl ClusterModel {
             committed: vec![FOUNDING],
             commit_points: vec![1],
             many_bad: true,
+            has_wrong_addresses: false,
             keep_orphans: false,
             hide_restarts: false,
             tally: Tally::default(),
@@ -182,6 +195,7 @@ impl ClusterModel {
         let (running, is_replaced) = (self.is_running(slot), slot >= self.size);
         let own = &mut self.processes[slot];
         match action {
+            ModelAction::PreVote { to } if running => self.ask_for_pre_vote(slot, to),
             ModelAction::Campaign if running => {
                 self.elections += 1;
                 own.follow(Ballot { term: own.disk.vote.map_or(0, |vote| vote.term) + 1, node_id: own.id });
@@ -213,12 +227,14 @@ impl ClusterModel {
             ModelAction::Rejoin { to, length } => self.rejoin(slot, to, length),
             ModelAction::CallRoll { to } if running => self.call_roll(slot, to),
             ModelAction::ChangeVoters { is_overdue } => self.change_voters(slot, is_overdue),
+            ModelAction::Readdress { to } => self.readdress(slot, to),
             _ if is_replaced => {}
             ModelAction::BackUp => self.backups[slot] = own.disk.clone(),
             ModelAction::Restart(disk) => drop(self.restart(slot, disk)),
             ModelAction::Replace if running => {
                 if let Some(replaced) = self.restart(slot, RestartDisk::Empty) {
-                    self.processes.splice(self.size.., [replaced]);
+                    self.processes.insert(self.size, replaced);
+                    self.processes.truncate(self.size + 1 + usize::from(self.has_wrong_addresses));
                 }
             }
             ModelAction::StopCleanly { holder } if running => {
@@ -233,33 +249,6 @@ impl ClusterModel {
         self.commit(slot)?;
         self.discard_orphans();
         self.check()
-    }
-
-    /// Whether the process in `slot` would accept a message from this boot of a coordinator.
-    fn would_trust(&self, slot: Slot, (id, boot): (CoordinatorId, u64)) -> bool {
-        self.processes[slot].trusted.get(&id) == Some(&boot) || self.processes[id as usize - 1].boot == boot
-    }
-
-    /// The counterpart of `Peers::is_current`.
-    fn identify(&mut self, slot: Slot, (id, boot): (CoordinatorId, u64)) -> bool {
-        let is_trusted = self.would_trust(slot, (id, boot));
-        let current = self.processes[id as usize - 1].boot;
-        self.processes[slot].trusted.insert(id, if is_trusted { boot } else { current });
-        is_trusted
-    }
-
-    fn name(&self, slot: Slot) -> (CoordinatorId, u64) {
-        (self.processes[slot].id, self.processes[slot].boot)
-    }
-
-    fn can_meet(&self, a: Slot, b: Slot) -> bool {
-        let (name_of_a, name_of_b) = (self.name(a), self.name(b));
-        name_of_a.0 != name_of_b.0 && self.would_trust(a, name_of_b) && self.would_trust(b, name_of_a)
-    }
-
-    /// Whether a call between the two succeeds. If so, each has fenced any process that the other replaced.
-    pub fn meet(&mut self, a: Slot, b: Slot) -> bool {
-        self.can_meet(a, b) && self.identify(a, self.name(b)) && self.identify(b, self.name(a))
     }
 
     pub fn propose(&mut self, slot: Slot, voters: Option<Voters>) {
@@ -285,6 +274,13 @@ impl ClusterModel {
     fn is_quorum(&self, slot: Slot, ids: impl IntoIterator<Item = CoordinatorId>) -> bool {
         let voters = self.processes[slot].disk.roster().voters;
         ids.into_iter().filter(|&id| voters.includes(id)).count() > self.size / 2
+    }
+
+    fn ask_for_pre_vote(&mut self, slot: Slot, to: Slot) {
+        if self.is_voter(slot) && self.may_feed(slot, to) && self.meet(slot, to) && self.is_running(to) {
+            let (theirs, own) = (self.processes[to].disk.vote, &mut self.processes[slot]);
+            theirs.filter(|_| theirs > own.disk.vote).inspect(|&higher| own.follow(higher));
+        }
     }
 
     fn send(&mut self, slot: Slot, to: Slot, length: usize) {
@@ -371,7 +367,10 @@ impl ClusterModel {
         let others = || (0..self.size).filter(|&other| other != slot).map(|other| &self.processes[other]);
         let is_double_fault = with != RestartDisk::Intact && others().any(|peer| peer.bad);
         let has_last_history = others().all(|peer| peer.disk.log.is_empty());
-        if is_double_fault && (!self.many_bad || has_last_history) {
+        let is_misled = self.processes.iter().any(|process| !process.wrong_addresses.is_empty());
+        if (is_double_fault && (!self.many_bad || has_last_history))
+            || (with != RestartDisk::Intact && is_misled)
+        {
             return None;
         }
         self.tally.double_faults += u64::from(is_double_fault);
@@ -382,7 +381,9 @@ impl ClusterModel {
             RestartDisk::Old => self.backups[slot].clone(),
         };
         let bad = own.bad || with != RestartDisk::Intact;
-        let started = ModelProcess { bad, ..ModelProcess::new(own.id, own.boot + 1, disk, self.size) };
+        let wrong_addresses = own.wrong_addresses.clone();
+        let started =
+            ModelProcess { bad, wrong_addresses, ..ModelProcess::new(own.id, own.boot + 1, disk, self.size) };
         let stopped = std::mem::replace(own, started);
         self.write_off();
         self.survey_again(slot);

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::disk::{ModelDisk, ModelEntry, last_id};
+use super::trust::Name;
 use crate::ledger::history::contradicts;
 use crate::ledger::raft_types::Ballot;
 use crate::ledger::rejoin::gate::RejoinGate;
@@ -38,8 +39,7 @@ pub struct Leading {
 
 /// A candidate's or leader's request, with its log.
 pub struct ModelRequest {
-    /// The sender, and its boot.
-    pub from: (CoordinatorId, u64),
+    pub from: Name,
     pub ballot: Ballot,
     pub log: Vec<ModelEntry>,
     pub is_append: bool,
@@ -52,6 +52,13 @@ pub struct ModelProcess {
     pub disk: ModelDisk,
     pub role: RaftRole,
     pub trusted: Boots,
+    /// The replaced processes to which its file leads.
+    pub wrong_addresses: Boots,
+    /// The processes that it has seen replaced.
+    pub replaced: BTreeSet<Name>,
+    /// Whom each peer trusted when it answered the current attempt to rejoin.
+    pub trusted_by: BTreeMap<CoordinatorId, Boots>,
+    pub has_ever_rejoined: bool,
     pub unsurveyed: Vec<CoordinatorId>,
     /// The retirement for which a witness vouched when it rejoined.
     pub vouched: Option<Roster>,
@@ -72,6 +79,10 @@ impl ModelProcess {
             disk,
             role: RaftRole::Follower,
             trusted: Boots::new(),
+            wrong_addresses: Boots::new(),
+            replaced: BTreeSet::new(),
+            trusted_by: BTreeMap::new(),
+            has_ever_rejoined: false,
             unsurveyed: (1..).take(size).filter(|&peer| peer != id).collect(),
             vouched: None,
             doubted: None,

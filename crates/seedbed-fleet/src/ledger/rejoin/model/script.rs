@@ -72,6 +72,7 @@ impl ClusterModel {
     /// be able to restart in turn beside a dead coordinator.
     pub fn check_progress(&mut self) -> Outcome {
         let everyone = Vec::from_iter(0..self.size);
+        self.processes.iter_mut().for_each(|process| process.wrong_addresses.clear());
         for _ in 0..ROUNDS {
             self.rejoin_among(&everyone, &[])?;
             for &slot in &everyone {

@@ -10,10 +10,21 @@ const STEPS_PER_COORDINATOR: usize = 400;
 
 /// One walk, with its own mix of actions and its own shifting partitions. Returns the model as the walk left it.
 fn walk(size: usize, shortcut: Option<Shortcut>, seed: u64) -> Result<ClusterModel, BrokenPromise> {
-    let mut random = Rng::with_seed(seed);
+    walk_from(ClusterModel::new(size, shortcut), seed)
+}
+
+/// A walk that also has wrong addresses, two replaced processes and pre-votes, but only one bad disk at a time.
+fn misled_walk(size: usize, shortcut: Option<Shortcut>, seed: u64) -> Result<ClusterModel, BrokenPromise> {
     let mut model = ClusterModel::new(size, shortcut);
-    model.many_bad = random.bool();
+    model.has_wrong_addresses = true;
+    walk_from(model, seed)
+}
+
+fn walk_from(mut model: ClusterModel, seed: u64) -> Result<ClusterModel, BrokenPromise> {
+    let (mut random, size, is_misled) = (Rng::with_seed(seed), model.size, model.has_wrong_addresses);
+    model.many_bad = random.bool() && !is_misled;
     let weights = [1, 16, 1, 1, 3, 3, 2, 32, 2, 4, 1, 4, 3, 1, 3, 1, 1, 1, 1];
+    let weights = weights.iter().chain(if is_misled { &[2, 4][..] } else { &[] });
     let weights = weights.map(|weight| weight << random.u32(0..3));
     let menu: Vec<_> =
         (0..).zip(weights).flat_map(|(kind, weight)| std::iter::repeat_n(kind, weight)).collect();
@@ -21,14 +32,15 @@ fn walk(size: usize, shortcut: Option<Shortcut>, seed: u64) -> Result<ClusterMod
     let restart_rarity = size << random.u32(0..3);
     for _ in 0..STEPS_PER_COORDINATOR * size {
         if random.u32(0..calm) == 0 {
-            sides = [0, 1 << random.usize(0..size), random.u32(0..2 << size)][random.usize(0..3)];
+            sides = [0, 1 << random.usize(0..size), random.u32(0..2 << (size + usize::from(is_misled)))]
+                [random.usize(0..3)];
         }
         let slots = model.processes.len();
         let slot = random.usize(0..slots);
         let to = (slot + random.usize(1..slots)) % slots;
         let length = if random.bool() { ALL } else { random.usize(0..model.committed.len() + 3) };
         let reaches = |to: &usize| (sides >> slot ^ sides >> to) & 1 == 0;
-        let side = || Vec::from_iter((0..size).filter(reaches));
+        let side = || Vec::from_iter((0..if is_misled { slots } else { size }).filter(reaches));
         let kind = menu[random.usize(0..menu.len())];
         let action = match kind {
             0 => ModelAction::Campaign,
@@ -52,11 +64,13 @@ fn walk(size: usize, shortcut: Option<Shortcut>, seed: u64) -> Result<ClusterMod
                 }
                 continue;
             }
-            15.. if random.usize(0..restart_rarity) > 0 => continue,
+            15..=18 if random.usize(0..restart_rarity) > 0 => continue,
             15 => ModelAction::Restart(RestartDisk::Intact),
             16 => ModelAction::Restart(RestartDisk::Empty),
             17 => ModelAction::Restart(RestartDisk::Old),
             18 => ModelAction::Replace,
+            19 if reaches(&to) => ModelAction::PreVote { to },
+            20 => ModelAction::Readdress { to },
             _ => continue,
         };
         model.step(slot, action)?;
@@ -97,6 +111,40 @@ fn the_rule_holds_for_five_coordinators() {
     assert_rule_holds(5, 6_000);
 }
 
+fn assert_rule_holds_when_misled(size: usize, walks: u64) {
+    let (mut commits, mut strangers, mut twice_replaced) = (0, 0, 0);
+    for seed in 0..walks {
+        let checked = misled_walk(size, None, seed).and_then(|mut model| {
+            commits += model.committed.len() as u64;
+            strangers += model.tally.strangers;
+            twice_replaced += u64::from(model.processes.len() == size + 2);
+            model.check_progress()
+        });
+        assert_eq!(checked, Ok(()), "with {size} coordinators and seed {seed}");
+    }
+    println!(
+        "{size} coordinators, {walks} walks: {commits} commits, {strangers} strangers, {twice_replaced} twice replaced"
+    );
+    assert!(
+        commits > 3 * walks && strangers > walks / 10 && twice_replaced > walks / 50,
+        "the walks reach too little to mean much"
+    );
+}
+
+#[test]
+fn the_rule_holds_when_files_lead_to_replaced_processes() {
+    assert_rule_holds_when_misled(3, 3000);
+    assert_rule_holds_when_misled(5, 1000);
+}
+
+#[test]
+fn the_walks_catch_shortcuts_in_whom_to_trust() {
+    for shortcut in [Shortcut::TrustStranger, Shortcut::NoComparison] {
+        let breaks = |&seed: &u64| misled_walk(3, Some(shortcut), seed).is_err();
+        println!("{shortcut:?} is caught by seed {}", (0..100_000).find(breaks).expect("it went unnoticed"));
+    }
+}
+
 // This reaches rarer orders. It is off for its length, so run it after a change to the rule. See
 // `journal/rejoin-rule.md`.
 #[test]
@@ -105,6 +153,7 @@ fn the_rule_holds_in_a_long_search() {
     std::thread::scope(|scope| {
         for size in [3, 5] {
             scope.spawn(move || assert_rule_holds(size, 1_000_000));
+            scope.spawn(move || assert_rule_holds_when_misled(size, 500_000));
         }
     });
 }

@@ -1,0 +1,111 @@
+//! Which process each one in the model takes for a coordinator: the counterpart of `peers`.
+
+use super::Shortcut;
+use super::cluster::{ClusterModel, Slot};
+use crate::wire::CoordinatorId;
+
+/// A coordinator, and one of its boots.
+pub type Name = (CoordinatorId, u64);
+
+impl ClusterModel {
+    fn name(&self, slot: Slot) -> Name {
+        (self.processes[slot].id, self.processes[slot].boot)
+    }
+
+    /// The process that `slot` reaches at `id`'s address, if it lives.
+    fn at_address(&self, slot: Slot, id: CoordinatorId) -> Option<Slot> {
+        match self.processes[slot].wrong_addresses.get(&id) {
+            Some(&boot) => (self.size..self.processes.len()).find(|&other| self.name(other) == (id, boot)),
+            None => Some(id as usize - 1),
+        }
+    }
+
+    /// Edits a file so that it leads to `to`. A replaced process's disk is an old one, so this is a bad disk's fault too,
+    /// and is left out while another coordinator has one.
+    pub fn readdress(&mut self, slot: Slot, to: Slot) {
+        let (id, boot) = self.name(to);
+        let is_troubled = |other: Slot| {
+            let own = &self.processes[other];
+            (other < self.size && own.bad && own.id != id) || own.wrong_addresses.keys().any(|&of| of != id)
+        };
+        if to < self.size {
+            self.processes[slot].wrong_addresses.remove(&id);
+        } else if !(0..self.processes.len()).any(is_troubled) && self.processes[slot].id != id {
+            self.processes[slot].wrong_addresses.insert(id, boot);
+        }
+    }
+
+    fn is_new_to(&self, slot: Slot, other: Slot) -> bool {
+        let other = &self.processes[other];
+        !other.has_ever_rejoined && other.unsurveyed.contains(&self.processes[slot].id)
+    }
+
+    /// With right addresses a stranger is harmless, and searches without wrong ones allow more by trusting it.
+    fn is_stranger_to(&self, slot: Slot, other: Slot) -> bool {
+        let (id, boot) = self.name(other);
+        self.has_wrong_addresses
+            && !self.takes(Shortcut::TrustStranger)
+            && self.is_running(slot)
+            && self.processes[slot].trusted.get(&id).is_some_and(|&trusted| trusted != boot)
+            && !self.is_new_to(slot, other)
+    }
+
+    /// Whether the process in `slot` would accept a message from this boot of a coordinator.
+    fn would_trust(&self, slot: Slot, name @ (id, boot): Name) -> bool {
+        let own = &self.processes[slot];
+        let is_acceptable = |other| self.name(other) == name && !self.is_stranger_to(slot, other);
+        own.trusted.get(&id) == Some(&boot)
+            || (!own.replaced.contains(&name) && self.at_address(slot, id).is_some_and(is_acceptable))
+    }
+
+    /// The counterpart of `Peers::is_current`.
+    pub fn identify(&mut self, slot: Slot, name @ (id, boot): Name) -> bool {
+        let own = &self.processes[slot];
+        if own.trusted.get(&id) == Some(&boot) {
+            return true;
+        }
+        let is_replaced = |name| own.replaced.contains(&name);
+        let answering = self.at_address(slot, id).filter(|&other| !is_replaced(self.name(other)));
+        let Some(other) = answering.filter(|_| !(self.has_wrong_addresses && is_replaced(name))) else {
+            return false;
+        };
+        if self.is_stranger_to(slot, other) {
+            self.tally.strangers += 1;
+            self.survey_again(slot);
+            let stranger = self.processes[other].boot;
+            self.processes[slot].trusted.insert(id, stranger);
+            return false;
+        }
+        let (is_new, current) = (self.is_new_to(slot, other), self.processes[other].boot);
+        let own = &mut self.processes[slot];
+        let earlier = own.trusted.insert(id, current).filter(|&earlier| is_new && earlier != current);
+        own.replaced.extend(earlier.map(|earlier| (id, earlier)));
+        current == boot
+    }
+
+    pub fn can_meet(&self, a: Slot, b: Slot) -> bool {
+        let (name_of_a, name_of_b) = (self.name(a), self.name(b));
+        name_of_a.0 != name_of_b.0 && self.would_trust(a, name_of_b) && self.would_trust(b, name_of_a)
+    }
+
+    /// Whether a call between the two succeeds. If so, each has fenced any process that the other replaced.
+    pub fn meet(&mut self, a: Slot, b: Slot) -> bool {
+        let can_meet = self.can_meet(a, b);
+        // A call that fails can still show either of them a stranger.
+        if can_meet || (self.has_wrong_addresses && self.name(a).0 != self.name(b).0) {
+            self.identify(a, self.name(b));
+            self.identify(b, self.name(a));
+        }
+        can_meet
+    }
+
+    /// The counterpart of `RejoinAttempt::two_processes`.
+    pub fn sees_two_processes(&self, slot: Slot, skipped: Option<CoordinatorId>) -> bool {
+        let own = &self.processes[slot];
+        let theirs = own.trusted_by.iter().filter(|(peer, _)| skipped != Some(**peer)).flat_map(|(_, it)| it);
+        let differs = |(id, boot)| own.trusted.get(id).is_some_and(|ours| ours != boot);
+        self.has_wrong_addresses
+            && !self.takes(Shortcut::NoComparison)
+            && theirs.filter(|(id, _)| skipped != Some(**id)).any(differs)
+    }
+}

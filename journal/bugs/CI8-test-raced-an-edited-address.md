@@ -1,0 +1,20 @@
+# CI8. A test of replaced processes raced an edited address
+
+Status: fixed
+
+**Found by** `a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_never_goes_back_to_it`, which failed once at a load of 280.
+Its message was lost.
+
+**How it showed.** It did not fail in 72 runs of twelve at a time on one core, nor in six with slow syncs. Reading gave two races, and a pause of 3 s
+was put into each. One made the last assertion fail.
+
+**Cause.** The test was wrong. It mended coordinator 3's file and then restarted coordinator 2. In between, 3 could meet the old 2, and the new 2 then
+replaced that one and not the impostor. So the impostor was a stranger, which is safe too, where the test expected it to be fenced.
+
+The other race is at the start: if 3 calls the impostor by itself, it has stopped voting before the test's first call, and may answer that.
+The pause did not show this, since 3 kept using its open connections. A call that times out would.
+
+**Fix.** The test stops 2 before it mends the file. At the start it calls until it is answered, and requires that 3 has stopped voting by then. It passes
+with both pauses. The product did not change.
+
+**Test.** That test. It fails if a stranger is trusted, and if a replaced process is not remembered.

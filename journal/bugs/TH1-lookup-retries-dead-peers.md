@@ -10,6 +10,12 @@ Status: fixed
 bounds the requests to a silent peer.
 
 **Fix.** A lookup is not excused if it asked one peer in vain over six times. That allows three distances, each asked twice. A reviewer pointed out that a tap counts a request for
-every lookup that may have made it, so the limit holds only for a node that reports its own. For a tapped node this remains one of K50's blind spots.
+every lookup that may have made it, so at first the limit held only for a node that reports its own.
 
-**Test.** `a_lookup_that_spent_its_time_on_one_dead_node_counts`. The tester's broken node is now caught, and the correct one passes its 16 seeds.
+A lookup now has a second list, of the failures that are surely its own. Through a tap those are the requests that no other lookup can have
+made. A request that never gets a session shows only as openers, so an opener counts too if one lookup is open, it knows of the peer, nothing
+else is being asked of that peer, and a `request_deadline` has passed since the last that counted. A node whose lookups always overlap, or
+whose `lookup_deadline` is under seven request deadlines, can still hide there.
+
+**Test.** `a_lookup_that_spent_its_time_on_one_dead_node_counts`. The tester's broken node is now caught, and the correct one passes its 16 seeds. For the tap,
+`a_tap_shows_a_lookup_that_spent_its_time_on_one_dead_node`, and `dead_peers_asked_for_ever_through_a_tap` in `.ci/variants`. Both failed without the fix.

@@ -1,6 +1,6 @@
 # TH3. `keeps_partial_replies` is green and unjudged if no node reports its answers
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit.
 
@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** The rule counts as always shown, because a peer's events will do. Nothing asks whether any node has them.
 
-**Fix.** None yet. It should be unmet then, as C8's promises are.
+**Fix.** The promise is unmet, as C8's are, if no node of the network reports its answers. One type of node that does is enough for the others.
 
-**Test.** Expected to fail: `tests/open-bugs/variants/partial-promise-unseen.sh`.
+**Test.** `the_promise_to_keep_partial_replies_needs_some_nodes_answers`. It needs the new argument, so it cannot run on the old code. The
+tester's case does, and failed there.

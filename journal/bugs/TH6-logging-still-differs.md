@@ -1,6 +1,6 @@
 # TH6. `read_request_ids` still changes the verdict on some unusual logging
 
-Status: open
+Status: fixed
 
 **Found by** a tester of the fixes to the discovery kit.
 
@@ -10,6 +10,17 @@ Status: open
 **Cause.** seedbed's subscriber forwards no `downcast_raw`, invents span ids, is enabled whenever the `log` logger is, and gives that logger
 no later fields.
 
-**Fix.** None yet. Each is in `seal/logging.rs` of `seedbed-host`.
+**Fix.** All four, and three more of their kinds that reading `tracing`'s macros showed.
 
-**Test.** Expected to fail: `tests/open-bugs/variants/logging-differs.sh`.
+- A downcast goes on to the node's subscriber. `Dispatch` has no call that takes a `TypeId`, so this reads its one private field. Its size is
+  checked when compiling, and a test would notice another layout.
+- A span from before the node's subscriber has one reserved id, which that subscriber is never shown, not even as a new span's parent.
+- `enabled!` and its kin are answered by the node's subscriber alone. Only their callsite's name tells them from a line.
+- A later field goes to the logger. The field names its span's callsite, so nothing is stored.
+- Where `tracing` would feed `log`, it works out the fields of every span, wanted or not, and a span that is opened before the logger still
+  logs its later fields. Both hid a panic. Every span is now enabled in that state.
+
+A node can still tell that it is overheard if it asks: `Span::is_disabled`, `LevelFilter::current` and `dispatcher::has_been_set` answer as
+with a subscriber. No fix is possible, since `tracing` keeps those in private statics and shows events only to a subscriber.
+
+**Test.** Seven in `examples/sigp-discv5/tests/scenarios/logging.rs`. Six failed without the fix, and the other is a control.

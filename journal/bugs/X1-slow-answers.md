@@ -16,8 +16,7 @@ has shown. A challenge that expires during a stall or a sync is excused. Plain n
 
 The check was never shown sends, so its excuse for a challenge that a stall had held up was dead code. It is shown them now.
 
-It costs up to `command_deadline` before a refusal is reported. A node that sleeps in a blocking call just as a challenge expires is still
-blamed.
+It costs up to `command_deadline` before a refusal is reported. KL2 is about other blocking calls.
 
 **Test.** `a_tapped_node_may_show_its_acceptance_late` and `a_challenge_may_expire_while_its_node_waits_for_a_sync`. The test of stalls now
 uses a tapped profile, since a plain node has none. The tester's case fails on 4d099a0; this test was not run against that code.

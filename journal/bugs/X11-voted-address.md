@@ -10,8 +10,7 @@ Status: fixed
 
 **Fix.** `Reporter::follow_record` reads the implementation's record before each datagram leaves, and saves and reports a newer one. An
 event would not do, since the crate withdraws an address with none. An update keeps the voted address, and is signed again if the crate took
-its number meanwhile. `record-true` accepts an address that a NAT has given the node. A loss of power within one sync of a vote still fails
-`record-monotonic`, truly.
+its number meanwhile. `record-true` accepts an address that a NAT has given the node. KL3 is about a loss of power just after a vote.
 
 **Test.** `a_record_that_the_crate_signs_is_reported_and_saved`. The tester's case fails on 4d099a0; this test was not run against that
 code.

@@ -11,7 +11,6 @@ feeding `log` once any subscriber exists.
 
 **Fix.** `Link::overhear` puts a listener in the host's printer, which already passed everything to the node's global subscriber. Where
 `tracing` would have fed `log`, the printer does. Looking for the global subscriber swaps the thread-locals, so it is done only once the
-node has made one. Every line now costs a call to the printer; that was not measured by itself. A field that is recorded later in a span
-does not reach `log`.
+node has made one. Every line now costs a call to the printer; that was not measured by itself. TH6 has the differences that were left.
 
 **Test.** `examples/sigp-discv5/tests/scenarios/logging.rs`. The tester's case fails on 4d099a0; this test was not run against that code.

@@ -59,6 +59,14 @@ pub trait Port: Driver {
     /// Reports the points of the whole turn.
     #[doc(hidden)]
     fn report_points(&mut self, points: PointCounts);
+
+    /// Reports that the node has only now read a datagram that arrived at this time.
+    #[doc(hidden)]
+    fn report_late_read(&mut self, arrived_at: VirtualTime);
+
+    /// Replaces a named value, which is durable at once. The name must never have been written in the usual way.
+    #[doc(hidden)]
+    fn write_durably(&mut self, name: &str, value: &[u8]);
 }
 
 /// What a node must know about a turn besides its input.
@@ -146,6 +154,15 @@ impl Port for TurnPort<'_> {
 
     fn report_points(&mut self, points: PointCounts) {
         self.effects.points = points;
+    }
+
+    fn report_late_read(&mut self, arrived_at: VirtualTime) {
+        let since = self.effects.unread_since.get_or_insert(arrived_at);
+        *since = arrived_at.min(*since);
+    }
+
+    fn write_durably(&mut self, name: &str, value: &[u8]) {
+        self.disk.write_durably(name, value);
     }
 }
 

@@ -99,6 +99,8 @@ pub(crate) struct Effects {
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
     pub points: PointCounts,
+    /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
+    pub unread_since: Option<VirtualTime>,
     /// Why the node's code stopped after its last effect, if it did not return.
     #[serde(with = "seedbed_format::encoding::tagged")]
     pub failure: Option<Box<Failure>>,
@@ -110,6 +112,7 @@ impl Effects {
         self.list.clear();
         self.bytes.clear();
         (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
+        self.unread_since = None;
     }
 }
 

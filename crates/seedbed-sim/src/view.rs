@@ -95,6 +95,13 @@ impl<'a> View<'a> {
         self.0.nodes.timers().of(node).count()
     }
 
+    /// When the oldest of the datagrams arrived that the node has read at this instant, if they had to wait in its sockets.
+    #[doc(hidden)]
+    pub fn unread_since(self, node: NodeId) -> Option<VirtualTime> {
+        let wait = self.0.nodes.get(node.index())?.late_read.as_ref()?;
+        (wait.end == self.now()).then_some(wait.start)
+    }
+
     /// Tells a search that something is being read which any turn of a node can change, with no entry to show for it.
     fn note_reading(self) {
         if let Some(recorder) = &self.0.recorder {

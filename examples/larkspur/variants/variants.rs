@@ -2,7 +2,8 @@
 //! `.ci/variants` runs it.
 //!
 //! `reports` lists the optional events that it emits: `all`, `none`, or from `lookup_requests`, `answers`, `handshakes`,
-//! `encryptions` and `table`, joined by commas. A number from 0 to 31 stands for those five as bits.
+//! `encryptions` and `table`, joined by commas. A number from 0 to 31 stands for those five as bits. `tap` reports only what an
+//! adapter could, and reads the rest from the wire.
 //! `profile` is `own`, `honest` (its own, less each promise that those events cannot show) or `default` (its timeouts only).
 
 use std::collections::BTreeSet;
@@ -14,6 +15,7 @@ use seedbed::discovery::{
     RequestId, Upkeep,
 };
 use seedbed::prelude::*;
+use seedbed_discv5::{Keyring, Tap};
 use seedbed_node::{
     Clock, Context, Disk, Entropy, Label, Memo, Node, Observer, TimerId, Transport, VirtualTime,
 };
@@ -28,7 +30,9 @@ fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
     let names = ["lookup_requests", "answers", "handshakes", "encryptions", "table"];
     let named =
         |(bit, name): (usize, &str)| u8::from(list == "all" || list.split(',').any(|n| n == name)) << bit;
-    let reports = list.parse().unwrap_or_else(|_| names.into_iter().enumerate().map(named).sum());
+    let keyring = (list == "tap").then(|| Keyring::of(sim, network.nodes));
+    let list_bits = || if keyring.is_some() { 0b10000 } else { names.into_iter().enumerate().map(named).sum() };
+    let reports = list.parse().unwrap_or_else(|_| list_bits());
     let session_limit = network.cache_limit(sim);
     let node = move |identity, bootnodes| larkspur::Config {
         defects,
@@ -40,12 +44,14 @@ fn variant(sim: &mut Sim<Variant<1>>) -> Outcome {
             node: node(identity, bootnodes),
             reports,
             profile: profile.clone(),
+            keyring: keyring.clone(),
         })
     } else {
         NodeType::of::<Variant<1>>(move |identity, bootnodes| Config {
             node: node(identity, bootnodes),
             reports,
             profile: profile.clone(),
+            keyring: keyring.clone(),
         })
     };
     network.run(sim, &[node_type])
@@ -68,6 +74,7 @@ macro_rules! variants {
 variants! {
     the_specifications_lookup: "lawful-spec-lookup", "all", "default";
     a_lookup_that_asks_twice: "lawful-asks-twice", "all", "default";
+    a_lookup_that_asks_three_times: "lawful-three-asks", "all", "default";
     polled_records: "lawful-polls-records", "all", "default";
     numbers_from_the_clock: "lawful-clock-seq", "all", "own";
     numbers_from_one: "lawful-seq-from-one", "all", "default";
@@ -86,6 +93,11 @@ variants! {
     relayed_records_ignored: "ignores-relayed,lawful-clock-seq", "all", "own", checks = "table-kept" => "table-kept";
     a_request_that_waits_for_its_timer: "sends-late", "all", "own", checks = "request-ends-once" => "request-ends-once";
     partial_replies_dropped: "drops-partial-replies", "all", "own", checks = "delivery-handled" => "delivery-handled";
+    partial_replies_emptied: "partial-empty", "all", "own", checks = "delivery-handled" => "delivery-handled";
+    a_datagram_ignored_now_and_then:
+        "deaf-now-and-then", "all", "own", checks = "delivery-handled", shape = "fixed", faults = "none" => "delivery-handled";
+    dead_peers_asked_for_ever: "retries-dead", "all", "own", checks = "lookup-finds-closest" => "lookup-finds-closest";
+    dead_peers_asked_for_ever_through_a_tap: "retries-dead", "tap", "own", checks = "lookup-finds-closest" => "lookup-finds-closest";
     peers_never_saved: "never-saves-peers", "all", "own", checks = "upkeep-runs" => "upkeep-runs";
 }
 
@@ -94,6 +106,7 @@ struct Config<const FIRST_SEQ: u64> {
     node: larkspur::Config,
     reports: u8,
     profile: String,
+    keyring: Option<Keyring>,
 }
 
 impl<const FIRST_SEQ: u64> Config<FIRST_SEQ> {
@@ -106,7 +119,8 @@ impl<const FIRST_SEQ: u64> Config<FIRST_SEQ> {
 
 impl<const FIRST_SEQ: u64> DiscoveryConfig for Config<FIRST_SEQ> {
     fn profile(&self) -> Profile {
-        let (own, reports) = (self.node.profile(), self.reports());
+        let own = self.node.profile();
+        let reports = if self.keyring.is_some() { Reports::TAPPED } else { self.reports() };
         let (table, both) = (reports.table, reports.table && reports.lookup_requests);
         let gives_up = GivenUp {
             split_replies: !reports.answers,
@@ -160,11 +174,16 @@ struct Filter {
     reports: Reports,
     /// The open requests that commands asked for.
     commanded: BTreeSet<u32>,
+    tap: Option<Tap>,
 }
 
 impl Filter {
     fn around<R>(&mut self, cx: &mut Context<Event>, act: impl FnOnce(&mut Context<Event>) -> R) -> R {
         act(&mut Context::new(&mut Proxy { cx, filter: self }, &mut Vec::new()))
+    }
+
+    fn emit_from_tap(&mut self, cx: &mut Context<Event>) {
+        self.tap.iter_mut().flat_map(Tap::events).for_each(|event| cx.emit(&event));
     }
 
     fn passes_on(&mut self, event: &Event) -> bool {
@@ -189,11 +208,14 @@ impl<const FIRST_SEQ: u64> Node for Variant<FIRST_SEQ> {
     type Event = Event;
 
     fn boot(config: &Self::Config, cx: &mut Context<Event>) -> Self {
-        let mut filter = Filter { reports: config.reports(), commanded: BTreeSet::new() };
+        let tap = config.keyring.clone().map(|keyring| Tap::new(&config.node.identity, keyring));
+        let mut filter = Filter { reports: config.reports(), commanded: BTreeSet::new(), tap };
         Variant(filter.around(cx, |cx| Larkspur::boot(&config.node, cx)), filter)
     }
 
     fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
+        self.1.tap.iter_mut().for_each(|tap| tap.received_from(from, payload));
+        self.1.emit_from_tap(cx);
         self.1.around(cx, |cx| self.0.on_datagram(cx, from, payload));
     }
 
@@ -222,6 +244,8 @@ impl Transport for Proxy<'_, '_> {
     }
 
     fn send(&mut self, to: SocketAddr, payload: &[u8], label: Label) {
+        let label = self.filter.tap.as_mut().map_or(label, |tap| tap.sent(to, payload));
+        self.filter.emit_from_tap(self.cx);
         self.cx.send(to, payload, label);
     }
 }

@@ -8,7 +8,9 @@ use seedbed::{Link, Linked};
 use crate::curve::KeyPair;
 use crate::record::Record;
 
+/// The last record that the adapter has signed, and the last that the implementation has.
 const FILE: &str = "record";
+const FOLLOWED_FILE: &str = "followed-record";
 
 /// The record that a node publishes when it first boots at `addr`, for `DiscoveryConfig::first_record`.
 ///
@@ -43,7 +45,7 @@ impl OwnRecord {
         // Peers see the IPv4 form of a mapped address.
         let own = link.address();
         let addr = self.chosen_addr.unwrap_or((own.ip().to_canonical(), own.port()).into());
-        let record = match link.read(FILE).as_deref().map(super::trusted) {
+        let record = match stored(link) {
             None => first_record(identity, addr),
             Some(old) if payload.is_none() && old.addr == Some(addr) => reportable(old),
             Some(old) => sign(identity, old.seq + 1, addr, payload.unwrap_or(old.payload())),
@@ -59,7 +61,8 @@ impl OwnRecord {
         record: &discovery::Record,
     ) -> bool {
         self.follow(link);
-        let is_newest = self.reported < Some(record.seq) || link.read(FILE).as_ref() == Some(&record.bytes);
+        let is_newest = self.reported < Some(record.seq)
+            || stored(link).is_some_and(|stored| *stored.bytes == *record.bytes);
         if is_newest {
             self.report(link, record.clone());
         }
@@ -67,12 +70,11 @@ impl OwnRecord {
     }
 
     /// Saves and reports a record that the implementation has signed, if there is a new one. It is in use already, so
-    /// the report cannot wait for the disk.
+    /// it cannot wait for a sync, and a number that a loss of power took back would be blamed on the implementation.
     pub fn follow<T: Linked<Event = Event>>(&mut self, link: Link<T>) {
         let newer = self.newer_than.as_ref().zip(self.reported).and_then(|(newer_than, seq)| newer_than(seq));
         if let Some(record) = newer.as_deref().map(super::trusted) {
-            link.write(FILE, &record.bytes);
-            link.start_sync();
+            link.write_durably(FOLLOWED_FILE, &record.bytes);
             self.chosen_addr = record.addr;
             self.report(link, reportable(record));
         }
@@ -82,6 +84,12 @@ impl OwnRecord {
         self.reported = Some(record.seq);
         link.emit(&Event::Published(record));
     }
+}
+
+/// The newest record on the disk. Of two with one number, only the implementation's has been reported.
+fn stored<T: Linked>(link: Link<T>) -> Option<Record> {
+    let files = [FILE, FOLLOWED_FILE].into_iter().filter_map(|name| link.read(name));
+    files.map(|bytes| super::trusted(&bytes)).max_by_key(|record| record.seq)
 }
 
 /// An implementation may take the address out of its record, when it finds that nobody can reach it there.

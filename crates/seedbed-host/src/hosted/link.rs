@@ -122,6 +122,13 @@ impl<T: Linked> Link<T> {
         with_port(|_, port| port.write(name, value));
     }
 
+    /// Replaces a value that no crash undoes, as no real disk can. It is for an adapter that must keep what its node has
+    /// already acted on. The name must not be given to [`write`](Self::write) too.
+    #[doc(hidden)]
+    pub fn write_durably(self, name: &str, value: &[u8]) {
+        with_port(|_, port| port.write_durably(name, value));
+    }
+
     /// Makes the writes so far durable, which takes virtual time.
     pub async fn sync(self) {
         let (link, token) = (watch(Interest::WRITABLE), with_port(|kernel, port| kernel.start_sync(port)));

@@ -8,11 +8,12 @@
 //!
 //! An adapter that [overhears](overhear) some events needs the printer's place too, and so installs one that prints nothing.
 
+use std::any::TypeId;
 use std::cell::{Cell, OnceCell};
 use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::{mem, ptr};
 
 use tracing::field::{Field, Visit};
@@ -31,6 +32,9 @@ use crate::entry::points::{Interruptibility, uninterrupted};
 
 /// How many subscribers fit in `tracing`'s list of them before it first grows.
 const SUBSCRIBER_LIST_CAPACITY: usize = 4;
+
+/// The id of each span that is opened before the node has a subscriber, which must never be shown it.
+const UNOWNED_SPAN: u64 = u64::MAX;
 
 seal_state! {
     /// The filter as it was written, and what it means.
@@ -162,6 +166,16 @@ impl Printer {
         self.own.get()
     }
 
+    /// The node's subscriber, if it knows this span.
+    fn owner_of(&self, span: &Id) -> Option<&Dispatch> {
+        self.own().filter(|_| span.into_u64() != UNOWNED_SPAN)
+    }
+
+    /// Whether `tracing` would be passing its lines to `log` now, but for a listener.
+    fn stands_in_for_log(&self) -> bool {
+        self.feeds_log && LISTENER.get().is_some() && self.own().is_none()
+    }
+
     fn admits(&self, metadata: &Metadata<'_>) -> bool {
         metadata.is_event()
             && self.filter.is_some_and(|filter| filter.would_enable(metadata.target(), metadata.level()))
@@ -177,8 +191,7 @@ impl Printer {
             Level::TRACE => log::Level::Trace,
         };
         let line = log::Metadata::builder().level(level).target(metadata.target()).build();
-        let is_fed =
-            self.feeds_log && LISTENER.get().is_some() && level <= log::max_level() && self.own().is_none();
+        let is_fed = level <= log::max_level() && self.stands_in_for_log();
         (is_fed && log::logger().enabled(&line)).then_some(line)
     }
 
@@ -195,10 +208,13 @@ impl Printer {
         }
     }
 
-    /// Whether the node's own subscriber or logger wants this line.
+    /// Whether the node's own subscriber or logger wants this line. For a logger, every span's fields are worked out.
     fn is_for_node(&self, metadata: &Metadata<'_>) -> bool {
-        uninterrupted(|| {
-            self.own().is_some_and(|own| own.enabled(metadata)) || self.for_logger(metadata).is_some()
+        uninterrupted(|| match self.own() {
+            Some(own) => own.enabled(metadata),
+            None if is_question(metadata) => false,
+            None if metadata.is_span() => self.stands_in_for_log(),
+            None => self.for_logger(metadata).is_some(),
         })
     }
 }
@@ -215,6 +231,9 @@ impl Subscriber for Printer {
     }
 
     fn enabled(&self, metadata: &Metadata<'_>) -> bool {
+        if is_question(metadata) {
+            return self.is_for_node(metadata);
+        }
         let is_wanted = self.is_for_node(metadata) || listener_for(metadata).is_some();
         if self.admits(metadata) && !is_wanted {
             // The line's arguments are evaluated next, and only for printing, so no point may count until `event`.
@@ -243,35 +262,82 @@ impl Subscriber for Printer {
 
     fn new_span(&self, span: &Attributes<'_>) -> Id {
         self.log(span.metadata(), |visitor| span.record(visitor));
-        self.own().map_or(Id::from_u64(1), |own| own.new_span(span))
+        match self.own() {
+            None => Id::from_u64(UNOWNED_SPAN),
+            Some(own) if span.parent().is_some_and(|parent| self.owner_of(parent).is_none()) => {
+                own.new_span(&Attributes::new_root(span.metadata(), span.values()))
+            }
+            Some(own) => own.new_span(span),
+        }
     }
 
     fn record(&self, span: &Id, values: &span::Record<'_>) {
-        self.own().inspect(|own| own.record(span, values));
+        if let Some(own) = self.owner_of(span) {
+            return own.record(span, values);
+        }
+        // The id does not say which span this is, but each field does.
+        let mut callsite = None;
+        values.record(&mut |field: &Field, _: &dyn fmt::Debug| callsite = Some(field.callsite()));
+        if let Some(callsite) = callsite {
+            self.log(callsite.0.metadata(), |visitor| values.record(visitor));
+        }
     }
 
     fn record_follows_from(&self, span: &Id, follows: &Id) {
-        self.own().inspect(|own| own.record_follows_from(span, follows));
+        self.owner_of(span).and(self.owner_of(follows)).inspect(|own| own.record_follows_from(span, follows));
     }
 
     fn enter(&self, span: &Id) {
-        self.own().inspect(|own| own.enter(span));
+        self.owner_of(span).inspect(|own| own.enter(span));
     }
 
     fn exit(&self, span: &Id) {
-        self.own().inspect(|own| own.exit(span));
+        self.owner_of(span).inspect(|own| own.exit(span));
     }
 
     fn clone_span(&self, span: &Id) -> Id {
-        self.own().map_or(span.clone(), |own| own.clone_span(span))
+        self.owner_of(span).map_or(span.clone(), |own| own.clone_span(span))
     }
 
     fn try_close(&self, span: Id) -> bool {
-        self.own().is_some_and(|own| own.try_close(span))
+        self.owner_of(&span).is_some_and(|own| own.try_close(span))
     }
 
     fn current_span(&self) -> Current {
         self.own().map_or(Current::none(), Dispatch::current_span)
+    }
+
+    unsafe fn downcast_raw(&self, id: TypeId) -> Option<*const ()> {
+        if id == TypeId::of::<Self>() {
+            return Some(ptr::from_ref(self).cast());
+        }
+        match self.own() {
+            // SAFETY: the caller's duties are the same, and a global subscriber lives for ever.
+            Some(own) => unsafe { subscriber_of(own).downcast_raw(id) },
+            None => (id == TypeId::of::<NoSubscriber>())
+                .then(|| ptr::from_ref(&const { NoSubscriber::new() }).cast()),
+        }
+    }
+}
+
+/// Whether this is `enabled!` or one of its kin, which only a subscriber ever answers with yes.
+fn is_question(metadata: &Metadata<'_>) -> bool {
+    metadata.name().starts_with("enabled ")
+}
+
+/// The subscriber behind a dispatch, which itself can downcast only to a type that is known when it is compiled.
+fn subscriber_of(dispatch: &Dispatch) -> &dyn Subscriber {
+    /// The only field of a `Dispatch`, as `tracing-core` has defined it since 0.1.31.
+    #[expect(dead_code, reason = "only `tracing-core` makes one")]
+    enum Kind {
+        Global(&'static (dyn Subscriber + Send + Sync)),
+        Scoped(Arc<dyn Subscriber + Send + Sync>),
+    }
+    const { assert!(size_of::<Kind>() == size_of::<Dispatch>()) };
+    // SAFETY: one compiler lays out the same definition in the same way. `the_subscribers_parts_can_be_reached` checks that.
+    match unsafe { &*ptr::from_ref(dispatch).cast::<Kind>() } {
+        Kind::Global(subscriber) => *subscriber,
+        Kind::Scoped(subscriber) => &**subscriber,
     }
 }
 

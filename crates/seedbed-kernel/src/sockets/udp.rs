@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT};
+use seedbed_format::VirtualTime;
 use seedbed_sim::{ClosedPort, SendError, SplitMix64};
 use syscalls::Errno;
 
@@ -65,13 +66,16 @@ pub(super) struct Datagram {
     pub segment: u16,
     /// When it arrived, by the calendar.
     pub arrival: Duration,
+    /// The same, by the run's clock.
+    pub arrived_at: VirtualTime,
     /// How many datagrams its socket had dropped by then.
     pub overflows: u32,
 }
 
 impl Datagram {
     fn new(from: Endpoint, to: Endpoint, payload: Vec<u8>) -> Self {
-        Self { from, to, payload, class: 0, hops: HOPS, segment: 0, arrival: Duration::ZERO, overflows: 0 }
+        let (arrival, arrived_at) = (Duration::ZERO, VirtualTime::ZERO);
+        Self { from, to, payload, class: 0, hops: HOPS, segment: 0, arrival, arrived_at, overflows: 0 }
     }
 
     /// Passes on each of the datagrams that this one stands for.
@@ -334,7 +338,7 @@ impl Kernel {
 
     /// Queues a datagram, if the socket's buffer has room. Segments stay together for a socket with `UDP_GRO`.
     fn deliver(&mut self, id: ObjectId, datagram: Datagram) {
-        let arrival = self.calendar();
+        let (arrival, arrived_at) = (self.calendar(), self.now);
         let socket = self.inet_mut(id);
         let (before, keeps_segments) = (
             socket.unread.len(),
@@ -346,7 +350,12 @@ impl Kernel {
                 socket.overflows += 1;
             } else {
                 socket.unread_memory = memory;
-                socket.unread.push_back(Datagram { arrival, overflows: socket.overflows, ..datagram });
+                socket.unread.push_back(Datagram {
+                    arrival,
+                    arrived_at,
+                    overflows: socket.overflows,
+                    ..datagram
+                });
             }
         };
         if keeps_segments {
@@ -411,10 +420,16 @@ pub(super) fn receive(
     }
     let length = datagram.payload.len();
     if envelope.flags & libc::MSG_PEEK == 0
-        && let Some(Datagram { from, payload, .. }) = take_first(&mut socket.unread)
+        && let Some(Datagram { from, payload, arrived_at, .. }) = take_first(&mut socket.unread)
     {
         socket.unread_memory -= memory_for(length);
 
+        if arrived_at < kernel.now
+            && !kernel.is_local(from.ip)
+            && let Some(port) = call.host.port()
+        {
+            port.report_late_read(arrived_at);
+        }
         if kernel.reports_reads && !kernel.is_local(from.ip) {
             let source = from.to_socket_address(kernel.inet(id).is_v6);
             kernel.traffic.push_back(Traffic::Received { source, payload });

@@ -6,8 +6,8 @@ use std::time::Duration;
 // yours does. The gain was not measured. See `journal/holding-a-node-to-its-duties.md`.
 /// What a node promises to do for its table without being asked. End a literal with `..Upkeep::NONE`.
 ///
-/// The promises about the table need [`Reports::table`](super::Reports::table). Those that count failed requests are
-/// judged only for a node that reports every request that it makes.
+/// The promises about the table need [`Reports::table`](super::Reports::table). Those that count failed requests also
+/// need the node's own requests. A tap misses some failures, so it shows a node that counts too few, and not too many.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Upkeep {
     /// The longest that a ready node with bootnodes waits before it looks up its own id.
@@ -65,7 +65,7 @@ pub struct Costs {
     pub timers_per_minute: u32,
     /// How many more may fire for each request that a command leads to, even one that sends nothing.
     pub timers_per_request: u32,
-    /// How many bytes its memory grows by, however long it runs, apart from its one largest jump.
+    /// How many bytes its memory grows by, however long it runs, apart from one jump that at most doubles it.
     pub memory_growth: usize,
     /// How many bytes each handshake or new entry of its table may add to that.
     pub memory_per_peer: usize,

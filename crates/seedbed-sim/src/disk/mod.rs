@@ -74,6 +74,13 @@ impl Disk {
         self.visible.values.get(name).map(|value| &**value)
     }
 
+    /// Replaces a named value with no operation, so that no crash undoes it.
+    pub fn write_durably(&mut self, name: &str, value: &[u8]) {
+        for tree in [&mut self.visible, &mut self.durable] {
+            tree.values.insert(name.into(), value.into());
+        }
+    }
+
     pub fn update(&mut self, update: DiskUpdate) {
         match update {
             DiskUpdate::Durable(numbers) => {

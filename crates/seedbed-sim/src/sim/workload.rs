@@ -48,6 +48,11 @@ impl<L: Launch> Sim<L> {
         self.world.scheduler.allowance.longest = longest.min(LONGEST_FAULT_MAX);
     }
 
+    /// The limit that [`set_longest_fault`](Self::set_longest_fault) sets.
+    pub fn longest_fault(&self) -> Duration {
+        self.world.scheduler.allowance.longest
+    }
+
     /// Says what prompts mean. Without a prompter they do nothing.
     pub fn prompter(&mut self, prompter: impl Prompter<L>) {
         self.world.scheduler.has_prompter = true;

@@ -189,7 +189,11 @@ impl World {
             has_backlog: self.nodes.has_backlog(node),
         };
         let turn = Turn { conditions, node, boot, id, now: self.now(), may_exit, skew, input };
-        self.turns.run(turn, &mut *self.host)
+        let is_accepted = self.turns.run(turn, &mut *self.host);
+        if let Some(since) = self.turns.unread_since() {
+            self.nodes.note_late_read(node, since..turn.now);
+        }
+        is_accepted
     }
 
     /// Makes the collected effects the next things to happen. The input must be the latest entry of the log.

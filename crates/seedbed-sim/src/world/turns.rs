@@ -5,7 +5,7 @@ use crate::dice::{Branch, follow};
 use crate::local_nodes::LocalNodes;
 use crate::turn::{Effect, Effects, Nodes, Turn};
 use crate::{Host, PointCounts};
-use seedbed_format::{EventId, Failure, NodeId, Signal};
+use seedbed_format::{EventId, Failure, NodeId, Signal, VirtualTime};
 
 /// An [`Input`](crate::Input) whose bytes stay where the world keeps them.
 #[derive(Clone, Copy)]
@@ -156,6 +156,12 @@ impl Turns {
     /// The points that the latest turn passed.
     pub(super) fn points(&self) -> PointCounts {
         self.effects.points
+    }
+
+    /// When the oldest datagram arrived that the latest call has read late.
+    #[inline]
+    pub(super) fn unread_since(&self) -> Option<VirtualTime> {
+        self.effects.unread_since
     }
 
     /// Ends the open turn, if there is one, and returns its event.

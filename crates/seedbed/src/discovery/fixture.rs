@@ -237,6 +237,12 @@ impl Fixture {
         self.see(Observation::Synced { node })
     }
 
+    /// The node is in a blocking call for this long, and then reads what has arrived.
+    pub fn block(&mut self, node: NodeId, time: Duration) -> &mut Fixture {
+        let since = self.judge.history.now;
+        self.wait(time).see(Observation::ReadLate { node, since }).wake(node)
+    }
+
     pub fn mute(&mut self, node: NodeId, is_mute: bool) -> &mut Fixture {
         self.see(Observation::Muted { node, is_mute })
     }
@@ -249,6 +255,12 @@ impl Fixture {
 
     pub fn publish(&mut self, node: NodeId, seq: u64, content: &str) -> &mut Fixture {
         self.emit(node, Event::Published(record(node, seq, content)))
+    }
+
+    /// Gives a node a type of its own.
+    pub fn set_apart(&mut self, node: NodeId) -> &mut Fixture {
+        self.judge.history[node].node_type = 1;
+        self
     }
 
     pub fn store(&mut self, node: NodeId, peer: NodeId, seq: u64) -> &mut Fixture {
@@ -317,7 +329,7 @@ impl Fixture {
 
     pub fn split_reply(&mut self, from: NodeId, to: NodeId) -> [Packet; 3] {
         let label = Label::new(kind::Nodes).request(self.serial());
-        [1, 2, 3].map(|part| self.send(from, to, label.part(part, 3), Vec::new()))
+        [1, 2, 3].map(|part| self.send(from, to, label.part(part, 3), vec![0; 300]))
     }
 
     pub fn start(&mut self, from: NodeId, to: NodeId, origin: Origin, query: Query) -> Asked {

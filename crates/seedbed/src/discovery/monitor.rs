@@ -58,6 +58,11 @@ impl Monitor<Event> for KitMonitor {
         let is_slow = |latency| latency > review.view.links().latency.end + QUEUEING;
         judge.history.now = now;
         judge.history.position = review.view.event_position();
+        if let Some(since) = review.view.unread_since(node)
+            && judge.history.member(node).is_some_and(|member| !member.has_just_read(since, now))
+        {
+            judge.see(Observation::ReadLate { node, since });
+        }
         match seen.what {
             _ if !self.hazards.admit(seen, judge) => {}
             Happening::Lost(datagram, loss) => {
@@ -104,7 +109,12 @@ impl Monitor<Event> for KitMonitor {
                     judge.see(Observation::Held { from, to });
                 }
             }
-            Happening::Delayed(datagram, latency) if is_slow(latency) => disturb(judge, datagram, false),
+            Happening::Delayed(datagram, latency) if is_slow(latency) => {
+                disturb(judge, datagram, false);
+                datagram
+                    .to
+                    .inspect(|&to| judge.history.note_delay(datagram.from, to, datagram.sent + latency));
+            }
             Happening::Timer(_) => {
                 judge.history.handling = None;
                 judge.see(Observation::Woke { node });

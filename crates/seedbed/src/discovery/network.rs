@@ -13,9 +13,6 @@ use seedbed_sim::{Bounds, Dice, Launch, Outcome, Sim};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-/// No fault that a strategy causes lasts longer.
-const LONGEST_FAULT: Duration = secs(2);
-
 impl Network {
     /// Runs the scenario. Nodes take the given types in turn.
     ///
@@ -63,10 +60,10 @@ impl Network {
         let begin = sim.now();
         let last_fault = begin + self.duration / 100 * (100 - self.calm);
         let mut kit = Kit::with_checks(sim, self.checks);
-        kit.set_longest_fault(LONGEST_FAULT);
         kit.allow(self.faults);
         kit.allow_any_workload();
-        kit.faults_end_at(last_fault + LONGEST_FAULT);
+        let faults_end = last_fault + kit.longest_fault();
+        kit.faults_end_at(faults_end);
 
         let (dice, mut bootnodes, mut nodes) = (kit.dice("joins"), Vec::new(), Vec::new());
         let mut everyone = Vec::new();
@@ -121,8 +118,9 @@ impl Network {
     /// every node's events show the rules that it must be held to.
     fn demand_claimed_rules(&self, state: &mut State, traits: Traits, types: usize) {
         let members = || state.judge.history.members();
+        let is_answered = members().any(|member| member.profile.reports.answers);
         for rule in Rule::ALL.into_iter().filter(|rule| self.checks.contains(rule.check())) {
-            if let Some(remedy) = members().find_map(|member| rule.blind_spot(&member.profile)) {
+            if let Some(remedy) = members().find_map(|member| rule.blind_spot(&member.profile, is_answered)) {
                 state.blind_spots.push((rule, remedy));
                 continue;
             }

@@ -79,6 +79,11 @@ pub(super) enum Observation<'a> {
     Synced {
         node: NodeId,
     },
+    /// The node, which was in a blocking call, has only now read the datagrams that have arrived from `since` on.
+    ReadLate {
+        node: NodeId,
+        since: VirtualTime,
+    },
     /// From now on the node's sends fail, or no longer do. Nothing shows what it tries to send meanwhile.
     Muted {
         node: NodeId,
@@ -155,6 +160,7 @@ impl Observation<'_> {
             | Transmitted { node, .. }
             | Woke { node }
             | Synced { node }
+            | ReadLate { node, .. }
             | Muted { node, .. }
             | Sampled { node, .. }
             | Commanded { node, .. }

@@ -96,7 +96,7 @@ impl Rule {
     /// Whether these events let the rule fail.
     fn is_shown_by(self, reports: Reports) -> bool {
         use Rule::*;
-        let Reports { table, answers, handshakes, encryptions, lookup_requests, .. } = reports;
+        let Reports { table, answers, handshakes, encryptions, .. } = reports;
         let own_requests = reports.shows_lookup_requests();
         match self {
             RequestEnds
@@ -119,7 +119,7 @@ impl Rule {
             | TrafficSettles
             | TimersSettle
             | MemorySettles => true,
-            // The answer is the peer's, so it is the peer's events that count.
+            // The answer is the peer's, so it is the peer's events that count. See `blind_spot`.
             ReplyAccepted | PartialReplyKept => true,
             ReplyMatchesRequest | ReplyWhole | AnswerAsAsked | AnswerHasOwnRecord | RequestAnswered => {
                 answers
@@ -134,10 +134,8 @@ impl Rule {
             | LivePeerKept | BucketBounded => table,
             AnswerFromTable | AnswerHasLivePeers | PingersRecordFetched => table && answers,
             LookupFindsSomeone | RefreshesRecords | RelayedRecordAdopted | ChecksPeers | FetchesOnlyNewer
-            | SavesPeers => table && own_requests,
-            // Only a node's own reports show every failure.
-            DeadPeerEvicted => table && lookup_requests,
-            AnswerWithholdsDead => table && lookup_requests && answers,
+            | SavesPeers | DeadPeerEvicted => table && own_requests,
+            AnswerWithholdsDead => table && own_requests && answers,
         }
     }
 
@@ -174,7 +172,8 @@ impl Rule {
     }
 
     /// What to do about it, if a node with this profile must be held to the rule and no run could ever do that.
-    pub fn blind_spot(self, profile: &Profile) -> Option<&'static str> {
+    /// `is_answered` says whether any node of the network reports its answers.
+    pub fn blind_spot(self, profile: &Profile, is_answered: bool) -> Option<&'static str> {
         const PROMISED: &str = "emit the events that it needs, or withdraw the profile's promise";
         let Profile { gives_up, reports, upkeep, .. } = profile;
         let (is_needed, remedy) = match self {
@@ -192,6 +191,9 @@ impl Rule {
             Rule::LookupResultSound => {
                 return (profile.lookup_returns_responders && !reports.shows_lookup_requests())
                     .then_some(PROMISED);
+            }
+            Rule::PartialReplyKept => {
+                return (profile.keeps_partial_replies && !is_answered).then_some(PROMISED);
             }
             _ => (self.promise(profile) == Some(true), PROMISED),
         };
@@ -265,7 +267,10 @@ mod tests {
     use crate::discovery::fixture::*;
 
     fn blind_spots(profile: Profile) -> Vec<Rule> {
-        Rule::ALL.into_iter().filter(|rule| rule.blind_spot(&profile).is_some()).collect()
+        Rule::ALL
+            .into_iter()
+            .filter(|rule| rule.blind_spot(&profile, profile.reports.answers).is_some())
+            .collect()
     }
 
     #[test]
@@ -293,5 +298,12 @@ mod tests {
         );
         assert_eq!(blind_spots(Profile { lookup_recall: 75, ..plain() }), [Rule::LookupRecall]);
         assert_eq!(blind_spots(Profile { upkeep, ..plain() }), [Rule::LivePeerKept]);
+    }
+
+    #[test]
+    fn the_promise_to_keep_partial_replies_needs_some_nodes_answers() {
+        let profile = Profile { keeps_partial_replies: true, ..Profile::DEFAULT };
+        assert!(blind_spots(profile.clone()).contains(&Rule::PartialReplyKept));
+        assert_eq!(Rule::PartialReplyKept.blind_spot(&profile, true), None);
     }
 }

@@ -22,6 +22,15 @@ fn a_check_that_is_switched_off_does_not_fail(sim: &mut Sim<Larkspur>) -> Outcom
     stock(sim)
 }
 
+#[seedbed::test(seeds = 16, params(nodes = 6, defect = "none", ..Network::STOCK.parameters()))]
+fn the_stock_scenario_keeps_a_longer_limit_on_faults(sim: &mut Sim<Larkspur>) -> Outcome {
+    sim.set_longest_fault(secs(30));
+    stock(sim)?;
+    let (longest, end) = (sim.longest_fault(), sim.now());
+    sim.check_eq("the limit stands", longest, secs(30))?;
+    sim.check("the calm tail waits for it", end >= VirtualTime::ZERO + secs(24) + longest)
+}
+
 #[seedbed::test(seeds = 10)]
 fn a_lookup_finds_a_node_by_its_id(sim: &mut Sim<Larkspur>) -> Outcome {
     let mut sim = Kit::new(sim);

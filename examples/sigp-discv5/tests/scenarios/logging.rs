@@ -7,6 +7,8 @@ use seedbed::prelude::*;
 use seedbed::{Link, Tokio, TokioNode};
 use seedbed_discv5::{Keyring, Reporter};
 use serde::{Deserialize, Serialize};
+use tracing::dispatcher::get_default;
+use tracing::{Dispatch, Level};
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Step {
@@ -17,6 +19,18 @@ enum Step {
     Line,
     DebuggingLine,
     Span,
+    /// A span whose field is worked out by code that panics, and is never shown.
+    SpanThatPanics,
+    /// These open a span with an empty field, fill that with the value that panics, and use the span.
+    Open,
+    Record,
+    UseSpan,
+    /// Starts a subscriber without making it the logger too.
+    StartGlobal,
+    /// Finds the subscriber's registry, as `tracing-error` and `tracing-opentelemetry` find their layers.
+    ReachRegistry,
+    /// Panics if `enabled!` says yes.
+    Guarded,
 }
 use Step::*;
 
@@ -51,6 +65,7 @@ impl TokioNode for Logs {
 
     async fn run((identity, keyring, steps): Self::Config, link: Link<Self>) {
         let reporter = Reporter::attach(link, &identity, &keyring);
+        let mut span = tracing::Span::none();
         for step in steps {
             match step {
                 ReadIds => reporter.read_request_ids(sigp_discv5::REQUEST_LOG),
@@ -61,6 +76,18 @@ impl TokioNode for Logs {
                 Line => tracing::info!(peer = %Panics, "a peer was added"),
                 DebuggingLine => tracing::debug!(peer = %Panics, "a peer was added"),
                 Span => drop(tracing::info_span!("session", peer = %Panics)),
+                SpanThatPanics => drop(tracing::info_span!("session", peer = Panics.to_string())),
+                Open => span = tracing::info_span!("session", peer = tracing::field::Empty),
+                Record => _ = span.record("peer", tracing::field::display(Panics)),
+                UseSpan => {
+                    span.clone().in_scope(|| tracing::info!(parent: &span, "inside"));
+                    tracing::info_span!(parent: &span, "child").follows_from(&span).in_scope(|| {});
+                }
+                StartGlobal => {
+                    tracing::subscriber::set_global_default(tracing_subscriber::fmt().finish()).unwrap()
+                }
+                ReachRegistry => assert!(get_default(Dispatch::is::<tracing_subscriber::Registry>)),
+                Guarded => assert!(!tracing::enabled!(Level::INFO) && !tracing::event_enabled!(Level::INFO)),
             }
         }
         link.emit(&Event::Bootstrapped);
@@ -87,4 +114,11 @@ steps! {
     a_later_logger_gets_its_spans: [ReadIds, StartLogger, Span] => "no-panic",
     a_line_that_nothing_wants_is_not_shown: [ReadIds, Line, StartLogger, DebuggingLine],
     a_line_that_the_subscriber_leaves_out_is_not_shown: [ReadIds, StartSubscriber, DebuggingLine],
+    a_logger_gets_a_later_field: [ReadIds, StartLogger, Open, Record] => "no-panic",
+    a_logger_gets_a_later_field_of_an_earlier_span: [ReadIds, Open, StartLogger, Record] => "no-panic",
+    the_fields_of_a_span_are_worked_out_with_no_logger: [ReadIds, SpanThatPanics] => "no-panic",
+    a_span_from_before_the_subscriber_is_kept_from_it: [ReadIds, StartLogger, Open, StartGlobal, UseSpan, Record],
+    the_subscribers_parts_can_be_reached: [ReadIds, StartSubscriber, ReachRegistry],
+    only_a_subscriber_enables_guarded_code: [ReadIds, StartLogger, Guarded],
+    a_subscriber_enables_guarded_code: [ReadIds, StartSubscriber, Guarded] => "no-panic",
 }

@@ -126,3 +126,20 @@ fn the_keyring_has_a_node_that_starts_after_one_which_is_not_the_kits(sim: &mut 
     sim.wait(ping.ok()).within(secs(1))?;
     sim.run_for(secs(3))
 }
+
+#[seedbed::test(seeds = 2)]
+fn a_record_that_the_crate_signs_outlasts_a_loss_of_power_just_after(sim: &mut Sim<Discv5>) -> Outcome {
+    let (mut sim, ada, peers) = crowd(sim, 12)?;
+    sim.impair(ada, Impairment::Nat(Nat { kind: NatKind::FullCone, timeout: secs(600) }));
+    peers.iter().for_each(|&peer| _ = sim.ping(ada, peer));
+    sim.run_for(secs(1))?;
+    // The vote shows when the next datagram leaves.
+    sim.ping(ada, peers[0]);
+    sim.wait(event!(Event::Published(_)).on(ada)).within(secs(1))?;
+    let voted = sim.record(ada);
+    sim.crash(ada);
+    sim.restart(ada);
+    sim.wait(event!(Event::Published(_)).on(ada)).within(secs(1))?;
+    let is_newer = sim.record(ada).seq > voted.seq;
+    sim.check("the next boot goes on from the voted record", is_newer)
+}

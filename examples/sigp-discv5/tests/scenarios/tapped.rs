@@ -8,8 +8,7 @@ use std::net::SocketAddr;
 
 use larkspur::{Defects, Larkspur};
 use seedbed::discovery::{
-    Command, DiscoveryConfig, Event, Identity, Network, NodeType, Origin, Profile, Record, Reports,
-    RequestId, Upkeep,
+    Command, DiscoveryConfig, Event, Identity, Network, NodeType, Origin, Profile, Record, Reports, RequestId,
 };
 use seedbed::prelude::*;
 use seedbed_discv5::{Keyring, Tap};
@@ -35,6 +34,15 @@ fn a_correct_node_raises_no_alarm_through_the_tap(sim: &mut Sim<Tapped>) -> Outc
     tapped(sim)
 }
 
+#[seedbed::test(
+    seeds = 8,
+    params(defect = "dead-peers-handed-on", nodes = 14, checks = "answer-true", ..Network::STOCK.parameters()),
+    fails = "answer-true"
+)]
+fn the_tap_shows_a_node_that_gives_out_dead_peers(sim: &mut Sim<Tapped>) -> Outcome {
+    tapped(sim)
+}
+
 #[derive(Serialize, Deserialize)]
 struct Config {
     node: larkspur::Config,
@@ -43,10 +51,7 @@ struct Config {
 
 impl DiscoveryConfig for Config {
     fn profile(&self) -> Profile {
-        // The wire does not show every failed request, so the promises that count them cannot be judged.
-        let profile = self.node.profile();
-        let upkeep = Upkeep { withholds_after_failures: None, evicts_after_failures: None, ..profile.upkeep };
-        Profile { reports: Reports::TAPPED, upkeep, ..profile }
+        Profile { reports: Reports::TAPPED, ..self.node.profile() }
     }
 
     fn first_record(identity: &Identity, addr: SocketAddr) -> Record {

@@ -20,6 +20,7 @@ use crate::record::{COMMAND_TAG, RecordKind};
 use seedbed_format::{EventId, Exit, NodeId, VirtualTime};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 use timers::Timers;
 
@@ -56,6 +57,8 @@ pub(crate) struct NodeState {
     pub published: BTreeMap<String, Published>,
     /// The log's position after the input of its latest turn, or after its crash if that came later.
     pub latest_turn: usize,
+    /// When it last read datagrams that had waited in its sockets, from the arrival of the first.
+    pub late_read: Option<Range<VirtualTime>>,
     /// It cannot boot before this time.
     pub earliest_boot: VirtualTime,
     /// The time and id of its next boot. A queued boot with another id has been cancelled.
@@ -142,6 +145,7 @@ impl NodeTable {
             disk: DiskLog::default(),
             published: BTreeMap::new(),
             latest_turn: 0,
+            late_read: None,
             earliest_boot: VirtualTime::ZERO,
             next_boot: None,
             waiting: VecDeque::new(),
@@ -233,6 +237,10 @@ impl NodeTable {
     #[inline]
     pub(super) fn note_turn(&mut self, node: NodeId, position: usize) {
         self.states[node.index()].latest_turn = position;
+    }
+
+    pub(super) fn note_late_read(&mut self, node: NodeId, wait: Range<VirtualTime>) {
+        self.states[node.index()].late_read = Some(wait);
     }
 
     pub(super) fn disk(&mut self, node: NodeId) -> &mut DiskLog {

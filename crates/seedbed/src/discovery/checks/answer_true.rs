@@ -168,7 +168,7 @@ impl Answer<'_> {
         }
         findings.exercise(Rule::AnswerHasLivePeers);
         let member = self.member();
-        let is_owed = |peer, entry: &TableEntry| match member.failures_until_withheld() {
+        let is_owed = |peer, entry: &TableEntry| match member.failures_tolerated() {
             Some(limit) => entry.confirmed_at.is_some() && entry.failures_most < limit,
             None => self.history.is_trusted(self.node, peer, entry),
         };
@@ -306,5 +306,26 @@ mod tests {
             .deliver(&ping)
             .emit(BOB, Event::Ponged { peer: tag(ADA), seq: 1, observed: addr(ADA) })
             .undecided();
+    }
+
+    #[test]
+    fn a_tap_shows_enough_failures_for_a_dead_peer_to_be_withheld() {
+        const TAPPED: Profile = Profile { reports: Reports::TAPPED, ..DILIGENT };
+        fn ping_twice(fixture: &mut Fixture, meanwhile: fn(&mut Fixture)) {
+            for _ in 0..2 {
+                fixture.wait(millis(1)).ask_on_wire(ADA, BOB, Query::Ping);
+                meanwhile(fixture);
+                fixture.wait(REQUEST_DEADLINE + micros(1));
+            }
+        }
+        answer(TAPPED, |fixture| ping_twice(fixture, |_| {}), &[249], &[BOB])
+            .fails("an answer holds a peer that is known to be dead");
+
+        // The tap says nothing of a partial reply, which is a sign of life.
+        fn part_arrives(fixture: &mut Fixture) {
+            let [part, ..] = fixture.split_reply(BOB, ADA);
+            fixture.deliver(&part);
+        }
+        answer(TAPPED, |fixture| ping_twice(fixture, part_arrives), &[249], &[BOB]).holds();
     }
 }

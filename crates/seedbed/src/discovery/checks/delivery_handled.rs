@@ -4,6 +4,7 @@
 //! arrived, so it holds during any faults.
 
 use super::duties::Duties;
+use super::partial_replies::{Part, must_keep_parts};
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
 use crate::discovery::history::NodeMap;
 use crate::discovery::observation::MemberDatagram;
@@ -30,7 +31,8 @@ struct Coming {
     sent_at: VirtualTime,
     /// A bit for each part that has arrived.
     arrived: u64,
-    first_arrived_at: Option<VirtualTime>,
+    /// Those parts, if the answer has several.
+    parts: Vec<Part>,
 }
 
 pub(super) struct DeliveryHandled {
@@ -69,10 +71,10 @@ impl Checker for DeliveryHandled {
             Observation::Sent(MemberDatagram { from, to, label, .. }) => match label.kind {
                 kind::Challenge => {
                     self.coming.get_mut(from).retain(|coming| coming.peer != to);
-                    self.pay(from, |owed| owed.peer == to, findings);
+                    self.pay(from, |owed| owed.peer == to, history, findings);
                 }
-                kind::Pong | kind::Nodes | kind::TalkReply => {
-                    self.pay(from, |owed| owed.peer == to && owed.request.is_none(), findings);
+                kind::Pong | kind::Nodes | kind::TalkReply if label.part <= 1 => {
+                    self.pay(from, |owed| owed.peer == to && owed.request.is_none(), history, findings);
                 }
                 _ => {}
             },
@@ -84,20 +86,22 @@ impl Checker for DeliveryHandled {
                     .coming
                     .get_mut(ended.node)
                     .extract_if(.., |coming| coming.request == ended.request.id);
-                if let Some(arrived_at) = answers.filter_map(|coming| coming.first_arrived_at).min() {
-                    must_keep_parts(ended, arrived_at, history, findings);
-                }
-                // A timer may end the request at the very instant that its reply arrives.
+                must_keep_parts(ended, answers.flat_map(|coming| coming.parts).collect(), history, findings);
+                // A timer may end the request at the very instant that its reply is read.
                 let is_paid = |owed: &Owed| {
                     owed.request == Some(ended.request.id)
-                        && (ended.reply.is_complete() || owed.arrived_at == history.now)
+                        && (ended.reply.is_complete()
+                            || history[ended.node].has_just_read(owed.arrived_at, history.now))
                 };
-                self.pay(ended.node, is_paid, findings);
+                self.pay(ended.node, is_paid, history, findings);
                 if self.woken == Some((ended.node, history.now)) {
                     must_have_waited(ended, history, findings);
                 }
             }
-            Observation::Muted { node, is_mute: true } => self.pay(node, |_| true, findings),
+            Observation::Muted { node, is_mute: true } => {
+                self.latest.take_if(|(debtor, _)| *debtor == node);
+                self.duties.close_all(node, |_| true, findings);
+            }
             Observation::Paused { node, .. } => _ = self.latest.take_if(|(debtor, _)| *debtor == node),
             Observation::Booted { node, .. } => self.coming.get_mut(node).clear(),
             _ => {}
@@ -153,10 +157,11 @@ impl DeliveryHandled {
         let MemberDatagram { from, to, label, sent_at, .. } = datagram;
         let is_it = |coming: &&mut Coming| (coming.peer, coming.sent_at) == (from, sent_at);
         let coming = self.coming.get_mut(to).iter_mut().find(is_it)?;
-        coming.arrived |= 1 << (label.part % 64);
-        if label.parts > 1 {
-            coming.first_arrived_at.get_or_insert(history.now);
+        let bit = 1 << (label.part % 64);
+        if label.parts > 1 && coming.arrived & bit == 0 {
+            coming.parts.push(Part::new(datagram, history.now));
         }
+        coming.arrived |= bit;
         let request = history[to].request(coming.request).filter(|request| request.wire_id.is_some())?;
         // The parts of another answer may have made the node start again.
         let is_alone = label.parts <= 1 || request.answers.len() == 1;
@@ -178,14 +183,28 @@ impl DeliveryHandled {
                 peer: node,
                 sent_at: now,
                 arrived: 0,
-                first_arrived_at: None,
+                parts: Vec::new(),
             });
         }
     }
 
-    fn pay(&mut self, node: NodeId, is_paid: impl Fn(&Owed) -> bool, findings: &mut Findings) {
-        self.latest.take_if(|(debtor, owed)| *debtor == node && is_paid(owed));
-        self.duties.close_all(node, is_paid, findings);
+    /// A slow node may pay several debts with one act. But an act on a datagram as it arrives pays for that one alone, or
+    /// a retry would hide that the first was ignored.
+    fn pay(
+        &mut self,
+        node: NodeId,
+        is_paid: impl Fn(&Owed) -> bool,
+        history: &History,
+        findings: &mut Findings,
+    ) {
+        let latest = self.latest.take_if(|(debtor, owed)| *debtor == node && is_paid(owed));
+        let is_prompt = latest.is_some_and(|(_, owed)| owed.arrived_at == history.now);
+        let member = &history[node];
+        let was_held_up = |owed: &Owed| {
+            member.has_just_read(owed.arrived_at, history.now)
+                || member.has_been_paused_since(owed.arrived_at)
+        };
+        self.duties.close_all(node, |owed| is_paid(owed) && (!is_prompt || was_held_up(owed)), findings);
     }
 
     fn defer_latest(&mut self, history: &History, findings: &mut Findings) {
@@ -217,34 +236,6 @@ fn report(
         ),
     };
     findings.fail(CHECK, cause, [node, peer], message);
-}
-
-/// Fails if the request ended with nothing, though a part of its reply arrived in time and the node promises to keep it.
-fn must_keep_parts(
-    ended: &EndedRequest<'_>,
-    arrived_at: VirtualTime,
-    history: &History,
-    findings: &mut Findings,
-) {
-    let &EndedRequest { node, request, reply, peer, .. } = ended;
-    let member = &history[node];
-    if reply.is_complete()
-        || !Rule::PartialReplyKept.judges(&member.profile)
-        || arrived_at == history.now
-        || member.has_been_stalled_since(arrived_at)
-    {
-        return;
-    }
-    findings.exercise(Rule::PartialReplyKept);
-    if *reply == Reply::Missing {
-        let message = format!(
-            "{}'s request {} ended with nothing, though a part of {}'s reply had arrived at {arrived_at}",
-            member.name,
-            request.id.0,
-            history.name_of(request.peer),
-        );
-        findings.fail(CHECK, "a partial reply counted as none", [node].into_iter().chain(peer), message);
-    }
 }
 
 /// Fails if a timer ended the request sooner than the profile says that the node waits.
@@ -382,5 +373,69 @@ mod tests {
         };
         ended(Reply::Partial(records([1]))).holds();
         ended(Reply::Missing).fails("a partial reply counted as none");
+    }
+
+    /// Ada has promised to keep parts, and these arrive of an answer that Bob gives so many times.
+    fn kept(answer: &[NodeId], times: usize, arriving: &[usize], kept: &[NodeId]) -> Fixture {
+        let mut fixture = Fixture::with(super::CHECK, Profile { keeps_partial_replies: true, ..PROFILE });
+        let request = fixture.ask(ADA, BOB);
+        for _ in 0..times {
+            let parts =
+                fixture.wait(millis(1)).answer_with(request, records_of(answer)).split_reply(BOB, ADA);
+            arriving.iter().for_each(|&part| _ = fixture.deliver(&parts[part]));
+        }
+        fixture.wait(REPLY_TIMEOUT).end(request, Reply::Partial(records_of(kept)));
+        fixture
+    }
+
+    #[test]
+    fn a_partial_reply_holds_the_records_of_its_parts() {
+        const LACKS: &str = "a partial reply lacks records that arrived";
+        let answer @ [a, b, c, d, e] = [101, 102, 103, 104, 105].map(NodeId);
+        kept(&answer, 1, &[0, 2], &[a, b, e]).holds();
+        kept(&answer, 1, &[1, 1], &[c]).holds();
+        kept(&answer, 1, &[1], &[]).fails(LACKS);
+        kept(&answer, 1, &[0, 1], &[a]).fails(LACKS);
+        kept(&answer, 1, &[0, 1], &[c, d]).fails(LACKS);
+        kept(&answer, 1, &[1, 2], &[c, d]).fails(LACKS);
+        // A node may drop its own record, and may start again with each answer.
+        kept(&[ADA, b, c], 1, &[0], &[]).holds();
+        kept(&answer, 2, &[0, 1], &[c]).holds();
+        kept(&answer, 2, &[0, 1], &[]).fails(LACKS);
+    }
+
+    #[test]
+    fn a_prompt_answer_to_a_retry_does_not_make_up_for_an_ignored_request() {
+        let retried = |lag| {
+            let mut fixture = Fixture::of(super::CHECK);
+            let ping = fixture.send(ADA, BOB, kind::Ping, vec![]);
+            let retry = fixture.deliver(&ping).wait(millis(10)).send(ADA, BOB, kind::Ping, vec![]);
+            fixture.deliver(&retry).wait(lag).send(BOB, ADA, kind::Pong, vec![]);
+            fixture.wake(CAL).wait(secs(1));
+            fixture
+        };
+        retried(millis(0)).fails("a request arrived and was ignored");
+        // A slow node may answer both at once.
+        retried(millis(1)).holds();
+    }
+
+    #[test]
+    fn nor_does_taking_a_second_reply_make_up_for_ignoring_the_first() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        for _ in 0..2 {
+            let pong = fixture.wait(millis(10)).answer(request, []).send(BOB, ADA, kind::Pong, vec![]);
+            fixture.deliver(&pong);
+        }
+        fixture.end(request, complete([])).wait(secs(1)).fails("a whole reply arrived and was ignored");
+    }
+
+    #[test]
+    fn a_timer_may_overtake_a_reply_that_waited_unread() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        let pong = fixture.answer(request, []).send(BOB, ADA, kind::Pong, vec![]);
+        fixture.wait(REPLY_TIMEOUT - millis(1)).deliver(&pong).block(ADA, millis(5));
+        fixture.end(request, Reply::Missing).wait(secs(1)).holds();
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! The simulator knows who is alive and where. A node counts if some chain of tables leads to it, so the check holds in
 //! a network that has fallen apart, and in any subset of one. A single lookup can be unlucky, so they are judged in
-//! batches.
+//! batches. Each type of node has its own, so that one cannot make up for another.
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::history::{Lookup, Member};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{PeerTag, RecordTags};
@@ -16,13 +16,15 @@ const CHECK: Check = Check::LookupRecall;
 /// A batch is judged once its lookups should have returned this many nodes in all.
 const BATCH: usize = 128;
 
+/// The open batch of each type of node and promised percentage.
 #[derive(Default)]
-pub(super) struct LookupRecall {
+pub(super) struct LookupRecall(FxHashMap<(usize, u32), Batch>);
+
+#[derive(Default)]
+struct Batch {
     /// How many of the closest nodes the lookups of this batch should have returned, and how many they did.
     closest: usize,
     returned: usize,
-    /// The sum of the percentages promised for each of those closest nodes.
-    promised: usize,
 }
 
 impl Checker for LookupRecall {
@@ -33,15 +35,17 @@ impl Checker for LookupRecall {
             && !history[node].has_run_out_of_time(lookup, history.now)
             && Rule::LookupRecall.judges(&history[node].profile)
         {
-            self.add(node, lookup, found, history);
-            if self.closest >= BATCH {
-                self.judge_batch(node, findings);
+            let promised = history[node].profile.lookup_recall;
+            let batch = self.0.entry((history[node].node_type, promised)).or_default();
+            batch.add(node, lookup, found, history);
+            if batch.closest >= BATCH {
+                std::mem::take(batch).judge(node, promised, findings);
             }
         }
     }
 }
 
-impl LookupRecall {
+impl Batch {
     fn add(&mut self, node: NodeId, lookup: &Lookup, found: &RecordTags, history: &History) {
         let is_found = |peer: PeerTag| found.iter().any(|record| record.peer() == peer);
         let others = history.members().filter(|member| member.is_steady_since(lookup.started));
@@ -57,17 +61,15 @@ impl LookupRecall {
         let closest: Vec<_> = live.into_iter().filter(is_owed).take(lookup.size).collect();
         self.closest += closest.len();
         self.returned += closest.iter().filter(|&&peer| is_found(peer)).count();
-        self.promised += closest.len() * history[node].profile.lookup_recall as usize;
     }
 
-    fn judge_batch(&mut self, node: NodeId, findings: &mut Findings) {
+    fn judge(self, node: NodeId, promised: u32, findings: &mut Findings) {
         findings.exercise(Rule::LookupRecall);
-        let LookupRecall { closest, returned, promised } = std::mem::take(self);
-        if 100 * returned < promised {
+        let Batch { closest, returned } = self;
+        if 100 * returned < closest * promised as usize {
             let message = format!(
                 "the latest lookups returned {returned} of the {closest} live nodes closest to their targets; the \
-                 profile promises {}%",
-                promised / closest,
+                 profile promises {promised}%",
             );
             findings.fail(CHECK, "lookups miss too many of the closest nodes", [node], message);
         }
@@ -168,5 +170,53 @@ mod tests {
     #[test]
     fn a_lookup_that_spent_its_time_on_one_dead_node_counts() {
         time_runs_out(7).fails(MISSED);
+    }
+
+    /// Each of Ada's lookups hears of Cal, does this so many times, and ends empty just before its deadline.
+    fn time_runs_out_on_wire(requests: u32, ask: fn(&mut Fixture)) -> Fixture {
+        let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+        fixture.store(ADA, CAL, 1).store(CAL, BOB, 1).calm();
+        for lookup in (0..64).map(LookupId) {
+            fixture.emit(ADA, Event::LookupStarted { lookup, ticket: Some(Ticket(1)), target: tag(BOB) });
+            for _ in 0..requests {
+                ask(&mut fixture);
+                fixture.wait(REQUEST_DEADLINE + micros(1));
+            }
+            fixture.wait(LOOKUP_DEADLINE - REQUEST_DEADLINE * (requests + 1));
+            fixture.emit(ADA, Event::LookupEnded { lookup, found: records([]) });
+        }
+        fixture
+    }
+
+    #[test]
+    fn a_tap_shows_a_lookup_that_spent_its_time_on_one_dead_node() {
+        let request = |fixture: &mut Fixture| {
+            fixture.ask_on_wire(
+                ADA,
+                CAL,
+                Query::FindNodes(tag(CAL).log_distance(tag(BOB)).into_iter().collect()),
+            );
+        };
+        let openers = |fixture: &mut Fixture| {
+            (0..3).for_each(|_| _ = fixture.emit(ADA, Event::Wire(WireEvent::OpenerSent { peer: tag(CAL) })));
+        };
+        for ask in [request, openers] {
+            time_runs_out_on_wire(6, ask).undecided();
+            time_runs_out_on_wire(7, ask).fails(MISSED);
+        }
+    }
+
+    #[test]
+    fn one_type_of_node_does_not_make_up_for_another() {
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.set_apart(CAL).store(ADA, DEE, 1).store(CAL, DEE, 1).store(DEE, BOB, 1).calm();
+        for lookup in (0..64).map(LookupId) {
+            for (node, found) in [(ADA, &[BOB, DEE][..]), (CAL, &[])] {
+                fixture
+                    .emit(node, Event::LookupStarted { lookup, ticket: Some(Ticket(1)), target: tag(BOB) });
+                fixture.emit(node, Event::LookupEnded { lookup, found: records_of(found) });
+            }
+        }
+        fixture.fails(MISSED);
     }
 }

@@ -14,6 +14,7 @@ mod lookup_finds_closest;
 mod lookup_recall;
 mod lookup_sound;
 mod nonce_unique;
+mod partial_replies;
 mod record_monotonic;
 mod record_true;
 mod recovers;

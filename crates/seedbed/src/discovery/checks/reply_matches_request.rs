@@ -1,7 +1,7 @@
 //! `reply-matches-request`: a reply goes only to the request that caused it.
 //!
 //! The peer must have answered this very request before the datagram that ended it left, and every record in the reply
-//! must come from such an answer. A stray reply that says just what the true one has already said cannot be told from it.
+//! must come from such an answer. A stray reply that says just what the true one has already brought cannot be told from it.
 
 use super::{Check, Checker, EndedRequest, Findings, History, Observation, Rule};
 use seedbed_node::discovery::RecordTags;
@@ -44,7 +44,12 @@ fn judge(ended: &EndedRequest<'_>, records: &RecordTags, history: &History, find
     };
     let cause = ("a request took another's reply", circumstance);
     let sent_at = history.cause_sent_at(node, request.peer);
-    if request.answers.first().is_none_or(|first| first.at > sent_at) {
+    // An answer is known by the instant at which it left, unless its parts can have left later.
+    let has_none_arrived = !request.answers.iter().any(|answer| answer.has_arrived)
+        && history[peer].answers_at_once == Some(true)
+        && !history[peer].has_been_paused_since(request.started)
+        && !history.forged_since(node, peer, request.started);
+    if has_none_arrived || request.answers.first().is_none_or(|first| first.at > sent_at) {
         let message =
             format!("{name}'s request {id} ended with a reply that {peer_name} gave to another request");
         findings.fail(CHECK, cause, [node, peer], message);
@@ -116,5 +121,28 @@ mod tests {
         let pong = fixture.send(BOB, ADA, kind::Pong, vec![]);
         fixture.deliver(&pong).end(request, complete([])).undecided();
         fixture.ping(ADA, BOB).fails("a request ended with a reply that never came");
+    }
+
+    #[test]
+    fn a_stray_reply_is_seen_even_if_the_true_one_is_on_its_way_and_says_the_same() {
+        let ended_by = |pong: usize| {
+            let mut fixture = Fixture::of(super::CHECK);
+            let requests = [(); 2].map(|()| fixture.ask(ADA, BOB));
+            let pongs = requests.map(|request| {
+                fixture.wait(millis(1)).answer(request, []).send(BOB, ADA, kind::Pong, vec![])
+            });
+            fixture.deliver(&pongs[pong]).end(requests[0], complete([]));
+            fixture
+        };
+        ended_by(0).holds();
+        ended_by(1).fails("a request took another's reply");
+    }
+
+    #[test]
+    fn a_peer_may_send_its_answer_later_than_it_reports_it() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        let pong = fixture.answer(request, []).wait(millis(1)).send(BOB, ADA, kind::Pong, vec![]);
+        fixture.deliver(&pong).end(request, complete([])).holds();
     }
 }

@@ -40,7 +40,8 @@ struct Period {
 struct Growth {
     first: Holding,
     most_bytes: usize,
-    /// The most that one period has added. It does not count, since one new entry can make a hash table double.
+    /// The most that one period has added. It does not count, up to as much as the node held before, since one new entry
+    /// can make a hash table double.
     largest_step: usize,
 }
 
@@ -158,7 +159,8 @@ impl Growth {
     ) {
         let (name, costs) = (&history[node].name, &history[node].profile.costs);
         findings.exercise(Rule::MemorySettles);
-        self.largest_step = self.largest_step.max(now.bytes.saturating_sub(self.most_bytes));
+        self.largest_step =
+            self.largest_step.max(now.bytes.saturating_sub(self.most_bytes).min(self.most_bytes));
         self.most_bytes = self.most_bytes.max(now.bytes);
         let allowed = costs.memory_growth + costs.memory_per_peer * new_peers;
         if now.timers > self.first.timers + TIMERS_GROWTH + new_peers {
@@ -225,8 +227,13 @@ mod tests {
 
     #[test]
     fn memory_may_jump_once_but_not_keep_growing() {
-        grown(&[[(9000, 1); 2], [(9110, 1); 2]]).holds();
+        grown(&[[(2000, 1); 2], [(2110, 1); 2]]).holds();
         grown(&[[(1111, 1); 2], [(1222, 1); 2]]).fails("a node's memory keeps growing");
+    }
+
+    #[test]
+    fn that_jump_may_only_double_it() {
+        grown(&[[(2111, 1); 2]]).fails("a node's memory keeps growing");
     }
 
     #[test]

@@ -148,9 +148,7 @@ impl TableKept {
                     }
                 }
             }
-        } else if *reply == Reply::Missing
-            && let Some(entry) =
-                member.table.get(&request.peer).filter(|entry| entry.addr == Some(request.to))
+        } else if let Some(entry) = member.table.get(&request.peer).filter(|entry| entry.has_failed(ended))
             && must_evict(member, entry.failures_least + 1)
         {
             self.expect(node, request.peer, Change::Evict, history, findings);
@@ -232,7 +230,7 @@ fn lacks_and_has_room(member: &Member, peer: PeerTag, seq: u64) -> bool {
 }
 
 fn must_evict(member: &Member, failures: u32) -> bool {
-    member.reports_every_request()
+    member.profile.reports.shows_lookup_requests()
         && member.profile.upkeep.evicts_after_failures.is_some_and(|limit| failures >= limit)
         && member.table.len() > member.profile.bucket_size
 }
@@ -284,7 +282,7 @@ fn must_have_failed(node: NodeId, peer: PeerTag, history: &History, findings: &m
     let member = &history[node];
     let Some(entry) = member.table.get(&peer) else { return };
     findings.exercise(Rule::LivePeerKept);
-    let is_too_soon = match member.failures_until_withheld() {
+    let is_too_soon = match member.failures_tolerated() {
         Some(limit) => entry.failures_most < limit,
         None => history.is_trusted(node, peer, entry),
     };

@@ -183,7 +183,7 @@ fn must_have_checked_peers(node: NodeId, history: &History, findings: &mut Findi
     findings.exercise(Rule::ChecksPeers);
     // A tap does not show every failure, and a node may stop checking on a peer that has failed or never connected.
     let is_owed = |peer, entry: &TableEntry| {
-        member.reports_every_request()
+        member.profile.reports.lookup_requests
             || (entry.came_by_handshake
                 && !entry.has_ever_failed
                 && history.node_of(peer).is_some_and(|peer| {

@@ -100,6 +100,10 @@ impl Checker for ValidHandshakeAccepted {
                 let was_blocked = |owed: &Owed| pace.sent_at <= owed.arrived_at && owed.expires_at <= now;
                 self.deferred.close_all(node, was_blocked, findings);
             }
+            Observation::ReadLate { node, since } => {
+                let was_unread = |owed: &Owed| since <= owed.arrived_at && owed.expires_at <= now;
+                self.deferred.close_all(node, was_unread, findings);
+            }
             Observation::Muted { node, is_mute: true } if history[node].profile.reports.wire => {
                 self.deferred.close_all(node, |_| true, findings);
             }

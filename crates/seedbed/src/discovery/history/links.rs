@@ -15,6 +15,8 @@ struct PairFaults {
     forged_at: Option<VirtualTime>,
     /// How many datagrams are being held.
     held: u32,
+    /// When the last of the delayed ones is due. On a link that keeps order, all others wait behind it.
+    delayed_until: VirtualTime,
 }
 
 /// The faults of every pair of nodes that has had any.
@@ -26,8 +28,13 @@ fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
 }
 
 impl LinkFaults {
-    pub fn is_holding(&self, one: NodeId, other: NodeId) -> bool {
-        self.0.get(&pair(one, other)).is_some_and(|faults| faults.held > 0)
+    pub fn is_holding(&self, one: NodeId, other: NodeId, now: VirtualTime) -> bool {
+        self.0.get(&pair(one, other)).is_some_and(|faults| faults.held > 0 || now < faults.delayed_until)
+    }
+
+    pub fn delay(&mut self, one: NodeId, other: NodeId, due: VirtualTime) {
+        let faults = self.0.entry(pair(one, other)).or_default();
+        faults.delayed_until = faults.delayed_until.max(due);
     }
 
     pub fn hold(&mut self, one: NodeId, other: NodeId) {

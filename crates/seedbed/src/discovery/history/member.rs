@@ -10,6 +10,7 @@ use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{LookupId, Origin, PeerTag, Profile, Record, RequestId};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 /// How many requests a lookup may spend on one silent peer: three distances, each asked twice.
@@ -73,6 +74,11 @@ pub(crate) struct Member {
     /// When its last stall and its last spell of failing sends ended. Each is `NEVER` while it lasts.
     stalled_until: Option<VirtualTime>,
     mute_until: Option<VirtualTime>,
+    /// When it last read datagrams that had waited for it, from the arrival of the first.
+    pub(super) late_read: Option<Range<VirtualTime>>,
+    /// When it last reported an answer, and whether each reply that it has sent left at such a time, if it has sent any.
+    pub(super) answered_at: Option<VirtualTime>,
+    pub answers_at_once: Option<bool>,
 
     /// Its latest record, from this boot or an earlier one.
     pub record: Option<Record>,
@@ -122,6 +128,9 @@ impl Member {
             paused_for: Duration::ZERO,
             stalled_until: None,
             mute_until: None,
+            late_read: None,
+            answered_at: None,
+            answers_at_once: None,
             record: None,
             published_at: VirtualTime::NEVER,
             wiped: false,
@@ -171,14 +180,14 @@ impl Member {
         self.profile.bucket_size.saturating_sub(self.bucket(peer).count())
     }
 
-    /// Whether it reports the end of each request itself, so that its failures can be counted exactly.
-    pub fn reports_every_request(&self) -> bool {
-        self.profile.reports.lookup_requests
+    /// After how many failures in a row it stops giving out a peer, if it says and some of them show.
+    pub fn failures_until_withheld(&self) -> Option<u32> {
+        self.profile.upkeep.withholds_after_failures.filter(|_| self.profile.reports.shows_lookup_requests())
     }
 
-    /// After how many failures in a row it stops giving out a peer, if it says and they can be counted.
-    pub fn failures_until_withheld(&self) -> Option<u32> {
-        self.profile.upkeep.withholds_after_failures.filter(|_| self.reports_every_request())
+    /// The same, if all of them show. A tap misses the requests that fail while they wait for a session.
+    pub fn failures_tolerated(&self) -> Option<u32> {
+        self.failures_until_withheld().filter(|_| self.profile.reports.lookup_requests)
     }
 
     /// When the present pause or stall began.
@@ -203,6 +212,12 @@ impl Member {
     /// Whether its sends have failed, or would have, at any time from `start` until now.
     pub fn has_been_mute_since(&self, start: VirtualTime) -> bool {
         self.mute_until >= Some(start)
+    }
+
+    /// Whether it has only now read a datagram that arrived at this time.
+    pub fn has_just_read(&self, arrived_at: VirtualTime, now: VirtualTime) -> bool {
+        arrived_at == now
+            || self.late_read.as_ref().is_some_and(|wait| wait.end == now && wait.contains(&arrived_at))
     }
 
     /// Whether a tap can have missed some of what it did from `start` on.
@@ -270,11 +285,10 @@ impl Member {
     /// Whether waiting on dead nodes may have used up a lookup's time. It need start no request that could end after
     /// its deadline. Time that went on asking one peer again and again is the node's own doing.
     pub fn has_run_out_of_time(&self, lookup: &Lookup, now: VirtualTime) -> bool {
-        let times_asked = |peer| lookup.unanswered.iter().filter(|&asked| asked == peer).count();
+        let times_asked = |peer| lookup.failures.iter().filter(|&asked| asked == peer).count();
         self.unpaused(now) + self.profile.request_deadline >= lookup.due
             && (!lookup.unanswered.is_empty() || !self.profile.reports.shows_lookup_requests())
-            // A tap counts a request for every lookup that may have made it.
-            && (!self.profile.reports.lookup_requests || lookup.unanswered.iter().all(|peer| times_asked(peer) <= VAIN_REQUESTS_MAX))
+            && lookup.failures.iter().all(|peer| times_asked(peer) <= VAIN_REQUESTS_MAX)
     }
 
     /// Notes that a lookup has made a request or ended one, if `origin` is an open lookup, and returns it.

@@ -19,10 +19,10 @@ pub(super) use table::TableEntry;
 use super::observation::{MemberDatagram, Observation, canonical};
 use challenges::{Addressing, HandledHandshake};
 use links::LinkFaults;
-use progress::Progress;
+use progress::{Progress, is_reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
-use seedbed_node::discovery::{Command, Digest, Event, PeerTag, Profile, RecordTags, kind};
+use seedbed_node::discovery::{Command, Digest, Event, PeerTag, Profile, RecordTags, Reports, kind};
 use seedbed_node::{Label, VirtualTime};
 use sessions::Sessions;
 use std::net::SocketAddr;
@@ -172,7 +172,7 @@ impl History {
             && !ends
                 .iter()
                 .any(|end| end.crowding.overflowed_since(window) || end.has_been_mute_since(window))
-            && !self.links.is_holding(one, other)
+            && !self.links.is_holding(one, other, self.now)
             && !self.links.faulted_since(one, other, window, ignore_one_loss)
     }
 
@@ -184,6 +184,11 @@ impl History {
     /// Whether a forged datagram has seemed to pass between two nodes since shortly before `start`.
     pub fn forged_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
         self.links.forged_since(one, other, start - self.settling)
+    }
+
+    /// Takes in a datagram that will be on its way until `due`, which is longer than the base latency allows.
+    pub fn note_delay(&mut self, from: NodeId, to: NodeId, due: VirtualTime) {
+        self.links.delay(from, to, due);
     }
 
     /// Takes in a forged datagram, which no check sees.
@@ -204,6 +209,7 @@ impl History {
             Observation::Wiped { node } => (self[node].wiped, self[node].was_ever_wiped) = (true, true),
             Observation::Paused { node, is_stall } => self[node].pause(is_stall, now),
             Observation::Muted { node, is_mute } => self[node].mute(is_mute, now),
+            Observation::ReadLate { node, since } => self[node].late_read = Some(since..now),
             Observation::Resumed { node } => self[node].resume(now),
             Observation::Sent(datagram) => self.sent(datagram),
             Observation::Delivered { datagram, .. } => self.delivered(datagram),
@@ -302,10 +308,15 @@ impl History {
 
     fn sent(&mut self, datagram: MemberDatagram<'_>) {
         let MemberDatagram { from, to, destination, label, payload, .. } = datagram;
-        if label.part > 1 {
-            return; // A later part of a reply tells nothing that its first did not.
-        }
         let now = self.now;
+        // A tap reports an answer at its last part.
+        if is_reply(label.kind) && label.part >= label.parts {
+            let is_at_once = self[from].answered_at == Some(now);
+            *self[from].answers_at_once.get_or_insert(true) &= is_at_once;
+        }
+        if label.part > 1 {
+            return; // A later part of a reply tells nothing else that its first did not.
+        }
         self[from].last_sent.insert(to, now);
         if label.kind == kind::Message && self[from].profile.reports.wire {
             self[from].unread.insert(to);
@@ -375,11 +386,15 @@ impl History {
         {
             self[to].lookups.iter_mut().for_each(|lookup| lookup.heard_from.push(sender));
         }
-        // A node that does not report the handshakes that it accepts may have accepted this one.
-        if label.kind == kind::Handshake
-            && !self[to].profile.reports.handshakes
-            && let Some(sender) = self[from].tag()
-        {
+        let answers = self.requests_mut(to, from).flat_map(|request| &mut request.answers);
+        answers.for_each(|answer| answer.has_arrived |= answer.at == sent_at);
+        // A node may have accepted a handshake that it does not report. A tap does not show what it makes of a reply.
+        let Reports { handshakes, wire, .. } = self[to].profile.reports;
+        let may_prove_life = match label.kind {
+            kind::Handshake => wire || !handshakes,
+            other => wire && is_reply(other),
+        };
+        if may_prove_life && let Some(sender) = self[from].tag() {
             self.note_life(to, sender);
         }
         if !self[to].is_ready() {
@@ -449,6 +464,8 @@ impl History {
                     replies: Vec::new(),
                     named_with_copy: Vec::new(),
                     unanswered: Vec::new(),
+                    failures: Vec::new(),
+                    opened_at: FxHashMap::default(),
                     renewed_sessions: Vec::new(),
                     answered_on_wire: Vec::new(),
                 });
@@ -478,10 +495,12 @@ impl History {
 
     /// Adds an answer to the open request that caused it.
     fn answered(&mut self, node: NodeId, asker: PeerTag, wire_id: Digest, records: &RecordTags) {
+        self[node].answered_at = Some(self.now);
         let (Some(asker), Some(is_cause)) = (self.node_of(asker), self.is_cause(node, asker, wire_id)) else {
             return;
         };
-        let answer = Answer { at: self.now, boot: self[node].boots, records: records.clone() };
+        let answer =
+            Answer { at: self.now, boot: self[node].boots, records: records.clone(), has_arrived: false };
         if let Some(request) = self[asker].requests.iter_mut().find(|request| is_cause(request)) {
             request.answers.push(answer);
         }

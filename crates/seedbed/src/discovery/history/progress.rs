@@ -44,7 +44,11 @@ pub(crate) struct Accepted {
 
 /// Whether a datagram of this kind can carry a request.
 pub(crate) fn can_ask(kind: Kind) -> bool {
-    ![kind::Challenge, kind::Pong, kind::Nodes, kind::TalkReply].contains(&kind)
+    kind != kind::Challenge && !is_reply(kind)
+}
+
+pub(super) fn is_reply(kind: Kind) -> bool {
+    [kind::Pong, kind::Nodes, kind::TalkReply].contains(&kind)
 }
 
 impl History {

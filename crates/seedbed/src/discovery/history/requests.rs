@@ -1,6 +1,7 @@
 //! Open requests and lookups, with the evidence on which their ends are judged.
 
 use super::progress::Progress;
+use rustc_hash::FxHashMap;
 use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, LookupId, Origin, PeerTag, Query, RecordTags, Reply, RequestId};
 use std::net::SocketAddr;
@@ -34,6 +35,8 @@ pub(crate) struct Answer {
     /// Which boot of the peer gave it.
     pub boot: u32,
     pub records: RecordTags,
+    /// Whether a datagram that left at that instant has arrived.
+    pub has_arrived: bool,
 }
 
 /// A lookup that has started and not ended.
@@ -68,6 +71,10 @@ pub(crate) struct Lookup {
     pub named_with_copy: Vec<PeerTag>,
     /// The peers that it asked without getting a whole reply.
     pub unanswered: Vec<PeerTag>,
+    /// A peer for each request of its own that has failed. With a tap, `unanswered` also has those that may be another's.
+    pub(super) failures: Vec<PeerTag>,
+    /// When it last counted a tapped opener to each peer among those, on its node's unpaused clock.
+    pub(super) opened_at: FxHashMap<PeerTag, VirtualTime>,
     /// The peers whose handshakes have renewed a session while it was open, and which it has not been seen to ask. This is
     /// kept only for a node with a tap.
     pub renewed_sessions: Vec<PeerTag>,
@@ -130,7 +137,10 @@ impl Lookup {
                     self.named_with_copy.extend(peers());
                 }
             }
-            Reply::Partial(_) | Reply::Missing => self.unanswered.push(request.peer),
+            Reply::Partial(_) | Reply::Missing => {
+                self.unanswered.push(request.peer);
+                self.failures.push(request.peer);
+            }
         }
     }
 }

@@ -1,6 +1,6 @@
 //! A model of each node's table: what it holds, and what the node has had the chance to learn about each entry.
 
-use super::History;
+use super::{History, Request};
 use crate::discovery::observation::EndedRequest;
 use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
@@ -29,6 +29,8 @@ pub(crate) struct TableEntry {
     pub ponged_at: Option<VirtualTime>,
     /// When the node last had a reason to think that it need not check on the peer.
     pub checked_at: VirtualTime,
+    /// When the peer last gave a sign of life.
+    alive_at: VirtualTime,
     /// How many requests in a row have failed. Nodes differ in what counts and in what clears the count, so a check
     /// uses whichever bound is in the node's favour.
     pub failures_least: u32,
@@ -40,24 +42,35 @@ impl TableEntry {
     /// Notes a sign of life, which a node may or may not take to clear the peer's failures.
     fn note_life(&mut self, now: VirtualTime) {
         self.failures_least = 0;
-        self.checked_at = now;
+        (self.checked_at, self.alive_at) = (now, now);
+    }
+
+    /// Whether the node must count this end as a failure of the peer's, after any sign of life.
+    pub fn has_failed(&self, &EndedRequest { request, reply, inferred, .. }: &EndedRequest<'_>) -> bool {
+        // An inferred end comes at the deadline, and the node may have given up before the sign.
+        *reply == Reply::Missing
+            && self.is_tested_by(request)
+            && (!inferred || self.alive_at < request.started)
+    }
+
+    /// A fetch may go to the address that a ping came from, and so need not count as a test of the record.
+    fn is_tested_by(&self, request: &Request) -> bool {
+        self.addr == Some(request.to) && request.origin != Origin::Upkeep
     }
 
     pub(super) fn note_end(
         &mut self,
-        &EndedRequest { request, reply, .. }: &EndedRequest<'_>,
+        ended @ &EndedRequest { request, reply, .. }: &EndedRequest<'_>,
         now: VirtualTime,
     ) {
-        // A fetch may go to the address that a ping came from, and so need not count as a test of the record.
-        let tests_record = self.addr == Some(request.to) && request.origin != Origin::Upkeep;
         match reply {
-            Reply::Missing => self.failures_least += u32::from(tests_record),
+            Reply::Missing => self.failures_least += u32::from(self.has_failed(ended)),
             Reply::Partial(_) | Reply::Complete(_) => self.failures_least = 0,
         }
         if !reply.is_complete() {
             self.failures_most = self.failures_most.saturating_add(1);
             self.has_ever_failed = true;
-        } else if tests_record {
+        } else if self.is_tested_by(request) {
             self.failures_most = 0;
             self.confirmed_at = Some(request.started);
             self.ponged_at =
@@ -106,6 +119,7 @@ impl History {
             confirmed_at: None,
             ponged_at: None,
             checked_at: now,
+            alive_at: now,
             failures_least: 0,
             failures_most: 0,
             has_ever_failed: false,

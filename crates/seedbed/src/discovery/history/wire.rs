@@ -91,11 +91,24 @@ impl Wire {
 
 impl Member {
     pub fn opener_sent(&mut self, peer: PeerTag, now: VirtualTime) {
+        self.forget_old(now);
         let first = self.opening_since(peer, now).unwrap_or(now);
         let unpaused = self.unpaused(now);
         let ends_at = unpaused + self.profile.settling;
         self.wire.openers.insert(peer, Series { first, last: now, ends_at });
         self.lookups.iter_mut().for_each(|lookup| lookup.active_at = unpaused);
+
+        // A request that never gets a session shows only as openers. Those a deadline apart are for different requests.
+        let is_for_another = self.requests.iter().any(|open| open.peer == peer) || self.wire.awaits(peer);
+        let deadline = self.profile.request_deadline;
+        if let [lookup] = &mut self.lookups[..]
+            && !is_for_another
+            && lookup.named.contains(&peer)
+            && lookup.opened_at.get(&peer).is_none_or(|&last| last + deadline <= unpaused)
+        {
+            lookup.opened_at.insert(peer, unpaused);
+            lookup.failures.push(peer);
+        }
     }
 
     pub fn challenge_sent(&mut self, peer: PeerTag, now: VirtualTime) {

@@ -5,14 +5,14 @@ use std::process::ExitCode;
 
 use seedbed_format::{Trace, Which};
 use seedbed_report::{json, say};
-use seedbed_runner::{Options, Package, Regressions, Runner};
+use seedbed_runner::{Build, Options, Package, Regressions, Runner, Staleness};
 
 use crate::args::{BuildArgs, origin};
 use crate::exit::BadInput;
 
 /// Turn a failure into a regression that `cargo test` tries before any seed
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  seedbed keep target/seedbed/network-17-5be0c41a.seedbed")]
+#[command(after_help = "Example:\n  seedbed keep target/seedbed/network-17-5be0c41a93d7e2f6.seedbed")]
 pub struct Args {
     /// The failure's artifact
     file: PathBuf,
@@ -25,15 +25,23 @@ impl Args {
         let mut trace = Trace::read(&self.file)?;
         let build = self.build.resolve_for(&self.file, &trace)?;
         let origin = origin(&build, &trace)?;
-        let mut runner = Runner::start(&build, Options::default())?;
-        runner.restore(&mut trace, Which::Shrunk)?;
-        if build.digest() == trace.build {
+        // The build that was named may have the fix already.
+        let own = Build::beside(&self.file, &trace)?.filter(|own| own.digest() != build.digest());
+        for build in own.iter().chain([&build]) {
+            let mut runner = Runner::start(build, Options::default())?;
+            runner.restore(&mut trace, Which::Shrunk)?;
             runner.measure_luck(&mut trace)?;
         }
-        if trace.artifact().and_then(|artifact| artifact.luck).is_some_and(|luck| luck.is_too_rare()) {
-            say(
-                "warning: this failure needs such rare random values that its schedule will be stale once it passes",
-            );
+        match trace.artifact().map(|artifact| artifact.luck) {
+            Some(Some(luck)) if luck.is_too_rare() => say(&format!(
+                "warning: this failure needs such rare random values that its schedule will be stale once it passes. {}",
+                Staleness::RareValues.advice()
+            )),
+            Some(None) => say(
+                "warning: no build here can measure how much this failure owes to random values, so each test will try \
+                 thousands. To spare them that, keep it again with --package while the code has the bug.",
+            ),
+            _ => {}
         }
         let package = Package::find(origin.package.as_deref())?;
         if package.skips_tests_of(&origin.target) {

@@ -16,7 +16,7 @@ use crate::out::{save_as, spare_input};
 
 const EXAMPLES: &str = "\
 Examples:
-  seedbed replay target/seedbed/network-17-5be0c41a.seedbed --shrunk
+  seedbed replay target/seedbed/network-17-5be0c41a93d7e2f6.seedbed --shrunk
   RUST_LOG=debug seedbed replay FILE --shrunk      With the nodes' own logging
   seedbed replay FILE --shrunk --adapt             Did my change fix it?
   seedbed replay FILE --adapt --set defect=none    Does it depend on this parameter?
@@ -173,6 +173,12 @@ impl Args {
             Adapted::Pass(ending) if is_guessed => {
                 say(&format!("STALE nothing failed, but {UNKNOWN_FEATURES}."));
                 ("stale".into(), Status::Inconclusive, ending)
+            }
+            Adapted::Pass(ending) if ending.unmatched > 0 => {
+                say(
+                    "PASS every check held. Some decisions found no event, but none that the failure can still need.",
+                );
+                ("pass".into(), Status::Passed, ending)
             }
             Adapted::Pass(ending) => {
                 say("PASS every decision of the schedule took effect, and every check held.");

@@ -15,7 +15,9 @@ use crate::out::save_as;
 ///
 /// The smaller schedule replaces the shrunk one in the file. The original schedule stays.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  seedbed shrink target/seedbed/network-17-5be0c41a.seedbed --for 5m")]
+#[command(
+    after_help = "Example:\n  seedbed shrink target/seedbed/network-17-5be0c41a93d7e2f6.seedbed --for 5m"
+)]
 pub struct Args {
     /// The failure's artifact
     file: PathBuf,

@@ -9,7 +9,7 @@ use crate::log::Entry;
 use crate::stored::{clipped, clipped_to, last_that_fit, shortened};
 use crate::{
     Attempt, Choices, Ending, EventId, Failure, FailureSummary, Former, GroupId, Horizon, LogSummary,
-    Participant, Run, Shrunk, StoredSchedule, Until,
+    Participant, Referents, Run, Shrunk, StoredSchedule, Until, Varied,
 };
 
 /// A failure, twice: as it was found, and shrunk. Both were replayed before this was written.
@@ -38,9 +38,22 @@ pub struct Artifact {
     /// How much the shrunk schedule owes to the nodes' random values. It is measured when a failure is kept or adapted.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub luck: Option<Luck>,
+    /// The same for the scenario's random values.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scenario_luck: Option<Luck>,
+    /// The same for the writes that its crashes keep, if they keep any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub crash_luck: Option<Luck>,
+    /// What the shrunk schedule's ids stood for.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub referents: Referents,
 }
 
-/// How often a schedule had its failure again when the nodes drew other random values.
+fn is_default(referents: &Referents) -> bool {
+    *referents == Referents::default()
+}
+
+/// How often a schedule had its failure again with other random values.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Luck {
     /// How often it failed.
@@ -148,6 +161,18 @@ impl Artifact {
             is_follower: false,
             consequences: Vec::new(),
             luck: None,
+            scenario_luck: None,
+            crash_luck: None,
+            referents: Referents::default(),
+        }
+    }
+
+    /// How much the shrunk schedule owes to these values, if that has been measured.
+    pub fn luck_of(&self, varied: Varied) -> Option<Luck> {
+        match varied {
+            Varied::Nodes => self.luck,
+            Varied::Scenario => self.scenario_luck,
+            Varied::Crashes => self.crash_luck,
         }
     }
 

@@ -40,10 +40,36 @@ pub struct Attempt {
     /// Whether an exhaustive search wants [`Ending::path`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub wants_path: bool,
-    /// Unless it is 0, the nodes draw other random values than the seed gives them. Events keep their ids. No trace
-    /// holds this, so such an attempt is evidence only.
+    /// Unless it is 0, some random values are not those of the seed. Events keep their ids. No trace holds this, so
+    /// such an attempt is evidence only. [`Varied::salt`] makes it.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub random_salt: u32,
+}
+
+/// The random values that a salt changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Varied {
+    /// Those that the nodes draw.
+    Nodes,
+    /// Those that the scenario gets from its dice and its seed.
+    Scenario,
+    /// The writes that each crash keeps, which are drawn in place of those that the schedule lists.
+    Crashes,
+}
+
+impl Varied {
+    /// A salt has its number in these low bits, and above them what it varies.
+    const NUMBER_BITS: u32 = 30;
+
+    /// The salt of a try, counted from 1.
+    pub fn salt(self, number: u32) -> u32 {
+        (self as u32) << Self::NUMBER_BITS | number
+    }
+
+    /// The attempt's salt if it varies these values, and otherwise 0.
+    pub fn salt_in(self, attempt: &Attempt) -> u32 {
+        if attempt.random_salt >> Self::NUMBER_BITS == self as u32 { attempt.random_salt } else { 0 }
+    }
 }
 
 fn is_zero(number: &u32) -> bool {
@@ -77,7 +103,8 @@ pub struct Horizon {
     pub time: VirtualTime,
 }
 
-/// An attempt that asks whether a failure can come from nodes hearing nothing.
+/// An attempt that asks whether a failure can come from nodes hearing nothing. Its schedule may drop a datagram even where
+/// the scenario allows no loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Control {

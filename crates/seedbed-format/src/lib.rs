@@ -25,6 +25,7 @@ mod measurement;
 mod plan;
 pub mod protocol;
 mod provenance;
+mod referents;
 mod run;
 pub mod schedule;
 pub mod search;
@@ -41,7 +42,7 @@ mod verdict;
 pub use artifact::{Artifact, Divergence, Luck, Reproduction, Side, Which};
 pub use attempt::{
     Attempt, Checkpoint, Choices, Conclusion, Control, Coverage, Ending, Failure, Horizon, Location,
-    Participant, Sending, Sketch, Survey, Workload,
+    Participant, Sending, Sketch, Survey, Varied, Workload,
 };
 pub use digest::Digest;
 pub use duration::parse_duration;
@@ -52,6 +53,7 @@ pub use log::{EventId, NodeId};
 pub use measurement::{Measurement, Unit};
 pub use plan::{Plan, Series, TooManyRuns};
 pub use provenance::{Provenance, Recipe};
+pub use referents::{NamedDatagram, Place, Referents};
 pub use run::{Parameter, Run, Strategy};
 pub use schedule::Schedule;
 pub use seedbed_node::{Kind, Label, VirtualTime};

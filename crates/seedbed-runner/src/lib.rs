@@ -19,6 +19,7 @@
 
 mod build;
 mod cargo;
+mod census;
 mod confirm;
 mod dispute;
 mod divergence;

@@ -34,9 +34,9 @@ impl Runner {
             let (found, is_out_of_budget) = self.shrink_once(trace, &best.shrunk, effort, deadline)?;
             best.is_out_of_budget = is_out_of_budget || Instant::now() >= deadline;
             match found.filter(|found| size(&found.shrunk) < size(&best.shrunk)) {
-                Some(Artifact { shrunk, last_events, key_events, is_follower, .. }) => {
+                Some(Artifact { shrunk, last_events, key_events, referents, is_follower, .. }) => {
                     (best, fruitless) =
-                        (Artifact { shrunk, last_events, key_events, is_follower, ..best }, 0);
+                        (Artifact { shrunk, last_events, key_events, referents, is_follower, ..best }, 0);
                     on_gain(&best);
                 }
                 None => fruitless += u32::from(!is_out_of_budget),

@@ -10,6 +10,8 @@ use std::mem::discriminant;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::{Artifact, NodeId, Reproduction};
 
+use crate::census::Census;
+
 /// How much of the end of the log is kept.
 const LAST_EVENTS: usize = 1000;
 /// If more nodes than this remain, the last events are only those of the nodes that the failure names.
@@ -30,15 +32,18 @@ pub(crate) struct StoredEvents {
     essential: Vec<Entry>,
     /// For each [`sort`], how many entries there have been, and those that are kept.
     by_sort: BTreeMap<u64, (usize, Vec<Entry>)>,
+    census: Census,
 }
 
 impl StoredEvents {
     pub fn new(failed: Reproduction) -> Self {
-        Self { failed, last: VecDeque::new(), essential: Vec::new(), by_sort: BTreeMap::new() }
+        let census = Census::of_failure(&failed);
+        Self { failed, last: VecDeque::new(), essential: Vec::new(), by_sort: BTreeMap::new(), census }
     }
 
     /// Takes the log's next entry.
     pub fn push(&mut self, entry: Entry) {
+        self.census.push(&entry);
         let Reproduction { schedule, failure, log, .. } = &self.failed;
         let is_told = entry.decided && schedule.decisions() <= Artifact::TOLD_DECISIONS_MAX;
         let is_logged = log.nodes <= NODES_LOGGED_MAX || concerns(&entry, &failure.nodes);
@@ -85,6 +90,7 @@ impl StoredEvents {
         events.dedup_by_key(|entry| entry.index);
         let mut artifact = Artifact::of_one(self.failed, self.last.into());
         artifact.keep_key_events(events);
+        artifact.referents = self.census.into_referents();
         artifact
     }
 }

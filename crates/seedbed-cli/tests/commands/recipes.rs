@@ -3,6 +3,7 @@
 use std::fs;
 
 use seedbed_format::{Recipe, Trace};
+use seedbed_runner::Regressions;
 
 use crate::fixture::Project;
 
@@ -42,6 +43,27 @@ fn a_failure_of_cargo_test_is_tried_again_with_its_packages_features_and_profile
     let asked = fs::read_to_string(project.path("asked")).unwrap();
     for flag in ["--workspace", "--features=strict", "--profile=release"] {
         assert!(asked.contains(flag) && !asked.contains("--package"), "{asked}");
+    }
+}
+
+#[test]
+fn a_regression_that_means_nothing_with_these_features_is_tried_with_its_own() {
+    let project = project();
+    let mut trace = Trace::read(&project.path(project.catch("").1)).unwrap();
+    trace.run.parameters.insert("fixed".into(), "true".into());
+    trace.artifact_mut().unwrap().shrunk.rules = 0;
+    let mut gone = trace.clone();
+    gone.run.scenario = "gone".into();
+    let strict = Recipe { features: vec!["--features=strict".into()], ..Recipe::default() };
+    for (trace, complaint) in [(trace, "is stale"), (gone, "no scenario `gone`")] {
+        for recipe in [Recipe::default(), strict.clone()] {
+            let trace = Trace { recipe: Some(recipe.clone()), ..trace.clone() };
+            Regressions::of(&project.path(""), "commands").keep(&trace).unwrap();
+            project.test("CARGO=./cargo", "kept_regressions_of_duplicate").exits(101).says(complaint);
+            let asked = fs::read_to_string(project.path("asked")).unwrap_or_default();
+            assert_eq!(asked.contains("--features=strict"), recipe == strict, "{asked}");
+            project.sh("rm -rf seedbed-regressions asked").exits(0);
+        }
     }
 }
 

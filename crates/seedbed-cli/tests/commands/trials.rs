@@ -4,6 +4,7 @@
 use std::fs;
 use std::net::SocketAddr;
 
+use seedbed::Dice;
 use seedbed::prelude::*;
 use seedbed_format::Trace;
 use seedbed_runner::Regressions;
@@ -11,11 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::fixture::{Project, Said};
 
-kinds! { Ask, Part }
+kinds! { Ask, Part, Beat }
 
 /// libtest's status when a test fails.
 const RED: i32 = 101;
 const SUM: u8 = 3;
+const SAVED: u64 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Command {
@@ -27,6 +29,12 @@ enum Command {
     Save,
     /// Draws an id.
     Mint,
+    /// Takes an id that the scenario has drawn.
+    Adopt(u8),
+    /// Sends a peer so many datagrams that an artifact's last events are all about them.
+    Flood(SocketAddr),
+    /// Says whether a note has come twice.
+    Audit,
     Tidy,
 }
 
@@ -42,6 +50,7 @@ struct Peer {
     parts: Vec<u8>,
     has_restarted: bool,
     noted_at: Option<VirtualTime>,
+    notes: u32,
 }
 
 impl Peer {
@@ -74,7 +83,7 @@ impl Node for Peer {
         let has_restarted = cx.read("booted").is_some();
         cx.write("booted", b"1");
         cx.sync(0);
-        Self { code: code.clone(), parts: Vec::new(), has_restarted, noted_at: None }
+        Self { code: code.clone(), parts: Vec::new(), has_restarted, noted_at: None, notes: 0 }
     }
 
     fn on_command(&mut self, cx: &mut Context<Event>, command: Command) {
@@ -91,9 +100,19 @@ impl Node for Peer {
             }
             Command::Save => {
                 let names = ["statistics", "record", "index"];
-                names[usize::from(!self.has("counts-saves"))..].iter().for_each(|name| cx.write(name, b"1"));
-                cx.sync(0);
+                let now = if self.has("indexes-after-sync") || self.has("indexes-later") { 2 } else { 3 };
+                names[usize::from(!self.has("counts-saves"))..now]
+                    .iter()
+                    .for_each(|name| cx.write(name, b"1"));
+                cx.sync(SAVED);
+                if self.has("indexes-later") {
+                    cx.set_timer(millis(1) / 2, 0);
+                }
             }
+            Command::Adopt(id) if id < 4 && self.has("mishandles-small-id") => cx.emit(&Event::Wrong),
+            Command::Audit if self.notes > 1 && self.has("counts-note-twice") => cx.emit(&Event::Wrong),
+            Command::Adopt(_) | Command::Audit => {}
+            Command::Flood(peer) => (0..1000).for_each(|_| cx.send(peer, b"beat", Beat)),
             Command::Mint => {
                 if self.has("draws-more") {
                     cx.random::<8>();
@@ -114,6 +133,16 @@ impl Node for Peer {
         }
     }
 
+    fn on_synced(&mut self, cx: &mut Context<Event>, token: u64) {
+        if token == SAVED && self.has("indexes-after-sync") {
+            cx.write("index", b"1");
+        }
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<Event>, _: u64) {
+        cx.write("index", b"1");
+    }
+
     fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
         assert!(!self.has("panics-in-datagram"));
         match *payload {
@@ -124,6 +153,7 @@ impl Node for Peer {
             }
             [part] => self.take_part(cx, part),
             [b'n', ..] => {
+                self.notes += 1;
                 let since = cx.now() - *self.noted_at.get_or_insert(cx.now());
                 if since > millis(200) && self.has("takes-late-note") {
                     cx.emit(&Event::Wrong);
@@ -190,7 +220,27 @@ fn steps(sim: &mut Sim<Peer>) -> Outcome {
             sim.command(ada, Command::Save);
             sim.restart(ada);
         }
+        "any crash" => {
+            sim.allow(Faults::RESTART);
+            sim.command(ada, Command::Save);
+        }
         "mint" => sim.command(ada, Command::Mint),
+        "dice" | "seed" => {
+            let mut dice = if how == "dice" { sim.dice("ids") } else { Dice::new(sim.seed(), "ids") };
+            if sim.param::<String>("code")?.contains("draws-more") {
+                dice.bits();
+            }
+            sim.command(ada, Command::Adopt(dice.bytes::<1>()[0]));
+        }
+        "audit" => {
+            sim.allow(Faults::DUPLICATE);
+            sim.command(ada, Command::Note(bob));
+            sim.calm();
+            sim.run_for(secs(3))?;
+            sim.command(ada, Command::Flood(bob));
+            sim.run_for(secs(1))?;
+            sim.command(NodeId(1), Command::Audit);
+        }
         _ => {
             sim.allow(Faults::DUPLICATE);
             sim.command(ada, Command::Note(bob));
@@ -324,6 +374,72 @@ fn a_failure_that_needs_a_random_value_outlives_another_draw_but_not_its_fix() {
     luck.failures = 0;
     fs::write(project.path("rare"), trace.encode()).unwrap();
     adapt(&project, "rare", "code=").exits(106).says("rare random values");
+}
+
+#[test]
+fn a_decision_long_before_the_failure_is_compared_too() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=audit --set code=counts-note-twice");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    // A file of an earlier release has only its events.
+    trace.artifact_mut().unwrap().referents = Default::default();
+    fs::write(project.path("earlier"), trace.encode()).unwrap();
+    for file in [&file, "earlier"] {
+        adapt(&project, file, "code=").exits(0);
+        adapt(&project, file, "code=greets").exits(106).says("another datagram");
+    }
+    adapt(&project, &file, "code=longer-note").exits(0);
+
+    let file = failure(&project, "steps --set how=audit --set code=counts-note-twice,greets");
+    adapt(&project, &file, "code=greets").exits(0);
+}
+
+#[test]
+fn a_failure_that_needs_one_of_the_scenarios_values_outlives_another_draw_but_not_its_fix() {
+    let project = Project::new();
+    for how in ["dice", "seed"] {
+        let file = failure(&project, &format!("steps --set how={how} --set code=mishandles-small-id"));
+        let mut trace = Trace::read(&project.path(&file)).unwrap();
+        adapt(&project, &file, "code=draws-more").exits(0);
+        // The search near a schedule of an exhaustive test tries no other seeds, which find so common a value too.
+        trace.run.strategy = seedbed_format::Strategy::Exhaustive;
+        fs::write(project.path("searched"), trace.encode()).unwrap();
+        adapt(&project, "searched", "code=mishandles-small-id,draws-more").exits(106).says("other random");
+    }
+}
+
+/// The build with another digest, as after an edit.
+fn edit_build(project: &Project) {
+    project.sh("cp build edited && echo >> edited").exits(0);
+}
+
+#[test]
+fn luck_is_measured_whichever_build_keep_is_given_and_is_not_assumed_without_one() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=mint --set code=mishandles-small-id");
+    edit_build(&project);
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    trace.run.strategy = seedbed_format::Strategy::Exhaustive;
+    fs::write(project.path("alone"), trace.encode()).unwrap();
+    for file in [&file, "alone"] {
+        let kept = project.sh(&format!("seedbed keep {file} --build ./edited --json")).exits(0).last("kept");
+        let kept = Trace::read(kept["path"].as_str().unwrap().as_ref()).unwrap();
+        assert!(kept.artifact().unwrap().luck.is_some_and(|luck| luck.tries > 10 * luck.failures));
+    }
+
+    let line = "seedbed replay alone --adapt --shrunk --build ./edited --set code=draws-more";
+    project.sh(line).exits(0);
+    project.sh(&format!("{line},mishandles-small-id")).exits(106).says("other random values");
+}
+
+#[test]
+fn a_fix_that_changes_a_crashs_writes_is_confirmed_and_an_edit_that_only_moves_them_is_not() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=crash");
+    regression(&project, &file, "indexes-after-sync,counts-saves").exits(0);
+    let file = failure(&project, "steps --set 'how=any crash'");
+    adapt(&project, &file, "code=indexes-after-sync").exits(0);
+    adapt(&project, &file, "code=indexes-later").exits(100);
 }
 
 #[test]

@@ -26,7 +26,8 @@ pub enum Adapted {
     Fail(Ending, Box<Trace>),
     /// The schedule no longer has its failure, but one near it does, as the trace shows.
     FailNearby(Ending, Box<Trace>),
-    /// Every decision took effect, and every check held, or does with the nodes and steps that were left out.
+    /// Every decision took effect, and every check held, or does with the nodes and steps that were left out. A crash
+    /// may have found other writes, if its other outcomes pass too.
     Pass(Ending),
     /// Nothing was seen to fail, but that does not show a fix.
     Stale(Ending, Staleness),
@@ -47,7 +48,13 @@ impl Runner {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to adapt"))?;
         let run = self.changed_run(trace, changes)?;
         let wanted = Wanted::new(&run, artifact);
-        let applied = match self.apply(trace, artifact, which, &run)? {
+        let (applied, has_other_writes) = match self.apply(trace, artifact, which, &run)? {
+            Adapted::Stale(ending, why) if why.is_left_to_search(artifact, &ending) => {
+                (Adapted::Pass(ending), true)
+            }
+            other => (other, false),
+        };
+        let applied = match applied {
             Adapted::Pass(ending) => match self.doubt_about_pass(trace, which, &wanted)? {
                 Some(why) => Adapted::Stale(ending, why),
                 None => Adapted::Pass(ending),
@@ -55,8 +62,8 @@ impl Runner {
             other => other,
         };
         let reach = match &applied {
-            Adapted::Pass(_) => Reach::Brief,
-            Adapted::Stale(..) => Reach::Full,
+            Adapted::Pass(_) if !has_other_writes => Reach::Brief,
+            Adapted::Pass(_) | Adapted::Stale(..) => Reach::Full,
             Adapted::Fail(_, failing)
                 if failing.artifact().is_some_and(|it| !it.shrunk.fails_like(artifact.get(which))) =>
             {
@@ -212,7 +219,9 @@ impl Runner {
         }
         let whole = Attempt { until: Until::End, give_up_at: VirtualTime::NEVER, ..wanted.itself() };
         let ending = self.attempt(&whole, drop)?;
-        if let Some(why) = self.staleness(artifact, Which::Shrunk, &whole, &ending)? {
+        if let Some(why) = self.staleness(artifact, Which::Shrunk, &whole, &ending)?
+            && !why.is_left_to_search(artifact, &ending)
+        {
             return Err(Error::Undecided(why));
         }
         let Conclusion::Failed(failures) = ending.conclusion else { return Ok(Vec::new()) };

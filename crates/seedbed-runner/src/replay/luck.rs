@@ -1,10 +1,11 @@
 //! Failures that need certain random values.
 //!
-//! What a node draws is no decision, so an edit that draws one more number gives the node other values, and the
+//! What a node or the scenario draws is no decision, so an edit that draws one more number gives other values, and the
 //! schedule passes with its bug still there. So the failure's own build measures how often the schedule fails with other
-//! values, and a fix must pass several times as many tries as that took.
+//! values, and a fix must pass several times as many tries as that took. The writes that a crash keeps are decisions,
+//! but most fixes change those writes, so they are measured likewise.
 
-use seedbed_format::{Attempt, Luck, Trace};
+use seedbed_format::{Artifact, Luck, Trace, Varied};
 
 use super::Staleness;
 use super::nearby::cost;
@@ -12,45 +13,77 @@ use super::wanted::Wanted;
 use crate::runner::On;
 use crate::{Error, Runner};
 
-/// The first revision of the rules whose builds know [`Attempt::random_salt`].
-const SALTED_RULES: u32 = 2;
-/// Measuring ends after this many failures, or once it has used this many events and made as many tries.
+/// The first revision of the rules whose builds know salts.
+pub(super) const SALTED_RULES: u32 = 2;
+/// Measuring ends after this many failures, or once it has made as many tries and used up its events.
 const FAILURES_WANTED: u32 = 5;
-const MEASURING_EVENTS: u64 = 3_000_000;
+/// A failure whose nodes' values are too rare to measure can never be confirmed as fixed, so they get the most events.
+const NODE_EVENTS: u64 = 15_000_000;
+const OTHER_EVENTS: u64 = 1_500_000;
 /// A fix gets this many tries for each of the measurement's. A bug that is still there passes them all once in 1,000
 /// times if the measurement saw five failures, and once in 64 if it saw three.
 const MARGIN: u32 = 3;
 
+/// How many tries a fix must pass.
+#[derive(Clone, Copy)]
+pub(super) struct Tries {
+    /// This many in any case.
+    least: u32,
+    /// Up to this many, as long as they have used fewer than [`OTHER_EVENTS`].
+    most: u32,
+}
+
+impl Tries {
+    /// Without a measurement. They miss a bug of 1 in 256 once in 2,500 times.
+    const UNMEASURED: Self = Self { least: MARGIN * FAILURES_WANTED, most: 2000 };
+
+    fn after(luck: Option<Luck>) -> Self {
+        luck.map(|luck| luck.tries.saturating_mul(MARGIN))
+            .map_or(Self::UNMEASURED, |tries| Self { least: tries, most: tries })
+    }
+
+    /// For other outcomes of a schedule's crashes. A changed node may have a narrower moment than the one that was measured.
+    pub fn of_crashes(artifact: &Artifact) -> Self {
+        Self { most: 1000, ..Self::after(artifact.crash_luck.filter(|luck| !luck.is_too_rare())) }
+    }
+
+    /// Whether one more is due, after this many have used these events.
+    pub fn go_on(self, made: u32, spent: u64) -> bool {
+        made < self.least || (made < self.most && spent < OTHER_EVENTS)
+    }
+}
+
 impl Runner {
-    /// Records in a failure's artifact how much it owes to random values, so that other builds can use that. This must
-    /// be the trace's own build.
+    /// Records in a failure's artifact how much it owes to random values, so that other builds can use that. It does
+    /// nothing unless the shrunk schedule has its failure on this build.
     pub fn measure_luck(&mut self, trace: &mut Trace) -> Result<(), Error> {
-        self.adopt(trace)?;
-        let luck = self.luck(trace)?;
+        self.adopt_limits(trace);
+        let (nodes, scenario) = (self.luck(trace, Varied::Nodes)?, self.luck(trace, Varied::Scenario)?);
+        let crashes = self.luck(trace, Varied::Crashes)?;
         if let Some(artifact) = trace.artifact_mut() {
-            artifact.luck = luck;
+            (artifact.luck, artifact.scenario_luck, artifact.crash_luck) = (nodes, scenario, crashes);
         }
         Ok(())
     }
 
     /// The stored luck, or else a measurement, if this build can make one.
-    fn luck(&mut self, trace: &Trace) -> Result<Option<Luck>, Error> {
+    fn luck(&mut self, trace: &Trace, varied: Varied) -> Result<Option<Luck>, Error> {
         let Some(artifact) = trace.artifact() else { return Ok(None) };
-        let can_measure = self.build.digest() == trace.build
-            && artifact.shrunk.rules >= SALTED_RULES
-            && artifact.shrunk.schedule.whole().is_some();
-        if artifact.luck.is_some() || !can_measure {
-            return Ok(artifact.luck);
-        }
         let wanted = Wanted::new(&trace.run, artifact);
-        // The run's parameters may have been changed since it failed.
-        if !self.fails_with_salt(&wanted, 0)?.0 {
+        let can_vary = artifact.shrunk.schedule.whole().is_some()
+            && (varied != Varied::Crashes || wanted.keeps_writes());
+        if artifact.luck_of(varied).is_some() || !can_vary {
+            return Ok(artifact.luck_of(varied));
+        }
+        let ending = self.execute(On::First, &self.as_understood(wanted.itself()), &mut drop)?;
+        if ending.rules < SALTED_RULES || wanted.failure_in(&ending).is_none() {
             return Ok(None);
         }
+        let budget = if varied == Varied::Nodes { NODE_EVENTS } else { OTHER_EVENTS };
         let (mut luck, mut spent) = (Luck::default(), 0);
-        while luck.failures < FAILURES_WANTED && (spent < MEASURING_EVENTS || luck.tries < FAILURES_WANTED) {
+        while luck.failures < FAILURES_WANTED && (spent < budget || luck.tries < FAILURES_WANTED) {
             luck.tries += 1;
-            let (fails, cost) = self.fails_with_salt(&wanted, luck.tries)?;
+            let (fails, cost) = self.fails_with_salt(&wanted, varied, luck.tries)?;
             luck.failures += u32::from(fails);
             spent += cost;
         }
@@ -63,24 +96,43 @@ impl Runner {
         trace: &Trace,
         wanted: &Wanted<'_>,
     ) -> Result<Option<Staleness>, Error> {
-        let Some(luck @ Luck { failures, tries }) = self.luck(trace)? else { return Ok(None) };
-        if luck.is_too_rare() {
-            return Ok(Some(Staleness::RareValues));
-        }
-        if self.execute(On::First, &self.as_understood(wanted.itself()), &mut drop)?.rules < SALTED_RULES {
-            return Ok((failures < tries).then_some(Staleness::RareValues));
-        }
-        for salt in 1..=tries.saturating_mul(MARGIN) {
-            if self.fails_with_salt(wanted, salt)?.0 {
-                return Ok(Some(Staleness::OtherValues));
+        let knows_salts = self.knows_salts(wanted)?;
+        for varied in [Varied::Nodes, Varied::Scenario] {
+            let is_own = self.build.digest() == trace.build;
+            let luck = if is_own { self.luck(trace, varied)? } else { wanted.artifact.luck_of(varied) };
+            let is_untestable =
+                luck.is_some_and(|luck| luck.is_too_rare() || (!knows_salts && luck.failures < luck.tries));
+            if is_untestable && varied == Varied::Nodes {
+                return Ok(Some(Staleness::RareValues));
+            }
+            if is_untestable || !knows_salts {
+                continue;
+            }
+            let (tries, mut made, mut spent) = (Tries::after(luck), 0, 0);
+            while tries.go_on(made, spent) {
+                made += 1;
+                let (fails, cost) = self.fails_with_salt(wanted, varied, made)?;
+                if fails {
+                    return Ok(Some(Staleness::OtherValues));
+                }
+                spent += cost;
             }
         }
         Ok(None)
     }
 
+    pub(super) fn knows_salts(&mut self, wanted: &Wanted<'_>) -> Result<bool, Error> {
+        Ok(self.execute(On::First, &self.as_understood(wanted.itself()), &mut drop)?.rules >= SALTED_RULES)
+    }
+
     /// Whether the shrunk schedule has its failure with these random values, and what finding out cost.
-    fn fails_with_salt(&mut self, wanted: &Wanted<'_>, random_salt: u32) -> Result<(bool, u64), Error> {
-        let ending = self.execute(On::First, &Attempt { random_salt, ..wanted.itself() }, &mut drop)?;
+    fn fails_with_salt(
+        &mut self,
+        wanted: &Wanted<'_>,
+        varied: Varied,
+        number: u32,
+    ) -> Result<(bool, u64), Error> {
+        let ending = self.execute(On::First, &wanted.salted(varied, number), &mut drop)?;
         Ok((wanted.failure_in(&ending).is_some(), cost(&ending)))
     }
 }

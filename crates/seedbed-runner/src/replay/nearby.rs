@@ -5,9 +5,10 @@
 //!
 //! 1. the schedule itself, going on past any other failure;
 //! 2. the schedule with its decisions passed to similar datagrams, and with its steps moved a little;
-//! 3. new schedules among the same nodes, from the run's own strategy, so that they have only faults that its test makes;
-//! 4. the same under other seeds;
-//! 5. the run's seed, with all its nodes.
+//! 3. the schedule with other outcomes and moments of its crashes, if one of them keeps a write;
+//! 4. new schedules among the same nodes, from the run's own strategy, so that they have only faults that its test makes;
+//! 5. the same under other seeds;
+//! 6. the run's seed, with all its nodes.
 //!
 //! Only a failure of the same group counts. The budget is counted in events, so the result is the same on every machine.
 //! An attempt that hangs or dies ends the search with [`Error::Unfinished`].
@@ -17,10 +18,12 @@ use seedbed_format::log::Filter;
 use seedbed_format::protocol::Version;
 use seedbed_format::schedule::Decision;
 use seedbed_format::{
-    Attempt, Choices, Conclusion, Ending, Extent, Failure, Schedule, Strategy, Until, VirtualTime, Workload,
+    Attempt, Choices, Conclusion, Ending, Extent, Failure, Schedule, Strategy, Until, Varied, VirtualTime,
+    Workload,
 };
 
 use super::Staleness;
+use super::luck::Tries;
 use super::wanted::Wanted;
 use crate::confirm::replay_of;
 use crate::later_failures::extent_of;
@@ -66,6 +69,9 @@ impl Runner {
         if found.is_some() || reach == Reach::Moved {
             return Ok(found);
         }
+        if let found @ Some(_) = self.other_crash(wanted)? {
+            return Ok(found);
+        }
         let budget = if reach == Reach::Full { SEARCH_EVENTS } else { BRIEF_SEARCH_EVENTS };
         if wanted.run.strategy == Strategy::Exhaustive {
             return self.search_again(wanted, budget);
@@ -82,6 +88,24 @@ impl Runner {
             found = self.first_failing(wanted, [wanted.whole_run()], 0)?;
         }
         Ok(found)
+    }
+
+    /// A replay that has the wanted failure because its crashes keep other writes.
+    fn other_crash(&mut self, wanted: &Wanted<'_>) -> Result<Option<Attempt>, Error> {
+        if !wanted.keeps_writes() || !self.knows_salts(wanted)? {
+            return Ok(None);
+        }
+        let (tries, mut made, mut spent) = (Tries::of_crashes(wanted.artifact), 0, 0);
+        while tries.go_on(made, spent) {
+            made += 1;
+            let attempt = wanted.salted(Varied::Crashes, made);
+            let ending = self.try_near(&attempt)?;
+            spent += cost(&ending);
+            if let found @ Some(_) = self.replay_if_wanted(wanted, &attempt, ending) {
+                return Ok(found);
+            }
+        }
+        Ok(None)
     }
 
     /// What keeps the stored schedule from getting as far as its failure, which it no longer has.

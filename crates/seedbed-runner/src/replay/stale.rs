@@ -7,10 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
-use seedbed_format::log::{Datagram, Entry, Filter, What};
-use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::{Artifact, Attempt, Ending, EventId, Kind, Label, Schedule, Which};
+use seedbed_format::log::{Entry, Filter, What};
+use seedbed_format::schedule::Decision;
+use seedbed_format::{Artifact, Attempt, Choices, Ending, Kind, Schedule, Which};
 
+use super::luck::SALTED_RULES;
+use crate::census::Census;
 use crate::{Error, Runner};
 
 /// Why a trial in which the stored failure did not happen shows no fix. It displays as a clause about the schedule.
@@ -33,7 +35,7 @@ pub enum Staleness {
     /// A decision found a datagram with the same label, which may be another one.
     #[error("a decision may now concern another datagram, since its link has new ones with the same label")]
     OtherPlace,
-    /// A choice now takes another option, or a crash keeps other writes.
+    /// A choice now takes another option.
     #[error("a decision that chose `{was}` now chooses `{is}`")]
     OtherChoice {
         /// What was chosen in the failure.
@@ -41,6 +43,9 @@ pub enum Staleness {
         /// What is chosen now.
         is: String,
     },
+    /// A crash keeps other writes, and nothing else is amiss.
+    #[error("a crash no longer finds the writes that it kept")]
+    OtherWrites,
     /// This check fails, and putting back what the schedule leaves out also keeps its faults from their events.
     #[error("`{0}` fails under it, which may be due to the nodes and steps that it leaves out")]
     LeftOut(String),
@@ -53,12 +58,37 @@ pub enum Staleness {
     /// The search found the failure, and its replay passed.
     #[error("a schedule near it failed, but not when it was repeated")]
     Unrepeated,
-    /// It passes only with the random values that the nodes now happen to draw.
-    #[error("it still fails when the nodes draw other random values")]
+    /// It passes only with the random values that the nodes and the scenario now happen to draw.
+    #[error("it still fails when the nodes or the scenario draw other random values")]
     OtherValues,
     /// It needs random values so rare that a pass says nothing.
     #[error("its failure needs rare random values, which changed code may not draw")]
     RareValues,
+}
+
+impl Staleness {
+    /// What to do about a kept regression that is stale for this reason.
+    pub fn advice(&self) -> &'static str {
+        match self {
+            Self::RareValues | Self::OtherWrites => {
+                "A fresh failure would be no better. Write a scenario that brings the case about by itself, and delete the file."
+            }
+            Self::OtherValues => {
+                "Its bug seems to be there still. Run the scenario over many seeds to find it again."
+            }
+            _ => {
+                "Undo its fix for a moment and keep a fresh failure in its place, or delete the file. If the fix makes \
+                 every fresh one stale, write a scenario that brings the case about by itself."
+            }
+        }
+    }
+
+    /// Whether the search near the schedule settles it, by trying the other outcomes of the crashes.
+    pub(super) fn is_left_to_search(&self, artifact: &Artifact, ending: &Ending) -> bool {
+        *self == Self::OtherWrites
+            && ending.rules >= SALTED_RULES
+            && !artifact.crash_luck.is_some_and(|luck| luck.is_too_rare())
+    }
 }
 
 impl Runner {
@@ -76,33 +106,51 @@ impl Runner {
         if has_other_rules && (schedule.is_none() || ending.rules.min(artifact.shrunk.rules) == 0) {
             return Ok(Some(Staleness::OtherRules));
         }
-        if ending.unmatched > 0 {
+        if ending.unmatched > 0 && !self.misses_only_writes(adapted)? {
             return Ok(Some(Staleness::Unmatched(ending.unmatched)));
         }
-        let Some(schedule) = schedule else { return Ok(None) };
-        let old = artifact.events();
-        let new = self.entries_to_compare(adapted, &old)?;
+        let missed_writes = (ending.unmatched > 0).then_some(Staleness::OtherWrites);
+        if schedule.is_none() {
+            return Ok(missed_writes);
+        }
+        let (old, stored) = (artifact.events(), Census::stored_in(artifact));
+        let mut census = stored.counterpart();
+        let new = self.entries_to_compare(adapted, &old, &mut census)?;
         if has_other_rules && !agree_until_a_node_differs(&old, &new) {
             return Ok(Some(Staleness::OtherRules));
         }
-        Ok(other_choice(&old, &new).or_else(|| other_datagram(schedule, artifact, &old, &new)))
+        let other_writes = keeps_other_writes(&old, &new).then_some(Staleness::OtherWrites);
+        Ok(census.difference_from(&stored).or(missed_writes).or(other_writes))
     }
 
-    /// The entries of the attempt's log that have the place or the id of a stored one, and the sends during the stored ones.
-    fn entries_to_compare(&mut self, attempt: &Attempt, old: &[Entry]) -> Result<Vec<Entry>, Error> {
+    /// Whether every decision of the attempt takes effect, apart from those that keep writes.
+    fn misses_only_writes(&mut self, attempt: &Attempt) -> Result<bool, Error> {
+        let keeps = |decision: &Decision| matches!(decision, Decision::Kept { .. });
+        let Some(listed) = attempt.choices.schedule().filter(|it| it.decisions.stream().any(|it| keeps(&it)))
+        else {
+            return Ok(false);
+        };
+        let log = Some(Filter { indices: 0..0, ..Filter::default() });
+        let applied = self.attempt(&Attempt { log, ..attempt.clone() }, drop)?.schedule.unwrap_or_default();
+        let others = listed.decisions.stream().filter(|decision| !keeps(decision));
+        let decisions = others.chain(applied.decisions.stream().filter(keeps)).collect();
+        let choices = Choices::Recorded(Schedule { decisions, ..listed.clone() });
+        Ok(self.attempt(&Attempt { choices, ..attempt.clone() }, drop)?.unmatched == 0)
+    }
+
+    /// The entries of the attempt's log that have the place or the id of a stored one. The census gets them all.
+    fn entries_to_compare(
+        &mut self,
+        attempt: &Attempt,
+        old: &[Entry],
+        census: &mut Census,
+    ) -> Result<Vec<Entry>, Error> {
         let ids: BTreeSet<_> = old.iter().map(|entry| entry.id).collect();
         let places: BTreeSet<_> = old.iter().map(|entry| entry.index).collect();
-        let links: BTreeSet<_> =
-            old.iter().filter_map(send).map(|datagram| (datagram.from, datagram.to)).collect();
-        let end = old.last().map(|entry| entry.time);
         let mut kept = Vec::new();
         self.attempt(&Attempt { log: Some(Filter::default()), ..attempt.clone() }, |entry| {
-            let is_on_link =
-                send(&entry).is_some_and(|datagram| links.contains(&(datagram.from, datagram.to)));
-            if ids.contains(&entry.id)
-                || places.contains(&entry.index)
-                || (is_on_link && Some(entry.time) <= end)
-            {
+            census.push(&entry);
+            if ids.contains(&entry.id) || places.contains(&entry.index) {
                 kept.push(entry);
             }
         })?;
@@ -140,97 +188,12 @@ fn agree_until_a_node_differs(old: &[Entry], new: &[Entry]) -> bool {
         && (is_own_doing(&old[first]) || at(old[first].index).is_some_and(is_own_doing))
 }
 
-/// A choice of the scenario's, or a crash's choice of writes, that has another result.
-fn other_choice(old: &[Entry], new: &[Entry]) -> Option<Staleness> {
-    let chosen = |entry: &Entry| match &entry.what {
-        What::Choice(text) => Some((entry.id, text.clone())),
-        What::Kept { kept, .. } if entry.decided => Some((entry.id, kept.join(", "))),
+/// Whether the writes that a crash keeps have other names or lengths.
+fn keeps_other_writes(old: &[Entry], new: &[Entry]) -> bool {
+    let kept = |entry: &Entry| match &entry.what {
+        What::Kept { kept, .. } if entry.decided => Some((entry.id, kept.clone())),
         _ => None,
     };
-    let now: BTreeMap<_, _> = new.iter().filter_map(chosen).collect();
-    old.iter().filter_map(chosen).find_map(|(id, was)| {
-        let is = now.get(&id).filter(|&is| *is != was)?.clone();
-        Some(Staleness::OtherChoice { was, is })
-    })
-}
-
-/// A datagram that `schedule` names, and that may not be the one that it named in the failure.
-fn other_datagram(
-    schedule: &Schedule,
-    artifact: &Artifact,
-    old: &[Entry],
-    new: &[Entry],
-) -> Option<Staleness> {
-    let mut named: BTreeSet<_> = schedule.decisions.iter().flat_map(named_events).collect();
-    // A release is ordered by the places of the datagrams that are held, even where it leaves their order alone.
-    if old.iter().any(|entry| matches!(entry.what, What::Order(_) | What::Choice(_))) {
-        named.extend(old.iter().filter(|entry| matches!(entry.what, What::Hold(_))).map(|entry| entry.id));
-    }
-    let now: BTreeMap<_, _> =
-        new.iter().filter_map(|entry| Some((entry.id, entry.what.datagram()?))).collect();
-    let changed = old.iter().filter(|entry| named.contains(&entry.id)).find_map(|entry| {
-        let (was, is) = (entry.what.datagram()?, now.get(&entry.id)?);
-        (!is_alike(was, is)).then_some(Staleness::OtherDatagram { was: was.label.kind, is: is.label.kind })
-    });
-    let last = &artifact.last_events;
-    let may_have_moved = |entry: &Entry| may_have_moved(entry, last, new).unwrap_or(false);
-    changed.or_else(|| {
-        last.iter()
-            .filter(|entry| named.contains(&entry.id))
-            .any(may_have_moved)
-            .then_some(Staleness::OtherPlace)
-    })
-}
-
-/// Whether another datagram with the same label may have taken the id of this send. `old` is a log's unbroken end.
-fn may_have_moved(entry: &Entry, old: &[Entry], new: &[Entry]) -> Option<bool> {
-    let was = send(entry)?;
-    let is = new.iter().filter(|other| other.id == entry.id).find_map(send)?;
-    let start = old.first()?;
-    let alike = |log: &[Entry]| -> Vec<(Option<EventId>, u32)> {
-        let sends = log
-            .iter()
-            .filter(|other| other.time >= start.time)
-            .filter_map(|other| Some((other.cause, send(other)?)));
-        sends.filter(|(_, other)| is_alike(was, other)).map(|(cause, other)| (cause, other.length)).collect()
-    };
-    let (before, after) = (alike(old), alike(new));
-    let in_turn =
-        |sends: &[(Option<EventId>, u32)]| sends.iter().filter(|(cause, _)| *cause == entry.cause).count();
-    let is_turn_whole = start.index == 0 || start.time < entry.time;
-    // Without a label, the length is all that tells datagrams apart. It also changes with the format, but then alone.
-    let is_another = was.label == Label::NONE
-        && was.length != is.length
-        && (after.len() > before.len() || after.iter().any(|&(_, length)| length == was.length));
-    Some(is_another || (is_turn_whole && in_turn(&after) > in_turn(&before)))
-}
-
-fn send(entry: &Entry) -> Option<&Datagram> {
-    match &entry.what {
-        What::Send(datagram, _) => Some(datagram),
-        _ => None,
-    }
-}
-
-/// The events that a decision acts on, and the one that it waits for.
-fn named_events(decision: &Decision) -> Vec<EventId> {
-    match decision {
-        Decision::Datagram {
-            id,
-            fate: Fate::Arrive(Arrival::Behind { event, .. }) | Fate::Duplicate(Arrival::Behind { event, .. }),
-            ..
-        } => [*id].into_iter().chain(*event).collect(),
-        Decision::Datagram { id: event, .. }
-        | Decision::Step(Step { when: Trigger::After { event, .. }, .. })
-        | Decision::Stall { event, .. }
-        | Decision::First(event) => vec![*event],
-        Decision::Order { oldest, first } => [*oldest].into_iter().chain(first.iter().copied()).collect(),
-        _ => Vec::new(),
-    }
-}
-
-/// Whether two datagrams have the same place in the conversation. Their contents and times may differ.
-fn is_alike(one: &Datagram, other: &Datagram) -> bool {
-    (one.from, one.to, one.label.kind, one.label.part)
-        == (other.from, other.to, other.label.kind, other.label.part)
+    let now: BTreeMap<_, _> = new.iter().filter_map(kept).collect();
+    old.iter().filter_map(kept).any(|(id, was)| now.get(&id).is_some_and(|is| *is != was))
 }

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use seedbed_format::log::{Entry, What};
-use seedbed_format::schedule::{Decision, Step, Trigger};
+use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{
-    Artifact, Attempt, Choices, Ending, Failure, Reproduction, Run, Schedule, Sending, Sketch, Strategy,
-    Until, VirtualTime,
+    Artifact, Attempt, Choices, Ending, Failure, Horizon, Reproduction, Run, Schedule, Sending, Sketch,
+    Strategy, Until, Varied, VirtualTime,
 };
 
 /// How much later than the stored failure an attempt may fail.
@@ -67,6 +67,37 @@ impl<'a> Wanted<'a> {
     /// The schedule as it is.
     pub fn itself(&self) -> Attempt {
         self.attempt(Choices::Recorded(self.schedule.clone()))
+    }
+
+    /// Whether one of the schedule's crashes keeps an unsynced write.
+    pub fn keeps_writes(&self) -> bool {
+        self.schedule.decisions.iter().any(|decision| matches!(decision, Decision::Kept { .. }))
+    }
+
+    /// The schedule with other random values. Tries are numbered from 1.
+    pub fn salted(&self, varied: Varied, number: u32) -> Attempt {
+        let mut schedule = self.schedule.clone();
+        let mut horizon = self.stored.horizon;
+        match varied {
+            // With other values the scenario may declare other nodes and steps, and rely on those.
+            Varied::Scenario if self.has_declared_workload() => {
+                (schedule.absent, horizon) = (Vec::new(), Some(Horizon::default()));
+            }
+            // Changed code may write a little later. A restart that the scenario declares keeps its time in any case.
+            Varied::Crashes if number.is_multiple_of(2) && self.run.strategy != Strategy::Exhaustive => {
+                let rng = &mut Rng::with_seed(number.into());
+                for decision in schedule.decisions.iter_mut() {
+                    if let Decision::Step(Step { when, action: Action::Restart { .. }, .. }) = decision {
+                        match when {
+                            Trigger::At(at) | Trigger::InPlaceOf { at, .. } => *at = *at + span(rng),
+                            Trigger::After { delay, .. } => *delay += span(rng),
+                        }
+                    }
+                }
+            }
+            _ => {}
+        }
+        Attempt { random_salt: varied.salt(number), horizon, ..self.attempt(Choices::Recorded(schedule)) }
     }
 
     /// Whether the scenario's checks may rely on its nodes and steps. Correct code might fail if those were changed.

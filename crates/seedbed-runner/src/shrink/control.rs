@@ -19,7 +19,7 @@ use seedbed_format::{Failure, VirtualTime, Workload};
 const OVERDUE: [&str; 4] =
     ["the deadline passed", "it had no witness", "its window never opened", "a gate caught nothing"];
 /// The checks that a correct node passes whichever other nodes are present. It may well panic for want of a quorum.
-const UNCONDITIONAL: [&str; 2] = [Failure::NO_ESCAPE, Failure::NO_DEADLOCK];
+pub(super) const UNCONDITIONAL: [&str; 2] = [Failure::NO_ESCAPE, Failure::NO_DEADLOCK];
 /// A control may go on for this many times [`SLACK`] after the failure, in successive tries. The last is 85 minutes.
 const CONTROL_LENGTHS: [u32; 4] = [1, 8, 64, 512];
 

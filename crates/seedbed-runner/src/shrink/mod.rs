@@ -166,7 +166,8 @@ fn as_allowed<E>(
             let small = every_pass(trials, original.clone(), suspects, separation, rng)?;
             let lacks_nodes = small.case.schedule.absent != original.schedule.absent;
             if lacks_nodes
-                && trials.apart(1, |trials| silence::fails_with_faults(trials, &small.case, standard))?
+                && (silence::fails_from_losses(trials, &small.case, standard)?
+                    || trials.apart(1, |trials| silence::fails_with_faults(trials, &small.case, standard))?)
             {
                 trials.budget = whole_budget;
                 with_every_node(trials, small.case, original)?.into()

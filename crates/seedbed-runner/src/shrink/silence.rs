@@ -4,8 +4,10 @@
 
 use super::case::Case;
 use super::constraints::{Standard, is_prompt};
+use super::control::UNCONDITIONAL;
 use super::draft::Draft;
 use super::trials::Trials;
+use seedbed_format::schedule::{Decision, Fate};
 use seedbed_format::{Conclusion, Schedule, VirtualTime};
 use std::time::Duration;
 
@@ -57,6 +59,31 @@ pub(super) fn fails_with_faults<E>(
         }
     }
     Ok(false)
+}
+
+/// Whether the check fails although every fault of the case only takes something away, as a restart or a loss does.
+///
+/// A missing node is one more such fault, so correct code may fail too. No silence shows that if the check is made when
+/// a datagram comes from a node that stays.
+pub(super) fn fails_from_losses<E>(
+    trials: &mut Trials<'_, E>,
+    case: &Case,
+    Standard { give_up_at, .. }: Standard,
+) -> Result<bool, E> {
+    if UNCONDITIONAL.contains(&case.failure.check.as_str()) {
+        return Ok(false);
+    }
+    let as_loss = |decision| match decision {
+        Decision::Datagram { fate: Fate::Duplicate(_) | Fate::Forge(..), .. } => None,
+        Decision::Datagram { id, from, to, .. } => {
+            Some(Decision::Datagram { id, from, to, fate: Fate::Drop })
+        }
+        Decision::Stall { .. } => None,
+        other => Some(other),
+    };
+    let decisions = case.schedule.decisions.stream().filter_map(as_loss).collect();
+    let silence = Silence { case, schedule: Schedule { decisions, ..case.schedule.clone() }, give_up_at };
+    Ok(silence.effect(trials, VirtualTime::NEVER)? == Effect::Fails)
 }
 
 struct Silence<'a> {

@@ -106,7 +106,7 @@ impl<'a, E> Trials<'a, E> {
     /// The case that `schedule` gives with no declared step but those that it lists. Correct code may fail it too.
     pub fn replay_as_listed(&mut self, parent: &Case, schedule: Schedule) -> Result<Option<Case>, E> {
         let attempt = self.attempt_of(Choices::Recorded(schedule), parent.time + SLACK);
-        let attempt = Attempt { horizon: parent.horizon, until: parent.until(), ..attempt };
+        let attempt = Attempt { horizon: None, until: parent.until(), ..attempt };
         Ok(self.spend(&attempt)?.and_then(Case::of).filter(|case| parent.has_same_bug(case)))
     }
 

@@ -6,8 +6,9 @@ use std::env;
 use std::path::{Path, PathBuf};
 
 use seedbed_format::{KnownFailures, Trace};
-use seedbed_runner::{Error, Package, Regressions, Runner};
+use seedbed_runner::{Error, Options, Package, Regressions, Runner};
 
+use super::regressions::build_with_own_features;
 use super::siblings::has_no_scenario;
 use super::warn;
 
@@ -61,7 +62,7 @@ impl Kept {
         let name = &trace.run.scenario;
         if runner.scenario(name).is_ok() {
             self.regressions.push((file, trace));
-        } else {
+        } else if !has_scenario_with_own_features(runner, &trace) {
             let why = format!(
                 "there is no scenario `{name}`. If it was renamed, add `name = \"{name}\"` to its attribute; if it \
                  is now in another test target, move the file to that target's directory"
@@ -120,6 +121,13 @@ impl Kept {
     fn complain(&mut self, file: &Path, why: &str) {
         self.untried.push(untried(file, why));
     }
+}
+
+/// Whether the failure's scenario exists with its own features. It is then left to the tests that have them.
+fn has_scenario_with_own_features(runner: &Runner, trace: &Trace) -> bool {
+    let own = runner.scenarios().first().and_then(|any| build_with_own_features(trace, &any.origin));
+    let runner = own.and_then(|own| Runner::start(&own, Options::default()).ok());
+    runner.is_some_and(|runner| runner.scenario(&trace.run.scenario).is_ok())
 }
 
 /// Where the package is. Cargo and nextest say so. An executable that is started by itself looks where it was compiled,

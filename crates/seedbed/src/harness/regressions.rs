@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use seedbed_format::protocol::BuildOrigin;
 use seedbed_format::schedule::{Decision, Point};
 use seedbed_format::{Artifact, FailureSummary, Recipe, Trace, Which};
-use seedbed_runner::{Adapted, Build, Error, Options, Runner, Staleness, Target};
+use seedbed_runner::{Adapted, Build, Error, Options, Runner, Staleness, Target, recipe_of_this_test};
 
 use super::environment::Environment;
 use super::kept::{self, Kept};
@@ -53,8 +54,19 @@ impl Test {
 impl Regression<'_> {
     /// Why it turns its test red, if it does.
     fn find_fault(&self) -> Result<Option<Red>, Error> {
-        let build = self.build()?;
-        let mut runner = Runner::start(&build, Options::from_environment())?;
+        let found = self.find_fault_in(&self.build()?);
+        // Other features can give the nodes another conversation, in which the schedule never meant anything.
+        if let Err(Error::Undecided(_) | Error::Input(_)) = found
+            && let Some(own) =
+                build_with_own_features(self.trace, &self.environment.origins[self.test.scenario])
+        {
+            return self.find_fault_in(&own);
+        }
+        found
+    }
+
+    fn find_fault_in(&self, build: &Build) -> Result<Option<Red>, Error> {
+        let mut runner = Runner::start(build, Options::from_environment())?;
         let (again, place) = match runner.adapt(self.trace, Which::Shrunk, &BTreeMap::new())? {
             Adapted::Pass(_) => return Ok(None),
             Adapted::Stale(_, why) => return Err(Error::Undecided(why)),
@@ -69,7 +81,7 @@ impl Regression<'_> {
             Some(failed) if is_own(&again) => {
                 // Its schedule is not shrunk, so the kept one says better which fault it needs.
                 if !self.excuses(self.artifact) && !self.excuses(failed) {
-                    return Ok(Some(self.red(&build, &again, &format!("{place} is back"))));
+                    return Ok(Some(self.red(build, &again, &format!("{place} is back"))));
                 }
                 match runner.failures_under(self.trace, true) {
                     // The regression has just found its bug, so it is not stale.
@@ -81,7 +93,7 @@ impl Regression<'_> {
             _ => vec![*again],
         };
         let new = others.iter().find(|other| !other.artifact().is_some_and(|failed| self.excuses(failed)));
-        Ok(new.map(|other| self.red(&build, other, " fails in another way")))
+        Ok(new.map(|other| self.red(build, other, " fails in another way")))
     }
 
     /// This executable, unless the schedule preempts a thread between basic blocks. Only seedbed's own builds have those points.
@@ -122,9 +134,18 @@ impl Regression<'_> {
 
     fn stale(&self, why: &Staleness) -> Red {
         Red(format!(
-            "error: the kept regression {} is stale: {why}. It cannot show that its bug is gone. Undo its fix for a \
-             moment and keep a fresh failure in its place, or delete the file.",
-            self.file.display()
+            "error: the kept regression {} is stale: {why}. It cannot show that its bug is gone. {}",
+            self.file.display(),
+            why.advice()
         ))
     }
+}
+
+/// The present code with the features of the failure's build, if those are others than this executable's and compile.
+pub(super) fn build_with_own_features(trace: &Trace, origin: &BuildOrigin) -> Option<Build> {
+    // At a workspace's root, cargo chooses packages without a flag.
+    let choices = |recipe: &Recipe| (recipe.features.clone(), recipe.packages.clone().unwrap_or_default());
+    let ours = choices(&recipe_of_this_test().unwrap_or_default());
+    let own = trace.recipe.as_ref().filter(|own| choices(own) != ours)?;
+    Target::from(origin.clone()).compile_as(own).ok()
 }

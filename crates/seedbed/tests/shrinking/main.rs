@@ -3,6 +3,7 @@
 mod groups;
 mod keeper;
 mod node;
+mod quorum;
 mod replicas;
 mod scenario;
 

@@ -37,6 +37,10 @@ impl Scheduler {
         timeline: &mut Timeline,
     ) -> DiskUpdate {
         let survivors = match &self.replay {
+            Some(replay) if replay.crash_salt != 0 => Survivors::draw(
+                unsynced,
+                &mut Dice::new(crash.0, "kept writes").fork(replay.crash_salt.into()),
+            ),
             Some(replay) => Survivors::listed(unsynced, |write| Some(replay.kept.get(&write.id)?.length)),
             None => Survivors::draw(unsynced, &mut Dice::new(crash.0, "kept writes")),
         };

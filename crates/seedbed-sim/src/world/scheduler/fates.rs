@@ -80,7 +80,11 @@ impl Scheduler {
         timeline: &mut Timeline,
     ) -> bool {
         let (latencies, spared) = (network.latencies(slot), network.spared(slot));
-        let Some(longest) = self.allowance.flight_limit(fate, latencies.end, spared) else { return false };
+        // The shrinker may ask what a loss would do, even where the scenario allows none.
+        let asked = (fate == Fate::Drop && self.is_control()).then_some(Duration::ZERO);
+        let Some(longest) = asked.or(self.allowance.flight_limit(fate, latencies.end, spared)) else {
+            return false;
+        };
         let flight = network.flight(slot);
         let (id, from) = (flight.id, flight.datagram.from);
         let to = flight.receiver.expect("a strategy is asked only about datagrams that have a receiver");

@@ -5,7 +5,7 @@ use super::{Scheduler, StepSource};
 use crate::world::timeline::Timeline;
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::schedule::{Decision, KeptWrite, Stall, Step, Trigger};
-use seedbed_format::{Attempt, Control, EventId, Horizon, NodeId, Schedule, VirtualTime};
+use seedbed_format::{Attempt, Control, EventId, Horizon, NodeId, Schedule, Varied, VirtualTime};
 use std::time::Duration;
 
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub(super) struct Replay {
     pub(super) declared: FxHashSet<EventId>,
     /// The writes that survive a crash.
     pub(super) kept: FxHashMap<EventId, ListedWrite>,
+    /// Unless it is 0, each crash draws its writes with this, and `kept` is not used.
+    pub(super) crash_salt: u32,
     /// The restarts that end only the process.
     pub(super) killed: FxHashSet<EventId>,
     /// For each release of a gate, named by its oldest datagram, the datagrams that arrive first.
@@ -65,8 +67,9 @@ impl Scheduler {
         // A schedule may set latencies although no fault is allowed.
         self.is_strategy_active = true;
         let Attempt { horizon, control, .. } = *attempt;
+        let crash_salt = Varied::Crashes.salt_in(attempt);
         let mut replay =
-            Replay { decisions: schedule.decisions.len(), horizon, control, ..Replay::default() };
+            Replay { decisions: schedule.decisions.len(), horizon, control, crash_salt, ..Replay::default() };
         for decision in schedule.decisions.stream() {
             match decision {
                 Decision::Datagram { .. } => {}
@@ -112,6 +115,10 @@ impl Scheduler {
     pub fn unmatched(&self) -> usize {
         let Some(replay) = &self.replay else { return 0 };
         replay.decisions.saturating_sub(self.applied.len() - self.applied.unlisted) + self.held.unreleased
+    }
+
+    pub(super) fn is_control(&self) -> bool {
+        self.replay.as_ref().is_some_and(|replay| replay.control.is_some())
     }
 
     /// Whether this is a [`Control`] run that has reached the time from which it loses every datagram.

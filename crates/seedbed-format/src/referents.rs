@@ -1,0 +1,43 @@
+//! What the ids of a failure's log stood for, so that a replay on changed code can tell whether they still do.
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::compact;
+use crate::{EventId, Kind, NodeId};
+
+/// The datagrams and choices that a schedule relies on, however long before its failure they came.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Referents {
+    /// The datagrams that its decisions name, and those whose release it orders.
+    #[serde(with = "compact")]
+    pub datagrams: Vec<(EventId, NamedDatagram)>,
+    /// The start of what each choice took.
+    #[serde(with = "compact")]
+    pub choices: Vec<(EventId, String)>,
+}
+
+/// A datagram, as far as it can be recognised in the log of other code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NamedDatagram {
+    /// Its link and label.
+    pub place: Place,
+    /// The payload's length.
+    pub length: u32,
+    /// How many datagrams with that place its turn sent.
+    pub alike_in_turn: u32,
+    /// If it has no label, how many with that place were sent before the failure.
+    pub alike_in_run: u64,
+}
+
+/// A datagram's place in the conversation. The contents and times of those that share one may differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// Its sender.
+    pub from: NodeId,
+    /// Its receiver.
+    pub to: Option<NodeId>,
+    /// Its label's kind.
+    pub kind: Kind,
+    /// Its label's part.
+    pub part: u8,
+}

@@ -146,7 +146,7 @@ impl Runner {
     }
 
     /// Executes attempts until one has the wanted failure or they have used `budget` events. Returns its replay.
-    fn first_failing(
+    pub(super) fn first_failing(
         &mut self,
         wanted: &Wanted<'_>,
         attempts: impl IntoIterator<Item = Attempt>,

@@ -1,20 +1,32 @@
 # K13. Three kinds of correct code failed
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the project's own journal and manual.
 
 **How it showed.** A loop around `yield_now` failed after 175 ms. A second boot's `getopt` missed its options. A shared function that reads
 a lazy table was `diverged`.
 
-**Cause.** A runtime that only yields is taken for a livelock. `getopt`'s state was common to all nodes. The table is made inside the node
-only where the call was skipped.
+**Cause.** A runtime that only yields was taken for a livelock. `getopt`'s state was common to all nodes. The table was made inside the
+node, at the price of its addresses and map keys, only where the call had been skipped.
 
-**Fix.** `getopt` is fixed. The other two are open.
+**Fix.** `getopt`'s state is each boot's own.
 
-A loop that watches the clock cannot be told from an endless one by its calls, since the runtime reads the clock at each poll too. Giving it
-longer would let an endless loop pass a short scenario. A fix to try is to judge it at the run's end.
+A loop that watches the clock cannot be told from an endless one by its calls, since the runtime reads the clock at each poll too. Only
+giving it longer would let an endless loop pass a short scenario. So at the old limit the node now reports that it is spinning, its time
+goes faster, and the run does not end until the loop has ended or has lasted the 10 s that any busy loop gets. My first form passed the
+canary `livelock`, whose scenario restarts the node in the middle of its loop. A node that was stopped while it span therefore fails, unless
+it has also left such a loop by itself. That leaves one correct node failing, as before: one that is killed in its only long loop. An
+endless loop costs a fifth more calls to convict.
 
-Running each boot's first call for real would mend a table that is always read, but not one that is read for some inputs.
+A hook now notes which statics a real call changes from their first values, if that call also kept memory, made a map or drew entropy. A
+boot is spared a call only once it has changed all of those too. I rejected two simpler designs. Running every boot's first call for real
+would end all sharing for a function that each boot calls once, and would miss a table that only some inputs read. Noting every changed
+static would do the same harm to any function that uses a hash, since those cache the processor's features. The cost is two comparisons of
+the statics for each real call, and one real call for each boot if the function has such a table or prints. One order is still `diverged`:
+every boot that has run the function had made the table itself beforehand, and a later boot has not. Seeing that would need a trap on each
+read.
 
-**Test.** `processes::every_boot_parses_its_options_afresh`.
+**Test.** `processes::every_boot_parses_its_options_afresh`, `busy_loops::*` and
+`sharing::neither_a_lazy_table_nor_garbage_for_an_unread_argument_makes_sharing_show` in the canaries. The last two were seen to fail
+without the fix. `sharing::a_function_runs_once_for_each_input…` now expects four calls in place of three, because its function prints.

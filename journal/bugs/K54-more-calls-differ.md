@@ -4,12 +4,23 @@ Status: open
 
 **Found by** a reading of the project's own journal and manual.
 
-**How it showed.** A pause interrupts no call. A store into a mapping never lacks space. A bad pointer fails the node, and is not `EFAULT`.
-Memory that an inline call maps was common to all nodes, and threads share the thread-locals of shared libraries.
+**How it showed.** A pause interrupts no call. A store into a mapping never lacked space. A bad pointer failed the node, and was not
+`EFAULT`. Memory that an inline call maps was common to all nodes, and threads share the thread-locals of shared libraries.
 
-**Cause.** The manual admits each.
+**Cause.** The manual admitted each.
 
-**Fix.** Inline mappings are now the node's own ([H21](H21-huge-requests.md)). The others are open. The faults that
-[H16](H16-synced-bytes-lost.md) uses could also refuse a store on a full disk.
+**Fix.** Three are fixed.
 
-**Test.** `tests/open-bugs`, for the store and the pointer.
+- Inline mappings are the node's own ([H21](H21-huge-requests.md)).
+- The kernel copies a node's memory in a [probe](K29-unused-argument.md), and an invalid access is `EFAULT`. Leaving the handler by a jump
+  loses the node's rounding mode, which is put back from the signal's context.
+- While a disk is full, its writable mappings are read-only, and each fault asks whether the page has space. If not, the node ends by
+  `SIGBUS` where it may exit, and fails otherwise. Noticing the store later, when mappings are compared with their files, would have been
+  simpler. But the node could by then have written a commit mark for data that never went in, and would be blamed for a state that Linux
+  never makes. The cost is an `mprotect` for each mapping and call, only on a full disk.
+
+Two are open. A pause that interrupts calls would be another kind of fault, beside the pause of a virtual machine that is modelled truly,
+and would change what every stored pause means. The thread-locals of shared libraries were not attempted.
+
+**Test.** `on_linux::*` with the program `invalid-buffers`, and `full_disks::*`, in the canaries. Both failed without the fix. What is open
+has no case yet.

@@ -15,11 +15,14 @@ const FREE_CALLS: u32 = 10_000;
 const CALLS_PER_PAUSE: u32 = 100;
 const PAUSE_MIN: Duration = Duration::from_micros(1);
 const PAUSE_MAX: Duration = Duration::from_micros(200);
-/// A node that makes this many calls without going idle is taken to be in an endless loop.
+/// A node that makes this many calls without going idle is *spinning*, and the run cannot end before its loop does.
 const CALLS_MAX: u32 = 5_000_000;
+const PAUSE_WHILE_SPINNING: Duration = Duration::from_millis(1);
+/// A loop that has lasted this long is taken to be endless.
+const LOOP_MAX: Duration = Duration::from_secs(10);
 /// If this many of the calls between two pauses are polls, the node is a runtime whose tasks do little but yield.
 const POLLS_OF_A_RUNTIME: u32 = 15;
-/// Such a node is given time more slowly, so that even a short scenario catches an endless loop: within 175 ms.
+/// Such a node is given time more slowly, so that even a short scenario finds it spinning: within 175 ms.
 const POLL_TIME: Duration = Duration::from_nanos(175);
 const POLLS_MAX: u32 = 1_000_000;
 
@@ -34,13 +37,24 @@ pub(crate) struct Busy {
     paused: Vec<ThreadId>,
     /// The length of all pauses since the boot, which is what the processor's clocks show.
     pub spent: Duration,
+    spent_when_idle: Duration,
 }
 
 impl Busy {
     pub fn begin_turn(&mut self) {
         if self.paused.is_empty() {
             (self.calls, self.polls, self.polls_at_pause) = (0, 0, 0);
+            self.spent_when_idle = self.spent;
         }
+    }
+
+    fn has_made_too_many_calls(&self) -> bool {
+        self.calls >= CALLS_MAX || self.polls >= POLLS_MAX
+    }
+
+    /// Whether the node ends its turn in a loop that may be endless.
+    pub fn is_spinning(&self) -> bool {
+        !self.paused.is_empty() && self.has_made_too_many_calls()
     }
 }
 
@@ -75,7 +89,7 @@ impl Kernel {
             busy.calls = 0;
             return Ok(());
         }
-        if busy.calls >= CALLS_MAX || busy.polls >= POLLS_MAX {
+        if busy.spent - busy.spent_when_idle >= LOOP_MAX {
             return Err(refuse(
                 "kept its runtime busy without ever waiting",
                 format!("{} system calls", busy.calls),
@@ -85,6 +99,7 @@ impl Kernel {
             return Ok(());
         }
         let pause = match busy.polls - std::mem::replace(&mut busy.polls_at_pause, busy.polls) {
+            _ if busy.has_made_too_many_calls() => PAUSE_WHILE_SPINNING,
             polls @ POLLS_OF_A_RUNTIME.. => POLL_TIME * polls.min(CALLS_PER_PAUSE),
             _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.calls - FREE_CALLS) / CALLS_PER_PAUSE)),
         };

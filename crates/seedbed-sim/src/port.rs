@@ -67,6 +67,10 @@ pub trait Port: Driver {
     /// Replaces a named value, which is durable at once. The name must never have been written in the usual way.
     #[doc(hidden)]
     fn write_durably(&mut self, name: &str, value: &[u8]);
+
+    /// Reports that the turn ends in a busy loop that may be endless. The run goes on until that is known.
+    #[doc(hidden)]
+    fn report_spinning(&mut self);
 }
 
 /// What a node must know about a turn besides its input.
@@ -163,6 +167,10 @@ impl Port for TurnPort<'_> {
 
     fn write_durably(&mut self, name: &str, value: &[u8]) {
         self.disk.write_durably(name, value);
+    }
+
+    fn report_spinning(&mut self) {
+        self.effects.is_spinning = true;
     }
 }
 

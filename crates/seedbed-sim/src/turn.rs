@@ -98,6 +98,8 @@ pub(crate) struct Effects {
     pub bytes: Bytes,
     /// Whether the input was a datagram that nothing in the node receives.
     pub refused: bool,
+    /// Whether the turn ended in a busy loop that may be endless.
+    pub is_spinning: bool,
     pub points: PointCounts,
     /// When the oldest datagram arrived that the node has read in this turn, if that was at an earlier time.
     pub unread_since: Option<VirtualTime>,
@@ -112,7 +114,7 @@ impl Effects {
         self.list.clear();
         self.bytes.clear();
         (self.refused, self.points, self.failure) = (false, PointCounts::NONE, None);
-        self.unread_since = None;
+        (self.unread_since, self.is_spinning) = (None, false);
     }
 }
 

@@ -6,13 +6,13 @@ use std::sync::Mutex;
 use seedbed_format::Exit;
 
 use super::points::uninterrupted;
-use super::with_port;
+use super::{with_kernel, with_port};
 use crate::hosted::locals;
 use crate::seal::current::NODE;
-use crate::seal::executable;
 use crate::seal::fault::{abandon, refuse};
 use crate::seal::interpose::interpose;
 use crate::seal::outside::is_outside;
+use crate::seal::{executable, mapped_files};
 
 /// A function that must run at an exit, and the address that it is given.
 type Handler = (unsafe extern "C" fn(*mut c_void), usize);
@@ -57,6 +57,18 @@ interpose! {
         }
         0
     }
+}
+
+/// Ends the process as `SIGBUS` would, if its disk has no space for the store that it is about to make into a mapping.
+pub(crate) fn end_unless_store_fits(address: usize) {
+    if with_kernel(|kernel, seal| kernel.store_fits(address as u64, seal)) {
+        return;
+    }
+    mapped_files::take_stored_page();
+    if is_allowed() {
+        end_process(Exit::Signal(libc::SIGBUS as u8));
+    }
+    refuse("stored into a mapped file on a full disk", String::new)
 }
 
 /// Runs no more of the node. Unless the scenario lets it end, that is a failure. So is an exit from a panic hook.

@@ -3,6 +3,7 @@
 use seedbed_kernel::{Errno, Memory, MemoryChange};
 
 use crate::seal::mapped_files;
+use crate::seal::probe::probe;
 
 /// Nothing is ever mapped below this address. Programs pass a null pointer to learn whether a call exists.
 const MAPPED_MIN: u64 = 4096;
@@ -11,32 +12,31 @@ pub(super) struct OwnMemory(());
 
 impl OwnMemory {
     /// # Safety
-    /// It may be used only for one system call, whose pointers are valid or null.
+    /// It may be used only for one system call, whose pointers lead to the caller's memory or to none.
     pub(super) unsafe fn new() -> Self {
         Self(())
     }
 }
 
-/// The pointer for a copy of `length` bytes.
-fn pointer(at: u64, length: usize) -> Result<*mut u8, Errno> {
-    match length {
-        0 => Ok(std::ptr::dangling_mut()),
-        _ if at < MAPPED_MIN => Err(Errno::EFAULT),
-        _ => Ok(at as *mut u8),
-    }
+/// # Safety
+/// What is mapped at either address must be the caller's, and the two must not overlap.
+unsafe fn copy(from: *const u8, to: *mut u8, length: usize) -> Result<(), Errno> {
+    let may_be_mapped = from.addr().min(to.addr()) as u64 >= MAPPED_MIN;
+    // SAFETY: the caller's promise. A copy can be abandoned anywhere.
+    let is_copied =
+        length == 0 || may_be_mapped && unsafe { probe(|| from.copy_to_nonoverlapping(to, length)) };
+    if is_copied { Ok(()) } else { Err(Errno::EFAULT) }
 }
 
 impl Memory for OwnMemory {
     fn read(&self, at: u64, to: &mut [u8]) -> Result<(), Errno> {
         // SAFETY: the promise made to `new`. The kernel's buffers are apart from the node's.
-        unsafe { pointer(at, to.len())?.copy_to_nonoverlapping(to.as_mut_ptr(), to.len()) };
-        Ok(())
+        unsafe { copy(at as _, to.as_mut_ptr(), to.len()) }
     }
 
     fn write(&mut self, at: u64, from: &[u8]) -> Result<(), Errno> {
         // SAFETY: as for `read`.
-        unsafe { pointer(at, from.len())?.copy_from_nonoverlapping(from.as_ptr(), from.len()) };
-        Ok(())
+        unsafe { copy(from.as_ptr(), at as _, from.len()) }
     }
 
     fn change(&mut self, change: MemoryChange) -> Result<u64, Errno> {

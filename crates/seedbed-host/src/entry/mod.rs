@@ -115,7 +115,7 @@ pub(crate) fn with_port<R>(code: impl FnOnce(&mut Kernel, &mut dyn Port) -> R) -
 /// Answers a system call, and waits if it must. An error is its number, negated.
 ///
 /// # Safety
-/// The arguments must be what Linux requires, with every pointer valid or null.
+/// The arguments must be what Linux requires, and no pointer may lead to another's memory.
 #[inline]
 pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
     let is_clock_read = matches!(number, Sysno::clock_gettime | Sysno::gettimeofday | Sysno::time);

@@ -21,6 +21,10 @@ pub(super) fn advice(action: &str) -> Option<&'static str> {
             "Only a node with a `main` of its own has sockets, and only UDP reaches other nodes. Start this code as \
              `Tokio<T>`, or turn off the feature that needs the socket."
         }
+        "stored into a mapped file on a full disk" => {
+            "On Linux that ends the process with `SIGBUS`. Reserve the space first, with `fallocate`. If the node may end, \
+             call `sim.allow_exits` in the scenario."
+        }
         "kept its runtime busy without ever waiting" => "Make the loop sleep, or wait for an input.",
         _ if action.contains("not simulated") => {
             "Turn off the feature that needs this, or report it to seedbed with the name of the dependency."

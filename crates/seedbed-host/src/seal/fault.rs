@@ -123,6 +123,7 @@ fn seedbed_node_fails(fault: Box<Fault>) -> ! {
 pub(crate) fn abandon() -> ! {
     SEALED.set(true);
     IS_OUTSIDE.set(false);
+    super::probe::IS_PROBING.set(false);
     crate::sharing::recover();
     Interruptibility::take();
     // SAFETY: `activate` is waiting in `SIMULATOR`, and the thread that was running never runs again.

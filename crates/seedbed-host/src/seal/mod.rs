@@ -52,6 +52,7 @@ pub(crate) mod panic_sites;
 mod panics;
 pub(crate) mod patch;
 pub(crate) mod private;
+pub(crate) mod probe;
 pub(crate) mod processor;
 mod snapshot;
 mod sorting;

@@ -26,6 +26,11 @@ pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
     outside_on(Heap::SIMULATOR, code)
 }
 
+/// What code within [`outside`] can use up, and would have used up of the node's if it had run there.
+pub(crate) fn traces() -> impl PartialEq {
+    (Heap::current().map(Heap::live), ENTROPY.get(), map_keys::get())
+}
+
 /// [`outside`], with another heap.
 pub(super) fn outside_on<R>(heap: Heap, code: impl FnOnce() -> R) -> R {
     // This is generic, so it can be compiled in a package that has a point at every block.

@@ -167,6 +167,11 @@ impl FloatMode {
     /// The mode of a new process.
     const DEFAULT: Self = Self { mxcsr: 0x1f80, x87_control: 0x37f };
 
+    /// The mode of the code that a signal interrupted.
+    pub(super) fn of(saved: &libc::_libc_fpstate) -> Self {
+        Self { mxcsr: saved.mxcsr, x87_control: saved.cwd }
+    }
+
     /// The mode that is in force.
     pub(crate) fn current() -> Self {
         let current = Self::DEFAULT.install();

@@ -14,7 +14,7 @@ use std::ops::Range;
 use seedbed_sim::prefetch::prefetch;
 
 use super::executable::{Executable, LargeStatics};
-use super::heap::Heap;
+use super::heap::{Heap, Lent};
 use super::layout::{self, without};
 use super::snapshot::{Line, Snapshot, Words};
 use super::state::{self, seal_state};
@@ -84,6 +84,41 @@ pub(crate) fn is_private(address: usize) -> bool {
         .flatten()
         .chain([&layout::ALL, &layout::ALL_FILE_ROOMS])
         .any(|range| range.contains(&address))
+}
+
+/// A word of a static or thread-local, and the value with which every node boots.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Word(usize, u64);
+
+impl Word {
+    /// Whether it has that value for whoever is running.
+    pub(crate) fn is_pristine(self) -> bool {
+        // SAFETY: it is a watched word.
+        unsafe { (self.0 as *const u64).read_volatile() == self.1 }
+    }
+}
+
+/// Runs `code`, and gives the words that were pristine before it and are no longer.
+pub(crate) fn first_changed_by<R>(code: impl FnOnce() -> R) -> (R, Lent<Vec<Word>>) {
+    let changed_words = || {
+        let statics = &mut *STATICS.borrow_mut();
+        if statics.untracked.differs() {
+            statics.untracked.release_changed(&mut statics.tracked);
+        }
+        let words = statics.tracked.iter().flat_map(|line| line.words()).map(|(at, first)| Word(at, first));
+        Vec::from_iter(words.filter(|word| !word.is_pristine()))
+    };
+    let before = Lent::new(Heap::SIMULATOR.during(changed_words));
+    let result = code();
+    let added = || {
+        let after = changed_words();
+        if after == *before {
+            Vec::new()
+        } else {
+            after.into_iter().filter(|word| !before.contains(word)).collect()
+        }
+    };
+    (result, Lent::new(Heap::SIMULATOR.during(added)))
 }
 
 /// Makes a node's statics the live ones.

@@ -11,8 +11,9 @@ use libc::{REG_R8, REG_R9, REG_R10, REG_RAX, REG_RBX, REG_RCX, REG_RDI, REG_RDX,
 use seedbed_format::protocol::Guard;
 
 use super::fault::refuse;
+use super::private::FloatMode;
 use super::state::{SEALED, seal_state};
-use super::{executable, mapped_files, processor};
+use super::{executable, mapped_files, probe, processor};
 use crate::entry::{self, points::uninterrupted};
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
@@ -35,6 +36,7 @@ pub(super) fn prepare() -> Vec<Guard> {
     let stack = libc::stack_t { ss_sp: memory.as_mut_ptr().cast(), ss_flags: 0, ss_size: SIGNAL_STACK };
     // SAFETY: the memory is leaked.
     unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
+    probe::prepare();
     handle(libc::SIGSYS, on_system_call, 0);
     for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP] {
         handle(signal, on_crash, libc::SA_ONSTACK);
@@ -122,7 +124,9 @@ fn emulate(instruction: [u8; 3], registers: &mut [libc::greg_t]) -> Option<i64> 
 
 unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes the signal's description and the interrupted context.
-    let (info, registers) = unsafe { (&*info, &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs) };
+    let (info, machine) = unsafe { (&*info, &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext) };
+    // SAFETY: as above.
+    let (registers, saved) = (&mut machine.gregs, unsafe { &*machine.fpregs });
     if signal == libc::SIGSEGV && info.si_code == libc::SI_KERNEL {
         if processor::let_leak(registers[REG_RIP as usize] as usize) {
             return;
@@ -137,7 +141,15 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     // SAFETY: all these signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
     if signal == libc::SIGSEGV && mapped_files::let_store(address) {
+        if !probe::IS_PROBING.get() {
+            entry::exit::end_unless_store_fits(address);
+        }
         return;
+    }
+    if matches!(signal, libc::SIGSEGV | libc::SIGBUS) && probe::IS_PROBING.get() {
+        // A handler starts in the default mode, and only its return would put the node's back.
+        FloatMode::of(saved).install();
+        probe::give_up();
     }
     if signal == libc::SIGSEGV && address == registers[REG_RIP as usize] as usize {
         // The unwinder cannot start where there is no code, so undo the call that led there.

@@ -4,6 +4,7 @@ use std::arch::asm;
 use std::cell::{Cell, RefCell};
 
 use super::detour::Detour;
+use super::lazy_statics::LazyStatics;
 use super::{IS_ON, Input, Table};
 use crate::seal::outside::outside;
 use crate::seal::private::on_side_heap;
@@ -36,6 +37,7 @@ pub struct Hook {
     pub(super) detour: RefCell<Option<Detour>>,
     is_called: Cell<bool>,
     shortcuts: Cell<u64>,
+    lazy_statics: LazyStatics,
 }
 
 // SAFETY: a hook changes only in a fork server and its attempts, where a single thread runs. Its methods look at its
@@ -48,7 +50,16 @@ impl Hook {
     #[doc(hidden)]
     pub const unsafe fn new(name: &'static str, target: Target, replacement: *const ()) -> Self {
         let (detour, is_called, shortcuts) = (RefCell::new(None), Cell::new(false), Cell::new(0));
-        Self { name, target, replacement, trial: None, detour, is_called, shortcuts }
+        Self {
+            name,
+            target,
+            replacement,
+            trial: None,
+            detour,
+            is_called,
+            shortcuts,
+            lazy_statics: LazyStatics::new(),
+        }
     }
 
     #[doc(hidden)]
@@ -90,13 +101,13 @@ impl Hook {
         real: impl FnOnce() -> R,
     ) -> R {
         let compute = || {
-            let result = real();
+            let result = if is_sealed() && IS_ON.get() { self.lazy_statics.note(real) } else { real() };
             if !may_point_into_a_node(&result) {
                 table.insert(&inputs(), result);
             }
             result
         };
-        self.answer(|| table.get(&inputs()), compute)
+        self.answer(|| self.lazy_statics.are_filled().then(|| table.get(&inputs()))?, compute)
     }
 
     /// Gives `call` the address of the real function, which is whole until `call` returns.

@@ -1,5 +1,10 @@
 //! The arguments of shared functions, as bytes.
 
+use crate::seal::probe;
+
+/// A call with a longer slice is not shared. Its length may be garbage, which would use up the memory limit.
+const LENGTH_MAX: usize = 16 << 20;
+
 /// A value on which a shared result can be keyed.
 ///
 /// `Hash` would not do, since a type may leave out of its hash what a function can tell apart.
@@ -57,6 +62,9 @@ impl<T: Input, const LENGTH: usize> Input for [T; LENGTH] {
 
 impl<T: Input> Input for [T] {
     fn write(&self, key: &mut Vec<u8>) {
+        if self.len() > LENGTH_MAX {
+            probe::give_up();
+        }
         self.len().write(key);
         T::write_each(self, key);
     }

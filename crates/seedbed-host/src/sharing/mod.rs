@@ -9,6 +9,7 @@
 mod detour;
 mod hook;
 mod input;
+mod lazy_statics;
 pub(crate) mod placement;
 mod table;
 
@@ -69,7 +70,7 @@ pub(crate) fn uncalled() -> Vec<String> {
 /// The function may belong to a dependency. Its arguments must be `Copy` and [`Input`]s, and its result `Copy` and
 /// `PartialEq`. If an argument is no `Input`, list everything that the result depends on after the signature, as in
 /// `inputs = (key.to_bytes(), message)`. Do that too if the function never reads an argument, since the compiler may
-/// then pass garbage for it.
+/// then pass garbage for it, and few calls would be shared.
 #[macro_export]
 macro_rules! share {
     ($function:expr => fn($($argument:ident: $type:ty),* $(,)?) -> $output:ty $(,)?) => {

@@ -7,6 +7,7 @@ use foldhash::fast::FixedState;
 
 use super::{IS_ON, Input};
 use crate::seal::heap::Heap;
+use crate::seal::probe::probe;
 use crate::seal::state::is_sealed;
 
 /// About how much memory a generation takes when it is full.
@@ -43,10 +44,11 @@ impl<V: Copy> Table<V> {
         let run = || {
             let generations = &mut *self.0.borrow_mut();
             generations.key.clear();
-            key.write(&mut generations.key);
-            code(generations)
+            // The compiler may pass garbage for an argument that a function never reads. That call is not shared.
+            // SAFETY: writing a key only appends bytes, and makes no system call.
+            unsafe { probe(|| key.write(&mut generations.key)) }.then(|| code(generations))
         };
-        (is_sealed() && IS_ON.get()).then(|| Heap::SIMULATOR.during(run))
+        (is_sealed() && IS_ON.get()).then(|| Heap::SIMULATOR.during(run)).flatten()
     }
 }
 

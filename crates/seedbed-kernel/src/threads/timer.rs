@@ -43,6 +43,9 @@ impl Kernel {
     /// Ends a turn, with a timer for the earliest deadline. An earlier timer is left in place, since most waits are
     /// cut short by a datagram and then asked for again.
     pub fn end(&mut self, port: &mut dyn Port) {
+        if self.busy.is_spinning() {
+            port.report_spinning();
+        }
         // The rest of a backlog may be datagrams that no socket takes, which start no thread.
         let alarm = if port.conditions().has_backlog { Some(self.now) } else { self.alarms.earliest() };
         let Some(deadline) = self.threads.unmet_deadline(alarm) else { return };

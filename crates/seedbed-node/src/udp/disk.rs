@@ -8,6 +8,8 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
+use super::access;
+
 /// A node that never syncs gets a sync anyway when its journal is this much longer than its file.
 const JOURNAL_SLACK: usize = 1 << 20;
 
@@ -38,7 +40,7 @@ impl FileDisk {
 
     fn load(path: &Path) -> io::Result<Self> {
         let path = follow_links(std::path::absolute(path)?);
-        let _lock = File::create(path.with_added_extension("lock"))?;
+        let _lock = open_beside(&path, &path.with_added_extension("lock"), 0)?;
         _lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::new(ErrorKind::ResourceBusy, "in use by another node"),
             TryLockError::Error(error) => error,
@@ -63,6 +65,10 @@ impl FileDisk {
     }
 
     pub fn write(&mut self, name: &str, value: &[u8]) -> io::Result<()> {
+        // A journal of no file would outlast the deletion of the disk.
+        if self.base_length == 0 {
+            self.sync()?;
+        }
         self.values.insert(name.into(), value.into());
         if self.journal_length > self.base_length + JOURNAL_SLACK {
             return self.sync();
@@ -82,7 +88,7 @@ impl FileDisk {
     fn append(&mut self, name: &str, value: &[u8]) -> io::Result<()> {
         let mut journal = match self.journal.take() {
             Some(journal) => journal,
-            None => self.open_beside(&self.journal_path(), self.journal_length)?,
+            None => open_beside(&self.path, &self.journal_path(), self.journal_length)?,
         };
         let start = if self.journal_length == 0 { &self.base[..] } else { &[] };
         let entry = postcard::to_stdvec(&(name, value)).map_err(io::Error::other)?;
@@ -95,25 +101,26 @@ impl FileDisk {
     fn replace_file(&mut self) -> io::Result<()> {
         let bytes = postcard::to_stdvec(&self.values).map_err(io::Error::other)?;
         let (base, draft) = (checksum(&bytes), self.path.with_added_extension("new"));
-        let mut file = self.open_beside(&draft, 0)?;
+        let mut file = open_beside(&self.path, &draft, 0)?;
         file.write_all(&[&base[..], &bytes].concat())?;
         file.sync_all()?;
+        let old = if_present(fs::metadata(&self.path))?;
         fs::rename(draft, &self.path)?;
+        old.map_or(Ok(()), |old| access::copy(&old, &file, false))?;
         (self.base, self.base_length, self.journal, self.journal_length) = (base, bytes.len(), None, 0);
         if_present(fs::remove_file(self.journal_path()))?;
         File::open(self.path.parent().unwrap_or(&self.path))?.sync_all()
     }
+}
 
-    /// Opens a file for appending after its first `length` bytes. It is as private as the disk, which may hold a key.
-    fn open_beside(&self, path: &Path, length: usize) -> io::Result<File> {
-        let mut file = File::options().create(true).write(true).truncate(false).open(path)?;
-        if let Some(disk) = if_present(fs::metadata(&self.path))? {
-            file.set_permissions(disk.permissions())?;
-        }
-        file.set_len(length as u64)?;
-        file.seek(SeekFrom::End(0))?;
-        Ok(file)
-    }
+/// Opens a file for appending after its first `length` bytes. It is as private as the disk, which may hold a key, but its
+/// owner can write it in a later boot too.
+fn open_beside(disk: &Path, path: &Path, length: usize) -> io::Result<File> {
+    let mut file = File::options().create(true).write(true).truncate(false).open(path)?;
+    if_present(fs::metadata(disk))?.map_or(Ok(()), |disk| access::copy(&disk, &file, true))?;
+    file.set_len(length as u64)?;
+    file.seek(SeekFrom::End(0))?;
+    Ok(file)
 }
 
 /// Where a symbolic link leads, whether or not the file is there yet. A rename would replace the link itself.
@@ -188,6 +195,40 @@ mod tests {
         drop(disk);
         fs::write(journal_path, journal).unwrap();
         assert_eq!(FileDisk::open(&path).unwrap().read("count"), Some(&[2][..]));
+    }
+
+    #[test]
+    fn deleting_a_disk_that_was_never_synced_empties_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("disk");
+        FileDisk::open(&path).unwrap().write("count", &[1]).unwrap();
+        fs::remove_file(&path).unwrap();
+        FileDisk::open(&path).unwrap().write("other", &[2]).unwrap();
+        assert_eq!(FileDisk::open(&path).unwrap().read("count"), None);
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn a_disk_keeps_its_owner_and_mode_and_the_files_beside_it_can_be_written_again() {
+        use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("disk");
+        FileDisk::open(&path).unwrap().sync().unwrap();
+        let access =
+            |path: &Path| fs::metadata(path).map(|it| (it.uid(), it.gid(), it.mode() & 0o777)).unwrap();
+        if access(&path).0 == 0 {
+            chown(&path, Some(65534), Some(65534)).unwrap();
+        }
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o440)).unwrap();
+        let (owner, group, _) = access(&path);
+
+        let mut disk = FileDisk::open(&path).unwrap();
+        disk.sync().unwrap();
+        disk.write("count", &[1]).unwrap();
+        assert_eq!(access(&path), (owner, group, 0o440));
+        for beside in ["unsynced", "lock"] {
+            assert_eq!(access(&path.with_added_extension(beside)), (owner, group, 0o640));
+        }
     }
 
     #[test]

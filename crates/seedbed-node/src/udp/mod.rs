@@ -3,6 +3,7 @@
 //! Each node has one thread, which also waits for its syncs. Labels are discarded and nothing is shared
 //! between nodes. The clock counts from the Unix epoch, and never runs backwards within a boot.
 
+mod access;
 mod disk;
 mod host;
 

@@ -84,7 +84,7 @@ impl Files<'_> {
         length as u64
     }
 
-    /// Writes to a regular file even if the disk is full, as a store into a mapping of it does.
+    /// Writes to a regular file even if the disk is full, for a store into a mapping that has been let through.
     pub fn store(&mut self, file: InodeId, offset: u64, bytes: &[u8]) {
         let path = self.shown_path(file);
         for (offset, part) in pages::split(offset, bytes) {
@@ -145,7 +145,8 @@ impl Files<'_> {
         self.effects.list.push(Effect::Sync { token, scope });
     }
 
-    fn has_space_at(&self, file: InodeId, offset: u64) -> bool {
+    /// Whether the page at this offset can be written.
+    pub fn has_space_at(&self, file: InodeId, offset: u64) -> bool {
         !self.is_full() || self[file].pages().is_some_and(|pages| pages.has_space_at(offset))
     }
 

@@ -26,6 +26,7 @@ impl<L: Launch> Sim<L> {
         // Running for no time finishes the turn and sounds the alarms of this instant, which can open a window.
         self.run_for(Duration::ZERO)?;
         self.await_alarms(&awaited)?;
+        self.await_busy_loops()?;
         self.monitors.finish(View(&self.world));
         self.monitors.apply_requests(&mut self.world, &mut self.coverage);
         self.dispatch();
@@ -91,6 +92,31 @@ impl<L: Launch> Sim<L> {
             self.finish_turn();
         }
         Ok(())
+    }
+
+    /// Lets time pass until each node that is spinning has left its loop, or has failed for staying in it.
+    fn await_busy_loops(&mut self) -> Outcome {
+        for node in self.world.turns.busy_loops.spinning.clone() {
+            self.advance_until(TimeLimit::Time(VirtualTime::NEVER), |sim| {
+                !sim.world.turns.busy_loops.spinning.contains(&node)
+                    || !sim.world.nodes[node.index()].will_run()
+            })?;
+            self.finish_turn();
+        }
+        if let Some(node) = self.world.turns.busy_loops.never_left() {
+            self.world.fail(Failure {
+                check: Failure::NO_ESCAPE.into(),
+                cause: "a node kept its runtime busy without ever waiting".into(),
+                circumstances: Vec::new(),
+                subject: None,
+                message:
+                    "kept its runtime busy until it was stopped\nMake the loop sleep, or wait for an input."
+                        .into(),
+                nodes: vec![node],
+                location: None,
+            });
+        }
+        self.proceed()
     }
 
     fn await_alarms(&mut self, awaited: &Cell<usize>) -> Outcome {

@@ -59,6 +59,7 @@ impl World {
     /// Takes away the node's memory, the rest of its turn and the inputs that wait for it.
     fn end_process(&mut self, node: NodeId, waiting: VecDeque<Waiting>) {
         self.turns.processes.crash(node);
+        self.turns.busy_loops.spinning.remove(&node);
         self.record_crash(node);
         let mut commands = Vec::new();
         for unfinished in self.turns.interrupt(node).map(Waiting::RestOfTurn).into_iter().chain(waiting) {

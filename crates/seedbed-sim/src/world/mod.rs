@@ -8,6 +8,7 @@
 
 mod actions;
 mod bounds;
+mod busy_loops;
 mod disks;
 mod exits;
 mod failures;

@@ -77,20 +77,26 @@ pub(crate) struct Turns {
     /// What came of the latest call of a node's code.
     effects: Effects,
     effect_ids: EffectIds,
+    pub busy_loops: super::busy_loops::BusyLoops,
 }
 
 impl Turns {
     pub(super) fn new() -> Self {
         let processes = Box::new(LocalNodes::default());
-        Self { processes, open: None, effects: Effects::default(), effect_ids: EffectIds::default() }
+        let (effects, effect_ids, busy_loops) = Default::default();
+        Self { processes, open: None, effects, effect_ids, busy_loops }
     }
 
     /// Runs a node's code for one input, and collects its effects. Says whether the node accepted the input.
     #[inline]
     pub(super) fn run(&mut self, turn: Turn<'_>, host: &mut dyn Host) -> bool {
         debug_assert!(self.open.is_none(), "a turn starts only once the previous one is over");
+        let node = turn.node;
         self.processes.post(turn, host);
         self.processes.collect(&mut self.effects);
+        if !self.effects.refused {
+            self.busy_loops.note_turn(node, self.effects.is_spinning);
+        }
         !self.effects.refused
     }
 

@@ -1,9 +1,11 @@
 //! The canaries' scenarios, and tests that start this same executable as a build.
 
+mod busy_loops;
 mod classifiers;
 mod crashes;
 mod files;
 mod fixture;
+mod full_disks;
 mod heap;
 mod logging;
 mod machine;

@@ -1,13 +1,16 @@
 //! Functions that are declared pure are computed once for all nodes, and nobody can tell.
 
+use std::collections::HashMap;
 use std::hint::black_box;
+use std::mem::transmute;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use seedbed::prelude::*;
 use seedbed_format::RunOutcome::{Diverged, Fail, Inconclusive, Pass};
-use seedbed_format::{Evidence, Plan, Seeds, Series, Which};
+use seedbed_format::{Conclusion, Evidence, Plan, Seeds, Series, Which};
 use seedbed_runner::{Build, Jobs, Options};
 
 use crate::fixture::{events, run, runner, runner_with};
@@ -106,7 +109,8 @@ fn a_function_runs_once_for_each_input_and_once_more_to_check_its_hook() {
         trace.run = run("callers", &[("sharing", sharing)]);
         runner.replay(&trace, Which::Original).unwrap().output.matches("weighing").count()
     };
-    assert_eq!(["true", "false"].map(calls), [3, 6]);
+    // The second node is not spared its first call, which makes the buffer of its standard output.
+    assert_eq!(["true", "false"].map(calls), [4, 6]);
 }
 
 #[test]
@@ -182,6 +186,7 @@ fn a_hook_that_no_run_calls_is_named() {
     let mut runner = runner_with(|options| options.uncalled = uncalled.clone());
     events(&mut runner, &run("callers", &[]));
     events(&mut runner, &run("slow_counter", &[]));
+    events(&mut runner, &run("readers", &[]));
     let warnings = uncalled.warnings();
     assert!(matches!(&warnings[..], [only] if only.contains("`count`")), "{warnings:?}");
 }
@@ -196,4 +201,58 @@ fn a_shared_result_outlives_the_node_that_computed_it(sim: &mut Sim<Caller>) -> 
         sim.crash(node);
     }
     Ok(())
+}
+
+static WEIGHTS: LazyLock<HashMap<u8, u8>> = LazyLock::new(|| (0..16).map(|key| (key, key)).collect());
+
+/// Reads the table only for some keys.
+#[inline(never)]
+fn look_up(key: u8) -> u8 {
+    if key < 16 { WEIGHTS[&key] } else { 0 }
+}
+
+/// Never reads its second argument, for which the compiler may pass anything.
+#[inline(never)]
+fn double(number: u64, _: &[u8]) -> u64 {
+    black_box(number) * 2
+}
+
+seedbed::share!(look_up => fn(key: u8) -> u8);
+seedbed::share!(double => fn(number: u64, unread: &[u8]) -> u64);
+
+/// Looks up the keys of its configuration, reads the table itself, and reports its own addresses.
+struct Reader;
+
+impl Node for Reader {
+    type Config = Vec<u8>;
+    type Command = ();
+    type Event = Vec<String>;
+
+    fn boot(keys: &Vec<u8>, cx: &mut Context<Vec<String>>) -> Self {
+        keys.iter().for_each(|&key| _ = black_box(look_up(key)));
+        black_box(WEIGHTS.len());
+        cx.emit(&seeds());
+        // SAFETY: a slice is passed as these two words, and the function reads neither.
+        let double: fn(u64, usize, usize) -> u64 = unsafe { transmute(black_box(double as *const ())) };
+        assert_eq!([double(2, 1 << 46, 8), double(2, 8, usize::MAX / 2)], [4, 4]);
+        Self
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Vec<String>>, _: SocketAddr, _: &[u8]) {}
+}
+
+#[seedbed::scenario]
+fn readers(sim: &mut Sim<Reader>) -> Outcome {
+    for (number, keys) in [vec![99, 1, 2], vec![1], vec![99, 2], vec![99], vec![1]].into_iter().enumerate() {
+        sim.start(&format!("node{number}"), keys);
+        sim.run_for(secs(1))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn neither_a_lazy_table_nor_garbage_for_an_unread_argument_makes_sharing_show() {
+    let [on, off] =
+        ["true", "false"].map(|is_on| events(&mut runner(), &run("readers", &[("sharing", is_on)])));
+    assert_eq!((on.0.conclusion, on.1), (Conclusion::Passed, off.1));
 }

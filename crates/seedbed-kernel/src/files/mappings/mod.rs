@@ -185,7 +185,7 @@ impl Mappings {
     }
 
     /// Watches the pages that can be stored into. After a failed sync their bytes are visible and will never be durable,
-    /// so a store counts even if it changes nothing.
+    /// so a store counts even if it changes nothing. On a full disk, a store may not fit.
     pub fn watch(&self, memory: &mut dyn Memory) -> Result<(), Errno> {
         let is_writable =
             |it: &&Mapping| matches!(it.sharing, Sharing::Shared { .. }) && it.access & PROT_WRITE != 0;
@@ -316,6 +316,22 @@ impl Kernel {
                 mappings.refill(&disk, memory).and_then(|()| mappings.collect_all(&mut disk, memory));
             collected.expect("a cache can always be read and written");
         }
+        self.watch_stores_if_full(memory, host);
+    }
+
+    /// Has the host ask [`store_fits`](Self::store_fits) before each store, while the disk is full.
+    #[inline]
+    pub(crate) fn watch_stores_if_full(&mut self, memory: &mut dyn Memory, host: &mut dyn Host) {
+        if !self.files.mappings.list.is_empty() && self.disk(host, b"").is_ok_and(|disk| disk.is_full()) {
+            self.files.mappings.watch(memory).expect("a mapping can always be protected");
+        }
+    }
+
+    /// Whether the disk has space for a store at this address. Linux raises `SIGBUS` otherwise.
+    pub fn store_fits(&mut self, address: u64, host: &mut dyn Host) -> bool {
+        let Ok(disk) = self.disk(host, b"") else { return true };
+        let mut mappings = self.files.mappings.within(address..address + 1);
+        mappings.all(|it| disk.has_space_at(it.inode, it.offset + (address - it.addresses.start)))
     }
 
     /// Maps a file as `mapping` says, whose addresses have been placed.

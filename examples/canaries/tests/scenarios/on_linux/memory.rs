@@ -17,7 +17,29 @@ pub const PROGRAMS: &[Program] = &[
     ("grown-mapping", grown_mapping, "7 0"),
     ("grown-file", grown_file, "7"),
     ("getline-grows", getline_grows, "501"),
+    ("invalid-buffers", invalid_buffers, "[14, 14, 14, 14, 14]"),
 ];
+
+/// Each call fails with `EFAULT`, and the process goes on.
+fn invalid_buffers() -> String {
+    fs::write("bytes", [1; 8]).unwrap();
+    let (unmapped, not_canonical, constant) = (1usize << 46, 1usize << 63, b"constant".as_ptr());
+    let error = |result: isize| {
+        if result == -1 { std::io::Error::last_os_error().raw_os_error().unwrap() } else { 0 }
+    };
+    // SAFETY: the kernel checks every pointer.
+    let errors = unsafe {
+        let file = libc::open(c"bytes".as_ptr(), libc::O_RDWR);
+        [
+            error(libc::pwrite(file, unmapped as _, 8, 0)),
+            error(libc::pwrite(file, not_canonical as _, 8, 0)),
+            error(libc::pread(file, constant as _, 8, 0)),
+            error(libc::writev(file, unmapped as _, 1)),
+            error(libc::open(unmapped as _, libc::O_RDONLY) as isize),
+        ]
+    };
+    format!("{errors:?}")
+}
 
 /// Address space that cannot be touched is no memory.
 fn reserved_room() -> String {

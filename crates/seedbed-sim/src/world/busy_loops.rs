@@ -1,0 +1,31 @@
+//! Nodes in a busy loop that has lasted so long that it may be endless.
+
+use std::collections::BTreeSet;
+
+use seedbed_format::NodeId;
+
+#[derive(Default)]
+pub(crate) struct BusyLoops {
+    /// The nodes whose latest turn ended in one.
+    pub spinning: BTreeSet<NodeId>,
+    /// Those that have ever been in one, and those that have ever left one by themselves.
+    entered: BTreeSet<NodeId>,
+    left: BTreeSet<NodeId>,
+}
+
+impl BusyLoops {
+    #[inline]
+    pub(super) fn note_turn(&mut self, node: NodeId, is_spinning: bool) {
+        if is_spinning {
+            self.spinning.insert(node);
+            self.entered.insert(node);
+        } else if !self.spinning.is_empty() && self.spinning.remove(&node) {
+            self.left.insert(node);
+        }
+    }
+
+    /// A node that was stopped in such a loop, and has never shown that it can leave one.
+    pub fn never_left(&self) -> Option<NodeId> {
+        self.entered.difference(&self.left).next().copied()
+    }
+}

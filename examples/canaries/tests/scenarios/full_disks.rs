@@ -1,0 +1,81 @@
+//! A store into a mapping needs space on the disk, as a write does.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+
+use memmap2::MmapMut;
+use seedbed::prelude::*;
+use seedbed::{Blocking, BlockingNode, Exit, Link, Setup};
+
+use crate::fixture::{run, runner};
+
+/// At its command, stores into the first page of a file, which has space, and into the second, which may have none.
+struct Storer;
+
+impl BlockingNode for Storer {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn main(way: String, link: Link<Blocking<Self>>) {
+        let file = File::options().read(true).write(true).open("/store").unwrap();
+        file.set_len(8192).unwrap();
+        if way == "reserved" {
+            // SAFETY: it takes no pointer.
+            assert_eq!(unsafe { libc::fallocate(file.as_raw_fd(), 0, 0, 8192) }, 0);
+        }
+        // SAFETY: nothing else changes the file's length.
+        let map = || unsafe { MmapMut::map_mut(&file) }.unwrap();
+        let early = (way != "mapped-late").then(map);
+        link.blocking_command();
+        let mut mapping = early.unwrap_or_else(map);
+        for (at, byte) in [(0, 1), (4096, 1), (1, 1)] {
+            // SAFETY: it is a valid place.
+            unsafe { (&raw mut mapping[at]).write_volatile(byte) };
+        }
+        link.emit(&());
+        link.blocking_command();
+    }
+}
+
+fn store(sim: &mut Sim<Blocking<Storer>>, way: &str, fullness: std::time::Duration) -> Outcome<NodeId> {
+    let ada = sim.start_with("ada", way.into(), Setup::new().file("/store", [0; 2]));
+    sim.run_for(secs(1))?;
+    sim.fill_disk(ada, fullness);
+    sim.run_for(secs(1))?;
+    sim.command(ada, ());
+    Ok(ada)
+}
+
+#[seedbed::scenario(params(way = "", seconds = 5))]
+fn stores_on_a_full_disk(sim: &mut Sim<Blocking<Storer>>) -> Outcome {
+    let (way, seconds): (String, u64) = (sim.param("way")?, sim.param("seconds")?);
+    store(sim, &way, secs(seconds))?;
+    sim.wait(event!(())).within(secs(1)).map(drop)
+}
+
+#[test]
+fn only_a_store_that_needs_more_space_fails() {
+    let causes =
+        [("sparse", "5"), ("mapped-late", "5"), ("reserved", "5"), ("sparse", "1")].map(|(way, seconds)| {
+            let judged =
+                runner().run(&run("stores_on_a_full_disk", &[("way", way), ("seconds", seconds)])).unwrap();
+            judged
+                .verdict
+                .failures
+                .first()
+                .map_or(format!("{:?}", judged.verdict.outcome), |it| it.cause.clone())
+        });
+    let cause = "a node stored into a mapped file on a full disk";
+    assert_eq!(causes, [cause, cause, "Pass", "Pass"]);
+}
+
+#[seedbed::test(seeds = 2)]
+fn a_node_that_may_exit_ends_at_that_store(sim: &mut Sim<Blocking<Storer>>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = store(sim, "sparse", secs(5))?;
+    sim.run_for(secs(1))?;
+    sim.check_eq("it was ended by SIGBUS", sim.view().exit(ada), Some(Exit::Signal(7)))?;
+    let file = sim.read_file(ada, "/store").unwrap();
+    sim.check_eq("only the earlier store was made", [file[0], file[4096], file[1]], [1, 0, 0])
+}

@@ -4,12 +4,24 @@ Status: open
 
 **Found by** a reading of the project's own journal and manual.
 
-**How it showed.** A thread that spins on an atomic until another sets it is `inconclusive`, unless its package is in `preempt-in`.
+**How it showed.** A thread that spins on an atomic until another sets it was `inconclusive`, unless its package was in `preempt-in`. So was
+a spin lock whose holder was stalled.
 
-**Cause.** A thread loses the processor only at a point, and such a loop has none.
+**Cause.** A thread loses the processor only at a point, and such a loop had none.
 
-**Fix.** None. A timer would stop it at a place that differs between executions. Trapping the `pause` instruction would be repeatable, but
-every lock and channel executes hundreds before it waits, at a signal each, and a loop need not contain one. That was not tried. The run is
-never a pass.
+**Fix.** Loops around `spin_loop` are fixed, which is how spin locks and back-offs are written. The server makes each `pause` instruction
+trap. A thread that executes 1,000 without a call then waits as a busy runtime does, so a spin that nothing ends fails after 10 s, and does
+not pass.
 
-**Test.** `tests/open-bugs`.
+Trapping was put off once because every lock and channel pauses a hundred times before it waits. The way out is that only one thread runs at
+a time: a loop that ends by itself cannot be one that waits for another thread, so its instruction is put back at the next trap. A node pays
+for one round of each such loop in an attempt. A build with points at every block puts all of them back, and keeps its own rule. My first
+form took a node's main thread for a second one, and turned a plain endless loop from `inconclusive` into a failure.
+
+A loop with no `pause` stays open, and fjall's is one. A timer would stop it at a place that differs between executions. That would be
+harmless if every round left the same state, but fjall's moves a job through a queue, and proving such a cycle means comparing all of memory
+at each step. The processor's counter of instructions would do, but most virtual machines withhold it. The run is never a pass, and
+`preempt-in` mends it.
+
+**Test.** `busy_loops::a_thread_that_spins_lets_the_others_run` and `busy_loops::a_spin_that_nothing_ends_fails` in the canaries. The same
+loop was an expected failure before the fix. The loop with no `pause` is in `tests/open-bugs`.

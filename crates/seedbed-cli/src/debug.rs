@@ -87,7 +87,7 @@ impl Args {
             format!("set environment {} 1", protocol::SERVE),
             "set follow-fork-mode child".into(),
             // The seal answers trapped instructions, such as `cpuid`, on SIGSEGV. A real crash still reaches a breakpoint.
-            "handle SIGSYS SIGSEGV nostop noprint pass".into(),
+            "handle SIGSYS SIGSEGV SIGILL nostop noprint pass".into(),
             "set language c".into(),
         ];
         let run = [

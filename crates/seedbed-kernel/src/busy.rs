@@ -70,6 +70,32 @@ impl Kernel {
         }
     }
 
+    /// Has a thread wait that spins until another has done something. It counts as a runtime that polls for a whole pause.
+    /// Returns false, and does nothing, if the node has never had another thread.
+    ///
+    /// # Errors
+    /// A refusal, if the node is in an endless loop.
+    pub fn wait_in_spin(&mut self) -> Result<bool, Box<Refusal>> {
+        if self.threads_started() <= 1 {
+            return Ok(false);
+        }
+        if self.threads().any(|thread| thread.wait == Some(Wait::Stall)) {
+            return Ok(self.give_way());
+        }
+        self.busy.calls = (self.busy.calls.max(FREE_CALLS) + 1).next_multiple_of(CALLS_PER_PAUSE);
+        self.busy.polls += CALLS_PER_PAUSE;
+        match self.take_time(true) {
+            Err(Stop::Refused(refusal)) => Err(refusal),
+            _ => Ok(true),
+        }
+    }
+
+    /// Ends the wait that [`wait_in_spin`](Self::wait_in_spin) began.
+    pub fn end_spin(&mut self) {
+        let running = self.running_thread();
+        self.busy.paused.retain(|&paused| paused != running);
+    }
+
     /// Counts a call that is about to be handled, and may have the thread wait first.
     pub(crate) fn count_call(&mut self, host: &dyn Host, can_wait: bool) -> Outcome<()> {
         if host.is_outside() {

@@ -119,6 +119,7 @@ pub(crate) fn with_port<R>(code: impl FnOnce(&mut Kernel, &mut dyn Port) -> R) -
 #[inline]
 pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
     let is_clock_read = matches!(number, Sysno::clock_gettime | Sysno::gettimeofday | Sysno::time);
+    points::note_call();
     if !is_clock_read {
         points::pass(Point::Call);
     }

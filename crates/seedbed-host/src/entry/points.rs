@@ -10,6 +10,7 @@ use seedbed_format::schedule::{Point, Stall};
 use seedbed_sim::PointCounts;
 
 use super::{suspend, with_kernel, with_port};
+use crate::seal::fault::refuse;
 use crate::seal::heap::Heap;
 use crate::seal::outside::outside;
 use crate::seal::source::Backtrace;
@@ -25,6 +26,8 @@ seal_state! {
     static IS_COUNTING: Cell<bool> = Cell::new(false);
     static COUNTS: RefCell<PointCounts> = RefCell::new(PointCounts::NONE);
     static PLANNED: RefCell<Vec<Stall>> = RefCell::new(Vec::new());
+    /// How many slices have begun, and how many calls the nodes' code has made.
+    static BREAKS: Cell<u64> = Cell::new(0);
     static BLOCKS_LEFT: Cell<u32> = Cell::new(BLOCKS_PER_SLICE);
 }
 
@@ -70,6 +73,34 @@ impl Interruptibility {
 #[inline]
 pub(crate) fn begin_slice() {
     BLOCKS_LEFT.set(BLOCKS_PER_SLICE);
+    BREAKS.set(BREAKS.get() + 1);
+}
+
+/// Notes a system call, with which a loop can let time pass by itself.
+#[inline]
+pub(super) fn note_call() {
+    BREAKS.set(BREAKS.get() + u64::from(is_in_node_code()));
+}
+
+/// It stays the same for as long as a thread runs on with no call and no point at a block.
+pub(crate) type Progress = (u64, u32);
+
+/// How far the nodes have got, if the running code is a thread's own.
+pub(crate) fn progress() -> Option<Progress> {
+    is_in_node_code().then(|| (BREAKS.get(), BLOCKS_LEFT.get()))
+}
+
+/// Suspends a thread that spins until another has done something. Returns false if there is no other.
+pub(crate) fn wait_in_spin() -> bool {
+    uninterrupted(|| match with_kernel(|kernel, _| kernel.wait_in_spin()) {
+        Ok(false) => false,
+        Ok(true) => {
+            suspend();
+            with_kernel(|kernel, _| kernel.end_spin());
+            true
+        }
+        Err(refusal) => refuse(refusal.action, || "it spins, and no other thread lets it go on".into()),
+    })
 }
 
 /// Runs `code` with no points in it. It can still block.

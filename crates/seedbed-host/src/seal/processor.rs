@@ -17,8 +17,8 @@ use iced_x86::{Decoder, DecoderOptions, Mnemonic};
 use seedbed_sim::SplitMix64;
 
 use super::executable::{self, Executable};
-use super::patch;
 use super::state::{seal_state, unsealed};
+use super::{patch, spins};
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 /// `rdmsr`, which only a kernel may execute, so no program contains it.
@@ -35,9 +35,9 @@ seal_state! {
     pub(crate) static HAS_LEAKED: Cell<bool> = Cell::new(false);
 }
 
-/// Makes every `cpuid` and every leak in the executable's functions fault. Without a symbol table it changes nothing.
+/// Makes every `cpuid`, `pause` and leak in the executable's functions fault. Without a symbol table it changes nothing.
 pub(super) fn trap_instructions() {
-    let (own, mut leaks) = ((real_cpuid as *const ()).addr(), Vec::new());
+    let (own, mut leaks, mut pauses) = ((real_cpuid as *const ()).addr(), Vec::new(), Vec::new());
     for function in functions_with_opcodes().into_iter().flatten().filter(|code| !code.contains(&own)) {
         // SAFETY: the function's code is mapped, and the slice is not used once the code changes.
         let code = unsafe { std::slice::from_raw_parts(function.start as *const u8, function.len()) };
@@ -50,6 +50,8 @@ pub(super) fn trap_instructions() {
             unsafe {
                 if each.mnemonic() == Mnemonic::Cpuid {
                     patch::overwrite(each.next_ip() as usize - CPUID.len(), &TRAPPED_CPUID);
+                } else if each.mnemonic() == Mnemonic::Pause && each.len() == spins::PAUSE.len() {
+                    pauses.push(address);
                 } else if LEAKS.iter().any(|(leak, _)| *leak == each.mnemonic()) {
                     leaks.push((address, *(address as *const [u8; 2])));
                 }
@@ -59,6 +61,8 @@ pub(super) fn trap_instructions() {
     // SAFETY: as above. Functions can have several names, so none is changed until all have been decoded.
     leaks.iter().for_each(|&(address, _)| unsafe { patch::overwrite(address, &TRAPPED_CPUID) });
     _ = TRAPPED_LEAKS.set(leaks);
+    // SAFETY: as above.
+    unsafe { spins::trap(pauses) };
 }
 
 /// Takes the fault of an instruction. If that is a leak, it notes it and puts it back, so that it can be executed.
@@ -78,9 +82,11 @@ fn functions_with_opcodes() -> Option<Vec<Range<usize>>> {
     let text = file.section_header_by_name(".text").ok()??;
     let code = file.section_data(&text).ok()?.0;
     // The usual search would ask the processor for its features, and `std` would keep the real answer for every node.
-    let search = memchr::arch::x86_64::sse2::memchr::One::new(CPUID[0])?;
-    let is_wanted = |&byte: &u8| byte == CPUID[1] || LEAKS.iter().any(|(_, opcode)| *opcode == byte);
-    let offsets = search.iter(code).filter(|&offset| code.get(offset + 1).is_some_and(is_wanted));
+    let search = memchr::arch::x86_64::sse2::memchr::Two::new(CPUID[0], spins::PAUSE[0])?;
+    let is_wanted = |bytes: &[u8; 2]| {
+        [CPUID, spins::PAUSE].contains(bytes) || LEAKS.iter().any(|&(_, opcode)| *bytes == [CPUID[0], opcode])
+    };
+    let offsets = search.iter(code).filter(|&offset| code[offset..].first_chunk().is_some_and(is_wanted));
     let start = Executable::locate().bias() + text.sh_addr as usize;
     let places = Vec::from_iter(offsets.map(|offset| start + offset));
     let has_place = |code: &Range<usize>| {

@@ -13,7 +13,7 @@ use seedbed_format::protocol::Guard;
 use super::fault::refuse;
 use super::private::FloatMode;
 use super::state::{SEALED, seal_state};
-use super::{executable, mapped_files, probe, processor};
+use super::{executable, mapped_files, probe, processor, spins};
 use crate::entry::{self, points::uninterrupted};
 
 const PR_SET_SYSCALL_USER_DISPATCH: c_int = 59;
@@ -37,8 +37,10 @@ pub(super) fn prepare() -> Vec<Guard> {
     // SAFETY: the memory is leaked.
     unsafe { libc::sigaltstack(&stack, ptr::null_mut()) };
     probe::prepare();
+    // These two may suspend their thread, so they stay on its stack.
     handle(libc::SIGSYS, on_system_call, 0);
-    for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE, libc::SIGTRAP] {
+    handle(libc::SIGILL, on_illegal_instruction, 0);
+    for signal in [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGTRAP] {
         handle(signal, on_crash, libc::SA_ONSTACK);
     }
     let withheld = set(true);
@@ -94,6 +96,18 @@ unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: 
     registers[REG_RAX as usize] =
         if executable::contains(resumption as usize) { call() } else { uninterrupted(call_for_library) };
     registers[REG_RIP as usize] = resumption;
+}
+
+unsafe extern "C" fn on_illegal_instruction(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
+    // SAFETY: the kernel passes the signal's description and the interrupted context.
+    unsafe {
+        let place = &raw mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs[REG_RIP as usize];
+        if spins::pause(*place as usize) {
+            *place += spins::PAUSE.len() as i64;
+        } else {
+            on_crash(signal, info, context);
+        }
+    }
 }
 
 /// Carries out an instruction that was made to fault, and returns its length. Any other gives `None`.

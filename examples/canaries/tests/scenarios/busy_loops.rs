@@ -1,9 +1,12 @@
-//! A loop that only yields may last for seconds. One that never ends fails, however short the scenario is.
+//! A loop that only yields or spins may last for seconds. One that never ends fails, however short the scenario is.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::mpsc;
 use std::time::Instant;
+use std::{hint, thread};
 
 use seedbed::prelude::*;
-use seedbed::{Link, Tokio, TokioNode};
+use seedbed::{Blocking, BlockingNode, Link, Tokio, TokioNode};
 
 use crate::fixture::{run, runner};
 
@@ -48,4 +51,51 @@ fn a_loop_that_outlasts_the_scenario_is_judged_to_its_end() {
     };
     assert_eq!(conclusion("5000"), "Passed");
     assert!(conclusion("60000").contains("a node kept its runtime busy without ever waiting"));
+}
+
+/// Spins until a thread has slept for this many milliseconds. Then takes turns with it at a spin lock.
+struct Spinner;
+
+impl BlockingNode for Spinner {
+    type Config = u64;
+    type Command = ();
+    type Event = ();
+
+    fn main(length: u64, link: Link<Blocking<Self>>) {
+        static IS_LOCKED: AtomicBool = AtomicBool::new(true);
+        let take_turns = || {
+            for _ in 0..20 {
+                while IS_LOCKED.swap(true, SeqCst) {
+                    hint::spin_loop();
+                }
+                hint::black_box(Instant::now());
+                IS_LOCKED.store(false, SeqCst);
+            }
+        };
+        let (sender, receiver) = mpsc::channel();
+        thread::spawn(move || {
+            thread::sleep(millis(length));
+            IS_LOCKED.store(false, SeqCst);
+            take_turns();
+            sender.send(()).unwrap();
+        });
+        take_turns();
+        link.emit(&receiver.recv().unwrap());
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 30, faults = [preempt])]
+fn a_thread_that_spins_lets_the_others_run(sim: &mut Sim<Blocking<Spinner>>) -> Outcome {
+    for (name, length) in [("ada", 0), ("bob", 300)] {
+        let node = sim.start(name, length);
+        sim.wait(event!(()).on(node)).within(secs(600))?;
+    }
+    sim.run_for(secs(1))
+}
+
+#[seedbed::test(seeds = 1, fails = "no-escape")]
+fn a_spin_that_nothing_ends_fails(sim: &mut Sim<Blocking<Spinner>>) -> Outcome {
+    sim.start("ada", 1 << 30);
+    sim.run_for(millis(300))
 }

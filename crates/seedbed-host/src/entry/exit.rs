@@ -73,7 +73,7 @@ pub(crate) fn end_unless_store_fits(address: usize) {
 
 /// Runs no more of the node. Unless the scenario lets it end, that is a failure. So is an exit from a panic hook.
 #[cold]
-pub(super) fn end_process(exit: Exit) -> ! {
+pub(crate) fn end_process(exit: Exit) -> ! {
     if is_allowed() {
         with_port(|_, port| port.exit(exit));
         abandon()

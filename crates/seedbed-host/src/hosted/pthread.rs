@@ -60,8 +60,7 @@ fn exit(result: *mut c_void) -> ! {
     let thread = with_kernel(|kernel, _| kernel.running_thread());
     with_threads(|all| all.latest_of_main.take_if(|latest| *latest == thread));
     if with_threads(|all| all.heir.take_if(|heir| *heir == thread)).is_some() {
-        entry::exit::prepare();
-        with_threads(|all| all.has_returned = true);
+        super::scheduler::return_from_main();
     }
     if thread == ThreadId::MAIN {
         with_threads(|all| all.has_main_thread_ended = true);

@@ -28,8 +28,7 @@ pub(super) fn boot(Main { function, stack_size, processors }: Main, config: &[u8
         // SAFETY: `boot` made the box for this one call.
         let (function, config) = *unsafe { Box::from_raw(argument.cast::<Argument>()) };
         function(&config);
-        entry::exit::prepare();
-        with_threads(|all| all.has_returned = true);
+        return_from_main();
         std::ptr::null_mut()
     }
     let argument = Box::<Argument>::into_raw(Box::new((function, config.into())));
@@ -53,7 +52,7 @@ impl Scheduler {
         if !with_port(|kernel, port| kernel.begin(port.now(), input)) {
             return with_port(|_, port| port.refuse_datagram());
         }
-        let had_returned = with_threads(|all| all.has_returned);
+        with_threads(|all| all.last_effect = all.has_returned.then_some(0));
         let mut has_run = false;
         // SAFETY: this is the scheduler of the one turn that is under way, and the frames are in place while threads run.
         points::during_turn(|| unsafe {
@@ -68,7 +67,7 @@ impl Scheduler {
             kernel.end(port);
             kernel.is_stuck()
         });
-        if with_threads(|all| all.has_returned) && end_after_return(had_returned) {
+        if with_threads(|all| all.has_returned) && end_after_return() {
             return;
         }
         if is_stuck && has_run {
@@ -83,13 +82,22 @@ impl Process for Scheduler {
     }
 }
 
-/// Ends a turn of a node whose `main` has returned, and says whether its process has ended too.
-///
 /// Where exits are allowed, this is one. Elsewhere the node may simply have done its work, and stays up. It then fails
-/// as soon as that makes a difference: when something that it left running has an effect in a later turn.
+/// as soon as that makes a difference: when something that it left running has an effect.
+pub(super) fn return_from_main() {
+    if entry::exit::is_allowed() {
+        entry::exit::prepare();
+        entry::exit::end_process(Exit::Status(0));
+    }
+    let effects = with_port(|_, port| port.effect_count());
+    with_threads(|all| (all.has_returned, all.last_effect) = (true, Some(effects)));
+}
+
+/// Ends a turn of a node whose `main` has returned, and says whether its process has ended too.
 #[cold]
-fn end_after_return(is_later_turn: bool) -> bool {
-    if is_later_turn && with_port(|_, port| port.has_had_effect()) {
+fn end_after_return() -> bool {
+    if with_threads(|all| all.last_effect).is_some_and(|last| with_port(|_, port| port.effect_count()) > last)
+    {
         fault::refuse("went on after its `main` had returned", String::new);
     }
     with_port(|_, port| port.exit(Exit::Status(0)))

@@ -102,10 +102,15 @@ fn main<T: TokioNode>(config: &[u8]) {
             poll_fn(poll).await;
             let (may_exit, has_served) =
                 (exit::is_allowed(), with_kernel(|kernel, _| kernel.has_main_opened_socket()));
-            let heir = with_threads(|all| {
-                all.heir = all.latest_of_main.filter(|_| !has_served);
+            // A stall can let a thread of the pool finish before `run` has had to wait for it. An exit waits for the pool.
+            let is_of_pool =
+                |thread| with_kernel(|kernel, _| kernel.thread_name(thread).starts_with("tokio-"));
+            let latest = with_threads(|all| all.latest_of_main);
+            let heir = latest.filter(|&thread| !(has_served || may_exit && is_of_pool(thread)));
+            with_threads(|all| {
+                all.heir = heir;
+                // The pool may finish its work in this turn, as it does while a runtime is dropped.
                 (all.has_run_returned, all.has_returned) = (true, all.heir.is_none() && !may_exit);
-                all.heir
             });
             // An exit drops the runtime's tasks.
             if heir.is_some() || !may_exit {

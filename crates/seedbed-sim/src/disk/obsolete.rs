@@ -41,8 +41,14 @@ fn find_scratch(operations: &[Operation]) -> Vec<(InodeId, Vec<usize>)> {
         let Reach::Entries { names, named, displaces, created, removed, .. } = operation.reach else {
             continue;
         };
+        // A link that is durable has left the list, so an inode can lose a name that it was not seen to get.
+        let was_given = |name: u64, places: &[usize]| {
+            let latest = places.last().map(|&place| operations[place].reach);
+            latest.is_none_or(|reach| matches!(reach, Reach::Entries { names, .. } if names[1] == name))
+        };
         if let Some((inode, (mut places, has_displaced))) =
             removed.and_then(|inode| lives.remove_entry(&inode))
+            && was_given(names[1], &places)
         {
             // Whatever syncs the change that goes must sync the one that takes its place.
             let is_alike = directories(places[places.len() - 1]) == directories(place);
@@ -57,7 +63,9 @@ fn find_scratch(operations: &[Operation]) -> Vec<(InodeId, Vec<usize>)> {
             // It must have one name at a time, and keep the name at which it has displaced another.
             let is_move = created.is_some() || names[0] != names[1];
             match lives.get_mut(&inode) {
-                Some((places, has_displaced @ false)) if is_move && named[1].is_none() => {
+                Some((places, has_displaced @ false))
+                    if is_move && named[1].is_none() && was_given(names[0], places) =>
+                {
                     places.push(place);
                     *has_displaced = displaces;
                 }

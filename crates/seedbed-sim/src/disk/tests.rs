@@ -335,6 +335,36 @@ fn forgetting_files_that_came_and_went_changes_neither_a_sync_nor_a_total_loss()
 }
 
 #[test]
+fn a_synced_removal_holds_although_the_file_was_made_under_a_name_that_was_never_synced() {
+    for is_moved_first in [false, true] {
+        let mut machine = Machine::default();
+        let drafts = machine.turn(|files| {
+            let drafts = files.create(Content::Directory(Default::default()), 0o700, ROOT);
+            files.link(entry(ROOT, "drafts"), drafts);
+            drafts
+        });
+        machine.turn(|files| {
+            let file = files.create(Content::File(Pages::default()), 0o600, drafts);
+            files.link(entry(drafts, "draft"), file);
+            files.link(entry(ROOT, "message"), file);
+            files.unlink(entry(drafts, "draft"));
+        });
+        machine.sync(ROOT);
+        machine.turn(|files| {
+            if is_moved_first {
+                files.rename(entry(ROOT, "message"), entry(ROOT, "read"), false);
+            }
+            files.unlink(entry(ROOT, if is_moved_first { "read" } else { "message" }));
+        });
+        let log = machine.create("log", b"");
+        (0..3 * RECENT).for_each(|_| _ = machine.turn(|files| files.write(log, 0, b"x")));
+        machine.sync(ROOT);
+        machine.disk.update(Survivors::listed(&machine.log.take_unsynced(), |_| None).update());
+        assert_eq!(["message", "read"].map(|name| machine.disk.read_file(name)), [None, None]);
+    }
+}
+
+#[test]
 fn syncing_one_file_takes_no_time_for_the_writes_to_another() {
     let mut machine = Machine::default();
     let [log, store] = ["log", "store"].map(|name| durable_file(&mut machine, name, b""));

@@ -29,11 +29,13 @@ impl BlockingNode for Leaver {
             unsafe { libc::atexit(save) };
         }
         thread::spawn(move || {
-            thread::sleep(millis(5));
+            if deed != "write-at-once" {
+                thread::sleep(millis(5));
+            }
             match deed.as_str() {
                 "emit" => link.emit(&()),
                 "publish" => link.publish("alive", &true),
-                "write" => std::fs::write("/tmp/late", "x").unwrap(),
+                "write" | "write-at-once" => std::fs::write("/tmp/late", "x").unwrap(),
                 "send" => _ = UdpSocket::bind(link.address()).unwrap().send_to(b"x", "127.1.9.9:1"),
                 _ => thread::sleep(millis(5)),
             }
@@ -78,7 +80,7 @@ fn what_is_left_running_fails_the_run_once_it_has_any_effect() {
     let mut runner = runner();
     let mut conclusion = |deed| attempt(&mut runner, &run("left_running", &[("deed", deed)])).conclusion;
     assert_eq!(conclusion("nothing"), Conclusion::Passed);
-    for deed in ["emit", "publish", "write", "send", "task"] {
+    for deed in ["emit", "publish", "write", "write-at-once", "send", "task"] {
         let cause = conclusion(deed).failure().expect(deed).cause.clone();
         assert_eq!(cause, "a node went on after its `main` had returned", "{deed}");
     }
@@ -87,7 +89,7 @@ fn what_is_left_running_fails_the_run_once_it_has_any_effect() {
 #[seedbed::test(seeds = 1)]
 fn a_return_is_an_exit_where_exits_are_allowed(sim: &mut Sim<Blocking<Leaver>>) -> Outcome {
     sim.allow_exits(None);
-    let ada = sim.start("ada", "write".into());
+    let ada = sim.start("ada", "write-at-once".into());
     assert_eq!(sim.wait(exited(ada)).within(millis(1))?, Exit::Status(0));
     sim.run_for(secs(1))?;
     sim.check("its thread has ended too", sim.files(ada).is_empty())
@@ -146,4 +148,26 @@ fn an_exit_handler_may_wait_after_main_has_returned(sim: &mut Sim<Blocking<Leave
     let ada = sim.start("ada", "save-at-exit".into());
     sim.wait(exited(ada)).within(secs(1))?;
     sim.check_eq("it has finished", sim.files(ada), ["/tmp/state"])
+}
+
+/// Gives the blocking pool a job, and waits for it only after it has ended, as a stall can make any node do.
+struct LateWaiter;
+
+impl TokioNode for LateWaiter {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    async fn run((): (), _: Link<Self>) {
+        let job = tokio::task::spawn_blocking(|| ());
+        thread::sleep(millis(1));
+        job.await.unwrap();
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_thread_of_the_pool_delays_no_exit(sim: &mut Sim<Tokio<LateWaiter>>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = sim.start("ada", ());
+    sim.wait(exited(ada)).within(secs(1)).map(drop)
 }

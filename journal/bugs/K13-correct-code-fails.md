@@ -1,6 +1,6 @@
 # K13. Three kinds of correct code failed
 
-Status: fixed
+Status: open
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -30,3 +30,4 @@ read.
 **Test.** `processes::every_boot_parses_its_options_afresh`, `busy_loops::*` and
 `sharing::neither_a_lazy_table_nor_garbage_for_an_unread_argument_makes_sharing_show` in the canaries. The last two were seen to fail
 without the fix. `sharing::a_function_runs_once_for_each_input…` now expects four calls in place of three, because its function prints.
+The order that is still `diverged` is in `tests/open-bugs`.

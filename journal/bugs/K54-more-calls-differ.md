@@ -22,5 +22,4 @@ Status: open
 Two are open. A pause that interrupts calls would be another kind of fault, beside the pause of a virtual machine that is modelled truly,
 and would change what every stored pause means. The thread-locals of shared libraries were not attempted.
 
-**Test.** `on_linux::*` with the program `invalid-buffers`, and `full_disks::*`, in the canaries. Both failed without the fix. What is open
-has no case yet.
+**Test.** `on_linux::*` with the program `invalid-buffers`, and `full_disks::*`, in the canaries. Both failed without the fix. The pause is in `tests/open-bugs`.

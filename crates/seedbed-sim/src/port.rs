@@ -40,9 +40,9 @@ pub trait Port: Driver {
     /// Ends the process, which must then do nothing more. Returns false, and does nothing, if it may not end.
     fn exit(&mut self, exit: Exit) -> bool;
 
-    /// How often the node has sent, emitted, published, written or synced in this turn.
+    /// Whether the node has sent, emitted, published, written or synced anything in this turn.
     #[doc(hidden)]
-    fn effect_count(&self) -> usize;
+    fn has_had_effect(&self) -> bool;
 
     /// The node's files, for the model of Linux. Changes are stamped with `calendar`, the time since 1970.
     #[doc(hidden)]
@@ -130,11 +130,11 @@ impl Port for TurnPort<'_> {
         self.may_exit
     }
 
-    fn effect_count(&self) -> usize {
-        let is_private = |effect: &Effect| {
+    fn has_had_effect(&self) -> bool {
+        let is_private = |effect: &_| {
             matches!(effect, Effect::SetTimer { .. } | Effect::CancelTimer(_) | Effect::Stall(_))
         };
-        self.effects.list.iter().filter(|effect| !is_private(effect)).count()
+        !self.effects.list.iter().all(is_private)
     }
 
     fn files(&mut self, calendar: Duration) -> Files<'_> {

@@ -80,8 +80,6 @@ pub(crate) struct Coroutines {
     pub(crate) heir: Option<ThreadId>,
     /// Whether the node's `main` has returned, which on Linux ends the process.
     pub(crate) has_returned: bool,
-    /// If no further effect is allowed in this turn, how many it has had.
-    pub(crate) last_effect: Option<usize>,
 }
 
 /// Lends out the coroutines of the node that is running, if one is. `code` runs on the simulator's heap.

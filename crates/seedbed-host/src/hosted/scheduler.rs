@@ -8,9 +8,9 @@ use seedbed_sim::{Input, Port, Process};
 use super::{pthread, waits};
 use crate::coroutines::{self, Coroutines, with_coroutines};
 use crate::entry::{self, points, with_kernel, with_port};
-use crate::seal::fault;
 use crate::seal::outside::outside;
 use crate::seal::state::unsealed;
+use crate::seal::{current, fault};
 
 /// How a node's main thread starts.
 pub(super) struct Main {
@@ -52,7 +52,7 @@ impl Scheduler {
         if !with_port(|kernel, port| kernel.begin(port.now(), input)) {
             return with_port(|_, port| port.refuse_datagram());
         }
-        with_threads(|all| all.last_effect = all.has_returned.then_some(0));
+        let had_returned = with_threads(|all| all.has_returned);
         let mut has_run = false;
         // SAFETY: this is the scheduler of the one turn that is under way, and the frames are in place while threads run.
         points::during_turn(|| unsafe {
@@ -67,7 +67,7 @@ impl Scheduler {
             kernel.end(port);
             kernel.is_stuck()
         });
-        if with_threads(|all| all.has_returned) && end_after_return() {
+        if with_threads(|all| all.has_returned) && end_after_return(had_returned) {
             return;
         }
         if is_stuck && has_run {
@@ -82,22 +82,25 @@ impl Process for Scheduler {
     }
 }
 
-/// Where exits are allowed, this is one. Elsewhere the node may simply have done its work, and stays up. It then fails
-/// as soon as that makes a difference: when something that it left running has an effect.
+/// On Linux the other threads race with the exit. Here they take no time, so the seed says whether they finish the turn.
 pub(super) fn return_from_main() {
-    if entry::exit::is_allowed() {
-        entry::exit::prepare();
+    entry::exit::prepare();
+    if entry::exit::is_allowed()
+        && with_kernel(|kernel, _| kernel.threads_started()) > 1
+        && current::random().is_multiple_of(2)
+    {
         entry::exit::end_process(Exit::Status(0));
     }
-    let effects = with_port(|_, port| port.effect_count());
-    with_threads(|all| (all.has_returned, all.last_effect) = (true, Some(effects)));
+    with_threads(|all| all.has_returned = true);
 }
 
 /// Ends a turn of a node whose `main` has returned, and says whether its process has ended too.
+///
+/// Where exits are allowed, this is one. Elsewhere the node may simply have done its work, and stays up. It then fails
+/// as soon as that makes a difference: when something that it left running has an effect in a later turn.
 #[cold]
-fn end_after_return() -> bool {
-    if with_threads(|all| all.last_effect).is_some_and(|last| with_port(|_, port| port.effect_count()) > last)
-    {
+fn end_after_return(is_later_turn: bool) -> bool {
+    if is_later_turn && with_port(|_, port| port.has_had_effect()) {
         fault::refuse("went on after its `main` had returned", String::new);
     }
     with_port(|_, port| port.exit(Exit::Status(0)))

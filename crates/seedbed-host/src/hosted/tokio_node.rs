@@ -109,7 +109,6 @@ fn main<T: TokioNode>(config: &[u8]) {
             let heir = latest.filter(|&thread| !(has_served || may_exit && is_of_pool(thread)));
             with_threads(|all| {
                 all.heir = heir;
-                // The pool may finish its work in this turn, as it does while a runtime is dropped.
                 (all.has_run_returned, all.has_returned) = (true, all.heir.is_none() && !may_exit);
             });
             // An exit drops the runtime's tasks.

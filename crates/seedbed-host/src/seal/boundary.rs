@@ -41,8 +41,8 @@ impl Port for Boundary<'_> {
         self.0.may_exit()
     }
 
-    fn effect_count(&self) -> usize {
-        self.0.effect_count()
+    fn has_had_effect(&self) -> bool {
+        self.0.has_had_effect()
     }
 
     forward! {

@@ -80,7 +80,7 @@ fn what_is_left_running_fails_the_run_once_it_has_any_effect() {
     let mut runner = runner();
     let mut conclusion = |deed| attempt(&mut runner, &run("left_running", &[("deed", deed)])).conclusion;
     assert_eq!(conclusion("nothing"), Conclusion::Passed);
-    for deed in ["emit", "publish", "write", "write-at-once", "send", "task"] {
+    for deed in ["emit", "publish", "write", "send", "task"] {
         let cause = conclusion(deed).failure().expect(deed).cause.clone();
         assert_eq!(cause, "a node went on after its `main` had returned", "{deed}");
     }
@@ -89,7 +89,7 @@ fn what_is_left_running_fails_the_run_once_it_has_any_effect() {
 #[seedbed::test(seeds = 1)]
 fn a_return_is_an_exit_where_exits_are_allowed(sim: &mut Sim<Blocking<Leaver>>) -> Outcome {
     sim.allow_exits(None);
-    let ada = sim.start("ada", "write-at-once".into());
+    let ada = sim.start("ada", "write".into());
     assert_eq!(sim.wait(exited(ada)).within(millis(1))?, Exit::Status(0));
     sim.run_for(secs(1))?;
     sim.check("its thread has ended too", sim.files(ada).is_empty())
@@ -170,4 +170,14 @@ fn a_thread_of_the_pool_delays_no_exit(sim: &mut Sim<Tokio<LateWaiter>>) -> Outc
     sim.allow_exits(None);
     let ada = sim.start("ada", ());
     sim.wait(exited(ada)).within(secs(1)).map(drop)
+}
+
+#[seedbed::test(seeds = 20)]
+fn a_thread_that_is_not_joined_races_with_the_exit(sim: &mut Sim<Blocking<Leaver>>) -> Outcome {
+    sim.allow_exits(None);
+    let ada = sim.start("ada", "write-at-once".into());
+    sim.wait(exited(ada)).within(millis(1))?;
+    sim.sometimes("the write is lost", sim.files(ada).is_empty());
+    sim.sometimes("the write is made", !sim.files(ada).is_empty());
+    Ok(())
 }

@@ -1,20 +1,9 @@
 //! Correct nodes that do not pass, and a broken one that does.
 
-use std::fs::File;
-use std::hint::{black_box, spin_loop};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::Instant;
 
 use seedbed::prelude::*;
-use seedbed::{Blocking, BlockingNode, Link, Setup};
-
-/// Reads only its first argument.
-#[inline(never)]
-fn double(number: u64, _unused: &Option<Vec<u8>>) -> u64 {
-    black_box(number) * 2
-}
-
-seedbed::share!(double => fn(number: u64, unused: &Option<Vec<u8>>) -> u64);
+use seedbed::{Blocking, BlockingNode, Link};
 
 struct Worker;
 
@@ -26,30 +15,19 @@ impl BlockingNode for Worker {
     fn main(job: String, link: Link<Blocking<Self>>) {
         link.blocking_command();
         match job.as_str() {
-            "yields" => tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-                let start = Instant::now();
-                while start.elapsed() < millis(500) {
-                    tokio::task::yield_now().await;
-                }
-            }),
             "spins" => {
                 static IS_READY: AtomicBool = AtomicBool::new(false);
                 std::thread::spawn(|| IS_READY.store(true, SeqCst));
-                while !IS_READY.load(SeqCst) {
-                    spin_loop();
-                }
+                while !IS_READY.load(SeqCst) {}
             }
-            // Linux answers `EFAULT`.
-            "bad-pointer" => assert_eq!(unsafe { libc::write(1, (1usize << 46) as _, 1) }, -1),
-            // Linux raises `SIGBUS`.
-            "stores" => {
-                let file = File::options().read(true).write(true).open("/sparse").unwrap();
-                file.set_len(8192).unwrap();
-                unsafe { memmap2::MmapMut::map_mut(&file) }.unwrap()[4096] = 1;
-            }
-            "unused-argument" => assert_eq!(double(black_box(2), black_box(&None)), 4),
+            // After `SIGSTOP` and `SIGCONT`, Linux answers `EINTR`.
+            "interrupted" => unsafe {
+                let mut event = std::mem::zeroed();
+                assert_eq!(libc::epoll_wait(libc::epoll_create1(0), &mut event, 1, 2000), 0);
+            },
             _ => {}
         }
+        link.blocking_command();
         link.emit(&());
     }
 }
@@ -57,8 +35,12 @@ impl BlockingNode for Worker {
 #[seedbed::scenario(params(job = "nothing"), wall_limit = secs(2))]
 fn works(sim: &mut Sim<Blocking<Worker>>) -> Outcome {
     let job = sim.param("job")?;
-    let ada = sim.start_with("ada", job, Setup::new().file("/sparse", ""));
-    sim.fill_disk(ada, secs(5));
+    let ada = sim.start("ada", job);
+    sim.command(ada, ());
+    sim.run_for(millis(100))?;
+    sim.pause(ada);
+    sim.run_for(millis(100))?;
+    sim.resume(ada);
     sim.command(ada, ());
     sim.wait(event!(())).within(secs(5)).map(drop)
 }

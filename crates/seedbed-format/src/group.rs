@@ -1,5 +1,6 @@
 //! What tells one bug from another: a failure's signature, and the id of its group.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
 use crate::schedule::{Action, Decision, Fate, Impairment, Step};
-use crate::{Coverage, Digest, Failure, FailureSummary, Reproduction};
+use crate::{Coverage, Digest, Failure, FailureSummary, Participant, Reproduction};
 
 const AFTER_RESTART: &str = "after a restart";
 const AFTER_DUPLICATE: &str = "after a duplicate";
@@ -146,6 +147,11 @@ impl Reproduction {
             && (self.rules == 0 || rules == 0 || failure.circumstances == self.failure.circumstances)
     }
 
+    /// The [wording](Failure::wording) of its failure.
+    pub fn wording(&self) -> BTreeSet<String> {
+        self.failure.wording(&self.participants)
+    }
+
     /// Whether its group depends on the kind of fault that it needs.
     pub fn is_grouped_by_need(&self) -> bool {
         self.rules > 0 && self.failure.is_of_own_check()
@@ -162,6 +168,23 @@ impl Reproduction {
 }
 
 impl Failure {
+    /// The words of its message, without numbers, ids or the names of these nodes. Two failures of a scenario's own check
+    /// that differ in these may be two bugs, although they have one signature.
+    pub fn wording(&self, nodes: &[Participant]) -> BTreeSet<String> {
+        fn words(text: &str) -> impl Iterator<Item = &str> {
+            text.split(|c: char| !c.is_alphanumeric())
+        }
+        let names = BTreeSet::from_iter(nodes.iter().flat_map(|node| words(&node.name)));
+        let is_value = |word: &str| {
+            word.contains(char::is_numeric)
+                || word.chars().all(|c| c.is_ascii_hexdigit() && !c.is_uppercase())
+        };
+        words(&self.message)
+            .filter(|word| !is_value(word) && !names.contains(word))
+            .map(String::from)
+            .collect()
+    }
+
     /// Whether it is a failure of a scenario's own check, as opposed to a kit's or the simulator's.
     pub fn is_of_own_check(&self) -> bool {
         self.location.is_some()

@@ -1,5 +1,7 @@
 //! Known failures, in suites, in `seedbed run` and in `cargo test`.
 
+mod needs;
+
 use std::fs;
 
 use crate::fixture::{Project, Said};

@@ -13,6 +13,8 @@
 //! Only a failure of the same group counts. The budget is counted in events, so the result is the same on every machine.
 //! An attempt that hangs or dies ends the search with [`Error::Unfinished`].
 
+use std::collections::BTreeSet;
+
 use fastrand::Rng;
 use seedbed_format::log::Filter;
 use seedbed_format::protocol::Version;
@@ -101,7 +103,7 @@ impl Runner {
             let attempt = wanted.salted(Varied::Crashes, made);
             let ending = self.try_near(&attempt)?;
             spent += cost(&ending);
-            if let found @ Some(_) = self.replay_if_wanted(wanted, &attempt, ending) {
+            if let found @ Some(_) = self.replay_if_own(wanted, &attempt, ending, &mut spent)? {
                 return Ok(found);
             }
         }
@@ -156,17 +158,29 @@ impl Runner {
         for attempt in attempts {
             let ending = self.try_near(&attempt)?;
             spent += cost(&ending);
-            let is_stored = attempt.choices.schedule().is_some();
-            let found = if is_stored {
-                self.replay_if_wanted(wanted, &attempt, ending)
-            } else {
-                self.same_group(wanted, &attempt, ending, &mut spent)?
-            };
+            let found = self.replay_if_own(wanted, &attempt, ending, &mut spent)?;
             if found.is_some() || spent >= budget {
                 return Ok(found);
             }
         }
         Ok(None)
+    }
+
+    /// The replay of an attempt, if it has the wanted failure and not another bug's with that signature.
+    pub(super) fn replay_if_own(
+        &mut self,
+        wanted: &Wanted<'_>,
+        attempt: &Attempt,
+        ending: Ending,
+        spent: &mut u64,
+    ) -> Result<Option<Attempt>, Error> {
+        // The stored schedule may hold a declared fault that it does not need, so its own failure counts as it is.
+        if attempt.choices.schedule().is_some()
+            && wording_in(wanted, &ending) == Some(wanted.stored.wording())
+        {
+            return Ok(self.replay_if_wanted(wanted, attempt, ending));
+        }
+        self.same_group(wanted, attempt, ending, spent)
     }
 
     /// Repeats the start of an exhaustive search, which knows the test's limits.
@@ -193,7 +207,7 @@ impl Runner {
     }
 
     /// The replay of a new schedule, if its failure is of the wanted group. Such a schedule has stray faults, so where the
-    /// group names a needed fault, it must fail without the other kinds, and not without that one.
+    /// group names a needed fault, it must fail without the other kinds, and not in the same words without that one.
     fn same_group(
         &mut self,
         wanted: &Wanted<'_>,
@@ -224,7 +238,10 @@ impl Runner {
         ending = without(&ending, &|need| !needs.contains(need))?.unwrap_or(ending);
         if let Some(needed) = wanted.stored.needed_fault().filter(|_| wanted.failure_in(&ending).is_some())
             && let fewer = without(&ending, &|need| need == needed)?
-            && fewer.map_or_else(|| !has_need(&ending, needed), |fewer| wanted.failure_in(&fewer).is_some())
+            && fewer.map_or_else(
+                || !has_need(&ending, needed),
+                |fewer| wording_in(wanted, &fewer) == wording_in(wanted, &ending),
+            )
         {
             return Ok(None);
         }
@@ -252,6 +269,11 @@ impl Runner {
             _ => attempt,
         }
     }
+}
+
+/// The wording of the failure that has the wanted signature, if there is one.
+fn wording_in(wanted: &Wanted<'_>, ending: &Ending) -> Option<BTreeSet<String>> {
+    Some(wanted.failure_in(ending)?.wording(&ending.participants))
 }
 
 fn has_need(ending: &Ending, need: &str) -> bool {

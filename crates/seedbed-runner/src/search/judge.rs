@@ -23,6 +23,9 @@ use crate::{Error, FailureAlarm, JudgedRun, Runner};
 /// How many distinct failures of one search are shrunk and reported.
 const REPORTED_MAX: usize = 32;
 
+/// How many wordings of one failure are shrunk for each set of needs.
+const WORDINGS_MAX: usize = 4;
+
 /// An attempt's ending, or why it could not have finished on any machine.
 type Finished = Result<Ending, String>;
 
@@ -43,22 +46,39 @@ struct Example {
     attempt: Attempt,
     /// Whether no other failure comes before it.
     is_first: bool,
+    /// The kinds of fault that the attempt had and the failure's wording, if its group depends on the fault that it needs.
+    needs: BTreeSet<&'static str>,
+    wording: BTreeSet<String>,
 }
 
 impl Findings {
-    /// Keeps, for each signature, the first attempt in which no other failure precedes it, or else the first of all.
+    /// Keeps, for each signature, the attempts in which no other failure precedes it, or else the first of all. Only
+    /// shrinking shows a failure's group, so of the former it keeps one for each way in which the group could differ.
     fn add(&mut self, attempt: &Attempt, ending: &Ending) {
         self.log.get_or_insert_with(|| ending.into());
         add_coverage(&mut self.coverage, &ending.coverage);
         let Conclusion::Failed(failures) = &ending.conclusion else { return };
         self.shortfalls.extend(extent_of(ending).shortfall().map(String::from));
         for (place, failure) in failures.iter().enumerate() {
-            let example =
-                || Example { failure: failure.clone(), attempt: attempt.clone(), is_first: place == 0 };
-            match self.examples.iter_mut().find(|kept| kept.failure.signature() == failure.signature()) {
-                Some(kept) if place == 0 && !kept.is_first => *kept = example(),
-                Some(_) => {}
-                None => self.examples.push(example()),
+            let (signature, is_first) = (failure.signature(), place == 0);
+            let (mut needs, mut wording) = (BTreeSet::new(), BTreeSet::new());
+            if let Some(schedule) = ending.schedule.as_ref().filter(|_| failure.is_of_own_check()) {
+                needs = schedule.decisions.stream().filter_map(|decision| decision.need()).collect();
+                wording = failure.wording(&ending.participants);
+            }
+            self.examples.retain(|kept| !is_first || kept.is_first || kept.failure.signature() != signature);
+            let alike = self.examples.iter().filter(|kept| kept.failure.signature() == signature);
+            let rivals = Vec::from_iter(alike.filter(|kept| !is_first || kept.needs == needs));
+            let is_other_way =
+                is_first && !needs.is_empty() && rivals.iter().all(|kept| kept.wording != wording);
+            if rivals.is_empty() || (is_other_way && rivals.len() < WORDINGS_MAX) {
+                self.examples.push(Example {
+                    failure: failure.clone(),
+                    attempt: attempt.clone(),
+                    is_first,
+                    needs,
+                    wording,
+                });
             }
         }
     }
@@ -156,10 +176,16 @@ impl Runner {
         if let Some(why) = findings.shortfalls.first() {
             summary.gaps.insert(format!("an attempt was cut short after a failure ({why})"));
         }
-        if findings.examples.len() > REPORTED_MAX {
-            let count = findings.examples.len();
+        let mut signatures = Vec::new();
+        for signature in findings.examples.iter().map(|example| example.failure.signature()) {
+            signatures.extend((!signatures.contains(&signature)).then_some(signature));
+        }
+        if signatures.len() > REPORTED_MAX {
+            let count = signatures.len();
             summary.gaps.insert(format!("it reports only {REPORTED_MAX} of its {count} distinct failures"));
-            findings.examples.truncate(REPORTED_MAX);
+            findings
+                .examples
+                .retain(|example| signatures[..REPORTED_MAX].contains(&example.failure.signature()));
         }
         let evidence = match findings.log {
             _ if !findings.examples.is_empty() => {
@@ -248,7 +274,7 @@ impl Runner {
         // A failure that only ever follows another may be its damage, so it comes last.
         examples.sort_by_key(|example| !example.is_first);
         let mut artifacts: Vec<Artifact> = Vec::new();
-        for Example { failure, attempt, is_first } in examples {
+        for Example { failure, attempt, is_first, .. } in examples {
             let attempt =
                 Attempt { wants_path: false, until: Until::reaching(&failure, !is_first), ..attempt };
             let ending = self.attempt(&attempt, drop)?;

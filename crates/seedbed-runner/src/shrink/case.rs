@@ -16,6 +16,8 @@ const SAME_MOMENT: Duration = Duration::from_micros(1);
 pub(super) struct Case {
     pub schedule: Schedule,
     pub failure: Failure,
+    /// See [`Failure::wording`].
+    pub wording: BTreeSet<String>,
     /// The other failures that come before it.
     pub earlier: Vec<Failure>,
     pub time: VirtualTime,
@@ -41,6 +43,7 @@ impl Case {
             ending.participants.iter().filter(move |node| node.removable == removable).map(|node| node.id)
         };
         Some(Self {
+            wording: failure.wording(&ending.participants),
             earlier: ending.conclusion.earlier_failures().into(),
             horizon: ending.horizon(),
             is_calm_again: ending.is_calm_again,

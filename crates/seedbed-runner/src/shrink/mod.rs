@@ -130,9 +130,9 @@ pub(crate) fn shrink<E>(
         && let Some((need, own)) = strays::borrowed_need(trials, &original, &reduced.case)?
     {
         (trials.barred, trials.budget) = (Some(need), whole_budget);
-        let suspects = match suspects {
+        let suspects = match &suspects {
             Some(Suspects { nodes, .. }) => {
-                trials.survey(&own, &nodes)?.map(|survey| Suspects { nodes, survey })
+                trials.survey(&own, nodes)?.map(|survey| Suspects { nodes: nodes.clone(), survey })
             }
             None => None,
         };
@@ -141,6 +141,21 @@ pub(crate) fn shrink<E>(
         if !again.case.chosen_needs().is_empty() {
             reduced = again;
         }
+    }
+    if !reduced.is_given_up && strays::may_be_another_bug(&original, &reduced.case) {
+        let left = std::mem::replace(&mut trials.budget, whole_budget);
+        (trials.barred, trials.wording) = (None, Some(original.wording.clone()));
+        let again = as_allowed(trials, allowed, original, suspects.as_ref(), separation, rng)?;
+        // Without budget to spare, a fault may have stayed that the failure does not need.
+        if !again.is_given_up
+            && !trials.is_spent()
+            && again.case.chosen_needs() != reduced.case.chosen_needs()
+        {
+            reduced = again;
+        } else {
+            trials.budget = left;
+        }
+        trials.wording = None;
     }
     let Reduced { case, is_given_up } = reduced;
     let is_follower = is_given_up || damage::blame_near(trials, &case)?;

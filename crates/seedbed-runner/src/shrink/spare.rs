@@ -23,7 +23,9 @@ pub(super) fn steps<E>(trials: &mut Trials<'_, E>, case: &Case) -> Result<BTreeS
         more.extend(faults.extract_if(.., |step| discriminant(&step.action) == kind).map(|step| step.id));
         let without =
             case.schedule_with(|each| !matches!(each, Decision::Step(step) if more.contains(&step.id)));
-        if trials.apart(1, |trials| trials.replay_as_listed(case, without))?.is_some() {
+        // In other words it may be another bug, which needs no such fault.
+        let rest = trials.apart(1, |trials| trials.replay_as_listed(case, without))?;
+        if rest.is_some_and(|rest| rest.wording == case.wording) {
             spare = more;
         }
     }

@@ -1,7 +1,7 @@
 //! Noticing that shrinking has strayed from one bug into another.
 //!
 //! Two bugs can fail one check, one after a restart and one after a duplicate. A run that had both kinds of fault can
-//! lose the one that caused its failure, and fail from the other.
+//! lose the one that caused its failure, and fail from the other, or from a bug that needs no fault.
 
 use super::case::Case;
 use super::draft::Draft;
@@ -30,6 +30,14 @@ pub(super) fn borrowed_need<E>(
         }
     }
     Ok(None)
+}
+
+/// Whether `small` fails in other words than the original, and with other kinds of fault. The original's own failure may
+/// then belong to another group.
+pub(super) fn may_be_another_bug(original: &Case, small: &Case) -> bool {
+    original.failure.is_of_own_check()
+        && small.wording != original.wording
+        && small.chosen_needs() != original.chosen_needs()
 }
 
 /// The case without one kind of fault. The others may have waited for events that then no longer happen, so they get

@@ -6,6 +6,7 @@ use seedbed_format::{
     Attempt, Choices, Conclusion, Control, Ending, Failure, Horizon, NodeId, Run, Schedule, Signature,
     Sketch, Strategy, Survey, Until, VirtualTime,
 };
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 /// What starting an attempt costs, in events.
@@ -46,6 +47,8 @@ pub(super) struct Trials<'a, E> {
     pub needs: Needs,
     /// A kind of fault that no candidate may have, named by its [need](seedbed_format::schedule::Decision::need).
     pub barred: Option<&'static str>,
+    /// The [wording](Failure::wording) that every candidate must have, if any.
+    pub wording: Option<BTreeSet<String>>,
     /// If there is one, a candidate counts only if it passes this control.
     pub standard: Option<Standard>,
     /// Makes an attempt take every declared step, whether or not its schedule lists it. `None` if any workload will do.
@@ -70,6 +73,7 @@ impl<'a, E> Trials<'a, E> {
             budget,
             needs: Needs::default(),
             barred: None,
+            wording: None,
             standard: None,
             horizon: original.horizon.map(|_| Horizon::default()),
             passed: None,
@@ -220,6 +224,7 @@ impl<'a, E> Trials<'a, E> {
     fn judge(&mut self, attempt: &Attempt, shows_bug: impl Fn(&Case) -> bool) -> Result<Option<Case>, E> {
         match self.spend(attempt)?.and_then(Case::of).filter(shows_bug) {
             Some(case) if self.barred.is_some_and(|need| case.chosen_needs().contains(need)) => Ok(None),
+            Some(case) if self.wording.as_ref().is_some_and(|wording| *wording != case.wording) => Ok(None),
             Some(case) if self.passes_control(&case)? => {
                 self.wanted = case.failure.clone();
                 Ok(Some(case))

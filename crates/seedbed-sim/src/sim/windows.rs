@@ -142,8 +142,18 @@ impl<L: Launch> Window<'_, L> {
         if has_old_opener {
             phase = Phase::Scheduled(sim.now());
         }
-        let guard =
-            Guard { name, location, is_unjudged: false, violation, witnesses, length, phase, has_old_opener };
+        let guard = Guard {
+            name,
+            location,
+            is_unjudged: false,
+            has_failed: false,
+            standing: None,
+            violation,
+            witnesses,
+            length,
+            phase,
+            has_old_opener,
+        };
         sim.add_check(guard, start, || false);
     }
 }
@@ -159,6 +169,10 @@ struct Guard<E> {
     phase: Phase<E>,
     /// Whether it closed without a violation after a failure had ended the scenario.
     is_unjudged: bool,
+    /// A run that goes on may show it another bug, so it stays open after a violation.
+    has_failed: bool,
+    /// The nodes of a violation that has been reported and still holds, as a wrong value does.
+    standing: Option<Vec<NodeId>>,
     /// Whether its opener had held before it was added.
     has_old_opener: bool,
 }
@@ -211,7 +225,12 @@ impl<E: Message> Guard<E> {
             return;
         }
         self.witnesses.retain_mut(|witness| witness.check(seen, review).is_none());
-        if self.violation.check(seen, review).is_some() {
+        let is_new = self.violation.check(seen, review).is_some()
+            && self
+                .standing
+                .as_ref()
+                .is_none_or(|old| self.violation.inner.culprits().iter().any(|it| !old.contains(it)));
+        if is_new {
             let nodes = self.culprits(seen, review.view);
             let mut message = match seen {
                 Some(Seen { what: Happening::Event(event), time, .. }) => format!("{event:?} at {time}"),
@@ -222,9 +241,10 @@ impl<E: Message> Guard<E> {
                 message += &format!(" ({})", names.join(", "));
             }
             self.fail("it happened", message, nodes, review);
-            // If the run goes on, this window has said all that it has to say.
-            self.phase = Phase::Closed;
-            review.retire();
+            self.has_failed = true;
+        }
+        if self.has_failed {
+            self.standing = self.violation.check(None, review).map(|()| self.violation.inner.culprits());
         }
     }
 
@@ -244,6 +264,9 @@ impl<E: Message> Guard<E> {
 
     fn close(&mut self, review: &mut Review<'_>) {
         self.phase = Phase::Closed;
+        if self.has_failed {
+            return review.retire();
+        }
         // The rest of the scenario might have provoked a violation, or brought a witness that is missing.
         self.is_unjudged = review.view.0.failures.has_ended_scenario;
         match self.complaint(review.view) {
@@ -319,7 +342,7 @@ impl<E: Message> Monitor<E> for Guard<E> {
     /// Only a window with no end can still be open here.
     fn finish(&mut self, review: &mut Review<'_>) {
         match &self.phase {
-            Phase::Open(start) if *start == review.view.now() => {
+            Phase::Open(start) if *start == review.view.now() && !self.has_failed => {
                 self.fail(
                     Flaw::CAUSE,
                     "the run ended as soon as the window opened".into(),
@@ -339,7 +362,7 @@ impl<E: Message> Monitor<E> for Guard<E> {
     fn report(&self, coverage: &mut Coverage) {
         let opened = matches!(self.phase, Phase::Open(_) | Phase::Closed);
         *coverage.exercised.entry(self.name.clone()).or_default() += u64::from(opened);
-        if self.is_unjudged || !matches!(self.phase, Phase::Closed) {
+        if self.is_unjudged || !(self.has_failed || matches!(self.phase, Phase::Closed)) {
             coverage.open_windows.insert(self.name.clone());
         }
     }

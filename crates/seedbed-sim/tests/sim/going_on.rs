@@ -41,8 +41,39 @@ fn three_failures(sim: &mut Sim<Puppet>) -> Outcome {
 fn windows_fail_once_each_and_a_failed_check_ends_the_run() {
     let (ending, log) = play_until(Until::End, three_failures);
     assert_eq!(failed_checks(&ending), ["ada is calm", "bob is calm", "it adds up"]);
-    assert_eq!((ending.instances, ending.could_go_on), (vec![1, 1, 1], false));
+    assert_eq!((ending.instances, ending.could_go_on), (vec![2, 1, 1], false));
     assert!(!log.iter().any(|entry| matches!(entry.what, What::CheckHeld(_))), "a failed window never holds");
+}
+
+#[test]
+fn a_window_judges_what_follows_its_first_violation() {
+    let (ending, _) = play_until(Until::End, |sim| {
+        let (ada, bob) = pair(sim);
+        let noise = seedbed_sim::event!(Event::Synced | Event::Got(_));
+        sim.never("quiet", noise).witnessed_by(raised()).over(..secs(5));
+        sim.command(ada, Command::Store(1, true));
+        sim.run_for(secs(1))?;
+        sim.command(ada, Command::Ask(sim.view().address(bob)));
+        Ok(())
+    });
+    assert_eq!(failed_checks(&ending), ["quiet", "quiet"]);
+    assert!(ending.conclusion.failure().unwrap().circumstances[0].starts_with("when a datagram"));
+    assert!(ending.coverage.open_windows.is_empty());
+}
+
+#[test]
+fn a_violation_that_stands_counts_once_for_each_node() {
+    let (ending, _) = play_until(Until::End, |sim| {
+        let (ada, bob) = pair(sim);
+        let watch = sim.watch(raised());
+        sim.never("value", raised()).over(..secs(5));
+        sim.never("watch", watch).over(..secs(5));
+        for node in [ada, ada, bob, bob] {
+            sim.command(node, Command::Show(vec![true]));
+        }
+        Ok(())
+    });
+    assert_eq!((failed_checks(&ending), &ending.instances), (vec!["value", "watch"], &vec![2, 1]));
 }
 
 fn misses_a_wait(sim: &mut Sim<Puppet>) -> Outcome {

@@ -81,7 +81,13 @@ impl Regression<'_> {
             Some(failed) if is_own(&again) => {
                 // Its schedule is not shrunk, so the kept one says better which fault it needs.
                 if !self.excuses(self.artifact) && !self.excuses(failed) {
-                    return Ok(Some(self.red(build, &again, &format!("{place} is back"))));
+                    // In other words it may be a known bug that does not need that fault.
+                    let is_in_doubt =
+                        may_be_excused && failed.shrunk.wording() != self.artifact.shrunk.wording();
+                    if !is_in_doubt || runner.can_reproduce(self.trace)? {
+                        return Ok(Some(self.red(build, &again, &format!("{place} is back"))));
+                    }
+                    return Ok(self.first_new(build, &runner.failures_under(self.trace, false)?));
                 }
                 match runner.failures_under(self.trace, true) {
                     // The regression has just found its bug, so it is not stale.
@@ -92,8 +98,13 @@ impl Regression<'_> {
             Some(_) if may_be_excused => runner.failures_under(self.trace, false)?,
             _ => vec![*again],
         };
+        Ok(self.first_new(build, &others))
+    }
+
+    /// The first of some other failures that is neither expected nor known.
+    fn first_new(&self, build: &Build, others: &[Trace]) -> Option<Red> {
         let new = others.iter().find(|other| !other.artifact().is_some_and(|failed| self.excuses(failed)));
-        Ok(new.map(|other| self.red(build, other, " fails in another way")))
+        new.map(|other| self.red(build, other, " fails in another way"))
     }
 
     /// This executable, unless the schedule preempts a thread between basic blocks. Only seedbed's own builds have those points.

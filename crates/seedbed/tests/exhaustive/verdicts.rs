@@ -99,6 +99,27 @@ fn each_group_is_reported_and_shrunk_with_the_fewest_faults_first() {
     assert_eq!(later, [("no letter is lost", 1), ("no letter is repeated", 1)].into());
 }
 
+/// One check, which a duplicate breaks and so does a restart.
+#[seedbed::scenario]
+fn two_needs(sim: &mut Sim<Scribe>) -> Outcome {
+    let (ada, bob) = letters(sim, "a");
+    sim.allow(Faults::DUPLICATE | Faults::RESTART);
+    sim.search_within(|sim| {
+        sim.command(ada, Command::Handle('!'));
+        sim.run_for(millis(100))
+    })?;
+    sim.run_for(secs(3))?;
+    let history = history(sim, bob)?;
+    sim.check("the letter counts once", history == "a")
+}
+
+#[test]
+fn bugs_of_one_check_that_need_different_faults_are_each_reported() {
+    let verdict = runner().run(&run("two_needs", &[])).unwrap().verdict;
+    let needs = BTreeSet::from_iter(verdict.failures.iter().map(|each| each.circumstances.concat()));
+    assert_eq!(Vec::from_iter(needs), ["after a duplicate", "after a restart"]);
+}
+
 #[seedbed::scenario]
 fn two_choices(sim: &mut Sim<Scribe>) -> Outcome {
     let (size, colour) = (sim.choose("the size", 0..10), sim.choose("the colour", ["red", "green"]));

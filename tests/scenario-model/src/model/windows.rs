@@ -29,8 +29,8 @@ enum Phase {
         violation: Tracker,
         witness: Option<Tracker>,
     },
-    /// It has failed and checks nothing more, but the run still lasts until this time.
-    Failed(Nanos),
+    /// It has failed, and may fail again with another signature until its end, if it has one.
+    Failed(Option<Nanos>),
 }
 
 impl Guard {
@@ -39,14 +39,15 @@ impl Guard {
         match self.phase {
             Phase::OpensAt(start) => Some(start + self.length?),
             Phase::OpensAfter(_) => None,
-            Phase::Failed(end) => Some(end),
+            Phase::Failed(end) => end,
             Phase::Open { since, .. } => Some(since + self.length?),
         }
     }
 
     pub fn alarm(&self) -> Option<Nanos> {
         match &self.phase {
-            Phase::OpensAt(time) | Phase::Failed(time) => Some(*time),
+            Phase::OpensAt(time) => Some(*time),
+            Phase::Failed(end) => *end,
             Phase::OpensAfter(opener) => opener.alarm(),
             Phase::Open { violation, witness, .. } => {
                 [self.end(), violation.alarm(), witness.as_ref().and_then(Tracker::alarm)]
@@ -126,7 +127,8 @@ impl Model<'_> {
             return if alarm { self.close(&guard).map(|()| None) } else { Ok(Some(guard)) };
         }
         let opens_at = match &mut guard.phase {
-            Phase::Failed(_) => return Ok((!alarm).then_some(guard)),
+            Phase::Failed(_) if alarm => return Ok(None),
+            Phase::Failed(_) => None,
             Phase::OpensAt(_) => alarm.then_some(end),
             Phase::OpensAfter(opener) => {
                 if alarm {
@@ -148,9 +150,11 @@ impl Model<'_> {
             witness.take_if(|witness| witness.follow(self, end).is_some());
             if violation.follow(self, end).is_some() {
                 self.fail_and_go_on(guard.failure(None))?;
-                let Some(end) = guard.end() else { return Ok(None) };
-                guard.phase = Phase::Failed(end);
+                guard.phase = Phase::Failed(guard.end());
             }
+        }
+        if matches!(guard.phase, Phase::Failed(_)) && guard.end() != Some(self.now) {
+            self.fail_and_go_on(guard.failure(None))?;
         }
         Ok(Some(guard))
     }
@@ -178,6 +182,9 @@ impl Model<'_> {
     }
 
     fn close(&mut self, guard: &Guard) -> Outcome {
+        if matches!(guard.phase, Phase::Failed(_)) {
+            return Ok(());
+        }
         let Phase::Open { since, violation, witness } = &guard.phase else {
             return self.fail_and_go_on(guard.failure(None));
         };

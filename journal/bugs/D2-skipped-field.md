@@ -1,8 +1,6 @@
 # D2. A field that serde skips reached a check with its default value
 
-Status: open
-
-It is fixed except for the events of tokio and blocking nodes.
+Status: fixed
 
 Found by a developer who read the closing notes of earlier work.
 
@@ -37,3 +35,4 @@ measured. The discovery kit's own events, which are most of a storm's, are exemp
 ## Test
 
 `tests/sim/messages.rs` of `seedbed-sim`, and the tests of `round_trip.rs` in `seedbed-node`.
+`a_skipped_field_that_has_a_value_fails_the_run_where_it_is_emitted`, among the canaries, has a tokio node. Those of `seedbed-sim` fail with the check switched off.

@@ -30,3 +30,4 @@ that `among` names, or one that publishes another value first, is still a break.
 without it.
 
 `a_node_that_joins_and_agrees_does_not_put_off_a_window`, in the same file, has the last case and the nodes that are started in a row.
+It fails with the fix switched off.

@@ -1,15 +1,38 @@
-# TG1. A complete search misses the orders of a timer that is set after its part has ended
+# TG1. A complete search missed the orders of a timer that was set after its part had ended
 
 Status: open
+
+The tester's cases are fixed. What moves very long after a part is still not varied.
 
 **Found by** a tester of the fixes to searches, ids and shrinking.
 
 **How it showed.** Four scenarios were complete and passed, after 1 to 9 attempts, while `guided` failed each. The timer was set by a
 datagram in flight at the part's end, by another timer, by a late copy or by a boot.
 
-**Cause.** S1's fix sets the horizon once, from what is pending when the part ends. What those events set later does not extend it, and is a
-gap only if another part follows.
+**Cause.** S1's fix set the horizon once, from what was pending when the part ended. What those events set later did not extend it. The same
+went for the datagrams that they caused, for the scenario's next lines, and for a timer that tokio hid behind a fixed one.
 
-**Fix.** None yet. Extend the horizon when such a timer is set, or name a gap if one is pending at it.
+**Fix.** At each horizon the recorder looks for a pending event that moves and is due within 2 s, and then sets another horizon 500 ms on, or 62 ms if only datagrams move (which saves 1% of the tutorial's attempts). Deciding that at a
+horizon keeps it independent of the order of independent events.
 
-**Test.** Expected to fail: `tests/open-bugs/searches/after-the-part.sh`.
+It has to stop somewhere, since a node that was restarted ticks out of phase for ever. These were weighed or tried:
+
+| Design | Result |
+| --- | --- |
+| Name a gap if anything moves at the horizon | On paper, the tutorial's race is then never complete |
+| Follow everything for 8 s | Tried. The tutorial's search had not ended after nine minutes, where it took 40 s. Each of its 4,606 orders had over 100 more transitions |
+| Follow ten steps, and ticks only in an attempt that varied at most four events | Chosen. Counting steps for each chain keeps a heartbeat from using up what a one-shot timer needs |
+
+After the first horizon the seed breaks ties, or periodic timers would double the search in each period. The solver now works on roots alone, since nearly
+every event after a part keeps a fixed distance from one. Its gain by itself was not measured.
+
+So a chain of over ten steps, a tick in a larger search and a timer of over 2 s are still tried at one time only. The manual states those bounds.
+
+Reading the solver also showed that the end of a NAT's mapping was kept strictly after independent events at other nodes, in whichever order a prefix had
+first been visited. That could rule out an order, and is mended. No scenario was seen to miss one for it.
+
+**Cost.** The tutorial's search takes 8,877 attempts, where it took 4,606. By reasoning, most of the new ones have a restart whose boot comes just after the part.
+
+**Test.** `parts::whatever_moves_with_the_part_is_followed_from_step_to_step` and `periodic_timers_do_not_keep_a_search_from_its_end` in
+`crates/seedbed/tests/exhaustive`. The generated scripts there now also have brief parts. The first test fails with the later horizons switched off.
+Expected to fail: `tests/open-bugs/searches/after-the-part.sh`.

@@ -1,8 +1,6 @@
 # TG5. An event could still be misread after a field that serde left out
 
-Status: open
-
-It is fixed except for the events of tokio and blocking nodes.
+Status: fixed
 
 **Found by** a tester of the fixes to searches, ids and shrinking.
 
@@ -16,3 +14,4 @@ The tester proposed to refuse serde's call of `skip_field`. Serde makes no such 
 
 **Test.** `an_event_or_a_command_that_would_lose_a_field_or_be_misread_is_refused` in `seedbed-sim`, and
 `a_value_is_not_read_as_another_that_has_its_bytes` in `seedbed-node`.
+The first fails with the check switched off.

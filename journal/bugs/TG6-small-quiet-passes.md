@@ -20,3 +20,4 @@ Running on until a fault's pause has ended was weighed on paper. It would not he
 **Test.** In `tests/sim/kept_promises.rs` of `seedbed-sim`: `a_command_or_a_signal_that_the_script_keeps_from_its_node_fails_the_run`,
 `a_command_that_a_fault_or_an_exit_keeps_from_its_node_until_the_end_is_logged` and
 `a_watch_that_never_held_and_that_nothing_waited_for_fails_the_run`. The model of scenarios has the rules for commands.
+All three tests fail with the fix switched off.

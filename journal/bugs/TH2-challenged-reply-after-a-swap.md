@@ -12,3 +12,6 @@ challenge went to the address's new owner.
 **Fix.** Such a reply is excused as a request is, since the challenge may go to nobody who can be seen.
 
 **Test.** `a_reply_from_an_address_that_has_changed_hands_may_be_challenged_unseen`.
+
+The tester suspected the same of the rule that parts are kept. The fix covers that too, since such a reply is forgotten before its parts are counted.
+`nor_need_a_part_from_such_an_address_be_kept` shows it, with a control that fails.

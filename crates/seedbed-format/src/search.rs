@@ -75,8 +75,25 @@ pub struct Transition {
     pub created: Vec<Pending>,
     /// The other pending events that it took away.
     pub cancelled: Vec<EventId>,
+    /// What the runtimes that had a turn in it may be hiding.
+    #[serde(default)]
+    pub hidden: Vec<Hidden>,
+    /// Whether its input is a timer, and the node sent and reported nothing.
+    #[serde(default)]
+    pub is_silent: bool,
     /// Whether the attempt ended with it.
     pub is_last: bool,
+}
+
+/// Timers that a runtime may have, and has not shown because it has had an earlier one ever since they were set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hidden {
+    /// The timer that it shows.
+    pub behind: EventId,
+    /// The input of a transition from which they count.
+    pub anchor: EventId,
+    /// None of them is due before this time of the attempt.
+    pub until: VirtualTime,
 }
 
 /// What a transition touched. Two transitions whose footprints do not overlap have the same result in either order.
@@ -122,6 +139,9 @@ pub struct Pending {
     /// Whether it is the timer of a runtime, which rounds its deadlines to milliseconds.
     #[serde(default)]
     pub is_rounded: bool,
+    /// By how much that rounding can make it earlier and later, at other times of its node's turns.
+    #[serde(default)]
+    pub leeway: [Duration; 2],
     /// The soonest that it can happen.
     pub earliest: Duration,
     /// It must happen by then, or at once if that has passed when it is created. `None` if it need never happen.
@@ -133,6 +153,9 @@ pub struct Pending {
     pub also_behind: Option<EventId>,
     /// Its place among the events of one instant.
     pub precedence: Precedence,
+    /// Whether the events of the queue that share an instant come in the order of their ids while it is pending.
+    #[serde(default)]
+    pub leaves_ties_to_seed: bool,
     /// How a schedule sets its time.
     pub timing: Timing,
 }
@@ -145,11 +168,13 @@ impl Pending {
         anchor: EventId(0),
         other_anchors: Vec::new(),
         is_rounded: false,
+        leeway: [Duration::ZERO; 2],
         earliest: Duration::ZERO,
         latest: Some(Duration::ZERO),
         behind: None,
         also_behind: None,
         precedence: Precedence::Queue,
+        leaves_ties_to_seed: false,
         timing: Timing::Fixed,
     };
 

@@ -140,6 +140,7 @@ impl<const FIRST_SEQ: u64> DiscoveryConfig for Config<FIRST_SEQ> {
             "honest" => Profile {
                 rejoins_within: own.rejoins_within.filter(|_| table),
                 refreshes_records: both,
+                reply_timeout: if reports.shows_lookup_requests() { own.reply_timeout } else { Profile::DEFAULT.reply_timeout },
                 sends_within: own.sends_within.filter(|_| reports.lookup_requests),
                 lookup_recall: if table { own.lookup_recall } else { Profile::DEFAULT.lookup_recall },
                 upkeep: Upkeep {

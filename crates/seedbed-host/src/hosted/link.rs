@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
 
 use seedbed_format::schedule::Point;
-use seedbed_node::{Message, ValueType, VirtualTime};
+use seedbed_node::{Message, ValueType, VirtualTime, check_round_trip};
 use serde::Serialize;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -89,8 +89,22 @@ impl<T: Linked> Link<T> {
     }
 
     /// Reports an event.
+    #[track_caller]
     pub fn emit(self, event: &T::Event) {
-        let event = encode(event);
+        let (event, checked) = points::uninterrupted(|| {
+            // As in `publish`, another thread may change the event while this one waits for a lock in it.
+            loop {
+                let calls = FUTEX_CALLS.get();
+                let bytes = encode(event);
+                let checked = check_round_trip(event, &bytes);
+                if checked.is_ok() || FUTEX_CALLS.get() == calls {
+                    return (bytes, checked);
+                }
+            }
+        });
+        if let Err(problem) = checked {
+            panic!("{problem}");
+        }
         points::pass(Point::Emit);
         with_port(|_, port| port.emit(&event));
     }

@@ -7,7 +7,7 @@
 use std::collections::HashMap;
 
 use seedbed_format::EventId;
-use seedbed_format::search::{Pending, Transition};
+use seedbed_format::search::{Hidden, Pending, Transition};
 
 use super::prefix::Name;
 use super::size;
@@ -33,6 +33,11 @@ pub(super) struct Doubt {
 #[derive(Default)]
 pub(super) struct Doubts {
     all: HashMap<Key, Doubt>,
+    /// For a transition, a timer that it shows and an anchor: the longest after that anchor that any attempt has shown a
+    /// timer. No timer that is hidden behind it is shorter.
+    shortest_hidden: HashMap<(Key, EventId), i64>,
+    /// For each input, whether it has been a silent timer in every attempt.
+    silent: HashMap<EventId, bool>,
     /// How often an attempt has changed any of them.
     pub changes: u64,
     /// About how many bytes they take.
@@ -40,7 +45,7 @@ pub(super) struct Doubts {
 }
 
 /// By how many nanoseconds the right guess can be off. A runtime rounds a deadline up, and then the time that is left.
-fn tolerance(event: &Pending) -> i64 {
+pub(super) fn tolerance(event: &Pending) -> i64 {
     if event.is_rounded { 2_000_000 } else { 1 }
 }
 
@@ -54,8 +59,31 @@ impl Doubts {
         self.all.get(&key)
     }
 
+    pub fn is_silent(&self, input: EventId) -> bool {
+        self.silent.get(&input) == Some(&true)
+    }
+
+    /// The soonest that a timer can be due, which is hidden after the transition with this name.
+    pub fn soonest(&self, name: Name, Hidden { behind, anchor, .. }: Hidden) -> Option<Guess> {
+        self.shortest_hidden.get(&((name, behind), anchor)).map(|&after| Guess { anchor, after })
+    }
+
     /// Learns from the events that a transition with this name created. `times` has the attempt's transitions so far.
     pub fn observe(&mut self, name: Name, transition: &Transition, times: &HashMap<EventId, i64>) {
+        *self.silent.entry(transition.input).or_insert_with(|| {
+            self.bytes += size::ENTRY;
+            true
+        }) &= transition.is_silent;
+        for &Hidden { behind, anchor, until } in &transition.hidden {
+            let Some(time) = times.get(&anchor) else { continue };
+            let length = nanos(until.elapsed()) - time;
+            let shortest = self.shortest_hidden.entry(((name, behind), anchor)).or_insert_with(|| {
+                self.bytes += size::ENTRY;
+                length
+            });
+            self.changes += u64::from(length > *shortest);
+            *shortest = length.max(*shortest);
+        }
         for event in &transition.created {
             let Some(due) = times.get(&event.anchor).map(|time| time.saturating_add(nanos(event.earliest)))
             else {

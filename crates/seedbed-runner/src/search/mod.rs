@@ -32,7 +32,7 @@ use seedbed_format::{Attempt, Conclusion, Ending, EventId, Run};
 
 use doubts::Doubts;
 use known::Known;
-use prefix::{Name, Prefix, faults_among, outcome};
+use prefix::{Name, Prefix, faults_among, name_of, outcome};
 use times::{Corrections, Inquiry, Lessons, Tie, Timetable, nanos, tie};
 
 /// A batch grows with the search, since its attempts cannot learn from each other.
@@ -40,9 +40,24 @@ const BATCH_SIZES: (u64, u64) = (4, 256);
 const BATCH_DIVISOR: u64 = 8;
 /// How often the search tries to bring about one order.
 const TRIES: u32 = 3;
+/// How often it tries to show a hidden timer before one event.
+const EXPOSURES: u32 = 2;
 /// The search is cut short once it has visited this many prefixes for each attempt that it may make, and this many more.
 const PREFIXES_PER_ATTEMPT: u64 = 30;
 const PREFIXES_MIN: u64 = 100_000;
+
+const HIDDEN_TIMER: &str = "it cannot vary the order of two timers of a node that shows only the earlier one";
+
+/// What an attempt is to find out.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Aim {
+    /// The transition of its branch.
+    Transition,
+    /// What the deadlines of its prefix count from.
+    Anchors,
+    /// Whether a hidden timer can come before its input.
+    HiddenTimer,
+}
 
 /// A transition that the search has yet to take.
 struct Branch {
@@ -57,8 +72,9 @@ struct Branch {
     faults: u32,
     tries: u32,
     corrections: Corrections,
-    /// Whether its attempt only follows its prefix, to learn about deadlines.
-    is_probe: bool,
+    aim: Aim,
+    /// How many of its attempts were to show a hidden timer, and taught nothing.
+    exposures: u32,
     /// What [`Doubts::changes`] was when its attempt was made.
     changes: u64,
 }
@@ -74,7 +90,8 @@ impl Branch {
             faults: prefix.faults + u32::from(prefix.event(input).is_fault()) + faults_among(choices),
             tries: 0,
             corrections: Corrections::new(),
-            is_probe: false,
+            aim: Aim::Transition,
+            exposures: 0,
             changes: 0,
         }
     }
@@ -101,7 +118,7 @@ enum Plan {
     Attempt {
         question: Name,
         decisions: Vec<Decision>,
-        is_probe: bool,
+        aim: Aim,
     },
     /// It needs an attempt that this batch does not have.
     Postpone,
@@ -183,6 +200,7 @@ impl Search {
                 Plan::GiveUp(gap) => _ = self.summary.gaps.insert(gap.into()),
                 Plan::GoOnDespite(gap) => {
                     self.summary.gaps.insert(gap.into());
+                    branch.exposures += u32::from(branch.exposures == EXPOSURES);
                     self.push_branch(branch);
                 }
                 Plan::Take(transition) => self.take(&branch.prefix, transition, branch.options.len()),
@@ -191,7 +209,7 @@ impl Search {
                     self.cut_short(format!("it reached its limit of {limit} attempts"), branch.faults);
                 }
                 Plan::Postpone => postponed.push(branch),
-                Plan::Attempt { question, mut decisions, is_probe } => {
+                Plan::Attempt { question, mut decisions, aim } => {
                     asked.insert(question);
                     // Of two decisions about one datagram the first counts, so the times go before the options.
                     decisions.extend(
@@ -199,7 +217,7 @@ impl Search {
                     );
                     decisions.extend(branch.decisions.iter().cloned());
                     attempts.push(Attempt::of_search(self.run.clone(), decisions));
-                    (branch.is_probe, branch.changes) = (is_probe, self.doubts.changes);
+                    (branch.aim, branch.changes) = (aim, self.doubts.changes);
                     self.running.push(branch);
                 }
             }
@@ -215,35 +233,46 @@ impl Search {
     fn plan(&self, branch: &Branch, is_wanted: impl Fn(Name) -> bool) -> Plan {
         let Branch { prefix, input, options, corrections, ties, .. } = branch;
         let lessons = Lessons { doubts: &self.doubts, corrections, ties };
-        let ask = |question, times: Timetable<'_>, is_probe| match is_wanted(question) {
-            true => Plan::Attempt { question, decisions: times.into_decisions(), is_probe },
+        let ask = |question, times: Timetable<'_>, aim| match is_wanted(question) {
+            true => Plan::Attempt { question, decisions: times.into_decisions(), aim },
             false => Plan::Postpone,
+        };
+        let rule_out = || match Timetable::hangs_on_rounding(prefix, *input, lessons) {
+            true => Plan::GiveUp("an order depends on how a runtime rounds a timer to milliseconds"),
+            false => Plan::RuleOut,
         };
         let hides_a_race = !prefix.hides_no_race.get() && Timetable::might_hide_a_race(prefix, lessons);
         prefix.hides_no_race.set(!hides_a_race);
         if !hides_a_race {
-            if let Some(times) = Timetable::new(prefix, *input, lessons) {
+            if let Some(mut times) = Timetable::new(prefix, *input, lessons) {
                 return match self.known.get(prefix, *input, options) {
+                    Ok(_)
+                        if branch.exposures <= EXPOSURES
+                            && times.expose_hidden_timer(prefix, *input, &self.doubts) =>
+                    {
+                        match branch.exposures {
+                            EXPOSURES => Plan::GoOnDespite(HIDDEN_TIMER),
+                            _ => ask(name_of((prefix.name, input.0)), times, Aim::HiddenTimer),
+                        }
+                    }
                     Ok(transition) => Plan::Take(transition),
-                    Err(question) => ask(question, times, false),
+                    Err(question) => ask(question, times, Aim::Transition),
                 };
             }
             if prefix.is_settled.get() || !Timetable::might_allow(prefix, *input, lessons) {
-                return Plan::RuleOut;
+                return rule_out();
             }
         }
         match Timetable::inquire(prefix, lessons) {
-            Inquiry::Probe(times) => ask(prefix.name, *times, true),
+            Inquiry::Probe(times) => ask(prefix.name, *times, Aim::Anchors),
             _ if hides_a_race => {
                 prefix.hides_no_race.set(true);
-                Plan::GoOnDespite(
-                    "it cannot vary the order of two timers of a node that shows only the earlier one",
-                )
+                Plan::GoOnDespite(HIDDEN_TIMER)
             }
             Inquiry::Erratic => Plan::GiveUp("a deadline keeps no fixed distance from any earlier event"),
             Inquiry::Settled => {
                 prefix.is_settled.set(true);
-                Plan::RuleOut
+                rule_out()
             }
         }
     }
@@ -367,8 +396,10 @@ impl Search {
             self.doubts.observe(name, &transition, &times);
         }
 
-        let is_unanswered =
-            branch.is_probe || self.known.get(&branch.prefix, branch.input, &branch.options).is_err();
+        branch.exposures +=
+            u32::from(branch.aim == Aim::HiddenTimer && self.doubts.changes == branch.changes);
+        let is_unanswered = branch.aim == Aim::Anchors
+            || self.known.get(&branch.prefix, branch.input, &branch.options).is_err();
         if is_unanswered && self.doubts.changes == branch.changes {
             // Some timer did not move with the turn that set it. The next try goes by where it fell this time.
             let created = prefix.transitions.iter().flat_map(|(transition, _)| &transition.created);

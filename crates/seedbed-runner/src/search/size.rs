@@ -2,7 +2,7 @@
 
 use seedbed_format::EventId;
 use seedbed_format::schedule::Decision;
-use seedbed_format::search::{Choice, Pending, Transition};
+use seedbed_format::search::{Choice, Hidden, Pending, Transition};
 
 /// An entry of a hash table, with the room that the table keeps free and needs while it grows.
 pub(super) const ENTRY: usize = 64;
@@ -18,4 +18,5 @@ pub(super) fn of_transition(transition: &Transition) -> usize {
         + transition.choices.iter().map(of_choice).sum::<usize>()
         + transition.created.iter().map(of_event).sum::<usize>()
         + transition.cancelled.len() * size_of::<EventId>()
+        + transition.hidden.len() * size_of::<Hidden>()
 }

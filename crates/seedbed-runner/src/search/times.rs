@@ -10,15 +10,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use seedbed_format::schedule::{Action, Arrival, Decision, Fate, Step, Trigger};
-use seedbed_format::search::{Choice, Footprint, Pending, Precedence, Timing};
+use seedbed_format::search::{Choice, Footprint, Hidden, Pending, Precedence, Timing};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 
-use super::doubts::{Doubt, Doubts, Guess, separation};
+use super::doubts::{Doubt, Doubts, Guess, separation, tolerance};
 use super::prefix::Prefix;
 
 /// Ordered events are kept this many nanoseconds apart where the links allow, and else the next distance. The first
 /// outlasts a runtime's rounding of its timers to milliseconds.
 const MARGINS: [i64; 2] = [2_000_000, 1];
+
+/// An event is put off in whole milliseconds, which disturb a runtime least, and by up to this many bits' worth of them.
+const LEAD_BITS: u32 = 20;
+const MILLISECOND: i64 = 1_000_000;
 
 /// The fixed events that a later attempt has shown to fall due at another time than was first seen.
 pub(super) type Corrections = BTreeMap<EventId, Pending>;
@@ -72,6 +76,18 @@ pub(super) enum Inquiry<'a> {
     Erratic,
 }
 
+/// When the events of a table are due.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Reading {
+    /// When the likeliest guess says.
+    #[default]
+    Exact,
+    /// At any time that some guess allows.
+    Loose,
+    /// As `Exact`, give or take a runtime's rounding.
+    Rounded,
+}
+
 static START: Pending = Pending::START;
 /// An event that stands for the moment after a prefix.
 static AFTERWARDS: Pending = {
@@ -90,8 +106,7 @@ pub(super) struct Timetable<'a> {
     alternatives: Vec<Vec<Constraint>>,
     /// The events whose guesses could differ.
     doubtful: Vec<(usize, &'a Doubt)>,
-    /// Whether those may be due at any time that some guess allows.
-    is_loose: bool,
+    reading: Reading,
     /// The indices of the constraints that only keep two events in order.
     orderings: Vec<usize>,
     /// The events that have happened, in order.
@@ -115,19 +130,69 @@ pub(super) fn nanos(duration: Duration) -> i64 {
 impl<'a> Timetable<'a> {
     /// The earliest times at which `input` is the next thing to happen after `prefix`, if there are any.
     pub fn new(prefix: &'a Prefix, input: EventId, lessons: Lessons<'a>) -> Option<Self> {
-        Self::of(prefix, lessons, false).then(prefix, input, lessons.ties)
+        Self::of(prefix, lessons, Reading::Exact).then(prefix, input, lessons.ties)
     }
 
     /// Whether `input` might come next if some deadline has another anchor than the search takes it to have.
     pub fn might_allow(prefix: &'a Prefix, input: EventId, lessons: Lessons<'a>) -> bool {
-        let table = Self::of(prefix, lessons, true);
+        let table = Self::of(prefix, lessons, Reading::Loose);
         prefix.is_settled.set(table.doubtful.is_empty());
         !table.doubtful.is_empty() && table.then(prefix, input, lessons.ties).is_some()
     }
 
+    /// Whether `input`, which cannot come next by the search's times, might if a runtime rounded its timers otherwise.
+    pub fn hangs_on_rounding(prefix: &'a Prefix, input: EventId, lessons: Lessons<'a>) -> bool {
+        // Nothing happens at a horizon, so its own place does not matter.
+        let is_horizon =
+            |event: &Pending| event.node.is_none() && matches!(event.precedence, Precedence::Expiry(_));
+        // Nor does that of a silent timer among the events of other nodes.
+        let next = prefix.event(input);
+        let is_beside = |other: &Pending| {
+            next.node.zip(other.node).is_some_and(|(one, other)| one != other)
+                && (lessons.doubts.is_silent(input) || lessons.doubts.is_silent(other.id))
+        };
+        let allows = |reading, is_ignored: &dyn Fn(&Pending) -> bool| {
+            let mut table = Self::of(prefix, lessons, reading);
+            table.waiting.retain(|&number| !is_ignored(table.events[number].pending));
+            table.then(prefix, input, lessons.ties).is_some()
+        };
+        let mut events = prefix.transitions.iter().flat_map(|(transition, _)| &transition.created);
+        events.any(|event| event.leeway != [Duration::ZERO; 2])
+            && !is_horizon(next)
+            && allows(Reading::Rounded, &|_| false)
+            && !allows(Reading::Exact, &|other| is_horizon(other) || is_beside(other))
+    }
+
+    /// Puts `input` as late as possible, and says so, if that would show a timer which every attempt so far has hidden.
+    /// The turn of `input` could cancel such a timer, which would then leave no trace.
+    pub fn expose_hidden_timer(&mut self, prefix: &Prefix, input: EventId, doubts: &Doubts) -> bool {
+        let (next, now) = (prefix.event(input), Guess { anchor: input, after: 0 });
+        for shown in prefix.pending().filter(|event| next.node.is_none_or(|node| event.node == Some(node))) {
+            let is_behind_it = |hidden: &&Hidden| hidden.behind == shown.id;
+            let mut latest_first = prefix.transitions.iter().rev();
+            let Some((turn, name)) =
+                latest_first.find(|(each, _)| each.hidden.iter().any(|each| is_behind_it(&each)))
+            else {
+                continue;
+            };
+            for soonest in
+                turn.hidden.iter().filter(is_behind_it).filter_map(|&hidden| doubts.soonest(*name, hidden))
+            {
+                let mut lead = tolerance(shown) + MILLISECOND;
+                if self.impose(now, [soonest], lead) {
+                    for step in (0..LEAD_BITS).rev().map(|bit| MILLISECOND << bit) {
+                        lead += if self.impose(now, [soonest], lead + step) { step } else { 0 };
+                    }
+                    return true;
+                }
+            }
+        }
+        false
+    }
+
     /// Looks for times of the prefix at which the guesses about its deadlines differ.
     pub fn inquire(prefix: &'a Prefix, lessons: Lessons<'a>) -> Inquiry<'a> {
-        let Some(mut table) = Self::of(prefix, lessons, false).then_nothing() else {
+        let Some(mut table) = Self::of(prefix, lessons, Reading::Exact).then_nothing() else {
             // It was visited under a guess that has since been refuted.
             return Inquiry::Settled;
         };
@@ -156,13 +221,22 @@ impl<'a> Timetable<'a> {
         if last.created.iter().all(|event| event.node.is_none() || event.other_anchors.is_empty()) {
             return false;
         }
-        let Some(mut table) = Self::of(prefix, lessons, false).then_nothing() else { return false };
+        let Some(mut table) = Self::of(prefix, lessons, Reading::Exact).then_nothing() else { return false };
         let fired = table.events[table.numbers[&last.input]].pending;
         let now = Guess { anchor: fired.id, after: 0 };
         let is_timer = fired.node.is_some() && fired.timing == Timing::Fixed && fired.behind.is_none();
         last.created.iter().filter(|event| is_timer && event.node == fired.node).any(|event| {
             let guesses = lessons.doubts.get((*name, event.id)).into_iter().flat_map(|doubt| &doubt.guesses);
-            guesses.into_iter().any(|&guess| table.impose(now, [guess], separation(event)))
+            guesses.into_iter().any(|&guess| {
+                // A runtime fires in one turn the timers that it has rounded to one time.
+                let root = |guess: Guess| table.events[table.number(guess.anchor)].root;
+                let apart = if event.is_rounded && root(guess) != root(now) {
+                    -tolerance(event)
+                } else {
+                    separation(event)
+                };
+                table.impose(now, [guess], apart)
+            })
         })
     }
 
@@ -181,8 +255,8 @@ impl<'a> Timetable<'a> {
     }
 
     /// The constraints of a prefix, whatever follows it.
-    fn of(prefix: &'a Prefix, lessons: Lessons<'a>, is_loose: bool) -> Self {
-        let mut table = Self { is_loose, ..Self::default() };
+    fn of(prefix: &'a Prefix, lessons: Lessons<'a>, reading: Reading) -> Self {
+        let mut table = Self { reading, ..Self::default() };
         table.add(&START, 0, None);
         for (transition, name) in &prefix.transitions {
             let number = table.take(transition.input, transition.footprint);
@@ -202,7 +276,7 @@ impl<'a> Timetable<'a> {
                         |doubt: &Doubt| !doubt.is_erratic && doubt.guesses[0].anchor != corrected.anchor;
                     table.numbers.contains_key(&corrected.anchor) && !doubt.is_some_and(is_refuted)
                 });
-                match corrected.filter(|_| !is_loose) {
+                match corrected.filter(|_| reading != Reading::Loose) {
                     Some(corrected) => {
                         table.add(corrected, number, None);
                         table.note_doubt(doubt);
@@ -221,6 +295,12 @@ impl<'a> Timetable<'a> {
         }
         let last = self.take(input, Footprint::World);
         ties.iter().for_each(|&tie| self.require_tie(last, tie));
+        let is_queued = |event: &Pending| event.precedence == Precedence::Queue;
+        if is_queued(prefix.event(input)) && prefix.pending().any(|event| event.leaves_ties_to_seed) {
+            let waiting = self.waiting.iter().map(|&number| self.events[number].pending);
+            let goes_first: Vec<_> = waiting.filter(|event| is_queued(event) && event.id < input).collect();
+            goes_first.into_iter().for_each(|event| self.require_tie(last, (event.id, false)));
+        }
         self.end_with(last)
     }
 
@@ -268,7 +348,7 @@ impl<'a> Timetable<'a> {
         let number = self.events.len();
         self.events.push(Event { pending, anchor, creator, root: number, least: 0, bound: 0, duration: 0 });
         self.numbers.insert(pending.id, number);
-        if self.note_doubt(doubt) && self.is_loose {
+        if self.note_doubt(doubt) && self.reading == Reading::Loose {
             let guesses = doubt.iter().flat_map(|doubt| &doubt.guesses);
             let times = guesses.flat_map(|guess| {
                 let Event { least, bound, .. } = self.events[self.number(guess.anchor)];
@@ -277,6 +357,11 @@ impl<'a> Timetable<'a> {
             let times: Vec<_> = times.collect();
             (anchor, earliest, latest) =
                 (0, times.iter().fold(i64::MAX, |a, &b| a.min(b)), times.into_iter().fold(0, i64::max));
+        }
+
+        if self.reading == Reading::Rounded {
+            let [early, late] = pending.leeway.map(nanos);
+            (earliest, latest) = (earliest - early, latest.saturating_add(late));
         }
 
         self.require(anchor, number, earliest);
@@ -288,6 +373,7 @@ impl<'a> Timetable<'a> {
             && (self.events[creator].root != self.events[anchor].root || self.events[creator].least > least);
         let late = (could_be_late && anchor != creator).then_some((creator, 0));
         let ahead = pending.ahead().filter_map(|id| Some((*self.numbers.get(&id)?, 1)));
+        let ahead = ahead.filter(|&(other, _)| self.events[other].bound >= least);
         for (other, gap) in ahead.chain(late).collect::<Vec<_>>() {
             self.require(other, number, gap);
             cases.push(Constraint { earlier: number, later: other, gap: -gap });
@@ -334,8 +420,12 @@ impl<'a> Timetable<'a> {
         before
             .into_iter()
             .for_each(|earlier| self.keep_order(earlier, number, self.events[earlier].duration));
-        // A waiting event that would go first at the same instant must be strictly later.
-        let outranks = |&waiting: &usize| self.events[waiting].pending.precedence < precedence;
+        // A waiting event that would go first at the same instant must be strictly later, unless the two are independent.
+        let outranks = |&waiting: &usize| {
+            let other = self.events[waiting].pending;
+            other.precedence < precedence
+                && (footprint == Footprint::World || other.node.is_none_or(|other| Some(other) == node))
+        };
         let outranking: Vec<_> = self.waiting.iter().copied().filter(outranks).collect();
         outranking.into_iter().for_each(|waiting| self.require(number, waiting, 1));
         number
@@ -357,19 +447,40 @@ impl<'a> Timetable<'a> {
     }
 
     /// As [`solve`](Self::solve), without regard to the alternatives.
-    fn earliest_times(&self, mut times: Vec<i64>) -> Option<Vec<i64>> {
-        for _ in 0..=self.events.len() {
+    ///
+    /// It solves only for the roots, since there are far fewer of those after a searched part.
+    fn earliest_times(&self, times: Vec<i64>) -> Option<Vec<i64>> {
+        let place = |number: usize| {
+            let Event { root, least, .. } = self.events[number];
+            (root, least.saturating_sub(self.events[root].least))
+        };
+        let mut roots = vec![0; times.len()];
+        for (time, (root, offset)) in times.iter().zip((0..).map(place)) {
+            roots[root] = time.saturating_sub(offset).max(roots[root]);
+        }
+        let mut constraints = Vec::new();
+        for &Constraint { earlier, later, gap } in &self.constraints {
+            let ((earlier, from), (later, to)) = (place(earlier), place(later));
+            let gap = gap.saturating_add(from.saturating_sub(to));
+            if earlier != later {
+                constraints.push(Constraint { earlier, later, gap });
+            } else if gap > 0 {
+                return None;
+            }
+        }
+        for _ in 0..=self.events.iter().enumerate().filter(|(number, event)| event.root == *number).count() {
             let mut is_settled = true;
-            for &Constraint { earlier, later, gap } in &self.constraints {
-                let least = times[earlier].saturating_add(gap);
+            for &Constraint { earlier, later, gap } in &constraints {
+                let least = roots[earlier].saturating_add(gap);
                 if least > self.events[later].bound {
                     return None;
                 }
-                is_settled &= least <= times[later];
-                times[later] = times[later].max(least);
+                is_settled &= least <= roots[later];
+                roots[later] = roots[later].max(least);
             }
             if is_settled {
-                return Some(times);
+                let places = (0..times.len()).map(place);
+                return Some(places.map(|(root, offset)| roots[root].saturating_add(offset)).collect());
             }
         }
         None

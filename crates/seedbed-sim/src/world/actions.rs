@@ -94,7 +94,7 @@ impl World {
 
     /// Carries out the step with this number and records it as a decision, unless it would do nothing.
     pub(super) fn take_step(&mut self, number: u32, prompts: &dyn Prompts) {
-        let Some(mut admitted) = self.scheduler.admit_step(number, self.timeline.now()) else { return };
+        let Some(mut admitted) = self.scheduler.admit_step(number, &self.timeline) else { return };
         let step = &mut admitted.step;
         if let Action::Prompt(prompt) = &mut step.action {
             // A strategy can hear of a peer from a datagram that was sent before the peer was declared.

@@ -1,7 +1,7 @@
 //! Faults leave alone what the scenario has ruled out, and a script that does not do what it says is no pass.
 
 use crate::fixture::*;
-use seedbed_format::log::What;
+use seedbed_format::log::{Loss, What};
 use seedbed_format::schedule::Action;
 use seedbed_format::{Choices, Conclusion, Signal, Strategy};
 use seedbed_node::{millis, secs};
@@ -31,21 +31,38 @@ fn send_all(sim: &mut Sim<Puppet>, lengths: impl IntoIterator<Item = usize>) -> 
 
 #[test]
 fn a_copy_does_not_stand_in_for_a_lost_original_on_a_link_that_keeps_order() {
-    for seed in 0..40 {
-        let (_, log) = play_attempt(&attempt(seed, Strategy::Guided, Choices::Strategy), |sim| {
-            pair(sim);
-            sim.allow(Faults::DUPLICATE | Faults::PARTITION | Faults::RESTART);
-            send_all(sim, 1..200)
-        });
-        let mut seen = Vec::new();
-        for entry in log {
-            if let What::Deliver(datagram) = entry.what
-                && !seen.contains(&datagram.length)
-            {
-                seen.push(datagram.length);
+    fn script<const FAULT: u64>(sim: &mut Sim<Puppet>) -> Outcome {
+        pair(sim);
+        sim.allow(Faults::DUPLICATE | <Faults as bitflags::Flags>::from_bits_retain(FAULT));
+        send_all(sim, 1300..1500)
+    }
+    for (script, loss) in [
+        (script::<{ Faults::PARTITION.bits() }> as Script, Loss::Partitioned),
+        (script::<{ Faults::RESTART.bits() }>, Loss::Down),
+        (script::<{ Faults::RESTART.union(Faults::PAUSE).bits() }>, Loss::Down),
+        (script::<{ Faults::DAMAGE.bits() }>, Loss::Damaged),
+        (script::<{ Faults::MTU.bits() }>, Loss::TooLarge),
+        (script::<{ Faults::NAT.bits() }>, Loss::Nat),
+    ] {
+        let mut lost = 0;
+        for seed in 0..40 {
+            let (_, log) = play_attempt(&attempt(seed, Strategy::Guided, Choices::Strategy), script);
+            let (mut seen, mut forged) = (Vec::new(), Vec::new());
+            for entry in log {
+                match entry.what {
+                    What::Forge(..) => forged.push(entry.id),
+                    What::Drop(_, why) => lost += u32::from(why == loss),
+                    What::Deliver(datagram)
+                        if !forged.contains(&entry.id) && !seen.contains(&datagram.sent) =>
+                    {
+                        seen.push(datagram.sent);
+                    }
+                    _ => {}
+                }
             }
+            assert!(seen.is_sorted(), "{loss:?}, seed {seed}: {seen:?}");
         }
-        assert!(seen.is_sorted(), "seed {seed}: {seen:?}");
+        assert!(lost > 0, "{loss:?}");
     }
 }
 

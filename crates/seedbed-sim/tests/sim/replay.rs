@@ -183,3 +183,19 @@ fn a_scenario_that_meddles_replays_exactly_with_or_without_its_log() {
         assert!(first.datagrams > 100, "{strategy} {seed} ended early: {:?}", first.conclusion);
     }
 }
+
+#[test]
+fn a_declared_step_is_taken_once_if_a_replay_reaches_its_line_later() {
+    fn script<const WAIT: u64>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (node, _) = pair(sim);
+        sim.allow(Faults::PAUSE);
+        sim.run_for(millis(WAIT))?;
+        sim.declare(sim.now() + millis(1), Action::Pause { node, duration: millis(1) });
+        sim.run_for(millis(10))
+    }
+    let (run, _) = play_attempt(&attempt(1, Strategy::Plain, Choices::Strategy), script::<10>);
+    let replay = attempt(1, Strategy::Plain, Choices::Recorded(run.schedule.unwrap()));
+    let (_, log) = play_attempt(&replay, script::<20>);
+    let pauses = log.iter().filter(|entry| entry.what == What::Pause).map(|entry| entry.time.elapsed());
+    assert_eq!(Vec::from_iter(pauses), [millis(21)]);
+}

@@ -187,6 +187,7 @@ impl Rule {
             // These bind every node, and a promise makes them stricter.
             Rule::LookupAsksWell => (profile.lookup_parallelism.is_some(), PROMISED),
             Rule::LookupRecall => (profile.lookup_recall > Profile::DEFAULT.lookup_recall, PROMISED),
+            Rule::WaitsForReply => (profile.reply_timeout > Profile::DEFAULT.reply_timeout, PROMISED),
             Rule::LivePeerKept => (upkeep.evicts_only_for_room, PROMISED),
             Rule::LookupResultSound => {
                 return (profile.lookup_returns_responders && !reports.shows_lookup_requests())
@@ -297,6 +298,7 @@ mod tests {
             [Rule::LookupResultSound]
         );
         assert_eq!(blind_spots(Profile { lookup_recall: 75, ..plain() }), [Rule::LookupRecall]);
+        assert_eq!(blind_spots(Profile { reply_timeout: secs(1), ..plain() }), [Rule::WaitsForReply]);
         assert_eq!(blind_spots(Profile { upkeep, ..plain() }), [Rule::LivePeerKept]);
     }
 

@@ -3,12 +3,13 @@
 //! A datagram takes 10 to 60 ms. The first attempt gives each the least, and the orders here need more.
 
 use seedbed::prelude::*;
-use seedbed::{Action, Impairment, Nat, NatKind, Tokio};
+use seedbed::{Action, Impairment, Links, Nat, NatKind, Tokio};
+use seedbed_runner::Search;
 
 use crate::node::Act::*;
 use crate::node::Command::Handle;
 use crate::node::{AsyncScribe, Event, Letter, Scribe, note, note_history, rule, start};
-use crate::{searched, set};
+use crate::{outcomes, run, runner, searched, set};
 
 const ADA: NodeId = NodeId(0);
 
@@ -42,7 +43,7 @@ fn a_new_timer_is_not_taken_for_an_old_one_with_its_deadline() {
 fn hidden_timer(sim: &mut Sim<Scribe>) -> Outcome {
     let ada = start(sim, [('!', Send(1, 'x'))]);
     let bob =
-        sim.start_as::<Tokio<AsyncScribe>>("bob", vec![rule('!', Set(61, 'T')), rule('x', Set(60, 't'))]);
+        sim.start_as::<Tokio<AsyncScribe>>("bob", vec![rule('!', Set(62, 'T')), rule('x', Set(61, 't'))]);
     give_all(sim, &[bob, ada]);
     sim.run_for(millis(100))?;
     sim.command(bob, Handle('?'));
@@ -53,6 +54,26 @@ fn hidden_timer(sim: &mut Sim<Scribe>) -> Outcome {
 #[test]
 fn a_timer_that_a_runtime_hid_counts_from_the_turn_that_set_it() {
     assert_eq!(searched("hidden_timer", &[]), set(&["!xTt?", "!xT?t"]));
+}
+
+/// Bob's `T` cancels his `t`, and at the least latencies it hides `t` too.
+#[seedbed::scenario]
+fn hidden_and_cancelled(sim: &mut Sim<Scribe>) -> Outcome {
+    sim.set_links(Links { latency: millis(10)..millis(30), ..Links::default() });
+    let ada = start(sim, [('!', Send(1, 'x'))]);
+    let rules = vec![rule('x', Set(25, 'T')), rule('?', Set(10, 't')), rule('T', CancelTimers)];
+    let bob = sim.start_as::<Tokio<AsyncScribe>>("bob", rules);
+    sim.command(ada, Handle('!'));
+    sim.run_for(millis(32))?;
+    sim.command(bob, Handle('?'));
+    sim.run_for(secs(1))?;
+    note_history(sim, bob)
+}
+
+#[test]
+fn a_timer_that_is_cancelled_while_it_is_hidden_is_brought_to_light() {
+    let (found, _) = outcomes(&mut runner(), Search::new(run("hidden_and_cancelled", &[])));
+    assert_eq!(found, set(&["x?T", "x?tT"]));
 }
 
 /// Waits until Bob has a request. He is done with it 60 ms later, between 70 and 120 ms.

@@ -62,6 +62,14 @@ fn leaving_something_open(sim: &mut Sim<Scribe>) -> Outcome {
             start(sim, [('q', Send(3, 'r'))]);
             sim.command(dee, Handle('!'));
         }
+        // Her timer is due by 100 ms, unless the letter comes between two milliseconds.
+        "rounding" => {
+            let dee = sim.start_as::<Tokio<AsyncScribe>>("dee", vec![rule('x', Set(40, 't'))]);
+            let eve = start(sim, [('!', Send(dee.0 as u8, 'x'))]);
+            sim.command(eve, Handle('!'));
+            sim.run_for(millis(100) + micros(500))?;
+            sim.command(dee, Handle('?'));
+        }
         other => unreachable!("{other} is no case"),
     }
     sim.run_for(secs(1))
@@ -77,6 +85,7 @@ fn what_a_search_cannot_vary_is_a_gap() {
         ("closed port", "closed port"),
         ("backlog", "two turns that a node takes in a row"),
         ("hidden race", "two timers"),
+        ("rounding", "rounds a timer"),
     ] {
         let (_, summary) =
             outcomes(&mut runner(), Search::new(run("leaving_something_open", &[("case", case)])));

@@ -109,8 +109,6 @@ impl Node for Scribe {
 }
 
 /// A [`Scribe`] on tokio, which shows the simulator only its earliest timer. It neither replies nor writes.
-///
-/// A search places such timers only to within 2 ms. So each takes 1 ms more, which keeps it off the grid of other deadlines.
 pub struct AsyncScribe;
 
 impl TokioNode for AsyncScribe {
@@ -138,7 +136,7 @@ impl TokioNode for AsyncScribe {
                 match rule.act {
                     Act::Send(to, input) => _ = socket.send_to(&[input as u8], address(to)).await.unwrap(),
                     Act::Set(length, input) => {
-                        let sleep = tokio::time::sleep(millis(length + 1));
+                        let sleep = tokio::time::sleep(millis(length));
                         timers.spawn(async move {
                             sleep.await;
                             input

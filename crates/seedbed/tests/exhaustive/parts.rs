@@ -1,13 +1,14 @@
 //! What begins in a searched part is varied to its end, and a fault can come between any two turns.
 
 use seedbed::prelude::*;
-use seedbed::{Action, Happening, Interest, Monitor, Review, Seen};
+use seedbed::{Action, Happening, Interest, Monitor, Review, Seen, Tokio};
 use seedbed_format::{Run, RunOutcome};
+use seedbed_runner::Search;
 
-use crate::node::Act::*;
+use crate::node::Act::{self, *};
 use crate::node::Command::Handle;
-use crate::node::{Event, Scribe, history, note_history, start};
-use crate::{run, runner, searched, set};
+use crate::node::{AsyncScribe, Event, Letter, Scribe, history, note, note_history, rule, start};
+use crate::{outcomes, run, runner, searched, set};
 
 /// Searches the command to Ada and the next 8 ms, in which no datagram can arrive. Then it notes the node's history.
 fn search_briefly(sim: &mut Sim<Scribe>, faults: Faults, node: NodeId) -> Outcome {
@@ -54,6 +55,81 @@ fn timer_after_the_part(sim: &mut Sim<Scribe>) -> Outcome {
 #[test]
 fn a_timer_that_a_varied_datagram_has_set_is_varied_with_it() {
     assert_eq!(searched("timer_after_the_part", &[]), set(&["!xtT", "!xTt"]));
+}
+
+/// Something that the part has varied leads to `t` only after the part, and `t` races with `T`.
+#[seedbed::scenario(params(case = ""))]
+fn chain_after_the_part(sim: &mut Sim<Scribe>) -> Outcome {
+    let case = sim.param::<String>("case")?;
+    let (ada, bob): (&[_], &[_]) = match case.as_str() {
+        "timer" => (&[], &[('!', Set(530, 'T')), ('x', Set(500, 't'))]),
+        "timers" => (
+            &[],
+            &[('!', Set(4530, 'T')), ('x', Set(1500, 'r')), ('r', Set(1500, 's')), ('s', Set(1500, 't'))],
+        ),
+        "datagrams" => {
+            (&[('y', Set(90, 's')), ('s', Send(1, 't'))], &[('!', Set(140, 'T')), ('x', Send(0, 'y'))])
+        }
+        "ticks" => (&[], &[('!', Set(1030, 'T')), ('x', Set(250, 't')), ('t', Set(250, 't'))]),
+        "hidden" => {
+            (&[('!', Set(660, 's')), ('s', Send(1, 'T'))], &[('!', Set(300, 'h')), ('x', Set(635, 't'))])
+        }
+        _ => (&[], &[('!', Set(530, 'T'))]),
+    };
+    let rules =
+        |rules: &[(char, Act)]| Vec::from_iter(rules.iter().map(|(after, act)| rule(after, act.clone())));
+    let ada = sim.start("ada", [rules(ada), vec![rule('!', Send(1, 'x'))]].concat());
+    let bob = match case == "hidden" {
+        true => sim.start_as::<Tokio<AsyncScribe>>("bob", rules(bob)),
+        false => sim.start("bob", rules(bob)),
+    };
+    sim.search_within(|sim| {
+        [ada, bob].into_iter().for_each(|node| sim.command(node, Handle('!')));
+        if case == "script" { sim.wait(delivered!(Letter)).within(secs(1)).map(drop) } else { Ok(()) }
+    })?;
+    if case == "script" {
+        sim.run_for(millis(500))?;
+        sim.command(bob, Handle('t'));
+    }
+    sim.run_for(secs(10))?;
+    let history = history(sim, bob)?;
+    let before = history.chars().take_while(|&input| input != 'T');
+    note(sim, &before.filter(|&input| input == 't').count().to_string());
+    Ok(())
+}
+
+#[test]
+fn whatever_moves_with_the_part_is_followed_from_step_to_step() {
+    for case in ["timer", "timers", "datagrams", "hidden", "script"] {
+        assert_eq!(searched("chain_after_the_part", &[("case", case)]), set(&["0", "1"]), "{case}");
+    }
+    assert_eq!(searched("chain_after_the_part", &[("case", "ticks")]), set(&["3", "4"]));
+}
+
+/// Bob's timer `t` moves for ever, and his `a` and `b` tie in every period.
+#[seedbed::scenario]
+fn periodic_timers(sim: &mut Sim<Scribe>) -> Outcome {
+    let ada = start(sim, [('!', Send(1, 'x'))]);
+    let again = |input, name| (input, Set(250, name));
+    let bob = start(
+        sim,
+        [
+            again('x', 't'),
+            again('t', 't'),
+            again('!', 'a'),
+            again('a', 'a'),
+            again('!', 'b'),
+            again('b', 'b'),
+        ],
+    );
+    sim.search_within(|sim| [ada, bob].into_iter().for_each(|node| sim.command(node, Handle('!'))));
+    sim.run_for(secs(3600))
+}
+
+#[test]
+fn periodic_timers_do_not_keep_a_search_from_its_end() {
+    let (_, summary) = outcomes(&mut runner(), Search::new(run("periodic_timers", &[])));
+    assert!(summary.is_complete() && summary.attempts < 30, "{summary}");
 }
 
 #[seedbed::scenario(faults = [restart])]

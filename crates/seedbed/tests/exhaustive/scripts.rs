@@ -94,17 +94,27 @@ fn script(sim: &mut Sim<Scribe>) -> Outcome {
     sim.allow(faults.get(dice.below(18) as usize).copied().unwrap_or(Faults::empty()));
 
     nodes.iter().for_each(|&node| sim.command(node, Command::Handle('!')));
-    for _ in 0..=dice.below(2) {
+    // After a brief part, nearly everything happens in what it has left open.
+    let is_brief = is_confined && dice.chance(1, 3);
+    for _ in (0..=dice.below(2)).filter(|_| !is_brief) {
         pass_time(sim, dice, &nodes)?;
         disturb(sim, dice, &nodes)?;
     }
     gate.into_iter().for_each(|gate| sim.release(gate));
-    pass_time(sim, dice, &nodes)?;
+    if is_brief {
+        sim.run_for(millis(1))?
+    } else {
+        pass_time(sim, dice, &nodes)?
+    }
     sim.calm();
     if is_confined {
         // The sampler knows nothing of parts, so it is left no choice of latency.
         sim.set_links(Links { latency: millis(10)..millis(10), ..links });
         sim.end_searched_part();
+    }
+    if is_brief {
+        sim.run_for(span(dice) * 2)?;
+        sim.command(node, Command::Handle('?'));
     }
     sim.run_for(secs(1))?;
     for &node in &nodes {

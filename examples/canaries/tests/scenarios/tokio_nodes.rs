@@ -15,6 +15,8 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 
+use crate::fixture;
+
 kinds! { Greeting }
 
 /// Carries out each errand in a task, and emits what came of it.
@@ -373,4 +375,42 @@ fn in_batch(mut buffers: Vec<Vec<u8>>, call: impl FnOnce(*mut libc::mmsghdr, u32
         format!("{}{cut}", String::from_utf8_lossy(&buffer[..message.msg_len as usize]))
     };
     messages[..handled as usize].iter().zip(&buffers).map(describe).collect()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Evicted(u8, #[serde(skip)] u8);
+
+/// Emits its configuration in a field that serde skips.
+struct Evicter;
+
+impl TokioNode for Evicter {
+    type Config = u8;
+    type Command = ();
+    type Event = Evicted;
+
+    async fn run(count: u8, link: Link<Self>) {
+        link.emit(&Evicted(1, count));
+    }
+}
+
+#[seedbed::scenario(params(count = 0u8))]
+fn skipped_field(sim: &mut Sim<Tokio<Evicter>>) -> Outcome {
+    let count = sim.param("count")?;
+    sim.start("ada", count);
+    sim.never("an eviction", event!(Evicted(_, 1..))).during(secs(1))
+}
+
+#[test]
+fn a_skipped_field_that_has_a_value_fails_the_run_where_it_is_emitted() {
+    let mut runner = fixture::runner();
+    let mut failure = |count| {
+        fixture::attempt(&mut runner, &fixture::run("skipped_field", &[("count", count)]))
+            .conclusion
+            .failure()
+            .cloned()
+    };
+    assert_eq!(failure("0"), None);
+    let failure = failure("3").unwrap();
+    assert!(failure.message.contains("a field of `Evicted`"), "{failure:?}");
+    assert_eq!(failure.location.unwrap().file, file!());
 }

@@ -14,6 +14,9 @@ use seedbed_format::{EventId, Horizon, NodeId, VirtualTime, Workload};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// How many of a subject's coming declarations are recognised before their lines.
+const FORESEEN: u64 = 64;
+
 #[derive(Default)]
 pub(super) struct Declarations {
     count: u64,
@@ -36,7 +39,7 @@ impl Scheduler {
         let number = declarations.counts.entry(subject).or_default();
         *number += 1;
         declarations.count += 1;
-        let id = follow(follow(timeline.root(), Branch::Declared, subject), Branch::Declared, *number);
+        let id = declared_id(timeline.root(), subject, *number);
         if let Action::Partition { from, to, .. } = &mut action {
             for side in [from, to] {
                 side.retain(|&node| !is_left_out(node, nodes));
@@ -72,6 +75,14 @@ impl Scheduler {
         })
     }
 
+    /// Whether a step of the schedule is one that the scenario has yet to declare, because it has reached that line later
+    /// than the schedule's own run did. The step then waits for its declaration, or it would be taken twice.
+    pub(super) fn awaits_declaration(&self, step: &Step, root: EventId) -> bool {
+        let subject = subject(&step.action);
+        let count = self.declarations.counts.get(&subject).copied().unwrap_or(0);
+        !self.any_workload && (1..=FORESEEN).any(|ahead| declared_id(root, subject, count + ahead) == step.id)
+    }
+
     /// What the shrinker needs to know about the steps that have been taken.
     pub fn workload(&mut self, now: VirtualTime) -> Workload {
         if self.any_workload {
@@ -85,6 +96,10 @@ impl Scheduler {
     pub fn is_calm_again(&self) -> bool {
         self.has_allowed_faults && self.allowance.faults.is_empty()
     }
+}
+
+fn declared_id(root: EventId, subject: u64, number: u64) -> EventId {
+    follow(follow(root, Branch::Declared, subject), Branch::Declared, number)
 }
 
 fn is_left_out(node: NodeId, nodes: &NodeTable) -> bool {

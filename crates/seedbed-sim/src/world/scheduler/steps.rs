@@ -107,13 +107,15 @@ impl Scheduler {
     }
 
     /// Takes out the step with this number, and returns as much of it as its source may do now.
-    pub fn admit_step(&mut self, number: u32, now: VirtualTime) -> Option<AdmittedStep> {
+    pub fn admit_step(&mut self, number: u32, timeline: &Timeline) -> Option<AdmittedStep> {
+        let now = timeline.now();
         let (is_copy, has_tied) = (self.is_copy_of_declared(number), self.steps.tied.remove(&number));
         let (mut step, source) = *self.steps.waiting.remove(&number).expect("a step is taken once");
         let wanted = step.action.clone();
         let is_allowed = match source {
             StepSource::Declared | StepSource::Unlisted => true,
             _ if is_copy => false,
+            StepSource::Replayed if self.awaits_declaration(&step, timeline.root()) => false,
             StepSource::Replayed if self.any_workload && matches!(step.action, Action::Prompt(_)) => true,
             StepSource::LongOutage => self.allows_long_outage(now) && self.allowance.admit(&mut step.action),
             StepSource::Chosen | StepSource::Invented(_) | StepSource::Replayed => {

@@ -7,9 +7,9 @@
 
 use super::{Recorder, Source, Tracked};
 use crate::Dice;
-use crate::queue::Task;
+use crate::queue::{Due, Task};
 use crate::world::World;
-use seedbed_format::search::{Choice, Pending, Precedence};
+use seedbed_format::search::{Choice, Hidden, Pending, Precedence};
 use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -20,6 +20,11 @@ const ROUNDING: Duration = Duration::from_millis(2);
 
 /// Events whose times the search sets, or the start of the run.
 pub(super) type Roots = BTreeSet<EventId>;
+
+/// Whether what counts from one of these can come at another time in another attempt.
+pub(super) fn can_move(roots: &Roots) -> bool {
+    roots.iter().any(|&root| root != Pending::START.id)
+}
 
 /// The start of a transition, from which the times of pending events count.
 #[derive(Clone)]
@@ -88,12 +93,19 @@ pub(super) struct Boot {
     earlier_turns: Vec<(VirtualTime, Roots)>,
     /// The turn that first set a timer for each deadline that has not passed.
     first_set: BTreeMap<VirtualTime, Anchor>,
+    /// The time and transition of its first turn, from which a runtime counts its milliseconds.
+    first_turn: Option<(VirtualTime, Anchor)>,
+    /// Whether any turn can lie elsewhere between two of those in another attempt, and whether any has lain between two.
+    has_moved: bool,
+    has_been_off_the_beat: bool,
 }
 
 impl Boot {
     /// Makes all that has happened so far part of the run's first transition.
     pub fn count_from_the_start(&mut self) {
         self.turn.iter_mut().chain(self.first_set.values_mut()).for_each(|anchor| *anchor = Anchor::start());
+        self.first_turn.iter_mut().for_each(|(_, turn)| *turn = Anchor::start());
+        self.has_moved = false;
         self.earlier_turns.iter_mut().for_each(|(_, roots)| *roots = [Pending::START.id].into());
     }
 }
@@ -105,9 +117,42 @@ impl Recorder {
         if self.is_recording() { event.or_from(&(&self.known_roots | &self.anchor.roots)) } else { event }
     }
 
+    /// Whether it is a timer that has been set all the time since a turn of its node that moves.
+    pub(super) fn could_hide_a_moving_timer(&self, tracked: &Tracked) -> bool {
+        let Source::Queue(Due { task: Task::Timer(node, _), .. }) = tracked.source else { return false };
+        self.boots.get(&node).is_some_and(|Boot { turn, earlier_turns, .. }| {
+            let latest = turn.iter().map(|turn| &*turn.roots);
+            earlier_turns.iter().map(|(_, roots)| roots).chain(latest).any(can_move)
+        })
+    }
+
+    /// Says what the runtimes that have had a turn in the present transition may be hiding.
+    pub(super) fn note_hidden_timers(&mut self, world: &World) {
+        self.present.hidden.clear();
+        for (&node, Boot { turn, earlier_turns, .. }) in
+            self.boots.iter().filter(|(node, _)| self.rounding_nodes.contains(node))
+        {
+            let turn = turn.as_ref().filter(|turn| turn.input == self.anchor.input);
+            let shown = world.nodes.timers().of(node).min_by_key(|timer| (timer.deadline, timer.id));
+            let (Some(turn), Some(shown)) = (turn, shown) else { continue };
+            let earlier = earlier_turns.iter().map(|(until, roots)| (shown.deadline.max(*until), roots));
+            for (until, roots) in earlier.chain([(shown.deadline, &*turn.roots)]) {
+                self.present.hidden.extend(roots.iter().map(|&anchor| Hidden {
+                    behind: shown.id,
+                    anchor,
+                    until,
+                }));
+            }
+        }
+    }
+
     /// Notes that a node's code is about to run. `earliest_timer` is the deadline that it showed after its last turn.
     fn note_turn(&mut self, node: NodeId, earliest_timer: Option<VirtualTime>, now: VirtualTime) {
-        let Boot { turn, earlier_turns, first_set } = self.boots.entry(node).or_default();
+        let Boot { turn, earlier_turns, first_set, first_turn, has_moved, has_been_off_the_beat } =
+            self.boots.entry(node).or_default();
+        let (booted, first_turn) = first_turn.get_or_insert_with(|| (now, self.anchor.clone()));
+        *has_moved |= !first_turn.moves_with(&self.anchor);
+        *has_been_off_the_beat |= !(now - *booted).subsec_nanos().is_multiple_of(1_000_000);
         first_set.retain(|&deadline, _| deadline >= now);
         let (Some(previous), Some(shown)) = (turn.replace(self.anchor.clone()), earliest_timer) else {
             return earlier_turns.clear();
@@ -133,6 +178,11 @@ impl Recorder {
         }
         let mut timer = anchor.fixed(id, deadline).at(Some(node));
         timer.event.is_rounded = is_rounded;
+        if is_rounded && boot.has_moved {
+            // A runtime rounds up, so a timer is earliest if every turn is on a whole millisecond.
+            timer.event.leeway =
+                [if boot.has_been_off_the_beat { ROUNDING } else { Duration::ZERO }, ROUNDING];
+        }
         self.expected.insert(id, if is_recording { timer.or_from(&others) } else { timer });
     }
 }

@@ -9,10 +9,10 @@
 
 mod deadlines;
 mod faults;
+mod horizon;
 mod sends;
 
 use super::World;
-use crate::faults::LONGEST_FAULT_DEFAULT;
 use crate::monitor::Alarm;
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
@@ -23,7 +23,6 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
-use std::time::Duration;
 
 /// A searched part with more transitions than this, or with more events pending at once, is too large to search.
 const TRANSITIONS_MAX: usize = 5000;
@@ -68,6 +67,7 @@ struct Tracked {
     time: VirtualTime,
     /// Whether the present transition created it.
     is_new: bool,
+    descent: horizon::Descent,
 }
 
 pub(crate) struct Recorder {
@@ -107,6 +107,7 @@ pub(crate) struct Recorder {
     /// Set when a monitor reads what a node can change without an entry in the log.
     pub has_read_a_node: Cell<bool>,
     sends: sends::Sends,
+    aftermath: horizon::Aftermath,
 }
 
 impl Recorder {
@@ -134,6 +135,7 @@ impl Recorder {
             faults: 0,
             has_read_a_node: Cell::new(false),
             sends: sends::Sends::default(),
+            aftermath: horizon::Aftermath::default(),
         }
     }
 
@@ -215,8 +217,18 @@ impl Recorder {
         EventId(Dice::new(self.ids, "search").bits())
     }
 
-    fn track(&mut self, Described { event, roots }: Described, source: Source, time: VirtualTime) {
-        self.tracked.push(Tracked { event, roots, source, time, is_new: true });
+    fn track(&mut self, described: Described, source: Source, time: VirtualTime) {
+        self.track_with(described, source, time, self.aftermath.child(None));
+    }
+
+    fn track_with(
+        &mut self,
+        Described { event, roots }: Described,
+        source: Source,
+        time: VirtualTime,
+        descent: horizon::Descent,
+    ) {
+        self.tracked.push(Tracked { event, roots, source, time, is_new: true, descent });
         self.has_forgotten |= self.tracked.len() > TRACKED_MAX;
         if self.has_forgotten {
             self.tracked.clear();
@@ -269,10 +281,14 @@ impl Recorder {
         }
         let footprint = if node.is_some() { Footprint::Node } else { Footprint::World };
         self.close(transition(id, now, footprint));
+        self.aftermath.note_input(&self.tracked[index]);
         self.is_in_fault = self.tracked.remove(index).event.is_fault();
         self.faults += u32::from(self.is_in_fault);
         (self.anchor, self.began_at) = (anchor, self.position);
         self.path.searched_until = now;
+        if source == Source::Horizon {
+            self.pass_horizon();
+        }
     }
 
     fn close(&mut self, next: Transition) {
@@ -283,6 +299,7 @@ impl Recorder {
         if self.present.footprint >= Footprint::Observed {
             self.known_roots.extend(self.anchor.roots.iter());
         }
+        self.present.is_silent = self.aftermath.is_silent_timer();
         self.path.transitions.push(std::mem::replace(&mut self.present, next));
     }
 
@@ -317,29 +334,6 @@ impl Recorder {
         self.is_searching = !self.path.is_lost;
     }
 
-    /// Ends a searched part. Recording goes on for as long as an event whose time it has varied can be pending. One that
-    /// only moves with such an event counts if it is no further off than a fault can last, or that could be for hours.
-    fn end_part(&mut self, world: &World) {
-        self.is_searching = false;
-        self.cancel(|tracked| matches!(tracked.source, Source::Offer | Source::Horizon));
-        let (longest, start) =
-            (world.scheduler.allowance.longest.max(LONGEST_FAULT_DEFAULT), Anchor::start());
-        let lasts = |Tracked { event, roots, source, .. }: &Tracked| match event.latest? {
-            latest if latest > event.earliest || event.behind.is_some() => Some(latest),
-            _ if *source == Source::Limit || *roots == start.roots => None,
-            // It is rounded up, so that it is the same in attempts that disagree about the anchor.
-            latest => (latest <= longest)
-                .then(|| Duration::from_millis((latest.as_millis() as u64 + 1).next_power_of_two())),
-        };
-        if let Some(length) = self.tracked.iter().filter_map(lasts).max() {
-            // Datagrams that wait behind each other arrive a nanosecond apart.
-            let (id, time) = (self.new_id(), world.now() + length + Duration::from_millis(1));
-            let mut horizon = self.anchor.fixed(id, time);
-            horizon.event.precedence = Precedence::Expiry(id.0);
-            self.track(horizon, Source::Horizon, time);
-        }
-    }
-
     /// Brings the present transition up to date with the world.
     fn catch_up(&mut self, world: &mut World) {
         self.read_log(world);
@@ -349,8 +343,12 @@ impl Recorder {
         self.cancel(|tracked| matches!(tracked.source, Source::Queue(due) if !is_live(due, world)));
         for due in world.timeline.take_scheduled() {
             if let Some(event) = self.describe(due, world).filter(|_| is_live(due, world)) {
-                self.track(event, Source::Queue(due), due.time);
+                let descent = self.aftermath.child(horizon::setting(due, world));
+                self.track_with(event, Source::Queue(due), due.time, descent);
             }
+        }
+        if self.is_recording() {
+            self.note_hidden_timers(world);
         }
         let choices = &mut world.scheduler.offers.choices;
         self.faults += choices.iter().filter(|choice| choice.is_fault && choice.taken > 0).count() as u32;
@@ -368,6 +366,9 @@ impl Recorder {
         }
         for record in log.between(self.position.max(log.start())..log.end()) {
             use RecordKind::*;
+            if matches!(record.kind, Send(_) | Event(_) | Publish(..)) {
+                self.aftermath.note_effect();
+            }
             self.widen(match record.kind {
                 // Whether a gate that counts still has room depends on what the other nodes have sent.
                 Send(slot) if world.network.has_gate_for(slot) => Footprint::Observed,
@@ -416,8 +417,19 @@ impl Recorder {
 }
 
 fn transition(input: EventId, time: VirtualTime, footprint: Footprint) -> Transition {
-    let (duration, choices, created, cancelled) = Default::default();
-    Transition { input, time, duration, footprint, choices, created, cancelled, is_last: false }
+    let (duration, choices, created, cancelled, hidden, is_silent) = Default::default();
+    Transition {
+        input,
+        time,
+        duration,
+        footprint,
+        choices,
+        created,
+        cancelled,
+        hidden,
+        is_silent,
+        is_last: false,
+    }
 }
 
 /// Whether a queued event may still do something.

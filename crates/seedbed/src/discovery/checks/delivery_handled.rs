@@ -310,6 +310,20 @@ mod tests {
     }
 
     #[test]
+    fn nor_need_a_part_from_such_an_address_be_kept() {
+        let ended = |is_astray| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { keeps_partial_replies: true, ..PROFILE });
+            let request = fixture.ask(ADA, BOB);
+            let parts = fixture.answer(request, [1, 2, 3]).split_reply(BOB, ADA);
+            _ = if is_astray { fixture.deliver_astray(&parts[0]) } else { fixture.deliver(&parts[0]) };
+            fixture.wait(REPLY_TIMEOUT).end(request, Reply::Missing);
+            fixture
+        };
+        assert!(ended(true).failed_checks().is_empty());
+        ended(false).fails("a partial reply counted as none");
+    }
+
+    #[test]
     fn a_request_may_not_time_out_early() {
         let mut fixture = Fixture::of(super::CHECK);
         let patient = fixture.ask(ADA, BOB);

@@ -11,6 +11,7 @@ use seedbed_kernel::{Kernel, ThreadId, ThreadState, Wait};
 
 use super::holders;
 use crate::coroutines::Coroutines;
+use crate::seal::executable;
 use crate::seal::source::{Backtrace, Source};
 use crate::seal::state::unsealed;
 
@@ -37,6 +38,9 @@ const PARKING_LOCKS: [&str; 6] = [
     "::upgrade_slow",
     "::wait_for_readers",
 ];
+/// Their files, which tell them where link-time optimisation has left them no symbol.
+const PARKING_FILES: [(&str, &str); 3] =
+    [("parking_lot-", "/raw_mutex.rs"), ("parking_lot-", "/raw_rwlock.rs"), ("dashmap-", "/lock.rs")];
 /// The function in which the owner of scoped threads waits for them.
 const SCOPE: &str = "std::thread::scoped::scope";
 
@@ -121,13 +125,22 @@ impl<'a> Waiter<'a> {
             Meaning::Lock(address & !7)
         } else if is_in(&FUTEX_LOCKS) {
             Meaning::Lock(address)
-        } else if is_in(&PARKING_LOCKS) {
+        } else if is_in(&PARKING_LOCKS) || backtrace.is_in_any(&PARKING_FILES) {
             Meaning::Lock(parked_on(address))
         } else if is_in(&[SCOPE]) {
             Meaning::End
         } else {
             Meaning::Idle
         }
+    }
+
+    /// Whether it is one of tokio's threads, and runs none of the node's code. Any other thread runs some, even if a build
+    /// without line tables does not show that.
+    fn is_idle_in_tokio(&self) -> bool {
+        let functions = self.backtrace.functions_within(&[&LOCK_LIBRARIES[..], &["mio", "tokio"]].concat());
+        self.state.id != ThreadId::MAIN
+            && functions.iter().any(|name| executable::crate_of(name) == "tokio")
+            && self.backtrace.source().is_none()
     }
 
     /// What it does and where, in words that follow its name.
@@ -200,9 +213,7 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
             || locks.iter().any(|&lock| unsafe { holders::may_hold(coroutines, state.id, backtrace, lock as usize) })
     };
     let refined = |thread: &Waiter<'_>| match thread.meaning {
-        Meaning::Idle if thread.state.id != ThreadId::MAIN && thread.backtrace.source().is_none() => {
-            Meaning::Finished
-        }
+        Meaning::Idle if thread.is_idle_in_tokio() => Meaning::Finished,
         Meaning::Idle if !may_hold_any(thread) => Meaning::Finished,
         _ => thread.meaning.clone(),
     };

@@ -131,6 +131,6 @@ pub(super) fn symbols<'a, F: Fn(&Range<usize>) -> bool>(
 }
 
 /// The crate that a demangled name starts with. It is empty for a C name.
-pub(super) fn crate_of(name: &str) -> &str {
+pub(crate) fn crate_of(name: &str) -> &str {
     name.trim_start_matches('<').split_once("::").map_or("", |(root, _)| root)
 }

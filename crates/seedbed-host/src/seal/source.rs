@@ -13,6 +13,7 @@ use elf::endian::NativeEndian;
 use seedbed_format::Location;
 
 use super::executable::{self, Executable};
+use super::memo::remembered;
 use super::outside::outside;
 use super::state::seal_state;
 
@@ -167,6 +168,21 @@ impl Backtrace {
             .filter_map(name_at)
             .take_while(|name| crates.contains(&executable::crate_of(name)))
             .collect()
+    }
+
+    /// Whether a frame, even an inlined one, is in one of these files. Each is a dependency's name and the end of a path.
+    pub(crate) fn is_in_any(&self, files: &[(&str, &str)]) -> bool {
+        let is_wanted = |(at, _): (Location, _)| {
+            let dependency = at.dependency().unwrap_or_default();
+            files.iter().any(|(name, file)| dependency.starts_with(name) && at.file.ends_with(file))
+        };
+        let bias = Executable::locate().bias();
+        let is_in = |address: usize| {
+            let info = || DEBUG_INFO.get_or_init(DebugInfo::read).as_ref();
+            let find = || info().is_some_and(|info| frames_at(&info.lines, address).any(is_wanted));
+            remembered(("in any", files[0].1, address), find)
+        };
+        self.addresses().filter(|&at| executable::contains(at)).any(|at| is_in(at - bias))
     }
 
     /// Leaves out the frames of a panic hook, if one is running.

@@ -1,0 +1,14 @@
+# CI's steps run side by side
+
+`.ci/run` took 51 minutes on 32 cores, against a goal of 35. Most steps ran in turn, and most of them use a few cores: the fault schedules
+take 12 minutes for 26 minutes of processor time, and a small project's compilation is mostly serial.
+
+- **Seven chains now run at once.** The workspace's tests compile in a folder of their own. They run the `seedbed` in their folder, and any other
+  step's `cargo build` would replace that file under them, since its features differ.
+- **The fault schedules run last, beside each other only.** They have limits in real time. Their seeds, limits and workloads are unchanged.
+- **No chain runs under `nice`.** That was the first idea for protecting the tests. But beside 64 busy threads such a process gets a twentieth of
+  a core, and the side chains have time limits too. They compile on a quarter of the cores instead.
+- **Two command tests took 5 to 10 minutes each,** because every attempt that panicked read the debug information again. That was a bug of
+  the product, and is fixed with [TG2](bugs/TG2-panics-still-share-ids.md).
+
+The price is disk: the folders now exist at the same time.

@@ -1,8 +1,6 @@
 # TF5. A bug that needs a random value still passes for fixed, in two ways
 
-Status: open
-
-It is open only for values of the scenario's that are too rare to measure.
+Status: fixed
 
 **Found by** a tester of the fixes to verdicts and regressions. A lead added that a regression of 0.2.0 has no measurement at all.
 
@@ -18,5 +16,9 @@ A second kind of salt changes the seed that the scenario sees, and so its dice a
 a scenario that draws its whole shape look too rare to confirm, and would have lost the measurement of its nodes. These tries have every node and declared step, since another shape may rely on them.
 The kind is in the salt's top bits, because builds refuse a request with a field that they do not know.
 
-**Test.** `trials::luck_is_measured_whichever_build_keep_is_given_and_is_not_assumed_without_one`, and
+Many failures need nearly all that their scenario draws, so values of the scenario's that are too rare to measure cannot simply be stale. But the simulator sees dice being thrown. An attempt reports a digest of the draws
+between each two waits, and such a schedule is stale only if those differ. That misses two draws that trade places, and a generator of the scenario's own, whose edits leave no trace, as [TF4](TF4-real-fix-stays-red.md) shows for nodes.
+
+**Test.** `trials::a_failure_that_needs_very_rare_dice_confirms_a_fix_only_while_the_scenario_draws_the_same`,
+`trials::luck_is_measured_whichever_build_keep_is_given_and_is_not_assumed_without_one`, and
 `trials::a_failure_that_needs_one_of_the_scenarios_values_outlives_another_draw_but_not_its_fix`, which failed until the simulator had its part.

@@ -44,6 +44,9 @@ pub struct Artifact {
     /// The same for the writes that its crashes keep, if they keep any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub crash_luck: Option<Luck>,
+    /// The same for all that the seed decides, such as ties and the losses of links.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seed_luck: Option<Luck>,
     /// What the shrunk schedule's ids stood for.
     #[serde(default, skip_serializing_if = "is_default")]
     pub referents: Referents,
@@ -163,6 +166,7 @@ impl Artifact {
             luck: None,
             scenario_luck: None,
             crash_luck: None,
+            seed_luck: None,
             referents: Referents::default(),
         }
     }
@@ -173,6 +177,7 @@ impl Artifact {
             Varied::Nodes => self.luck,
             Varied::Scenario => self.scenario_luck,
             Varied::Crashes => self.crash_luck,
+            Varied::Seed => self.seed_luck,
         }
     }
 

@@ -46,7 +46,7 @@ pub struct Attempt {
     pub random_salt: u32,
 }
 
-/// The random values that a salt changes.
+/// The random values that a try of a schedule changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Varied {
     /// Those that the nodes draw.
@@ -55,6 +55,8 @@ pub enum Varied {
     Scenario,
     /// The writes that each crash keeps, which are drawn in place of those that the schedule lists.
     Crashes,
+    /// All that the seed decides, including the ids of events. That takes another seed, and no salt.
+    Seed,
 }
 
 impl Varied {
@@ -212,6 +214,9 @@ pub struct Ending {
     /// Whether the scenario had allowed faults, and had stopped allowing any.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_calm_again: bool,
+    /// A digest of what the scenario drew from its dice before each of the first waits that followed a draw.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub draws: Vec<u64>,
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]
     pub rules: u32,
@@ -328,6 +333,12 @@ impl Failure {
     pub const NO_ESCAPE: &str = "no-escape";
     /// The check that fails when a node's threads wait for each other for good.
     pub const NO_DEADLOCK: &str = "no-deadlock";
+
+    /// Whether one of the simulator's own checks says that something did not happen in time.
+    pub fn is_overdue(&self) -> bool {
+        ["the deadline passed", "it had no witness", "its window never opened", "a gate caught nothing"]
+            .contains(&self.cause.as_str())
+    }
 
     /// What other failures of the same bug are expected to share with it. Shrinking preserves this.
     pub fn signature(&self) -> Signature {

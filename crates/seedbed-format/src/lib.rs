@@ -53,7 +53,7 @@ pub use log::{EventId, NodeId};
 pub use measurement::{Measurement, Unit};
 pub use plan::{Plan, Series, TooManyRuns};
 pub use provenance::{Provenance, Recipe};
-pub use referents::{NamedDatagram, Place, Referents};
+pub use referents::{NamedDatagram, Place, Progress, Referents};
 pub use run::{Parameter, Run, Strategy};
 pub use schedule::Schedule;
 pub use seedbed_node::{Kind, Label, VirtualTime};

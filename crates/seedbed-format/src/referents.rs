@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
-use crate::{EventId, Kind, NodeId};
+use crate::{EventId, Kind, NodeId, VirtualTime};
 
 /// The datagrams and choices that a schedule relies on, however long before its failure they came.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,23 @@ pub struct Referents {
     /// The start of what each choice took.
     #[serde(with = "compact")]
     pub choices: Vec<(EventId, String)>,
+    /// How far the scenario had got at the failure.
+    #[serde(default)]
+    pub progress: Progress,
+    /// The [draws](crate::Ending::draws) of its dice until then.
+    #[serde(default)]
+    pub draws: Vec<u64>,
+}
+
+/// How far a scenario has got, as its log shows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// How often the check that fails has held.
+    pub holds: u64,
+    /// How many waits and windows the nodes have ended.
+    pub waits: u64,
+    /// When they ended the last.
+    pub last_wait: VirtualTime,
 }
 
 /// A datagram, as far as it can be recognised in the log of other code.
@@ -21,6 +38,8 @@ pub struct Referents {
 pub struct NamedDatagram {
     /// Its link and label.
     pub place: Place,
+    /// When it left.
+    pub sent: VirtualTime,
     /// The payload's length.
     pub length: u32,
     /// How many datagrams with that place its turn sent.

@@ -12,6 +12,7 @@ use seedbed_format::{
 };
 
 use crate::Staleness;
+use crate::replay::Tracker;
 
 /// How many choices are noted, and how many held datagrams that no decision names.
 const UNNAMED_MAX: usize = 1000;
@@ -40,6 +41,7 @@ pub(crate) struct Census {
     /// The cause of the latest sends, and those sends.
     turn: (Option<EventId>, Vec<(EventId, Place)>),
     unlabelled: BTreeMap<(NodeId, Option<NodeId>), Unlabelled>,
+    tracker: Tracker,
 }
 
 impl Census {
@@ -49,7 +51,7 @@ impl Census {
         let schedule = failed.schedule.whole().filter(|it| it.bytes() <= StoredSchedule::SHRUNK_BYTES_MAX);
         let decisions = schedule.into_iter().flat_map(|schedule| schedule.decisions.stream());
         let named = decisions.flat_map(|decision| named_events(&decision)).collect();
-        Self { named, end: failed.log.time, ..Self::default() }
+        Self { named, end: failed.log.time, tracker: Tracker::of(&failed.failure.check), ..Self::default() }
     }
 
     /// What an artifact knows of its shrunk schedule's log. Where it has only events, which is so in a file of an
@@ -71,6 +73,7 @@ impl Census {
 
     /// Takes the log's next entry.
     pub fn push(&mut self, entry: &Entry) {
+        self.tracker.push(entry);
         match &entry.what {
             What::Send(datagram, _) => self.count(entry, datagram),
             What::Duplicate(datagram) => {
@@ -111,9 +114,10 @@ impl Census {
     }
 
     fn note(&mut self, id: EventId, datagram: &Datagram) {
-        let (place, length) = (place_of(datagram), datagram.length);
+        let (place, &Datagram { sent, length, .. }) = (place_of(datagram), datagram);
         self.datagrams.entry(id).or_insert(NamedDatagram {
             place,
+            sent,
             length,
             alike_in_turn: 1,
             alike_in_run: 1,
@@ -143,9 +147,10 @@ impl Census {
         }
     }
 
-    pub fn into_referents(mut self) -> Referents {
+    pub fn into_referents(mut self, draws: Vec<u64>) -> Referents {
         self.settle();
-        Referents { datagrams: Vec::from_iter(self.datagrams), choices: Vec::from_iter(self.choices) }
+        let (datagrams, choices) = (Vec::from_iter(self.datagrams), Vec::from_iter(self.choices));
+        Referents { datagrams, choices, progress: self.tracker.progress, draws }
     }
 
     /// How an id of the `old` log may stand for another thing in this one, its counterpart.

@@ -143,7 +143,7 @@ impl Runner {
         let divergence = self.compare(&execution, &replay)?;
         let evidence = match (divergence, stored) {
             (Some(divergence), _) => Evidence::Diverged(divergence),
-            (None, Some(stored)) => Evidence::failed(stored.into_artifact()),
+            (None, Some(stored)) => Evidence::failed(stored.into_artifact(&ending)),
             (None, None) => Evidence::Passed(execution.log),
         };
         let ending = Ending { schedule: ending.schedule.or(again.schedule), ..ending };

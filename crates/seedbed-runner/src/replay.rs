@@ -9,6 +9,8 @@ mod excuse;
 mod luck;
 mod nearby;
 mod printing;
+mod progress;
+mod retiming;
 mod stale;
 mod wanted;
 
@@ -20,6 +22,7 @@ use seedbed_format::{
 
 pub use self::adapt::Adapted;
 pub use self::diff::StoredLog;
+pub(crate) use self::progress::Tracker;
 pub use self::stale::Staleness;
 use crate::dispute::expect_log;
 use crate::divergence::Execution;

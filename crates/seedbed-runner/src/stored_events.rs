@@ -8,7 +8,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 
 use seedbed_format::log::{Entry, What};
-use seedbed_format::{Artifact, NodeId, Reproduction};
+use seedbed_format::{Artifact, Ending, NodeId, Reproduction};
 
 use crate::census::Census;
 
@@ -79,8 +79,8 @@ impl StoredEvents {
         }
     }
 
-    /// An artifact in which the failure's schedule is both the original and the shrunk one.
-    pub fn into_artifact(self) -> Artifact {
+    /// An artifact in which the failure's schedule is both the original and the shrunk one. `ending` is that of the log.
+    pub fn into_artifact(self, ending: &Ending) -> Artifact {
         let mut sorted: Vec<_> = self.by_sort.into_values().flat_map(|(_, kept)| kept).collect();
         sorted.sort_by_key(|entry| entry.index);
         sorted.dedup_by_key(|entry| entry.index);
@@ -90,7 +90,7 @@ impl StoredEvents {
         events.dedup_by_key(|entry| entry.index);
         let mut artifact = Artifact::of_one(self.failed, self.last.into());
         artifact.keep_key_events(events);
-        artifact.referents = self.census.into_referents();
+        artifact.referents = self.census.into_referents(ending.draws.clone());
         artifact
     }
 }

@@ -5,6 +5,7 @@
 //! traces depend on every value here.
 
 use seedbed_format::EventId;
+use std::cell::Cell;
 use std::ops::Range;
 use std::time::Duration;
 use twox_hash::XxHash3_64;
@@ -85,27 +86,51 @@ const fn follow_numbered(cause: EventId, branch: u64, which: u64) -> EventId {
     }
 }
 
+thread_local! {
+    /// The sum of what the scenario has drawn. Dice hold no pointer to it, since a node's configuration may have some.
+    static DRAWN: Cell<u64> = const { Cell::new(0) };
+}
+
+/// A digest of what the scenario has drawn since the last call, if it has drawn anything.
+pub(crate) fn take_drawn() -> Option<u64> {
+    Some(DRAWN.take()).filter(|&sum| sum != 0)
+}
+
 /// A stream of random choices that is the same on every machine and in every release.
 #[derive(Clone, Debug)]
-pub struct Dice(SplitMix64);
+pub struct Dice {
+    state: SplitMix64,
+    is_scenarios: bool,
+}
 
 impl Dice {
     /// The stream for one purpose. Streams for different purposes do not affect each other.
     pub fn new(seed: u64, purpose: &str) -> Self {
-        Self(SplitMix64(XxHash3_64::oneshot_with_seed(seed, purpose.as_bytes())))
+        Self {
+            state: SplitMix64(XxHash3_64::oneshot_with_seed(seed, purpose.as_bytes())),
+            is_scenarios: false,
+        }
+    }
+
+    /// The same stream, whose draws [`take_drawn`] counts.
+    pub(crate) fn of_scenario(seed: u64, purpose: &str) -> Self {
+        Self { is_scenarios: true, ..Self::new(seed, purpose) }
     }
 
     /// A separate stream for item `index`, such as a node, that does not advance this one.
     #[must_use]
     pub fn fork(&self, index: u64) -> Self {
-        let Self(SplitMix64(state)) = self;
-        Self(SplitMix64(mix(!state, index)))
+        Self { state: SplitMix64(mix(!self.state.0, index)), ..*self }
     }
 
     /// 64 random bits.
     #[inline]
     pub fn bits(&mut self) -> u64 {
-        self.0.next_u64()
+        let bits = self.state.next_u64();
+        if self.is_scenarios {
+            DRAWN.set(DRAWN.get().wrapping_add(bits));
+        }
+        bits
     }
 
     /// Random bytes.
@@ -159,7 +184,7 @@ mod tests {
 
     #[test]
     fn bits_are_the_published_splitmix64_sequence() {
-        let mut dice = Dice(SplitMix64(1_234_567));
+        let mut dice = Dice { state: SplitMix64(1_234_567), is_scenarios: false };
         let expected = [6457827717110365317, 3203168211198807973, 9817491932198370423];
         assert_eq!([dice.bits(), dice.bits(), dice.bits()], expected);
         assert_eq!(mix(1_234_567, 2), expected[2]);

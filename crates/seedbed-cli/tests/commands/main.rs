@@ -4,6 +4,7 @@
 
 mod compare;
 mod cut_short;
+mod edits;
 mod features;
 mod fixture;
 mod follow;

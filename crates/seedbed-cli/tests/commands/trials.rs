@@ -290,11 +290,11 @@ fn failures(project: &Project, arguments: &str, count: usize) -> Vec<String> {
     failed[..count].iter().map(|verdict| verdict["artifact"].as_str().unwrap().into()).collect()
 }
 
-fn failure(project: &Project, arguments: &str) -> String {
+pub fn failure(project: &Project, arguments: &str) -> String {
     failures(project, &format!("{arguments} --seeds 0..2000 --fail-fast"), 1).remove(0)
 }
 
-fn adapt(project: &Project, file: &str, set: &str) -> Said {
+pub fn adapt(project: &Project, file: &str, set: &str) -> Said {
     project.sh(&format!("seedbed replay {file} --adapt --shrunk --build ./build --set {set}"))
 }
 
@@ -406,6 +406,19 @@ fn a_failure_that_needs_one_of_the_scenarios_values_outlives_another_draw_but_no
         fs::write(project.path("searched"), trace.encode()).unwrap();
         adapt(&project, "searched", "code=mishandles-small-id,draws-more").exits(106).says("other random");
     }
+}
+
+#[test]
+fn a_failure_that_needs_very_rare_dice_confirms_a_fix_only_while_the_scenario_draws_the_same() {
+    let project = Project::new();
+    let file = failure(&project, "steps --set how=dice --set code=mishandles-small-id");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    let rare = Some(seedbed_format::Luck { failures: 0, tries: 2500 });
+    let artifact = trace.artifact_mut().unwrap();
+    (artifact.scenario_luck, artifact.seed_luck) = (rare, rare);
+    fs::write(project.path("rare"), trace.encode()).unwrap();
+    adapt(&project, "rare", "code=").exits(0);
+    adapt(&project, "rare", "code=draws-more").exits(106).says("now draws others");
 }
 
 /// The build with another digest, as after an edit.

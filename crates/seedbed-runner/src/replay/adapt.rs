@@ -71,7 +71,7 @@ impl Runner {
             }
             Adapted::Fail(..) | Adapted::FailNearby(..) => return Ok(applied),
         };
-        let found = match (self.search_near(&wanted, reach), applied) {
+        let found = match (self.search_around(&wanted, reach), applied) {
             (Ok(Some(found)), _) => found,
             (Err(Error::Unfinished(why)), Adapted::Pass(ending)) => {
                 return Ok(Adapted::Stale(ending, Staleness::Unfinished(why)));
@@ -83,6 +83,22 @@ impl Runner {
             (ending, Evidence::Passed(_)) => Adapted::Stale(ending, Staleness::Unrepeated),
             (ending, evidence) => Adapted::FailNearby(ending, Box::new(self.trace(&found.run, evidence))),
         })
+    }
+
+    /// The search near the schedule, and then the schedule with its faults at other times.
+    fn search_around(&mut self, wanted: &Wanted<'_>, reach: Reach) -> Result<Option<Attempt>, Error> {
+        match self.search_near(wanted, reach)? {
+            None => self.search_retimed(wanted),
+            found => Ok(found),
+        }
+    }
+
+    /// What keeps the schedule from its failure: another failure, a hang or an edit of the scenario.
+    fn hindrance(&mut self, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+        match self.obstacle(wanted)? {
+            None => self.doubt_about_scenario(wanted),
+            found => Ok(found),
+        }
     }
 
     /// What speaks against a fix, although one of the trace's schedules fits and passes.
@@ -104,7 +120,10 @@ impl Runner {
         {
             return Ok(Some(why));
         }
-        self.doubt_about_luck(trace, wanted)
+        match self.doubt_about_scenario(wanted)? {
+            None => self.doubt_about_luck(trace, wanted),
+            found => Ok(found),
+        }
     }
 
     /// Like [`adapt`](Self::adapt), without the decisions that have these numbers, counted from 1. It tries that
@@ -188,10 +207,10 @@ impl Runner {
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::new(&run, artifact);
         let mut fails = || {
-            if self.search_near(&wanted, reach)?.is_some() {
+            if self.search_around(&wanted, reach)?.is_some() {
                 return Ok(true);
             }
-            let doubt = match self.obstacle(&wanted)? {
+            let doubt = match self.hindrance(&wanted)? {
                 None if reach == Reach::Full => self.doubt_about_luck(trace, &wanted)?,
                 obstacle => obstacle,
             };
@@ -214,7 +233,7 @@ impl Runner {
         let artifact = trace.artifact().ok_or_else(|| only_failures(trace, "a schedule to try"))?;
         let run = self.changed_run(trace, &BTreeMap::new())?;
         let wanted = Wanted::new(&run, artifact);
-        if !has_recurred && let Some(why) = self.obstacle(&wanted)? {
+        if !has_recurred && let Some(why) = self.hindrance(&wanted)? {
             return Err(Error::Undecided(why));
         }
         let whole = Attempt { until: Until::End, give_up_at: VirtualTime::NEVER, ..wanted.itself() };
@@ -229,7 +248,7 @@ impl Runner {
         for (place, failure) in failures.iter().enumerate() {
             let attempt = Attempt { until: Until::reaching(failure, place > 0), ..whole.clone() };
             let ending = self.attempt(&attempt, drop)?;
-            if self.excuse(&attempt, &ending, &artifact.shrunk)? != Excuse::None {
+            if self.excuse(&attempt, &ending, artifact, Which::Shrunk)? != Excuse::None {
                 continue;
             }
             let mut separation = Separation { budget: self.options.shrink_budget, ..Separation::default() };
@@ -261,7 +280,7 @@ impl Runner {
             Evidence::Passed(_) => {
                 Ending { schedule: ending.schedule.clone().or(Some(schedule)), ..ending.clone() }
             }
-            Evidence::Failed(_) => match self.excuse(&attempt, &ending, recorded)? {
+            Evidence::Failed(_) => match self.excuse(&attempt, &ending, artifact, which)? {
                 Excuse::LeftOut(whole) => *whole,
                 Excuse::Unclear(whole, why) => return Ok(Adapted::Stale(*whole, why)),
                 Excuse::None => return Ok(Adapted::Fail(ending, Box::new(self.trace(run, evidence)))),

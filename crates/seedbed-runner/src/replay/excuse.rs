@@ -5,7 +5,7 @@
 
 use seedbed_format::log::Filter;
 use seedbed_format::schedule::{Action, Decision, Step};
-use seedbed_format::{Attempt, Choices, Conclusion, Ending, Failure, Horizon, Reproduction, Schedule};
+use seedbed_format::{Artifact, Attempt, Choices, Conclusion, Ending, Failure, Horizon, Schedule, Which};
 
 use super::Staleness;
 use crate::{Error, Runner};
@@ -25,22 +25,26 @@ pub(super) enum Excuse {
 }
 
 impl Runner {
-    /// Judges the failure at which `adapted`, a replay of `own`, stopped.
+    /// Judges the failure at which `adapted`, a replay of one of the artifact's schedules, stopped.
     pub(super) fn excuse(
         &mut self,
         adapted: &Attempt,
         ending: &Ending,
-        own: &Reproduction,
+        artifact: &Artifact,
+        which: Which,
     ) -> Result<Excuse, Error> {
         let (Some(schedule), Some(failure)) = (adapted.choices.schedule(), ending.conclusion.failure())
         else {
             return Ok(Excuse::None);
         };
-        // The shrinker saw every check hold up to the schedule's own failure.
-        let is_later = ending.time > own.log.time;
+        let own = artifact.get(which);
         let is_conditional = (&failure.check, &failure.cause) != (&own.failure.check, &own.failure.cause)
             && !UNCONDITIONAL.contains(&failure.check.as_str());
-        if !is_later || !is_conditional || adapted.horizon.is_none() {
+        if !is_conditional || adapted.horizon.is_none() {
+            return Ok(Excuse::None);
+        }
+        // The shrinker saw every check hold up to the schedule's own failure. The next one need not come at a later time.
+        if ending.time <= own.log.time && !self.track(adapted.clone(), artifact)?.0.has_held(artifact) {
             return Ok(Excuse::None);
         }
         let whole = Attempt {

@@ -2,8 +2,9 @@
 //!
 //! What a node or the scenario draws is no decision, so an edit that draws one more number gives other values, and the
 //! schedule passes with its bug still there. So the failure's own build measures how often the schedule fails with other
-//! values, and a fix must pass several times as many tries as that took. The writes that a crash keeps are decisions,
-//! but most fixes change those writes, so they are measured likewise.
+//! values, and a fix must pass several times as many tries as that took. Ties and the losses of links follow the ids of
+//! events, which an edit changes too, so they are measured likewise. So are the writes that a crash keeps: they are
+//! decisions, but most fixes change them.
 
 use seedbed_format::{Artifact, Luck, Trace, Varied};
 
@@ -59,9 +60,10 @@ impl Runner {
     pub fn measure_luck(&mut self, trace: &mut Trace) -> Result<(), Error> {
         self.adopt_limits(trace);
         let (nodes, scenario) = (self.luck(trace, Varied::Nodes)?, self.luck(trace, Varied::Scenario)?);
-        let crashes = self.luck(trace, Varied::Crashes)?;
+        let (crashes, seed) = (self.luck(trace, Varied::Crashes)?, self.luck(trace, Varied::Seed)?);
         if let Some(artifact) = trace.artifact_mut() {
-            (artifact.luck, artifact.scenario_luck, artifact.crash_luck) = (nodes, scenario, crashes);
+            (artifact.luck, artifact.scenario_luck) = (nodes, scenario);
+            (artifact.crash_luck, artifact.seed_luck) = (crashes, seed);
         }
         Ok(())
     }
@@ -96,8 +98,11 @@ impl Runner {
         trace: &Trace,
         wanted: &Wanted<'_>,
     ) -> Result<Option<Staleness>, Error> {
-        let knows_salts = self.knows_salts(wanted)?;
-        for varied in [Varied::Nodes, Varied::Scenario] {
+        let ending = self.execute(On::First, &self.as_understood(wanted.itself()), &mut drop)?;
+        let knows_salts = ending.rules >= SALTED_RULES;
+        let draws_others =
+            ending.draws.iter().zip(&wanted.artifact.referents.draws).any(|(is, was)| is != was);
+        for varied in [Varied::Nodes, Varied::Scenario, Varied::Seed] {
             let is_own = self.build.digest() == trace.build;
             let luck = if is_own { self.luck(trace, varied)? } else { wanted.artifact.luck_of(varied) };
             let is_untestable =
@@ -105,10 +110,14 @@ impl Runner {
             if is_untestable && varied == Varied::Nodes {
                 return Ok(Some(Staleness::RareValues));
             }
+            // Many failures need all that their scenario draws. That is no reason for doubt while it draws the same.
+            if is_untestable && varied == Varied::Scenario && draws_others {
+                return Ok(Some(Staleness::OtherDraws));
+            }
             if is_untestable || !knows_salts {
                 continue;
             }
-            let (tries, mut made, mut spent) = (Tries::after(luck), 0, 0);
+            let (tries, mut made, mut spent) = (Tries::after(luck.or(wanted.artifact.luck)), 0, 0);
             while tries.go_on(made, spent) {
                 made += 1;
                 let (fails, cost) = self.fails_with_salt(wanted, varied, made)?;

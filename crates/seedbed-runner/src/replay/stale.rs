@@ -9,7 +9,7 @@ use std::mem::discriminant;
 
 use seedbed_format::log::{Entry, Filter, What};
 use seedbed_format::schedule::Decision;
-use seedbed_format::{Artifact, Attempt, Choices, Ending, Kind, Schedule, Which};
+use seedbed_format::{Artifact, Attempt, Choices, Ending, Kind, Schedule, VirtualTime, Which};
 
 use super::luck::SALTED_RULES;
 use crate::census::Census;
@@ -43,6 +43,17 @@ pub enum Staleness {
         /// What is chosen now.
         is: String,
     },
+    /// The scenario now starts its nodes in another order, and this one has another number.
+    #[error("it names nodes by their numbers, and `{0}` now has another")]
+    OtherNode(String),
+    /// The scenario no longer gives the failure the time that it took.
+    #[error("its check is now judged only until {at}, and it failed at {failed_at}")]
+    TooShort {
+        /// When the check, or the run, now ends.
+        at: VirtualTime,
+        /// When the failure came.
+        failed_at: VirtualTime,
+    },
     /// A crash keeps other writes, and nothing else is amiss.
     #[error("a crash no longer finds the writes that it kept")]
     OtherWrites,
@@ -58,9 +69,12 @@ pub enum Staleness {
     /// The search found the failure, and its replay passed.
     #[error("a schedule near it failed, but not when it was repeated")]
     Unrepeated,
-    /// It passes only with the random values that the nodes and the scenario now happen to draw.
-    #[error("it still fails when the nodes or the scenario draw other random values")]
+    /// It passes only with the random values that the nodes, the scenario and the links now happen to get.
+    #[error("it still fails with other random values")]
     OtherValues,
+    /// The scenario draws other values from its dice, and few of those have the failure.
+    #[error("its failure needs the values that the scenario drew from its dice, and it now draws others")]
+    OtherDraws,
     /// It needs random values so rare that a pass says nothing.
     #[error("its failure needs rare random values, which changed code may not draw")]
     RareValues,
@@ -72,6 +86,9 @@ impl Staleness {
         match self {
             Self::RareValues | Self::OtherWrites => {
                 "A fresh failure would be no better. Write a scenario that brings the case about by itself, and delete the file."
+            }
+            Self::TooShort { .. } => {
+                "Give the scenario its time again, or keep a fresh failure and delete the file."
             }
             Self::OtherValues => {
                 "Its bug seems to be there still. Run the scenario over many seeds to find it again."

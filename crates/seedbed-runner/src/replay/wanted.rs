@@ -7,8 +7,8 @@ use fastrand::Rng;
 use seedbed_format::log::{Entry, What};
 use seedbed_format::schedule::{Action, Decision, Step, Trigger};
 use seedbed_format::{
-    Artifact, Attempt, Choices, Ending, Failure, Horizon, Reproduction, Run, Schedule, Sending, Sketch,
-    Strategy, Until, Varied, VirtualTime,
+    Artifact, Attempt, Choices, Ending, Failure, Horizon, Label, NamedDatagram, Reproduction, Run, Schedule,
+    Sending, Sketch, Strategy, Until, Varied, VirtualTime,
 };
 
 /// How much later than the stored failure an attempt may fail.
@@ -28,13 +28,14 @@ impl<'a> Wanted<'a> {
     pub fn new(run: &'a Run, artifact: &'a Artifact) -> Self {
         let stored = &artifact.shrunk;
         let schedule = stored.schedule.whole().cloned().unwrap_or_default();
-        Self {
-            run,
-            artifact,
-            stored,
-            schedule,
-            sends: artifact.last_events.iter().filter_map(sending).collect(),
-        }
+        let mut sends = Vec::from_iter(artifact.last_events.iter().filter_map(sending));
+        let last = BTreeSet::from_iter(sends.iter().map(|send| send.id));
+        let earlier = artifact.referents.datagrams.iter().filter(|(id, _)| !last.contains(id));
+        sends.extend(earlier.filter_map(|&(id, NamedDatagram { place, sent, .. })| {
+            let label = Label { part: place.part, ..Label::new(place.kind) };
+            Some(Sending { id, from: place.from, to: place.to?, label, at: sent })
+        }));
+        Self { run, artifact, stored, schedule, sends }
     }
 
     /// The failure of `ending` that has the wanted signature.
@@ -80,7 +81,7 @@ impl<'a> Wanted<'a> {
         let mut horizon = self.stored.horizon;
         match varied {
             // With other values the scenario may declare other nodes and steps, and rely on those.
-            Varied::Scenario if self.has_declared_workload() => {
+            Varied::Scenario | Varied::Seed if self.has_declared_workload() => {
                 (schedule.absent, horizon) = (Vec::new(), Some(Horizon::default()));
             }
             // Changed code may write a little later. A restart that the scenario declares keeps its time in any case.
@@ -97,11 +98,17 @@ impl<'a> Wanted<'a> {
             }
             _ => {}
         }
+        if varied == Varied::Seed {
+            let run = Run { seed: self.run.seed.wrapping_add(number.into()), ..self.run.clone() };
+            let (sends, slack) = (self.sends.clone(), EXTRA_TIME);
+            let sketch = Sketch { schedule, sends, slack, keep_arrivals: false, drop_others: false };
+            return Attempt { run, horizon, ..self.attempt(Choices::Sketched(sketch)) };
+        }
         Attempt { random_salt: varied.salt(number), horizon, ..self.attempt(Choices::Recorded(schedule)) }
     }
 
     /// Whether the scenario's checks may rely on its nodes and steps. Correct code might fail if those were changed.
-    fn has_declared_workload(&self) -> bool {
+    pub fn has_declared_workload(&self) -> bool {
         self.stored.horizon.is_some()
     }
 

@@ -15,9 +15,6 @@ use super::silence;
 use super::trials::{SLACK, Trials};
 use seedbed_format::{Failure, VirtualTime, Workload};
 
-/// The causes with which the simulator's own checks say that something did not happen in time.
-const OVERDUE: [&str; 4] =
-    ["the deadline passed", "it had no witness", "its window never opened", "a gate caught nothing"];
 /// The checks that a correct node passes whichever other nodes are present. It may well panic for want of a quorum.
 pub(super) const UNCONDITIONAL: [&str; 2] = [Failure::NO_ESCAPE, Failure::NO_DEADLOCK];
 /// A control may go on for this many times [`SLACK`] after the failure, in successive tries. The last is 85 minutes.
@@ -77,7 +74,7 @@ pub(super) fn examine<E>(
 }
 
 pub(super) fn is_overdue(case: &Case) -> bool {
-    OVERDUE.contains(&case.failure.cause.as_str())
+    case.failure.is_overdue()
 }
 
 fn needs_peers<E>(trials: &mut Trials<'_, E>, case: &Case, standard: Standard) -> Result<bool, E> {

@@ -192,6 +192,7 @@ impl<L: Launch> Sim<L> {
             workload: failed.then(|| world.scheduler.workload(world.timeline.now())),
             is_calm_again: world.scheduler.is_calm_again(),
             path,
+            draws: std::mem::take(&mut self.draws),
             rules: RULES,
             could_go_on: world.failures.could_go_on,
             extent,

@@ -27,7 +27,7 @@ pub use waits::Wait;
 pub use watches::Watch;
 pub use windows::Window;
 
-use crate::dice::{Branch, follow};
+use crate::dice::{Branch, follow, take_drawn};
 use crate::entries::Entries;
 use crate::prompter::Prompting;
 use crate::record::RecordKind;
@@ -83,6 +83,8 @@ pub struct Sim<L: Launch> {
     actions: u64,
     /// How many choices the scenario has offered under each name.
     choice_counts: BTreeMap<String, u64>,
+    /// See [`Ending::draws`](seedbed_format::Ending::draws).
+    draws: Vec<u64>,
 }
 
 impl<L: Launch> Sim<L> {
@@ -121,7 +123,10 @@ impl<L: Launch> Sim<L> {
             has_reached_a_sometimes: false,
             actions: 0,
             choice_counts: BTreeMap::new(),
+            draws: Vec::new(),
         };
+        // An earlier attempt of this thread may have left some.
+        take_drawn();
         if let Choices::Recorded(schedule)
         | Choices::Sketched(Sketch { schedule, .. })
         | Choices::Search { network: schedule, .. } = &attempt.choices
@@ -185,7 +190,7 @@ impl<L: Launch> Sim<L> {
 
     /// Random choices for the scenario's own use, fixed by the run's seed and `purpose`.
     pub fn dice(&self, purpose: &str) -> Dice {
-        Dice::new(self.seed, purpose)
+        Dice::of_scenario(self.seed, purpose)
     }
 
     /// The value of a parameter.

@@ -1,10 +1,14 @@
 //! Letting the world move on, one entry of the log at a time. `docs/order.md` has the rules.
 
 use super::{Outcome, Sim};
+use crate::dice::take_drawn;
 use crate::world::Basis;
 use crate::{Launch, View};
 use seedbed_format::{Conclusion, VirtualTime};
 use std::time::Duration;
+
+/// How many digests of the scenario's draws an attempt reports.
+const DRAWS_MAX: usize = 64;
 
 /// How far time may pass, and whether a later wait still sees what happens meanwhile.
 #[derive(Clone, Copy)]
@@ -55,6 +59,7 @@ impl<L: Launch> Sim<L> {
 
     /// The same, for a test that looks at the run.
     pub(super) fn advance_until(&mut self, until: TimeLimit, done: impl Fn(&Self) -> bool) -> Outcome {
+        self.draws.extend(take_drawn().filter(|_| self.draws.len() < DRAWS_MAX));
         let (end, limit) = match until {
             TimeLimit::Time(end) | TimeLimit::ActionCanHappen(end, _) => (end, end),
             TimeLimit::FixedTime(end) => (end.max(self.now()), end.max(self.now())),

@@ -1,0 +1,224 @@
+//! Edits under which every decision of a schedule takes effect, and which still fix nothing. The parameter `code` names
+//! the edits, and `fixed` among them is the true fix.
+
+use std::fs;
+use std::net::SocketAddr;
+
+use seedbed::LinkQuality;
+use seedbed::prelude::*;
+use seedbed_format::{Strategy, Trace};
+use serde::{Deserialize, Serialize};
+
+use crate::fixture::Project;
+use crate::trials::{adapt, failure};
+
+kinds! { Ask, Answer }
+
+const METRICS: u64 = 0;
+const ASK: u64 = 1;
+const OPEN: u64 = 2;
+const CLOSE: u64 = 3;
+const RENEW: u64 = 4;
+const EXPIRE: u64 = 5;
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Command {
+    /// Asks a peer until it answers.
+    Ask(SocketAddr),
+    /// Is open to harm for 30 ms, after this many milliseconds.
+    OpenAfter(u64),
+    /// Renews a lease at the moment at which it expires.
+    Lease,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Event {
+    Answered,
+    Wrong,
+}
+
+#[derive(Default)]
+struct Clerk {
+    code: String,
+    peer: Option<SocketAddr>,
+    questions: u32,
+    is_open: bool,
+    is_renewed: bool,
+}
+
+impl Clerk {
+    fn has(&self, name: &str) -> bool {
+        self.code.split(',').any(|each| each == name)
+    }
+
+    fn go_wrong_if(&self, cx: &mut Context<Event>, condition: bool) {
+        if condition && !self.has("fixed") {
+            cx.emit(&Event::Wrong);
+        }
+    }
+}
+
+impl Node for Clerk {
+    type Config = String;
+    type Command = Command;
+    type Event = Event;
+
+    fn boot(code: &String, cx: &mut Context<Event>) -> Self {
+        let clerk = Self { code: code.clone(), ..Self::default() };
+        let is_half_saved = cx.read("begun").is_some() && cx.read("done").is_none();
+        clerk.go_wrong_if(cx, is_half_saved);
+        clerk
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Event>, command: Command) {
+        if self.has("retries") || matches!(command, Command::Lease) {
+            self.code.matches("metrics").for_each(|_| _ = cx.set_timer(secs(60), METRICS));
+        }
+        match command {
+            Command::Ask(peer) => {
+                self.peer = Some(peer);
+                cx.set_timer(millis(10), ASK);
+            }
+            Command::OpenAfter(wait) => {
+                let shift = if self.has("later") { 170 } else { 0 };
+                cx.set_timer(millis(wait + shift), OPEN);
+            }
+            Command::Lease => [RENEW, EXPIRE].into_iter().for_each(|token| _ = cx.set_timer(secs(5), token)),
+        }
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<Event>, token: u64) {
+        match (token, self.peer) {
+            (ASK, Some(peer)) => {
+                cx.send(peer, b"?", Ask);
+                if self.has("retries") {
+                    cx.set_timer(millis(500), ASK);
+                }
+            }
+            (OPEN, _) => {
+                self.is_open = true;
+                cx.write("begun", b"1");
+                cx.sync(0);
+                cx.set_timer(millis(30), CLOSE);
+            }
+            (CLOSE, _) => {
+                self.is_open = false;
+                cx.write("done", b"1");
+                cx.sync(0);
+            }
+            (RENEW, _) => self.is_renewed = true,
+            (EXPIRE, _) => self.go_wrong_if(cx, !self.is_renewed && self.questions > 1),
+            _ => {}
+        }
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<Event>, from: SocketAddr, payload: &[u8]) {
+        if payload == b"?" {
+            self.questions += 1;
+            self.go_wrong_if(cx, self.has("retries") && self.questions > 1);
+            cx.publish("is counted once", &(self.questions == 1 || self.has("fixed")));
+            cx.send(from, b"!", Answer);
+        } else if self.peer.take().is_some() {
+            self.go_wrong_if(cx, self.is_open);
+            cx.emit(&Event::Answered);
+        }
+    }
+}
+
+#[seedbed::scenario(params(code = "", how = "", length = "6s"))]
+fn clerks(sim: &mut Sim<Clerk>) -> Outcome {
+    let (code, how): (String, String) = (sim.param("code")?, sim.param("how")?);
+    if code.contains("observer") {
+        sim.start("observer", code.clone());
+    }
+    let (ada, bob) = (sim.start("ada", code.clone()), sim.start("bob", code));
+    let (ask, length) = (Command::Ask(sim.view().address(bob)), sim.duration_param("length")?);
+    match how.as_str() {
+        "restart" => {
+            sim.allow(Faults::RESTART);
+            sim.command(ada, Command::OpenAfter(3000));
+        }
+        "late" => {
+            sim.allow(Faults::DELAY);
+            sim.command(ada, Command::OpenAfter(500));
+            sim.command(ada, ask);
+        }
+        "loss" => {
+            sim.set_link(&[ada], &[bob], LinkQuality { latency: millis(10)..millis(60), loss: 0.02 });
+            sim.command(ada, ask);
+        }
+        _ => {
+            sim.allow(Faults::DUPLICATE);
+            sim.command(bob, Command::Lease);
+            sim.command(ada, ask);
+        }
+    }
+    sim.never("nothing is wrong", event!(Event::Wrong)).during(length)
+}
+
+/// Its last check needs the background nodes, which the bug of the one before does not.
+#[seedbed::scenario(faults = [duplicate], params(code = "", waits = "a second"))]
+fn checks_in_a_row(sim: &mut Sim<Clerk>) -> Outcome {
+    let code: String = sim.param("code")?;
+    let (ada, bob) = (sim.start("ada", code.clone()), sim.start("bob", code.clone()));
+    let crowd = sim.start_many(5, code);
+    sim.command(ada, Command::Ask(sim.view().address(bob)));
+    let is_right = |sim: &Sim<Clerk>| sim.view().published(bob, "is counted once");
+    sim.run_for(secs(4))?;
+    match sim.param::<String>("waits")?.as_str() {
+        "until right" => {
+            _ = sim.wait(published("is counted once", |it: &bool| *it).on(bob)).at_most(secs(5))?
+        }
+        _ => sim.run_for(secs(1))?,
+    }
+    sim.check("it is counted once", is_right(sim) != Some(false))?;
+    sim.check_eq("all are here", crowd.len(), 5)
+}
+
+#[test]
+fn a_race_that_a_timer_has_moved_is_found_where_it_is_now() {
+    let project = Project::new();
+    for how in ["restart", "late"] {
+        // This strategy aims at nothing, so its faults have plain times. The new schedules of the other seldom meet the race.
+        let file = failure(&project, &format!("clerks --set how={how} --strategy dense"));
+        let mut trace = Trace::read(&project.path(&file)).unwrap();
+        trace.run.strategy = Strategy::Plain;
+        fs::write(project.path(&file), trace.encode()).unwrap();
+        adapt(&project, &file, "code=later").exits(100).says("this one near it does");
+        adapt(&project, &file, "code=later,fixed").exits(0);
+    }
+}
+
+#[test]
+fn a_failure_that_needs_a_links_loss_or_a_tie_outlives_other_ids() {
+    let project = Project::new();
+    for (how, code) in [("loss", "retries"), ("tie", "")] {
+        let file = failure(&project, &format!("clerks --set how={how} --set code={code}"));
+        for timers in 1..=3 {
+            let edit = ",metrics".repeat(timers);
+            assert_ne!(adapt(&project, &file, &format!("code={code}{edit}")).status, 0, "{how}{edit}");
+        }
+        adapt(&project, &file, &format!("code={code},metrics,fixed")).exits(0);
+    }
+}
+
+#[test]
+fn a_scenario_with_less_time_or_other_numbers_confirms_no_fix() {
+    let project = Project::new();
+    let file = failure(&project, "clerks --set how=tie");
+    adapt(&project, &file, "length=4s").exits(106).says("judged only until 4.000000s");
+    project.sh(&format!("seedbed replay {file} --bisect --build ./build --set length=4s")).exits(125);
+    adapt(&project, &file, "length=5500ms --set code=fixed").exits(0);
+
+    let file = failure(&project, "clerks --set how=restart --strategy dense");
+    adapt(&project, &file, "code=observer,fixed").exits(106).says("`ada` now has another");
+}
+
+#[test]
+fn a_fix_may_end_a_wait_sooner_and_fail_a_check_of_the_same_instant_for_want_of_nodes() {
+    let project = Project::new();
+    for waits in ["a second", "until right"] {
+        let file = failure(&project, &format!("checks_in_a_row --set 'waits={waits}'"));
+        adapt(&project, &file, "code=fixed").exits(0);
+    }
+}

@@ -101,6 +101,11 @@ pub(super) struct Packet {
 }
 
 impl Packet {
+    /// The same, from or to the first address of another node.
+    pub fn with_source(self, of: NodeId) -> Packet {
+        Packet { source: addr(of), ..self }
+    }
+
     fn seen(&self) -> MemberDatagram<'_> {
         MemberDatagram {
             from: self.from,
@@ -249,7 +254,12 @@ impl Fixture {
 
     /// A damaged datagram arrives.
     pub fn forge(&mut self, from: NodeId, to: NodeId) -> &mut Fixture {
+        self.forge_as(from, to, kind::Message)
+    }
+
+    pub fn forge_as(&mut self, from: NodeId, to: NodeId, kind: seedbed_node::Kind) -> &mut Fixture {
         self.judge.history.note_forgery(from, to);
+        self.judge.history.handle_forgery(from, to, kind);
         self.lose(from, to)
     }
 

@@ -41,6 +41,7 @@ impl Hazards {
                     if datagram.label.kind == kind::Handshake {
                         judge.history.forged_handshake(node, datagram.from);
                     }
+                    judge.history.handle_forgery(datagram.from, node, datagram.label.kind);
                     self.deceive(node, [Some(datagram.from), third], judge);
                     return false;
                 }
@@ -82,7 +83,6 @@ impl Hazards {
 
     /// A forged datagram may make `node` doubt its sessions with the nodes that it seems to come from.
     fn deceive(&mut self, node: NodeId, senders: [Option<NodeId>; 2], judge: &mut Judge) {
-        judge.history.handling = None;
         self.deceived_at.insert(node, judge.history.now);
         for from in senders.into_iter().flatten().filter(|&from| from != node) {
             disturb(judge, from, node, true);

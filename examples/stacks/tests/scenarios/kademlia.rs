@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use futures::StreamExt;
 use libp2p::identity::Keypair;
@@ -11,6 +12,13 @@ use libp2p::{Multiaddr, PeerId, StreamProtocol, Swarm, SwarmBuilder, identify};
 use seedbed::prelude::*;
 use seedbed::{Link, Tokio, TokioNode};
 use serde::{Deserialize, Serialize};
+
+/// libp2p closes a connection that has been idle for this long.
+const IDLE_TIMEOUT: Duration = secs(10);
+
+/// A lookup misses a peer that is just closing their connection, so the scenario leaves time for requests to time out,
+/// and for every connection to close.
+const ALL_CLOSED: Duration = secs(40);
 
 #[derive(NetworkBehaviour)]
 struct Behaviour {
@@ -92,7 +100,7 @@ impl TokioNode for Kademlia {
 }
 
 /// Restarts are left out, since a bootnode that restarts forgets its peers, and a lookup may then rightly miss.
-#[seedbed::test(seeds = 4, faults = [drop, duplicate, reorder, delay, pause], params(nodes = 5))]
+#[seedbed::test(seeds = 32, faults = [drop, duplicate, reorder, delay, pause], params(nodes = 5))]
 fn kademlia(sim: &mut Sim<Tokio<Kademlia>>) -> Outcome {
     let boot = sim.start("boot", (sim.next_node(), None));
     let boot = Some((boot, sim.view().address(boot)));
@@ -103,11 +111,33 @@ fn kademlia(sim: &mut Sim<Tokio<Kademlia>>) -> Outcome {
     sim.run_for(secs(10))?;
 
     sim.calm();
-    sim.run_for(secs(10))?;
-    // If the faults made its first dial time out, bob would stay unknown until its next bootstrap, five minutes later.
+    sim.run_for(ALL_CLOSED)?;
+    // If the faults made its first connection fail, bob would stay unknown until its next bootstrap, five minutes later.
     sim.command(bob, bob);
-    sim.run_for(secs(10))?;
+    sim.run_for(ALL_CLOSED)?;
     sim.command(ada, bob);
     sim.wait(event!(Found { hit: true, .. }).on(ada)).within(secs(61))?;
     Ok(())
+}
+
+/// No fault is needed. The end that answered closes first, and Kademlia does not ask again on a new connection.
+#[seedbed::test(seeds = 2)]
+fn a_lookup_misses_a_peer_that_is_closing_their_idle_connection(sim: &mut Sim<Tokio<Kademlia>>) -> Outcome {
+    let bob = sim.start("bob", (sim.next_node(), None));
+    let ada = sim.start("ada", (sim.next_node(), Some((bob, sim.view().address(bob)))));
+    let mut finds_after = |gap| -> Outcome<bool> {
+        sim.run_for(gap)?;
+        sim.command(ada, bob);
+        Ok(sim.wait(event!(Found { .. }).on(ada)).within(secs(1))?.event.hit)
+    };
+    let mut results = Vec::new();
+    for early in (0..10).map(|step| millis(10) * step) {
+        results.push([
+            finds_after(ALL_CLOSED)?,
+            finds_after(IDLE_TIMEOUT / 2)?,
+            finds_after(IDLE_TIMEOUT - early)?,
+        ]);
+    }
+    sim.check("a closed or a busy connection is no harm", results.iter().all(|finds| finds[0] && finds[1]))?;
+    sim.check("one that is closing is", results.iter().any(|finds| !finds[2]))
 }

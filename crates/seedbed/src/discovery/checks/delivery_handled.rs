@@ -244,7 +244,7 @@ fn must_have_waited(ended: &EndedRequest<'_>, history: &History, findings: &mut 
     let member = &history[node];
     // When one request times out, a node may give up on all its requests to that peer. After a stall, it is unknown what
     // the node is handling and when it began to wait.
-    if history.handled_by(node).is_some()
+    if history.prompted_by(node).is_some()
         || !Rule::WaitsForReply.judges(&member.profile)
         || member.may_have_waited_before(request)
         || member.has_been_stalled_since(request.started)
@@ -451,5 +451,14 @@ mod tests {
         let pong = fixture.answer(request, []).send(BOB, ADA, kind::Pong, vec![]);
         fixture.wait(REPLY_TIMEOUT - millis(1)).deliver(&pong).block(ADA, millis(5));
         fixture.end(request, Reply::Missing).wait(secs(1)).holds();
+    }
+
+    #[test]
+    fn a_damaged_datagram_may_end_a_request_at_the_instant_of_a_timer() {
+        let mut fixture = Fixture::of(super::CHECK);
+        let request = fixture.ask(ADA, BOB);
+        fixture.wait(millis(1)).wake(ADA).forge(BOB, ADA).end(request, Reply::Missing).undecided();
+        let request = fixture.ask(ADA, BOB);
+        fixture.wait(millis(1)).wake(ADA).end(request, Reply::Missing).fails("a request timed out too soon");
     }
 }

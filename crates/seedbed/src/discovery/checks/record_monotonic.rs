@@ -82,16 +82,16 @@ fn stored(
 
 /// What made a node store a record of `owner`, in place of the one that it had stored at `old_stored_at`.
 fn origin(node: NodeId, owner: PeerTag, old_stored_at: VirtualTime, history: &History) -> &'static str {
-    let Some(handling) =
-        history.handled_by(node).filter(|handling| history[handling.from].tag() == Some(owner))
+    let Some((sender, kind)) =
+        history.prompted_by(node).filter(|&(sender, _)| history.node_of(owner) == Some(sender))
     else {
         return "with nothing arriving from the record's owner";
     };
     // Each end of a new session picks its record of the other in advance, and may have learned a better one since.
     let mut challenges = history.challenges.unexpired(node, history.now);
-    let first_challenge = challenges.find(|challenge| challenge.peer == handling.from);
+    let first_challenge = challenges.find(|challenge| challenge.peer == sender);
     let knew_better = first_challenge.is_some_and(|challenge| old_stored_at < challenge.issued_at);
-    match handling.label.kind {
+    match kind {
         kind::Handshake if knew_better => {
             "when the owner answered a challenge that was sent with the better record at hand"
         }
@@ -125,5 +125,12 @@ mod tests {
         let mut fixture = Fixture::of(super::CHECK);
         fixture.store(ADA, BOB, 1).store(ADA, BOB, 3).evict(ADA, BOB).store(ADA, BOB, 2).holds();
         fixture.store(ADA, BOB, 1).fails("a stored sequence number did not rise");
+    }
+
+    #[test]
+    fn a_damaged_challenge_counts_as_arriving_from_its_sender() {
+        let mut fixture = Fixture::of(super::CHECK);
+        fixture.store(ADA, BOB, 3).forge_as(BOB, ADA, kind::Challenge).store(ADA, BOB, 2);
+        assert_eq!(fixture.circumstance(), "when a session with the owner began");
     }
 }

@@ -4,6 +4,8 @@
 
 use super::{Check, Checker, Findings, History, Observation, Rule};
 use crate::discovery::history::{NodeMap, can_ask};
+use crate::discovery::observation::MemberDatagram;
+use rustc_hash::FxHashMap;
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Event, kind};
 use seedbed_node::{VirtualTime, secs};
@@ -51,6 +53,8 @@ struct Usage {
     growth: Option<Growth>,
     /// How many handshakes and new entries it has had in the calm tail.
     new_peers: usize,
+    /// The sequence number that each peer had when its last ping or pong arrived.
+    announced: FxHashMap<NodeId, u64>,
 }
 
 #[derive(Default)]
@@ -63,11 +67,14 @@ impl Checker for Settles {
         }
         match seen {
             Observation::Transmitted { node, .. } => self.0.get_mut(node).period.datagrams += 1,
-            // An opener stands for the request that the handshake after it carries.
-            Observation::Delivered { datagram, .. }
-                if can_ask(datagram.label.kind) && datagram.label.kind != kind::Opener =>
-            {
-                self.0.get_mut(datagram.from).asked(datagram.from, datagram.to, history, findings);
+            Observation::Delivered { datagram: MemberDatagram { from, to, label, .. }, .. } => {
+                if [kind::Ping, kind::Pong].contains(&label.kind) {
+                    self.0.get_mut(to).heard_of_record(from, history);
+                }
+                // An opener stands for the request that the handshake after it carries.
+                if can_ask(label.kind) && label.kind != kind::Opener {
+                    self.0.get_mut(from).asked(from, to, history, findings);
+                }
             }
             Observation::Woke { node } => self.0.get_mut(node).woke(node, history, findings),
             Observation::Commanded { node, command } => {
@@ -101,6 +108,14 @@ impl Checker for Settles {
 }
 
 impl Usage {
+    /// Allows one request for each new record of a peer, whose rate is not the node's doing.
+    fn heard_of_record(&mut self, peer: NodeId, history: &History) {
+        let Some(record) = &history[peer].record else { return };
+        if self.announced.insert(peer, record.seq).is_some_and(|earlier| earlier < record.seq) {
+            self.period.requests = self.period.requests.saturating_sub(1);
+        }
+    }
+
     fn asked(&mut self, node: NodeId, peer: NodeId, history: &History, findings: &mut Findings) {
         let member = &history[node];
         self.period.requests += 1;
@@ -243,5 +258,20 @@ mod tests {
             .command(ADA, Command::Request { ticket: Ticket(1), to: record(BOB, 1, ""), query: Query::Ping });
         fixture.wake(ADA).wake(ADA).wake(ADA).wake(ADA).holds();
         fixture.wake(ADA).fails("a node's timers do not settle");
+    }
+
+    #[test]
+    fn each_record_that_a_peers_ping_announces_may_be_fetched_once() {
+        let mut fixture = frugal();
+        let pinged_and_asks = |fixture: &mut Fixture| {
+            let announcement = fixture.wait(millis(1)).send(BOB, ADA, kind::Ping, vec![]);
+            ping(fixture.deliver(&announcement).command(BOB, Command::Learn(vec![])), 1);
+        };
+        for seq in 2..10 {
+            pinged_and_asks(fixture.publish(BOB, seq, "new"));
+        }
+        fixture.holds();
+        (0..3).for_each(|_| pinged_and_asks(&mut fixture));
+        fixture.fails("a node's traffic does not settle");
     }
 }

@@ -414,4 +414,23 @@ mod tests {
             relayed(older + 1, older).holds();
         }
     }
+
+    #[test]
+    fn a_request_to_a_peers_old_address_may_fail_unseen_by_a_tap_after_its_pong() {
+        let evicted = |pinged_after| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..PROFILE });
+            let old = Record { addr: addr(NodeId(99)), ..record(BOB, 1, "old") };
+            let stored = Event::Stored { peer: tag(BOB), seq: 1, content: old.content };
+            fixture
+                .command(ADA, Command::Learn(vec![old]))
+                .emit(ADA, stored)
+                .publish(BOB, 2, "2")
+                .store(ADA, BOB, 2);
+            let ping = fixture.wait(pinged_after).ask_on_wire(ADA, BOB, Query::Ping);
+            fixture.reply_on_wire(ping, &[]).wait(secs(9)).evict(ADA, BOB);
+            fixture
+        };
+        evicted(millis(1)).holds();
+        evicted(REQUEST_DEADLINE + micros(1)).fails("a peer was evicted too soon");
+    }
 }

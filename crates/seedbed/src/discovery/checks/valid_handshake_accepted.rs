@@ -174,6 +174,7 @@ impl ValidHandshakeAccepted {
         if Rule::HandshakeAccepted.judges(&member.profile)
             && let Some(challenge) = history.challenges.answered_by(challenger, handshake, history.now + pace.longest_lag)
             && !challenge.closed
+            && challenge.peer == from
             // A challenge belongs to an address, and a NAT may have given the peer another.
             && challenge.addressing.destination == canonical(*datagram.source)
             && !pace.late_challenges.contains(&challenge.issued_at)
@@ -347,5 +348,29 @@ mod tests {
         let [older, newer] = [(); 2].map(|()| fixture.handshake(ADA, BOB));
         fixture.deliver(&older).wait(micros(1)).undecided();
         fixture.deliver(&newer).wait(micros(1)).fails(REFUSED);
+    }
+
+    #[test]
+    fn a_challenge_is_for_the_node_that_provoked_it_whoever_has_its_address() {
+        let answered_by = |sender, is_accepted| {
+            let mut fixture = Fixture::with(super::CHECK, TAPPED);
+            // Ada's opener comes from an address that Cal has by now, and that she then gets back.
+            let opener = fixture.send(ADA, BOB, kind::Opener, vec![]).with_source(CAL);
+            fixture.deliver_astray(&opener).send(BOB, CAL, kind::Challenge, b"one".to_vec());
+            let challenge = fixture.wait(millis(1)).send(BOB, sender, kind::Challenge, b"one".to_vec());
+            let handshake = fixture
+                .deliver(&challenge)
+                .send(sender, BOB, kind::Handshake, b"two".to_vec())
+                .with_source(CAL);
+            fixture.deliver(&handshake);
+            if is_accepted {
+                fixture.emit(BOB, Event::HandshakeAccepted { peer: tag(sender) }).duplicate(&handshake);
+            }
+            fixture.wait(secs(1));
+            fixture
+        };
+        answered_by(ADA, true).holds();
+        answered_by(ADA, false).fails(REFUSED);
+        answered_by(CAL, false).undecided();
     }
 }

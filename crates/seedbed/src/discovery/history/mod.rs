@@ -23,7 +23,7 @@ use progress::{Progress, is_reply};
 use rustc_hash::{FxHashMap, FxHashSet};
 use seedbed_format::NodeId;
 use seedbed_node::discovery::{Command, Digest, Event, PeerTag, Profile, RecordTags, Reports, kind};
-use seedbed_node::{Label, VirtualTime};
+use seedbed_node::{Kind, Label, VirtualTime};
 use sessions::Sessions;
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
@@ -62,6 +62,8 @@ pub(super) struct History {
     pub settling: Duration,
     /// `None` while a node handles anything but a datagram.
     pub handling: Option<Handling>,
+    /// The last forged datagram to arrive: when, at which node, whose it was, and its kind.
+    forgery: Option<(VirtualTime, NodeId, NodeId, Kind)>,
     pub challenges: Challenges,
     /// The owners of the records that the kit has made for nodes, which need not have booted.
     pub declared_tags: FxHashMap<PeerTag, NodeId>,
@@ -85,6 +87,7 @@ impl History {
             faults_end: VirtualTime::NEVER,
             settling: Duration::ZERO,
             handling: None,
+            forgery: None,
             challenges: Challenges::default(),
             members: NodeMap::default(),
             declared_tags: FxHashMap::default(),
@@ -184,6 +187,18 @@ impl History {
     /// Whether a forged datagram has seemed to pass between two nodes since shortly before `start`.
     pub fn forged_since(&self, one: NodeId, other: NodeId, start: VirtualTime) -> bool {
         self.links.forged_since(one, other, start - self.settling)
+    }
+
+    /// Notes that `to` is handling a damaged or forged copy of a datagram that `from` sent.
+    pub fn handle_forgery(&mut self, from: NodeId, to: NodeId, kind: Kind) {
+        (self.handling, self.forgery) = (None, Some((self.now, to, from, kind)));
+    }
+
+    /// The sender and kind of the datagram that `node` is handling, even if that is damaged or forged.
+    pub fn prompted_by(&self, node: NodeId) -> Option<(NodeId, Kind)> {
+        let forgery = self.forgery.filter(|&(at, to, ..)| (at, to) == (self.now, node));
+        let genuine = self.handled_by(node).map(|handling| (handling.from, handling.label.kind));
+        genuine.or(forgery.map(|(_, _, from, kind)| (from, kind)))
     }
 
     /// Takes in a datagram that will be on its way until `due`, which is longer than the base latency allows.
@@ -333,8 +348,12 @@ impl History {
             self.sessions.challenge_sent(from, to, now);
             let opened_at = self.handled_by(from).map_or(now, |handling| handling.sent_at);
             let challenger = self.members.get(from).and_then(Option::as_ref).expect("senders are members");
-            let addressing = self.addressing(from, to, *destination);
-            self.challenges.issue(from, challenger, to, Digest::of(payload), addressing, opened_at..now);
+            // It is for the node whose datagram provoked it, even if another has that address by now.
+            let cause =
+                self.handled_by(from).filter(|cause| canonical(cause.source) == canonical(*destination));
+            let peer = cause.map_or(to, |cause| cause.from);
+            let addressing = self.addressing(from, peer, *destination);
+            self.challenges.issue(from, challenger, peer, Digest::of(payload), addressing, opened_at..now);
         } else if label.kind == kind::Handshake
             && let Some(Handling { from: challenger, challenge: Some(challenge), .. }) = self.handled_by(from)
             && challenger == to

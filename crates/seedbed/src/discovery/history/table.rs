@@ -29,6 +29,8 @@ pub(crate) struct TableEntry {
     pub ponged_at: Option<VirtualTime>,
     /// When the node last had a reason to think that it need not check on the peer.
     pub checked_at: VirtualTime,
+    /// Until when a request to its former address may fail without a tap's seeing that.
+    doubted_until: Option<VirtualTime>,
     /// When the peer last gave a sign of life.
     alive_at: VirtualTime,
     /// How many requests in a row have failed. Nodes differ in what counts and in what clears the count, so a check
@@ -102,7 +104,10 @@ impl History {
     /// Whether the peer has answered the node's ping, and has since given the node no reason to doubt it.
     pub fn is_trusted(&self, node: NodeId, peer: PeerTag, entry: &TableEntry) -> bool {
         let (Some(peer), Some(ponged_at)) = (self.node_of(peer), entry.ponged_at) else { return false };
-        entry.failures_most == 0 && self[peer].addr == entry.addr && self.undisturbed(node, peer, ponged_at)
+        entry.failures_most == 0
+            && entry.doubted_until < Some(ponged_at)
+            && self[peer].addr == entry.addr
+            && self.undisturbed(node, peer, ponged_at)
     }
 
     pub(super) fn stored(&mut self, node: NodeId, peer: PeerTag, seq: u64, content: Digest) {
@@ -120,10 +125,14 @@ impl History {
             ponged_at: None,
             checked_at: now,
             alive_at: now,
+            doubted_until: None,
             failures_least: 0,
             failures_most: 0,
             has_ever_failed: false,
         });
+        if addr != entry.addr && member.profile.reports.wire {
+            entry.doubted_until = Some(now + member.profile.request_deadline);
+        }
         if addr.is_none() || addr != entry.addr {
             // A node may distrust a new address until the peer has answered there.
             (entry.confirmed_at, entry.ponged_at, entry.failures_most) = (None, None, u32::MAX);

@@ -36,7 +36,7 @@ impl Corpus {
     }
 
     pub fn verdict(&self, run: u64) -> Verdict {
-        compact::decode(&self.0[run as usize].0).expect("a verdict was encoded")
+        Verdict::decode(&self.0[run as usize].0).expect("a verdict was encoded")
     }
 
     pub fn trace(&self, run: u64) -> &Bytes {
@@ -62,7 +62,7 @@ fn execute(build: &Build, plan: &Plan) -> Result<Vec<(Bytes, Bytes)>> {
     let (mut results, start) = (vec![Default::default(); plan.len() as usize], Instant::now());
     let jobs = Jobs::new(available_parallelism()?);
     jobs.execute(build, &Options::default(), plan, |run, judged| {
-        results[run as usize] = (compact::encode(&judged.verdict).into(), judged.file.into());
+        results[run as usize] = (judged.verdict.encode().into(), judged.file.into());
         anyhow::Ok(())
     })?;
     println!("executing the {} runs: {:.1?}", plan.len(), start.elapsed());

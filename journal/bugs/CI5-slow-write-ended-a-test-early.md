@@ -12,4 +12,4 @@ is merely slow ended the loop before any flush, so no sync was left to fail. Thi
 **Fix.** A late write ends the loop only once a sync of the flush is seen to hang. The test now also fails if no write is ever held up, which the
 old one let pass. The product did not change.
 
-**Test.** That test. It fails when the store's own wait for flushes is removed.
+**Test.** That test. It hangs when the store's own wait for flushes is removed.

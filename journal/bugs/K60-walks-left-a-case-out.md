@@ -14,7 +14,8 @@ The walks were then changed to leave that case out.
 
 A second family of walks has the three things that the model lacked: pre-votes, files that lead to a replaced process, and two replaced
 processes at once. The model gained counterparts of the rules for strangers and for comparing whom peers trust, and the walks catch the
-removal of either within about a hundred seeds. They found [a loop](LA5-retired-stranger-restarts-a-peer.md), and no loss. The first family
+removal of either within about a hundred seeds. They found [a loop](LA5-retired-stranger-restarts-a-peer.md), and in a longer search than CI makes,
+[two](LA6-restart-forgets-a-replaced-process.md) [ways](LA7-one-ballot-elects-two-processes.md) back for a replaced process. The first family
 takes the same steps as before.
 
 A replaced process has an old disk, so a wrong address counts as a bad disk, and these walks have one at a time. With a second one, a verdict can

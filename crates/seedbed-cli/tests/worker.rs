@@ -14,7 +14,7 @@ use seedbed_fleet::ledger::{AuditFinding, SweepId};
 use seedbed_fleet::protocol::work::{
     Alarm, AuditStage, FromWorker, Job, JobReport, JobResult, Lease, ToWorker,
 };
-use seedbed_fleet::wire::{Connection, LeaderStatus, Service, WireError};
+use seedbed_fleet::wire::{Connection, Endpoint, LeaderStatus, Service, WireError};
 use seedbed_format::{Digest, Evidence, RunOutcome, Seeds, Series, Trace};
 use seedbed_runner::{Build, Options, Runner, Target};
 use tokio::process::{Child, Command};
@@ -53,6 +53,7 @@ struct Fleet {
     directory: tempfile::TempDir,
     /// Each coordinator's sessions with the worker.
     calls: Vec<mpsc::UnboundedReceiver<Connection>>,
+    coordinators: Vec<Endpoint>,
     term: u64,
     worker: Child,
 }
@@ -66,7 +67,7 @@ impl Fleet {
         let files =
             config::init(directory.path(), &Layout { coordinators: vec!["127.0.0.1:0".into(); 3] }).unwrap();
         let mut worker_config = fs::read_to_string(files.worker()).unwrap();
-        let mut calls = Vec::new();
+        let (mut calls, mut coordinators) = (Vec::new(), Vec::new());
         for id in 1..=3 {
             let (config, endpoint) = CoordinatorConfig::load(&files.coordinator(id)).unwrap();
             let mut listener = endpoint.listen(config.listen).unwrap();
@@ -74,6 +75,7 @@ impl Fleet {
                 worker_config.replacen("\"127.0.0.1:0\",", &format!("\"{}\",", listener.address()), 1);
             let ((call, called), pack) = (mpsc::unbounded_channel(), pack.clone());
             calls.push(called);
+            coordinators.push(endpoint);
             tokio::spawn(async move {
                 loop {
                     let (caller, pack) = (listener.accept().await, pack.clone());
@@ -88,7 +90,7 @@ impl Fleet {
         }
         fs::write(files.worker(), worker_config).unwrap();
         let worker = Self::start_worker(&files.worker());
-        Self { directory, calls, term: 0, worker }
+        Self { directory, calls, coordinators, term: 0, worker }
     }
 
     fn start_worker(file: &Path) -> Child {
@@ -419,4 +421,39 @@ async fn a_worker_passes_no_build_to_one_whose_key_is_revoked() {
     passed(leader.have_done(canary(0, "map-order")).await);
 
     assert!(matches!(leaked.connect_worker(address).await, Err(WireError::Revoked(_))));
+}
+
+#[tokio::test]
+async fn ctrl_c_does_not_reach_a_run() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    passed(leader.have_done(canary(0, "map-order")).await);
+    let builds = children_of(fleet.pid());
+    assert!(!builds.is_empty());
+
+    // Sent to the whole group, it would race with the worker's own exit.
+    builds.iter().for_each(|&build| kill_process(build, Signal::INT).unwrap());
+
+    passed(leader.have_done(canary(1, "map-order")).await);
+    assert_eq!(children_of(fleet.pid()), builds);
+}
+
+#[tokio::test]
+async fn a_drain_ends_once_the_cluster_refuses_the_worker() {
+    let mut fleet = Fleet::new();
+    let mut leader = fleet.elect().await;
+    leader.tell(ToWorker::Leases(vec![canary(0, "map-order")])).await;
+    passed(leader.report().await.result);
+    let files = ClusterFiles(fleet.directory.path().into());
+    config::revoke(&files, files.worker().to_str().unwrap()).unwrap();
+    // The coordinators here are only listeners, so the test ends their sessions.
+    for endpoint in &fleet.coordinators {
+        let (config, _) = CoordinatorConfig::load(&files.coordinator(1)).unwrap();
+        endpoint.reloader().reload(&config.cluster).unwrap();
+    }
+    drop(leader);
+
+    kill_process(fleet.pid(), Signal::TERM).unwrap();
+
+    assert_eq!(tokio::time::timeout(PATIENCE, fleet.worker.wait()).await.unwrap().unwrap().code(), Some(1));
 }

@@ -15,12 +15,12 @@ use std::ops::Range;
 
 use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Choices, Digest, Divergence, Run, Schedule, Trace, Until};
+use seedbed_format::{Attempt, Choices, Digest, Divergence, Extent, Run, Schedule, Strategy, Trace, Until};
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::{Execution, keep_first_difference};
 use crate::runner::On;
-use crate::{Error, Runner};
+use crate::{Error, LaterFailure, Runner};
 
 /// How many log entries are hashed together. For a run of 15 million events, the hashes of a window then take
 /// 250 KB, and the entries of one block about 100 KB.
@@ -99,6 +99,26 @@ impl Runner {
             None => (None, None),
         };
         Ok(divergence.map(|divergence| Dispute { divergence, until, schedule, next }))
+    }
+
+    /// Repeats to its end a failed run that went so far, and gives the failures behind its first. An
+    /// [`audit`](Self::audit) stops at the last that is known, and this machine may have more.
+    pub fn audit_to_the_end(&mut self, trace: &Trace) -> Result<Vec<LaterFailure>, Error> {
+        if trace.artifact().is_none()
+            || trace.extent != Extent::Whole
+            || trace.run.strategy == Strategy::Exhaustive
+        {
+            return Ok(Vec::new());
+        }
+        self.adopt(trace)?;
+        let continuation = self.go_on(&trace.run)?;
+        let (later, (verdict, _)) = (continuation.later(), trace.verdict());
+        match continuation.ending {
+            Err(why) if !later.iter().any(|failure| failure.is_hidden_by(&verdict)) => {
+                Err(Error::Unfinished(format!("it did not finish after its failures: {why}")))
+            }
+            _ => Ok(later),
+        }
     }
 
     /// Takes the next step in a dispute about `run`. It ends after three at most, whoever takes them.

@@ -69,6 +69,7 @@ impl Runner {
         second: &Execution,
     ) -> Result<Option<Box<Divergence>>, Error> {
         let Some(mut divergence) = first.divergence_from(second) else { return Ok(None) };
+        self.has_differed = true;
         match self.locate(&mut divergence, &first.attempt, &second.attempt, second.on) {
             Ok(()) | Err(Error::Unfinished(_)) => Ok(Some(Box::new(divergence))),
             Err(error) => Err(error),

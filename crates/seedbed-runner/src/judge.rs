@@ -13,10 +13,11 @@ use seedbed_format::{
 
 use crate::confirm::Confirmed;
 use crate::divergence::Execution;
+use crate::later_failures::Continuation;
 use crate::later_failures::extent_of;
 use crate::runner::On;
 use crate::shrink::Separation;
-use crate::{Error, FailureAlarm, Runner, Tries};
+use crate::{Error, FailureAlarm, LaterFailure, Runner, Tries};
 
 /// A run that has a verdict, with the trace that supports it.
 #[derive(Clone, Debug)]
@@ -44,13 +45,18 @@ impl Runner {
         let mut tries = Tries::default();
         let mut cpu = Duration::ZERO;
         while !tries.exhausted() {
-            let mut raised = None;
-            let tried = self.try_run_with_alarm(run, |alarm| raised = Some(alarm.clone()));
+            let (mut raised, mut later) = (None, Vec::new());
+            let tried = self.try_run_with_alarms(run, |alarm, seen| {
+                raised = Some(alarm.clone());
+                later = seen;
+            });
             tries.alarm = tries.alarm.or_else(|| raised.clone());
             let admitted = tried.and_then(|judged| {
                 tries.admit_with_alarm(judged.verdict.outcome, raised.as_ref()).map_err(Error::Unfinished)?;
+                tries.admit_failures(&judged.verdict).map_err(Error::Unfinished)?;
                 Ok(judged)
             });
+            tries.later.extend(later);
             match admitted {
                 Ok(judged) => {
                     let verdict = Verdict { attempts: tries.reasons.len() as u32 + 1, ..judged.verdict };
@@ -78,26 +84,41 @@ impl Runner {
         run: &Run,
         on_alarm: impl FnOnce(&FailureAlarm),
     ) -> Result<JudgedRun, Error> {
+        let mut on_alarm = Some(on_alarm);
+        self.try_run_with_alarms(run, |alarm, _| _ = on_alarm.take().map(|on_alarm| on_alarm(alarm)))
+    }
+
+    /// Like [`try_run_with_alarm`](Self::try_run_with_alarm), but raises the alarm again with any failures behind the
+    /// first, and once more if the try is lost after a replay has differed.
+    pub fn try_run_with_alarms(
+        &mut self,
+        run: &Run,
+        mut on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
+    ) -> Result<JudgedRun, Error> {
         self.check_names(&run.scenario, run.parameters.keys())?;
         (self.usage, self.extra_cpu) = (Usage::default(), Duration::ZERO);
         if run.strategy == Strategy::Exhaustive {
-            return self.try_search(run, on_alarm);
+            return self.try_search(run, |alarm| on_alarm(alarm, Vec::new()));
         }
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let ending = self.attempt(&attempt, drop)?;
         let cpu = self.usage.cpu;
 
         let evidence = match ending.conclusion.failure() {
-            None => match self
-                .repeat_if_unguarded(&attempt, &ending, || on_alarm(&FailureAlarm::of_repeat(&ending)))?
-            {
+            None => match self.repeat_if_unguarded(&attempt, &ending, || {
+                on_alarm(&FailureAlarm::of_repeat(&ending), Vec::new())
+            })? {
                 Some(divergence) => Evidence::Diverged(divergence),
                 None => Evidence::Passed((&ending).into()),
             },
             Some(failure) => {
                 let alarm = FailureAlarm { check: Some(failure.check.clone()), log_hash: ending.log_hash };
-                on_alarm(&alarm);
-                let confirmed = self.confirm_all(&attempt, ending);
+                on_alarm(&alarm, Vec::new());
+                self.has_differed = false;
+                let confirmed = self.confirm_all(&attempt, ending, |later| on_alarm(&alarm, later));
+                if confirmed.is_err() && self.has_differed {
+                    on_alarm(&FailureAlarm { check: None, ..alarm }, Vec::new());
+                }
                 self.extra_cpu = Duration::ZERO;
                 return confirmed.map_err(|error| match error {
                     Error::Unfinished(why) => {
@@ -155,9 +176,18 @@ impl Runner {
     }
 
     /// Goes on past the failure at which `attempt` stopped, and confirms that one and the later ones.
-    fn confirm_all(&mut self, attempt: &Attempt, failed: Ending) -> Result<JudgedRun, Error> {
+    fn confirm_all(
+        &mut self,
+        attempt: &Attempt,
+        failed: Ending,
+        on_later: impl FnOnce(Vec<LaterFailure>),
+    ) -> Result<JudgedRun, Error> {
         self.extend_time_limit(&attempt.run.scenario);
         let continuation = failed.could_go_on.then(|| self.go_on(&attempt.run)).transpose()?;
+        if let Some(later) = continuation.as_ref().map(Continuation::later).filter(|later| !later.is_empty())
+        {
+            on_later(later);
+        }
         let cpu = self.usage.cpu;
         self.extend_time_limit(&attempt.run.scenario);
         let first = self.confirm(attempt, &failed, Some(&mut Separation::default()))?;

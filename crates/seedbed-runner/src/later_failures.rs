@@ -15,7 +15,7 @@ use crate::confirm::Confirmed;
 use crate::divergence::Execution;
 use crate::runner::On;
 use crate::shrink::Separation;
-use crate::{Error, Runner};
+use crate::{Error, LaterFailure, Runner};
 
 /// How many of a run's later failures are shrunk, at most.
 const CHOSEN_MAX: usize = 3;
@@ -36,6 +36,11 @@ pub(crate) struct Continuation {
 }
 
 impl Continuation {
+    /// The failures after the first.
+    pub(crate) fn later(&self) -> Vec<LaterFailure> {
+        self.failures.iter().skip(1).map(LaterFailure::of).collect()
+    }
+
     fn extent(&self) -> Extent {
         self.ending.as_ref().map_or_else(|why| Extent::CutShort(why.clone()), extent_of)
     }

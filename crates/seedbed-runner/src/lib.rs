@@ -54,5 +54,5 @@ pub use replay::{Adapted, Replay, Staleness, StoredLog};
 pub use runner::{Options, Runner};
 pub use search::Search;
 pub use server::Cancel;
-pub use tries::{FailureAlarm, TRIES, Tries};
+pub use tries::{FailureAlarm, LaterFailure, TRIES, Tries};
 pub use uncalled::Uncalled;

@@ -104,6 +104,8 @@ pub struct Runner {
     pub(crate) sent_failures: Vec<Failure>,
     /// Whether the latest attempt might have finished on a better machine.
     pub(crate) was_interrupted: bool,
+    /// Whether two attempts have differed since this was last reset.
+    pub(crate) has_differed: bool,
 }
 
 impl Runner {
@@ -124,6 +126,7 @@ impl Runner {
             output: String::new(),
             sent_failures: Vec::new(),
             was_interrupted: false,
+            has_differed: false,
         })
     }
 

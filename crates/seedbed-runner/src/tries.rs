@@ -4,7 +4,7 @@
 
 use std::fmt;
 
-use seedbed_format::{Digest, Ending, Evidence, RunOutcome};
+use seedbed_format::{Digest, Ending, Evidence, Failure, RunOutcome, Verdict};
 use serde::{Deserialize, Serialize};
 
 /// How often a run may hang or die before its verdict is `inconclusive`.
@@ -32,6 +32,33 @@ impl FailureAlarm {
     }
 }
 
+/// Early notice of a failure behind a run's first. No [`FailureAlarm`] shows it, since that one's log ends sooner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterFailure {
+    /// The check that failed, for people.
+    pub check: String,
+    /// Stands for its check and its cause, which shrinking keeps.
+    kind: Digest,
+}
+
+impl LaterFailure {
+    /// A failure of `check`, with this [cause](Failure::cause).
+    pub fn new(check: &str, cause: &str) -> Self {
+        Self { check: check.into(), kind: Digest::of(format!("{check:?} {cause}").as_bytes()) }
+    }
+
+    pub(crate) fn of(failure: &Failure) -> Self {
+        Self::new(&failure.check, &failure.cause)
+    }
+
+    /// Whether `verdict` claims to list every failure of its run, and lacks this one.
+    pub fn is_hidden_by(&self, verdict: &Verdict) -> bool {
+        verdict.outcome == RunOutcome::Fail
+            && verdict.shortfall().is_none()
+            && verdict.failures.iter().all(|listed| Self::new(&listed.check, &listed.cause).kind != self.kind)
+    }
+}
+
 const DIFFERED: &str = "two attempts had different event logs";
 
 impl fmt::Display for FailureAlarm {
@@ -50,12 +77,14 @@ pub struct Tries {
     pub reasons: Vec<String>,
     /// The first alarm that any of them raised.
     pub alarm: Option<FailureAlarm>,
+    /// The later failures that any of them saw.
+    pub(crate) later: Vec<LaterFailure>,
 }
 
 impl Tries {
     /// The tries that ended for these reasons.
     pub fn new(reasons: Vec<String>, alarm: Option<FailureAlarm>) -> Self {
-        Self { reasons, alarm }
+        Self { reasons, alarm, later: Vec::new() }
     }
 
     /// Whether the run may not be tried again.
@@ -86,6 +115,16 @@ impl Tries {
                 "it had another event log than an earlier try, in which {alarm}, so the run is not deterministic"
             )),
             _ => self.admit(outcome),
+        }
+    }
+
+    /// Checks that a later try's verdict hides none of the later failures that were seen before.
+    pub(crate) fn admit_failures(&self, verdict: &Verdict) -> Result<(), String> {
+        match self.later.iter().find(|failure| failure.is_hidden_by(verdict)) {
+            Some(LaterFailure { check, .. }) => Err(format!(
+                "the check `{check}` failed only in an earlier try, so the run is not deterministic"
+            )),
+            None => Ok(()),
         }
     }
 

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
-use seedbed_format::{Run, RunOutcome, Strategy};
+use seedbed_format::{Extent, Run, RunOutcome, Strategy, Trace};
 use seedbed_runner::{Build, JudgedRun, Options, Runner};
 use serde_json::Value;
 
@@ -192,4 +192,24 @@ fn a_sweep_stores_the_same_file_and_saves_one_for_each_failure() {
         project.sh(&format!("seedbed replay {later} --json")).exits(100).last("replay")["check"],
         "rare"
     );
+}
+
+#[test]
+fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
+    let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
+    let mut runner = Runner::start(&build, Options::default()).unwrap();
+    let run =
+        Run { scenario: "two_checks".into(), parameters: [].into(), strategy: Strategy::Dense, seed: 1 };
+    let mut alarms = Vec::new();
+
+    let judged = runner.try_run_with_alarms(&run, |_, later| alarms.push(later)).unwrap();
+
+    let [first, later] = &alarms[..] else { panic!("{alarms:?}") };
+    assert!(first.is_empty() && later.len() == 1 && later[0].check == "rare");
+    assert!(!later[0].is_hidden_by(&judged.verdict));
+    // This is the verdict of a machine on which only the first check fails.
+    let other = Trace { extent: Extent::Whole, ..judged.trace.of_failure(0).unwrap() };
+    assert!(later[0].is_hidden_by(&other.verdict().0));
+    assert!(runner.audit(&other).unwrap().is_none());
+    assert_eq!(&runner.audit_to_the_end(&other).unwrap(), later);
 }

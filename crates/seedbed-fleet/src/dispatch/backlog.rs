@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use seedbed_format::Plan;
 use seedbed_format::protocol::Limits;
-use seedbed_runner::Dispute;
+use seedbed_runner::{Dispute, TRIES};
 
 use super::costs::{Class, Cost, Costs};
 use super::location::{WorkerKey, WorkerLocation};
@@ -46,7 +46,9 @@ pub(super) struct JobProgress {
     pub(super) pass_discarded: bool,
     /// Who failed to finish it.
     pub(super) failed_on: Vec<WorkerLocation>,
-    /// How many of those attempts died while another copy went on. It is 0 again once no copy is left.
+    /// Who was lost while it had started the job.
+    pub(super) lost_on: Vec<WorkerLocation>,
+    /// How many of the failed attempts died while another copy went on. It is 0 again once no copy is left.
     pub(super) dead_copies: u32,
     /// For an audit, who gave the verdict, or is expected to.
     pub(super) author: Option<WorkerLocation>,
@@ -54,6 +56,13 @@ pub(super) struct JobProgress {
     pub(super) assignee: Option<WorkerLocation>,
     /// How far the search for the first differing event has come.
     pub(super) dispute: Option<Box<Dispute>>,
+}
+
+impl JobProgress {
+    /// Whether this machine has been lost with the job so often that it may never finish it.
+    pub(super) fn keeps_being_lost_on(&self, location: WorkerLocation) -> bool {
+        self.lost_on.iter().filter(|lost| lost.shares_machine_with(location)).count() >= TRIES as usize
+    }
 }
 
 /// What is left of one sweep.

@@ -205,6 +205,7 @@ impl LeaseHolder {
     pub(super) fn fitness(&self, progress: &JobProgress, cost: Cost) -> Fitness {
         let (here, author, failed_on) = (self.location, progress.author, &progress.failed_on);
         [
+            !progress.keeps_being_lost_on(here),
             progress.assignee.is_none_or(|assignee| assignee.machine == here.machine),
             self.memory >= cost.memory,
             // An audit that dies elsewhere is tried there again. Beside its author it would match, and prove nothing.
@@ -284,5 +285,5 @@ impl LeaseHolder {
 }
 
 /// The ways in which a worker suits a job, most important first, so that two of these compare in order.
-pub(super) type Fitness = [bool; 8];
-pub(super) const FITNESS_BEST: Fitness = [true; 8];
+pub(super) type Fitness = [bool; 9];
+pub(super) const FITNESS_BEST: Fitness = [true; 9];

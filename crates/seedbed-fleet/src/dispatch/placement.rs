@@ -42,8 +42,9 @@ impl Placement<'_> {
                 && !progress.holders.contains(&other.location.worker)
                 && other.fitness(progress, cost) > fitness
         };
+        let is_worth_waiting = || !progress.lost_on.iter().any(|&lost| progress.keeps_being_lost_on(lost));
         self.holder.welcomes(self.sweep, self.now)
-            && !(is_beside_author(self.holder) && self.expects_machines)
+            && !(is_beside_author(self.holder) && self.expects_machines && is_worth_waiting())
             && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }
 }

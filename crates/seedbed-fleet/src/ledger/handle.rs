@@ -96,7 +96,7 @@ impl Ledger {
 
     /// Fails if the disk is too low for a new sweep, a file or a verdict among `commands`.
     pub async fn require_room(&self, commands: &[Command]) -> Result<(), LedgerError> {
-        let Some(space) = DiskSpace::at(&self.0.config.data).filter(|it| !it.has_room_for_sweeps()) else {
+        let Some(space) = self.space().filter(|it| !it.has_room_for_sweeps()) else {
             return Ok(());
         };
         for command in commands {
@@ -157,7 +157,7 @@ impl Ledger {
     pub fn status(&self) -> LedgerStatus {
         let phase = self.0.phase.borrow().clone();
         let disk_bytes = space_taken_by(&self.0.config.data);
-        let space = DiskSpace::at(&self.0.config.data);
+        let space = self.space();
         let mut status = LedgerStatus {
             id: self.0.config.id,
             phase,
@@ -195,6 +195,10 @@ impl Ledger {
     #[cfg(test)]
     pub(super) fn store(&self) -> Arc<Store> {
         self.incarnation().unwrap().store.clone()
+    }
+
+    fn space(&self) -> Option<DiskSpace> {
+        self.0.incarnation().map_or_else(|| DiskSpace::at(&self.0.config.data), |it| it.store.space())
     }
 
     fn incarnation(&self) -> Result<Arc<Incarnation>, LedgerError> {

@@ -141,7 +141,7 @@ impl Replica {
             () = self.peers.doubted() => IncarnationEnd::Doubt,
             error = upkeep::watch_files(&incarnation.store) => IncarnationEnd::Store(error),
             Err(error) = upkeep::keep_spare_room(&incarnation.store) => IncarnationEnd::Store(error),
-            Err(error) = upkeep::keep_revocations(&incarnation.store, &self.peers.endpoint) => IncarnationEnd::Store(error),
+            Err(error) = upkeep::keep_refusals(&incarnation.store, &self.peers) => IncarnationEnd::Store(error),
             error = self.rejoin_and_serve(&incarnation) => IncarnationEnd::Store(error),
         };
         *self.incarnation.lock().unwrap() = None;

@@ -197,6 +197,23 @@ impl Peers {
             .collect()
     }
 
+    /// The boots that were seen to be replaced.
+    pub fn replaced(&self) -> Vec<(CoordinatorId, u64)> {
+        let of = |(&id, peer): (&_, &Peer)| {
+            Vec::from_iter(peer.replaced_boots.lock().unwrap().iter().map(|&boot| (id, boot)))
+        };
+        self.peers.iter().flat_map(of).collect()
+    }
+
+    /// Never trusts these either, which an earlier process saw replaced.
+    pub fn recall_replaced(&self, boots: &[(CoordinatorId, u64)]) {
+        for (peer, boot) in boots.iter().filter_map(|(id, boot)| Some((self.peers.get(id)?, *boot))) {
+            let mut trusted = peer.trusted_boot.lock().unwrap();
+            trusted.take_if(|trusted| *trusted == boot);
+            peer.replaced_boots.lock().unwrap().insert(boot);
+        }
+    }
+
     /// Refuses strangers from now on, if `is_agreed` approves of the boots that are trusted now.
     pub fn settle<E>(&self, is_agreed: impl FnOnce() -> Result<(), E>) -> Result<(), E> {
         self.standing.send_replace(Standing::Settled);

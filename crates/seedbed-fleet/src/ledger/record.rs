@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use seedbed_format::{Digest, KnownFailures, Provenance, RunOutcome, Verdict};
-use seedbed_runner::FailureAlarm;
+use seedbed_runner::{FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
 use super::StoreError;
@@ -269,6 +269,9 @@ pub struct RaisedAlarm {
     pub worker: String,
     /// Whether the attempt was an audit. Its alarm then contradicts a pass, but does not prevent one.
     pub by_audit: bool,
+    /// The failures that it saw behind the first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later: Vec<LaterFailure>,
 }
 
 /// The result of a second attempt at a run that has a verdict.

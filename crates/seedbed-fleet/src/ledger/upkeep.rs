@@ -10,13 +10,13 @@ use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::incarnation::Incarnation;
+use super::peers::Peers;
 use super::raft::Raft;
 use super::raft_types::Proposal;
 use super::replica::{Replica, propose};
 use super::store::Store;
 use super::stored::Storable;
 use super::{Command, CommandEffect, Retention, StoreError};
-use crate::wire::Endpoint;
 
 const PURGE_INTERVAL: Duration = Duration::from_millis(50);
 /// Purging waits this long after a peer has copied history. Otherwise, under load, the entries that follow a
@@ -102,14 +102,18 @@ pub async fn keep_spare_room(store: &Arc<Store>) -> Result<Infallible, StoreErro
     }
 }
 
-/// Refuses the keys that the store lists as revoked, and then stores each that is revoked later.
-pub async fn keep_revocations(store: &Arc<Store>, endpoint: &Endpoint) -> Result<Infallible, StoreError> {
-    let mut stored = store.log.view()?.revoked()?;
-    endpoint.hear_revoked(&stored);
+/// Refuses the keys and the processes that the store lists, and then stores each that is revoked or replaced later.
+pub async fn keep_refusals(store: &Arc<Store>, peers: &Peers) -> Result<Infallible, StoreError> {
+    let (mut stored_keys, mut stored_boots) = (store.log.view()?.revoked()?, store.log.view()?.replaced()?);
+    peers.endpoint.hear_revoked(&stored_keys);
+    peers.recall_replaced(&stored_boots);
     loop {
-        let revoked = endpoint.revoked();
-        if std::mem::replace(&mut stored, revoked.clone()) != revoked {
-            store.run(move |store| store.log.save_revoked(&revoked)).await?;
+        let (keys, boots) = (peers.endpoint.revoked(), peers.replaced());
+        if std::mem::replace(&mut stored_keys, keys.clone()) != keys {
+            store.run(move |store| store.log.save_revoked(&keys)).await?;
+        }
+        if std::mem::replace(&mut stored_boots, boots.clone()) != boots {
+            store.run(move |store| store.log.save_replaced(&boots)).await?;
         }
         sleep(PURGE_INTERVAL).await;
     }
@@ -122,6 +126,7 @@ pub async fn compact_state(store: &Arc<Store>) -> Result<Infallible, StoreError>
     let mut removed_before = 0;
     loop {
         sleep(COMPACT_INTERVAL).await;
+        store.run(|store| store.state().release_journals()).await?;
         let removed = store.state().removed_bytes();
         if removed.saturating_sub(std::mem::replace(&mut removed_before, removed)) < STEADY_REMOVAL_BYTES
             && store.run(Store::compact).await?

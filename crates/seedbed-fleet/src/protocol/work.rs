@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seedbed_format::{Digest, Run, RunOutcome, Verdict};
-use seedbed_runner::{Dispute, FailureAlarm};
+use seedbed_runner::{Dispute, FailureAlarm, LaterFailure};
 use serde::{Deserialize, Serialize};
 
 use crate::builds::{BuildSource, Glibc, Manifest};
@@ -146,6 +146,9 @@ pub struct Alarm {
     pub job: Job,
     /// What the attempt saw.
     pub seen: FailureAlarm,
+    /// The failures that it saw behind the first.
+    #[serde(default)]
+    pub later: Vec<LaterFailure>,
 }
 
 /// A worker's description of itself.

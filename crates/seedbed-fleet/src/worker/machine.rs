@@ -162,10 +162,12 @@ impl Worker {
 
     /// Whether the worker was told to drain, and can now stop without losing work.
     pub fn is_drained(&self) -> bool {
-        self.is_draining
-            && self.jobs.in_slots().next().is_none()
-            && self.reports.are_confirmed()
-            && self.alarms.is_empty()
+        self.awaits_only_confirmations() && self.reports.are_confirmed() && self.alarms.is_empty()
+    }
+
+    /// Whether the worker was told to drain, and its attempts have ended.
+    pub fn awaits_only_confirmations(&self) -> bool {
+        self.is_draining && self.jobs.in_slots().next().is_none()
     }
 
     /// The next thing to do. An alarm always comes out before its job's report.

@@ -49,7 +49,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Works until `drain` completes. It then takes no new job, and returns once its running jobs have been reported.
-/// Dropping the future ends them at once.
+/// It fails if the cluster then refuses it. Dropping the future ends the jobs at once.
 pub async fn run(
     config: &WorkerConfig,
     endpoint: &Endpoint,
@@ -92,7 +92,7 @@ pub async fn run(
         shared,
     };
     tokio::select! {
-        () = driver.work(drain) => Ok(()),
+        drained = driver.work(drain) => drained,
         _ = distributor.serve(listener) => unreachable!("serving never ends"),
     }
 }
@@ -144,7 +144,7 @@ struct Driver {
 }
 
 impl Driver {
-    async fn work(mut self, drain: impl Future<Output = ()>) {
+    async fn work(mut self, drain: impl Future<Output = ()>) -> Result<()> {
         let [mut maintain, mut warn] = [MAINTENANCE_INTERVAL, WARNING_INTERVAL].map(|period| {
             let mut timer = interval(period);
             timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -153,6 +153,11 @@ impl Driver {
         });
         let mut drain = pin!(drain.fuse());
         while !self.shared.worker().is_drained() {
+            ensure!(
+                !(self.shared.worker().awaits_only_confirmations() && self.link.is_refused()),
+                "the cluster refuses this worker, so its last results are dropped; its alarms stay on its disk:\n{}",
+                self.link.obstacles()
+            );
             let wake_at = self.shared.worker().wake_at();
             tokio::select! {
                 event = self.link.next() => self.handle_leader_event(event),
@@ -170,6 +175,7 @@ impl Driver {
             }
             self.carry_out_effects();
         }
+        Ok(())
     }
 
     fn carry_out_effects(&mut self) {

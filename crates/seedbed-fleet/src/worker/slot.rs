@@ -9,10 +9,10 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use nix::sys::signal::{SigSet, Signal};
-use seedbed_format::Trace;
+use nix::sys::signal::Signal;
 use seedbed_format::protocol::ProtocolError;
-use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, Options, Runner};
+use seedbed_format::{Artifact, Trace};
+use seedbed_runner::{Cancel, Dispute, Error, FailureAlarm, LaterFailure, Options, Runner};
 
 use super::local_builds::ReadyBuild;
 use crate::builds::{Glibc, GlibcTooOld};
@@ -49,15 +49,16 @@ impl Slot {
     ) -> Self {
         let (tasks, inbox) = mpsc::channel::<SlotTask>();
         std::thread::spawn(move || {
-            // The SIGTERM that drains a worker may go to its whole group or service. Builds inherit this, and finish.
-            SigSet::from(Signal::SIGTERM).thread_block().expect("SIGTERM can be blocked");
+            // The signals that stop a worker may go to its whole group or service, and a build that died of one would
+            // use a try. Builds inherit this, and finish or end with the worker.
+            (Signal::SIGTERM | Signal::SIGINT).thread_block().expect("these signals can be blocked");
             let mut started = None;
             loop {
                 match inbox.recv_timeout(IDLE_MAX) {
                     Ok(mut task) => loop {
                         let job = task.lease.job;
-                        let raise = |seen: &FailureAlarm| {
-                            alarm(Alarm { id: fastrand::u64(..), job, seen: seen.clone() })
+                        let raise = |seen: &FailureAlarm, later| {
+                            alarm(Alarm { id: fastrand::u64(..), job, seen: seen.clone(), later })
                         };
                         let result = execute(&mut started, &task, &wrapper, raise);
                         let Some(next) = done(result) else { break };
@@ -132,7 +133,7 @@ fn execute(
     kept: &mut Option<Started>,
     task: &SlotTask,
     wrapper: &[OsString],
-    alarm: impl Fn(&FailureAlarm),
+    alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
 ) -> JobResult {
     let attempt = || {
         let mut started = match kept.take().filter(|started| started.suits(task)) {
@@ -180,8 +181,12 @@ fn not_started(build: &Path, error: ProtocolError) -> JobResult {
     JobResult::NotStarted { id: fastrand::u64(..), reason }
 }
 
-fn run(runner: &mut Runner, lease: &Lease, alarm: impl Fn(&FailureAlarm)) -> Result<JobResult, Error> {
-    let mut judged = runner.try_run_with_alarm(&lease.run, alarm)?;
+fn run(
+    runner: &mut Runner,
+    lease: &Lease,
+    alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
+) -> Result<JobResult, Error> {
+    let mut judged = runner.try_run_with_alarms(&lease.run, alarm)?;
     if lease.job.is_audit() {
         judged = runner.check_short_pass(judged)?;
     }
@@ -196,12 +201,26 @@ fn run(runner: &mut Runner, lease: &Lease, alarm: impl Fn(&FailureAlarm)) -> Res
     Ok(JobResult::Verdict { verdict: judged.verdict.into(), trace: judged.file.into() })
 }
 
-fn audit(runner: &mut Runner, saved: &[u8], alarm: impl Fn(&FailureAlarm)) -> Result<JobResult, Error> {
+fn audit(
+    runner: &mut Runner,
+    saved: &[u8],
+    alarm: impl Fn(&FailureAlarm, Vec<LaterFailure>),
+) -> Result<JobResult, Error> {
     let saved = Trace::decode(saved).map_err(|error| Error::Input(format!("the saved trace: {error}")))?;
     let dispute = runner.audit(&saved)?;
     if let Some(dispute) = &dispute {
         // Unlike the report, an alarm outlives this process.
-        alarm(&FailureAlarm { check: None, log_hash: dispute.divergence.second.log.hash });
+        alarm(&FailureAlarm { check: None, log_hash: dispute.divergence.second.log.hash }, Vec::new());
+    } else if let Some(Artifact { original, .. }) = saved.artifact() {
+        let (mut later, (verdict, _)) = (runner.audit_to_the_end(&saved)?, saved.verdict());
+        later.retain(|failure| failure.is_hidden_by(&verdict));
+        // The logs match as far as the verdict's go. The ledger makes a mismatch of this.
+        if !later.is_empty() {
+            alarm(
+                &FailureAlarm { check: Some(original.failure.check.clone()), log_hash: original.log.hash },
+                later,
+            );
+        }
     }
     Ok(dispute.map_or(JobResult::Audited(AuditFinding::Match), |dispute| JobResult::Disputed(dispute.into())))
 }

@@ -156,7 +156,8 @@ fn an_alarm_is_kept_through_a_cancellation_and_a_drain_until_it_is_confirmed() {
     for is_cancelled_first in [false, true] {
         let mut it = Fixture::new(1, [lease(0, 1)]);
         it.start();
-        let alarm = Alarm { id: 7, job: job(0), seen: FailureAlarm { check: None, log_hash: HERE } };
+        let alarm =
+            Alarm { id: 7, job: job(0), seen: FailureAlarm { check: None, log_hash: HERE }, later: vec![] };
         if is_cancelled_first {
             it.worker.handle_cancel(&[job(0)]);
         }

@@ -231,7 +231,12 @@ impl Worker {
             unreachable!("a failure is a verdict")
         };
         let alarm = FailureAlarm { check: Some("the-real-bug".into()), log_hash: verdict.log_hash.unwrap() };
-        self.link.send(FromWorker::Alarm(Alarm { id: fastrand::u64(..), job: lease.job, seen: alarm }));
+        self.link.send(FromWorker::Alarm(Alarm {
+            id: fastrand::u64(..),
+            job: lease.job,
+            seen: alarm,
+            later: vec![],
+        }));
     }
 
     /// Passes the next `count` runs that it is given.

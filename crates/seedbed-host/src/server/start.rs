@@ -62,7 +62,7 @@ fn serve() -> ! {
 }
 
 /// Undoes the signal settings that outlast `exec`, and that would take away the attempts' exit statuses or their traps.
-/// A worker blocks SIGTERM for its builds so that they finish while it drains, and that stays.
+/// A worker blocks SIGTERM and SIGINT for its builds, since those are meant for the worker, and that stays.
 fn reset_signals() {
     // SAFETY: the set is filled before it is read.
     unsafe {
@@ -70,6 +70,7 @@ fn reset_signals() {
         let mut others = mem::zeroed();
         libc::sigfillset(&mut others);
         libc::sigdelset(&mut others, libc::SIGTERM);
+        libc::sigdelset(&mut others, libc::SIGINT);
         libc::sigprocmask(libc::SIG_UNBLOCK, &others, ptr::null_mut());
     }
 }

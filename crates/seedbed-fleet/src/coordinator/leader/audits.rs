@@ -54,9 +54,11 @@ impl Leader {
             }
             None if is_repeatable(saved.verdict.outcome) => {
                 let early = ledger.early_results(sweep, run)?;
-                // One from the machine that gave the verdict after all proves too little.
+                // One from the machine that gave the verdict after all proves too little. So does any, if the verdict
+                // has failures behind the end of the log that is compared.
                 let proves = |early: &&EarlyResult| {
-                    early.agrees_with(&saved.verdict)
+                    saved.verdict.unpack().is_ok_and(|verdict| verdict.failures.len() <= 1)
+                        && early.agrees_with(&saved.verdict)
                         && !WorkerLocation::named(&early.worker).shares_machine_with(author)
                 };
                 if let Some(early) = early.iter().find(proves) {

@@ -9,7 +9,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Instant;
 
-use seedbed_format::RunOutcome;
+use seedbed_format::{RunOutcome, Until};
 
 use super::audits::objection_to_match;
 use super::runs::Unfinished;
@@ -40,12 +40,15 @@ impl OpenReport {
 impl Leader {
     /// Records that a worker has seen a run fail or diverge.
     pub(super) fn take_alarm(&mut self, id: SessionId, alarm: Alarm, now: Instant) {
-        let Alarm { id: alarm_id, job, seen: mut alarm } = alarm;
+        let Alarm { id: alarm_id, job, seen: mut alarm, mut later } = alarm;
         let Some(session) = self.sessions.get_mut(id) else { return };
         session.unsaved_alarms += 1;
         self.dispatcher.alarm(session.worker.location.worker, job, now);
-        alarm.check.iter_mut().for_each(|check| clip(check, REASON_BYTES_MAX));
-        let raised = RaisedAlarm { alarm, worker: session.worker.name.to_string(), by_audit: job.is_audit() };
+        later.truncate(Until::FAILURES_MAX);
+        let checks = alarm.check.iter_mut().chain(later.iter_mut().map(|failure| &mut failure.check));
+        checks.for_each(|check| clip(check, REASON_BYTES_MAX));
+        let raised =
+            RaisedAlarm { alarm, worker: session.worker.name.to_string(), by_audit: job.is_audit(), later };
         self.commit(Command::Alarm { sweep: job.sweep, run: job.run, raised }, Write::Alarm(id, alarm_id));
     }
 

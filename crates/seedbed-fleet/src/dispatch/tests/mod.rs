@@ -594,6 +594,25 @@ fn an_audit_waits_about_a_minute_for_a_machine_that_fails_every_trial() {
 }
 
 #[test]
+fn an_audit_stops_waiting_for_a_machine_that_is_lost_with_it_again_and_again() {
+    let mut fleet = Model::with_workers(0);
+    fleet.is_audited = |_| true;
+    fleet.add("ada", PLAIN);
+    let sweep = fleet.submit(plan(&series("storm", 1)));
+    fleet.run_for(secs(0.2));
+    // The run, its early audit and the audit proper may each take 24 s at ada.
+    for _ in 0..30 {
+        let bob = fleet.add("bob", PLAIN);
+        fleet.run_for(secs(2.0));
+        fleet.lose(bob);
+        fleet.run_for(secs(1.0));
+    }
+    assert!(!fleet.dispatcher.has_work(sweep));
+    let audits = fleet.starts.iter().filter(|start| start.job.is_audit());
+    assert!(audits.take(3).all(|start| start.machine == "bob"));
+}
+
+#[test]
 fn a_build_is_not_blamed_if_it_may_have_started_on_a_worker_that_has_gone() {
     for is_new_leader in [false, true] {
         let mut fleet = Model::with_workers(1);

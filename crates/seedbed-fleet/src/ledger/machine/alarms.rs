@@ -3,7 +3,8 @@
 //! An alarm may be all that is ever heard of its attempt. So it is compared with the run's verdict, whichever of the
 //! two comes first, and a verdict that it contradicts gets a mismatch.
 
-use seedbed_format::{RunOutcome, Strategy};
+use seedbed_format::{RunOutcome, Strategy, Until};
+use seedbed_runner::FailureAlarm;
 
 use super::schema::{self, RunRow};
 use super::{QueryError, StateMachine, require_open};
@@ -23,6 +24,13 @@ impl StateMachine<'_> {
             }
             return Ok(self.keep_alarm(id, run, row, raised));
         };
+        let verdict = (!raised.later.is_empty()).then(|| saved.verdict.unpack().ok()).flatten();
+        if let Some(hidden) =
+            verdict.and_then(|verdict| raised.later.iter().find(|it| it.is_hidden_by(&verdict)))
+        {
+            let alarm = FailureAlarm { check: Some(hidden.check.clone()), ..raised.alarm };
+            return self.audit(id, mismatch(run, RaisedAlarm { alarm, ..raised }, false));
+        }
         match saved.verdict.outcome {
             RunOutcome::Pass => self.audit(id, mismatch(run, raised, true)),
             RunOutcome::Fail if self.format < 3 => Ok(CommandEffect::Repeat),
@@ -43,14 +51,26 @@ impl StateMachine<'_> {
     }
 
     /// The first alarm stands, except that one from the run's own attempt goes before an audit's.
-    fn keep_alarm(&mut self, id: SweepId, run: u64, mut row: RunRow, raised: RaisedAlarm) -> CommandEffect {
+    fn keep_alarm(
+        &mut self,
+        id: SweepId,
+        run: u64,
+        mut row: RunRow,
+        mut raised: RaisedAlarm,
+    ) -> CommandEffect {
+        let kept = || row.later_alarms.iter().flat_map(|alarm| &alarm.later);
+        let mut later = std::mem::take(&mut raised.later);
+        later.retain(|failure| kept().all(|earlier| earlier != failure));
+        // No verdict lists more failures than that, so one of those that are kept will contradict it.
+        let has_news = !later.is_empty() && kept().count() <= Until::FAILURES_MAX;
+        row.later_alarms.extend(has_news.then(|| RaisedAlarm { later, ..raised.clone() }));
         let goes_first = row.alarm.as_ref().is_none_or(|first| first.by_audit && !raised.by_audit);
         let second = if goes_first { row.alarm.replace(raised) } else { Some(raised) };
         let differs = |second: &RaisedAlarm| row.alarm.as_ref().is_some_and(|it| it.alarm != second.alarm);
         let is_needed = self.format >= 3 && !row.other_alarm.as_ref().is_some_and(differs);
         match second.filter(|second| is_needed && differs(second)) {
             Some(second) => row.other_alarm = Some(second),
-            None if goes_first => {}
+            None if goes_first || has_news => {}
             None => return CommandEffect::Repeat,
         }
         self.changes.put(schema::runs(id).at(run), &row);

@@ -70,6 +70,9 @@ pub struct RunRow {
     /// would add nothing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub other_alarm: Option<RaisedAlarm>,
+    /// While the run has no verdict, the alarms that each brought a later failure that those before had not.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_alarms: Vec<RaisedAlarm>,
     /// How many attempts at its audit gave no result.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub audit_unfinished: u32,

@@ -56,6 +56,7 @@ impl StateMachine<'_> {
         }
         require_open(&sweep)?;
         let alarms = [row.alarm.take(), row.other_alarm.take()];
+        let later_alarms = std::mem::take(&mut row.later_alarms);
         if verdict.outcome == RunOutcome::Pass && alarms.iter().flatten().any(|raised| !raised.by_audit) {
             return Err(Refusal::PassAfterAlarm(run).into());
         }
@@ -81,7 +82,7 @@ impl StateMachine<'_> {
         self.changes.put(schema::traces(id).at(cursor), &trace);
         self.changes.put(schema::runs(id).at(run), &row);
         self.update(sweep);
-        for raised in alarms.into_iter().flatten() {
+        for raised in alarms.into_iter().flatten().chain(later_alarms) {
             self.alarm(id, run, raised)?;
         }
         for early in row.early_results {

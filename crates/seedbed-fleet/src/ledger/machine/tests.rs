@@ -392,7 +392,7 @@ fn an_audits_alarm_makes_a_later_pass_a_mismatch() {
     let mut memory = Memory::with_sweep(SweepSpec { audits_per_thousand: 1000, ..spec() }, 1);
     let alarm =
         seedbed_runner::FailureAlarm { check: Some("a-check".into()), log_hash: Digest::of(b"other") };
-    let raised = RaisedAlarm { alarm, worker: "auditor".into(), by_audit: true };
+    let raised = RaisedAlarm { alarm, worker: "auditor".into(), by_audit: true, later: vec![] };
     let audit = Audit { run: 0, worker: "another".into(), finding: AuditFinding::Match };
 
     memory.apply_all([
@@ -425,7 +425,11 @@ fn of_format(format: u32, command: Command) -> Command {
 
 fn alarm(check: Option<&str>, log: &[u8], by_audit: bool) -> Command {
     let alarm = seedbed_runner::FailureAlarm { check: check.map(Into::into), log_hash: Digest::of(log) };
-    Command::Alarm { sweep: SWEEP, run: 0, raised: RaisedAlarm { alarm, worker: "w".into(), by_audit } }
+    Command::Alarm {
+        sweep: SWEEP,
+        run: 0,
+        raised: RaisedAlarm { alarm, worker: "w".into(), by_audit, later: vec![] },
+    }
 }
 
 /// Checks that `commands` leave run 0 with this mismatch or none, in every order and if each is sent twice.
@@ -454,6 +458,49 @@ fn a_failure_gets_a_mismatch_from_any_alarm_that_had_another_log() {
             let commands = vec![fail(), own(false), own(true), alarm(check, b"another log", by_audit)];
             assert_mismatch_in_any_order(&ledger, commands, Some(named));
         }
+    }
+}
+
+#[test]
+fn a_failure_gets_a_mismatch_from_a_later_failure_that_it_does_not_list() {
+    use seedbed_format::{Extent, Trace};
+    use seedbed_runner::{FailureAlarm, LaterFailure};
+
+    let sample =
+        Trace::decode(include_bytes!("../../../../seedbed-format/tests/samples/fail.seedbed")).unwrap();
+    let (first, log_hash) = (sample.verdict().0.failures.remove(0), sample.log().unwrap().hash);
+    let fail = |extent| {
+        let (verdict, trace) = Trace { extent, ..sample.clone() }.verdict();
+        Command::Save {
+            sweep: SWEEP,
+            run: 0,
+            verdict: verdict.into(),
+            worker: "w".into(),
+            trace: Some(trace.into()),
+        }
+    };
+    let ledger = Memory::with_sweep(spec(), 1);
+    for by_audit in [false, true] {
+        let seen = |later: &[(&str, &str)]| {
+            let alarm = FailureAlarm { check: Some(first.check.clone()), log_hash };
+            let later = later.iter().map(|(check, cause)| LaterFailure::new(check, cause)).collect();
+            Command::Alarm {
+                sweep: SWEEP,
+                run: 0,
+                raised: RaisedAlarm { alarm, worker: "w".into(), by_audit, later },
+            }
+        };
+        let listed = (&*first.check, &*first.cause);
+        let with = |extent, later| vec![fail(extent), seen(&[]), seen(&[listed]), seen(&[listed, later])];
+        assert_mismatch_in_any_order(&ledger, with(Extent::Whole, listed), None);
+        assert_mismatch_in_any_order(&ledger, with(Extent::Whole, ("new-bug", listed.1)), Some("new-bug"));
+        assert_mismatch_in_any_order(&ledger, with(Extent::Whole, (listed.0, "new cause")), Some(listed.0));
+        // Such a verdict is never green, and does not claim to list every failure.
+        assert_mismatch_in_any_order(
+            &ledger,
+            with(Extent::CutShort("it hung".into()), ("new-bug", "")),
+            None,
+        );
     }
 }
 

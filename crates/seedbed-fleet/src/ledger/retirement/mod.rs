@@ -18,7 +18,6 @@ use super::raft::Raft;
 use super::raft_types::Ballot;
 use super::replica::{Replica, while_leading};
 use super::roster::{Roster, Voters};
-use super::store::DiskSpace;
 use super::survey::Attendance;
 use crate::wire::CoordinatorId;
 
@@ -46,7 +45,7 @@ pub async fn call_the_roll(replica: &Replica, incarnation: &Incarnation, raft: &
             latest_since = Instant::now();
         }
         if let Some((&to, _)) = answers.iter().find(|(id, it)| it.could_lead && roster.voters.includes(**id))
-            && DiskSpace::at(&replica.config.data).is_some_and(|space| !space.has_room_for_files())
+            && incarnation.store.space().is_some_and(|space| !space.has_room_for_files())
         {
             tracing::warn!("this disk has too little space left to lead; making way for coordinator {to}");
             // This fails only when Raft has stopped, which ends this task too.

@@ -276,6 +276,17 @@ impl Database {
         Ok(())
     }
 
+    /// Has every idle tree flushed, if there are more than `journals_max`. fjall keeps a journal until each tree's
+    /// tables show a later write, and its own flushes and compactions can drop a removal that was the last.
+    pub fn release_journals(&self, journals_max: usize) -> Result<(), StoreError> {
+        let is_idle = |tree: &Keyspace| tree.tree.get_highest_memtable_seqno().is_none();
+        if self.shared.database.journal_count() > journals_max {
+            let mut idle = self.shared.trees.iter().filter(|(_, tree)| is_idle(tree));
+            idle.try_for_each(|(first_tag, _)| self.seal_memtable(*first_tag))?;
+        }
+        Ok(())
+    }
+
     /// fjall lets go of what no view needs only when it seals a memtable, and seals only one that was written.
     pub fn forget_old_versions(&self) -> Result<(), StoreError> {
         self.seal_memtable(0)
@@ -399,4 +410,22 @@ fn a_tree_that_a_compaction_empties_still_shows_a_later_write_than_its_last() {
 
     database.wait_while(|tree| tree.sealed_memtable_count() > 0).unwrap();
     assert!(tree.get_highest_persisted_seqno() > last_write);
+}
+
+#[test]
+fn a_tree_that_fjall_has_emptied_by_itself_shows_a_later_write_once_journals_pile_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let trees = [0, 1].map(|first_tag| Tree { first_tag, values: Values::Small });
+    let open = tokio_util::task::TaskTracker::new().token();
+    let database = Database::open(directory.path(), &trees, Durability::Later, open).unwrap();
+    let (tree, is_flushing) =
+        (&database.shared.trees[1].1, |tree: &Keyspace| tree.sealed_memtable_count() > 0);
+    database.seal_memtable(1).and_then(|()| database.wait_while(is_flushing)).unwrap();
+    let last_write = tree.tree.get_highest_seqno();
+    tree.major_compact().unwrap();
+
+    database.release_journals(0).unwrap();
+
+    database.wait_while(is_flushing).unwrap();
+    assert!(tree.tree.get_highest_persisted_seqno() > last_write);
 }

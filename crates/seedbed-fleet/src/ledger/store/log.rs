@@ -17,7 +17,7 @@ use crate::ledger::machine::rows::{Changes, Key};
 use crate::ledger::raft_types::{LogId, RaftEntry, Vote};
 use crate::ledger::roster::Roster;
 use crate::ledger::stored::Storable;
-use crate::wire::{ClusterIdentity, KeyId};
+use crate::wire::{ClusterIdentity, CoordinatorId, KeyId};
 
 const TREES: [Tree; 1] = [Tree { first_tag: 0, values: Values::Large }];
 
@@ -40,6 +40,7 @@ pub struct DiskIdentity {
 
 impl Storable for LogHead {}
 impl Storable for Vec<KeyId> {}
+impl Storable for Vec<(CoordinatorId, u64)> {}
 impl Storable for DiskIdentity {}
 
 fn identity_key() -> Key<DiskIdentity> {
@@ -72,6 +73,11 @@ fn rosters_key() -> Key<Vec<Roster>> {
 /// Every key that this coordinator has refused, so that an old configuration file brings none back.
 fn revoked_key() -> Key<Vec<KeyId>> {
     Key::new(6)
+}
+
+/// Every process that this coordinator has seen replaced, so that an old address brings none back.
+fn replaced_key() -> Key<Vec<(CoordinatorId, u64)>> {
+    Key::new(7)
 }
 
 /// The open log. Only one task at a time may change its entries or its vote.
@@ -179,6 +185,10 @@ impl<S: Storage> LogStore<S> {
         self.change(|changes| changes.put(revoked_key(), keys))
     }
 
+    pub fn save_replaced(&self, boots: &Vec<(CoordinatorId, u64)>) -> Result<(), StoreError> {
+        self.change(|changes| changes.put(replaced_key(), boots))
+    }
+
     pub fn save_generation(&self, generation: u64) -> Result<(), StoreError> {
         self.change(|changes| changes.put(generation_key(), &generation))
     }
@@ -233,6 +243,10 @@ impl<V: Rows> LogView<V> {
 
     pub fn revoked(&self) -> Result<Vec<KeyId>, StoreError> {
         Ok(self.rows().row(&revoked_key())?.unwrap_or_default())
+    }
+
+    pub fn replaced(&self) -> Result<Vec<(CoordinatorId, u64)>, StoreError> {
+        Ok(self.rows().row(&replaced_key())?.unwrap_or_default())
     }
 
     pub fn rosters(&self) -> Result<Vec<Roster>, StoreError> {

@@ -70,11 +70,7 @@ impl DiskSpace {
     }
 
     pub fn has_room_for_verdicts(&self) -> bool {
-        self.free_bytes >= self.room_for_deletions()
-    }
-
-    fn room_for_deletions(&self) -> u64 {
-        self.reserve() / 16
+        self.free_bytes >= self.reserve() / 16
     }
 
     fn reserve(&self) -> u64 {
@@ -98,7 +94,7 @@ impl DiskSpace {
 /// The open log and state.
 pub struct Store {
     /// Dropped first, so that the room is there once the databases have closed.
-    spare: Mutex<SpareRoom>,
+    spare: SpareRoom,
     pub log: LogStore,
     state: Mutex<Arc<StateStore>>,
     /// The size of the entries applied since the log was last purged.
@@ -133,7 +129,7 @@ impl Store {
         sync_directory(&root)?;
         sync_directory(data)?;
         let store = Store {
-            spare: Mutex::default(),
+            spare: SpareRoom::default(),
             log,
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
@@ -286,19 +282,23 @@ impl Store {
         self.log.0.forget_old_versions()
     }
 
-    pub fn has_room_for_sweeps(&self) -> bool {
-        DiskSpace::at(&self.data).is_none_or(|space| space.has_room_for_sweeps())
+    /// The disk's space, without what is kept for deletions.
+    pub fn space(&self) -> Option<DiskSpace> {
+        let space = DiskSpace::at(&self.data)?;
+        Some(DiskSpace { free_bytes: space.free_bytes.saturating_sub(self.spare.missing_bytes()), ..space })
     }
 
-    /// Holds room back for deletions, unless the disk is low already.
+    pub fn has_room_for_sweeps(&self) -> bool {
+        self.space().is_none_or(|space| space.has_room_for_sweeps())
+    }
+
+    /// Holds room back for deletions.
     pub fn keep_spare_room(&self) {
-        if let Some(space) = DiskSpace::at(&self.data).filter(DiskSpace::has_room_for_sweeps) {
-            let stored = self.log.0.stored_bytes() + self.state().stored_bytes();
-            if let Err(error) =
-                self.spare.lock().unwrap().grow(&self.data, stored, space.room_for_deletions())
-            {
-                tracing::debug!("cannot hold room back for deletions: {error}");
-            }
+        let stored = self.log.0.stored_bytes() + self.state().stored_bytes();
+        if let Some(Err(error)) =
+            DiskSpace::at(&self.data).map(|it| self.spare.adjust(&self.data, stored, &it))
+        {
+            tracing::debug!("cannot hold room back for deletions: {error}");
         }
     }
 

@@ -39,6 +39,9 @@ const TREES: [Tree; 4] = [
 /// Less than this is never worth a compaction.
 const COMPACT_BYTES_MIN: u64 = 1 << 20;
 
+/// The one that is being written, and those that may wait for flushes.
+const JOURNALS_MAX: usize = 3;
+
 /// Written with every batch.
 #[derive(Default, Serialize, Deserialize)]
 struct StateHead {
@@ -114,6 +117,10 @@ impl StateStore {
 
     pub fn forget_old_versions(&self) -> Result<(), StoreError> {
         self.database.forget_old_versions()
+    }
+
+    pub fn release_journals(&self) -> Result<(), StoreError> {
+        self.database.release_journals(JOURNALS_MAX)
     }
 
     pub fn check_in_place(&self) -> Result<(), StoreError> {

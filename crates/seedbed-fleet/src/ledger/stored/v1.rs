@@ -35,7 +35,7 @@ macro_rules! frozen {
 frozen!(schema::Globals { position: Position, clock: Duration, submissions: u64 } with endings, retention, is_level);
 frozen!(schema::FileRow { bytes: u64, holders: u64 });
 frozen!(schema::RunRow { cursor: Option<u64>, unfinished: u32, tries: u32, audit_pending: bool }
-    with alarm, other_alarm, audit_unfinished, audit_tries, early_results);
+    with alarm, other_alarm, later_alarms, audit_unfinished, audit_tries, early_results);
 frozen!(ledger::Audit { run: u64, worker: String, finding: AuditFinding });
 frozen!(ledger::UnfinishedAttempt { run: u64, id: u64, worker: String, reason: String, uses_try: bool } with by_audit);
 frozen!(ledger::SavedVerdict { run: u64, verdict: PackedVerdict, worker: String, unfinished_attempts: u32 });

@@ -241,4 +241,20 @@ async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_neve
     cluster.assert_saved(3, 10).await;
     let (replaced, _task) = lead_3_to_another_process(&cluster).await;
     assert!(matches!(call_3(&replaced).await, Ok(PeerReply::Fenced)));
+
+    // Nor does it after a restart, though its peers are out of reach. Nothing announces that it has stored this.
+    let is_stored = || cluster.ledger(3).store().log.view().unwrap().replaced().unwrap().contains(&(2, 1));
+    soon("the record", async {
+        while !is_stored() {
+            tokio::task::yield_now().await
+        }
+    })
+    .await;
+    cluster.stop(3).await;
+    cluster.cut_off(&[3]);
+    cluster.start(3);
+    cluster.until(3, |phase| matches!(phase, LedgerPhase::Surveying { .. })).await;
+    cluster.cut_links(&[(1, 3)]);
+    let (replaced, _task) = lead_3_to_another_process(&cluster).await;
+    assert!(matches!(first_answer_of_3(&replaced).await, PeerReply::Fenced));
 }

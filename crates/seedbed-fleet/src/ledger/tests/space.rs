@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use seedbed_format::{Digest, RunOutcome};
 
 use super::cluster::{Cluster, RUNS, soon};
-use super::{LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
+use super::{BUILD, LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
 use crate::ledger::snapshot::Snapshot;
 use crate::ledger::store::DiskSpace;
 use crate::ledger::*;
@@ -70,12 +70,21 @@ fn bytes_in(data: &Path, directory: &str) -> u64 {
     files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
 }
 
-/// The story needs a small file system, so it runs in a mount namespace of its own.
 #[test]
 fn a_disk_that_another_program_has_filled_still_applies_deletions() {
+    run_on_a_small_disk("ledger::tests::space::delete_on_a_filled_disk");
+}
+
+#[test]
+fn a_sweep_that_has_filled_its_disk_can_be_deleted() {
+    run_on_a_small_disk("ledger::tests::space::fill_the_disk_and_delete");
+}
+
+/// Runs an ignored test in a mount namespace of its own.
+fn run_on_a_small_disk(story: &str) {
     let small = tempfile::tempdir().unwrap();
     let on_a_small_disk = |program: &Path| {
-        let script = r#"mount -t tmpfs -o size=700m tmpfs "$TMPDIR" && exec "$@""#;
+        let script = r#"mount -t tmpfs -o size=500m tmpfs "$TMPDIR" && exec "$@""#;
         let mut command = std::process::Command::new("unshare");
         command.args(["--map-root-user", "--mount", "sh", "-c", script, "sh"]).arg(program);
         command.env("TMPDIR", small.path()).env("SMALL_DISK", small.path());
@@ -84,7 +93,7 @@ fn a_disk_that_another_program_has_filled_still_applies_deletions() {
     if !on_a_small_disk("true".as_ref()).status().is_ok_and(|status| status.success()) {
         return eprintln!("left out, since this user cannot make a mount namespace");
     }
-    let story = ["--ignored", "--exact", "ledger::tests::space::delete_on_a_filled_disk"];
+    let story = ["--ignored", "--exact", story];
     let output = on_a_small_disk(&std::env::current_exe().unwrap()).args(story).output().unwrap();
     let printed = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
@@ -110,6 +119,26 @@ async fn delete_on_a_filled_disk() {
         cluster.write(vec![Command::Delete(id)]).await;
     }
     assert_eq!(cluster.ledger(1).read_local(|view| view.sweeps()).await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "`a_sweep_that_has_filled_its_disk_can_be_deleted` runs it, on a small disk"]
+async fn fill_the_disk_and_delete() {
+    let small = PathBuf::from(std::env::var_os("SMALL_DISK").expect("SMALL_DISK is set"));
+    let cluster = Cluster::new(1).await;
+    for run in 0.. {
+        let verdict = save(SWEEP, run, RunOutcome::Fail, noise(run, 160_000));
+        if let Err(refusal) = cluster.ask(async |leader| leader.write(vec![verdict.clone()]).await).await {
+            assert!(matches!(refusal, LedgerError::DiskFull { .. }), "{refusal}");
+            break;
+        }
+    }
+
+    cluster.write(vec![Command::Delete(SWEEP)]).await;
+
+    let has_room = || DiskSpace::at(&small).is_some_and(|space| space.free_bytes > space.total_bytes / 4);
+    soon("the space", poll_until(has_room)).await;
+    cluster.write(Command::upload(BUILD.into()).chain([submit(SweepId(100), spec(), 1)]).collect()).await;
 }
 
 // This meets a really full disk. It is off because it needs one, so run it after a change to the ledger's use of space.

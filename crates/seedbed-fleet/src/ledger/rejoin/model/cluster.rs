@@ -120,6 +120,8 @@ pub struct ClusterModel {
     pub many_bad: bool,
     /// Whether files may lead to replaced processes, of which two then live on, and not one.
     pub has_wrong_addresses: bool,
+    /// The coordinator for which a replaced process may have been taken.
+    pub mistaken: Option<CoordinatorId>,
     /// Whether a backup stays available after the cluster has forgotten its entries.
     pub keep_orphans: bool,
     /// Whether surveys hide restarts, for a story of another rule that the round after a copy would stop too.
@@ -147,6 +149,7 @@ impl ClusterModel {
             commit_points: vec![1],
             many_bad: true,
             has_wrong_addresses: false,
+            mistaken: None,
             keep_orphans: false,
             hide_restarts: false,
             tally: Tally::default(),
@@ -248,6 +251,7 @@ impl ClusterModel {
         }
         self.commit(slot)?;
         self.discard_orphans();
+        self.review_mistake();
         self.check()
     }
 
@@ -367,7 +371,7 @@ impl ClusterModel {
         let others = || (0..self.size).filter(|&other| other != slot).map(|other| &self.processes[other]);
         let is_double_fault = with != RestartDisk::Intact && others().any(|peer| peer.bad);
         let has_last_history = others().all(|peer| peer.disk.log.is_empty());
-        let is_misled = self.processes.iter().any(|process| !process.wrong_addresses.is_empty());
+        let is_misled = self.mistaken.is_some();
         if (is_double_fault && (!self.many_bad || has_last_history))
             || (with != RestartDisk::Intact && is_misled)
         {

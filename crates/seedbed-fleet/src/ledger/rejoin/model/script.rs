@@ -91,6 +91,7 @@ impl ClusterModel {
 
     fn check_restarts_in_turn(&mut self, leader: Slot) -> Outcome {
         let live: Vec<_> = (0..self.size).filter(|&slot| slot != (leader + 1) % self.size).collect();
+        self.mistaken = None;
         self.change_with(leader, &live)?;
         for &slot in &live {
             self.step(slot, ModelAction::Restart(RestartDisk::Empty))?;

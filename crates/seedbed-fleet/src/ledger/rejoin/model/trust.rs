@@ -2,6 +2,7 @@
 
 use super::Shortcut;
 use super::cluster::{ClusterModel, Slot};
+use super::process::ModelProcess;
 use crate::wire::CoordinatorId;
 
 /// A coordinator, and one of its boots.
@@ -20,18 +21,32 @@ impl ClusterModel {
         }
     }
 
-    /// Edits a file so that it leads to `to`. A replaced process's disk is an old one, so this is a bad disk's fault too,
-    /// and is left out while another coordinator has one.
+    /// Edits a file so that it leads to `to`. Of two processes that run as one coordinator, one has an old disk. So this
+    /// is left out while another coordinator's disk is bad.
     pub fn readdress(&mut self, slot: Slot, to: Slot) {
         let (id, boot) = self.name(to);
-        let is_troubled = |other: Slot| {
-            let own = &self.processes[other];
-            (other < self.size && own.bad && own.id != id) || own.wrong_addresses.keys().any(|&of| of != id)
-        };
+        let is_only_fault = self.processes[..self.size].iter().all(|other| !other.bad || other.id == id)
+            && self.mistaken.is_none_or(|mistaken| mistaken == id);
         if to < self.size {
             self.processes[slot].wrong_addresses.remove(&id);
-        } else if !(0..self.processes.len()).any(is_troubled) && self.processes[slot].id != id {
+        } else if is_only_fault && self.processes[slot].id != id {
             self.processes[slot].wrong_addresses.insert(id, boot);
+            self.mistaken = Some(id);
+        }
+    }
+
+    /// That fault is over once nobody is led to a replaced process or trusts one, and the right one has caught up.
+    pub fn review_mistake(&mut self) {
+        let Some(id) = self.mistaken else { return };
+        let right = &self.processes[id as usize - 1];
+        let highest_vote = self.processes.iter().map(|other| other.disk.vote).max().flatten();
+        let longest = (0..self.processes.len()).map(|slot| self.last(slot)).max().flatten();
+        let is_right = |other: &ModelProcess| other.id == id || other.trusted.get(&id) == Some(&right.boot);
+        if self.processes.iter().all(|other| other.wrong_addresses.is_empty())
+            && self.processes[..self.size].iter().all(is_right)
+            && (right.disk.vote, self.last(id as usize - 1)) == (highest_vote, longest)
+        {
+            self.mistaken = None;
         }
     }
 

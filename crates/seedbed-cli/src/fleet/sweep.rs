@@ -14,6 +14,7 @@ use seedbed_fleet::config::ClientConfig;
 use seedbed_fleet::ledger::{SweepId, SweepSpec};
 use seedbed_fleet::local::{ClusterSize, LocalCluster};
 use seedbed_fleet::wire::Endpoint;
+use seedbed_format::protocol::Version;
 use seedbed_format::{Attempt, Choices, Digest, Suite, VirtualTime};
 use seedbed_report::{json, say, shell_word};
 use seedbed_runner::{Build, Error, Options, Runner};
@@ -209,11 +210,15 @@ impl Args {
         build: &Build,
         following: &mut Following<'_>,
     ) -> anyhow::Result<()> {
-        let (mut client, plan) = (Client::new(endpoint), suite.plan());
+        let (mut client, mut plan) = (Client::new(endpoint), suite.plan().clone());
         let executable =
             fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
         // Another cargo command may have compiled other code since the build was checked.
         ensure!(Digest::of(&executable) == build.digest(), Error::Replaced(build.path().into()));
+        // The build's own release may have submitted this suite under the same key.
+        if self.key.is_some() && self.limits.start(build)?.version() == Version::First {
+            plan = plan.as_version_1_made_it();
+        }
         if self.detach {
             client.never_give_up(|delay| say(&delay));
         }

@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use seedbed_format::VirtualTime;
+
 use crate::calls::{Outcome, Refusal, Stop, refuse};
 use crate::threads::Wait;
 use crate::{Host, Kernel, Role, ThreadId};
@@ -37,14 +39,16 @@ pub(crate) struct Busy {
     paused: Vec<ThreadId>,
     /// The length of all pauses since the boot, which is what the processor's clocks show.
     pub spent: Duration,
-    spent_when_idle: Duration,
+    /// How long any thread has been in a pause since the node was last idle, and when the last pause ends.
+    lasted: Duration,
+    until: VirtualTime,
 }
 
 impl Busy {
     pub fn begin_turn(&mut self) {
         if self.paused.is_empty() {
             (self.calls, self.polls, self.polls_at_pause) = (0, 0, 0);
-            self.spent_when_idle = self.spent;
+            self.lasted = Duration::ZERO;
         }
     }
 
@@ -115,7 +119,7 @@ impl Kernel {
             busy.calls = 0;
             return Ok(());
         }
-        if busy.spent - busy.spent_when_idle >= LOOP_MAX {
+        if busy.lasted >= LOOP_MAX {
             return Err(refuse(
                 "kept its runtime busy without ever waiting",
                 format!("{} system calls", busy.calls),
@@ -130,6 +134,9 @@ impl Kernel {
             _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.calls - FREE_CALLS) / CALLS_PER_PAUSE)),
         };
         busy.spent += pause;
+        let start = busy.until.max(self.now);
+        busy.until = start.max(self.now + pause);
+        busy.lasted += busy.until - start;
         if !can_wait {
             // It cannot be suspended, so its clocks run ahead, and then stand until the run has caught up.
             self.now = self.now + pause;

@@ -167,7 +167,6 @@ impl Kernel {
         let outcome =
             self.count_call(call.host, self.setup.role == Role::Main).and_then(|()| handler(self, call));
         self.descriptors.kept = None;
-        self.watch_stores_if_full(call.memory, call.host);
         if matches!(outcome, Err(Stop::Blocked)) && calls::takes_one_descriptor(number) {
             self.threads.wait_on((arguments[0] as u32).into());
         }

@@ -29,7 +29,7 @@ use crate::hosted::classifier;
 use crate::seal::fault::refuse;
 use crate::seal::heap::{Heap, Lent};
 use crate::seal::state::seal_state;
-use crate::seal::{anonymous_memory, current, mmap, output, outside, startup, traps};
+use crate::seal::{anonymous_memory, current, mmap, output, outside, spins, startup, traps};
 use memory::OwnMemory;
 use points::Interruptibility;
 
@@ -119,6 +119,12 @@ pub(crate) fn with_port<R>(code: impl FnOnce(&mut Kernel, &mut dyn Port) -> R) -
 #[inline]
 pub(crate) unsafe fn call(number: Sysno, arguments: [u64; 6]) -> i64 {
     let is_clock_read = matches!(number, Sysno::clock_gettime | Sysno::gettimeofday | Sysno::time);
+    let is_futex_wait = || {
+        [libc::FUTEX_WAIT, libc::FUTEX_WAIT_BITSET].contains(&(arguments[1] as i32 & libc::FUTEX_CMD_MASK))
+    };
+    if number == Sysno::sched_yield || number == Sysno::futex && is_futex_wait() {
+        spins::note_giving_way();
+    }
     points::note_call();
     if !is_clock_read {
         points::pass(Point::Call);

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::marker::PhantomData;
 use std::pin::{Pin, pin};
 use std::task::Context;
+use std::time::Duration;
 
 use seedbed_node::Message;
 use seedbed_sim::{Launch, Program};
@@ -102,6 +103,10 @@ fn main<T: TokioNode>(config: &[u8]) {
             poll_fn(poll).await;
             let (may_exit, has_served) =
                 (exit::is_allowed(), with_kernel(|kernel, _| kernel.has_main_opened_socket()));
+            if may_exit && !has_served && with_threads(|all| all.latest_of_main).is_some() {
+                // A thread names itself once it runs.
+                std::thread::sleep(Duration::from_nanos(1));
+            }
             // A stall can let a thread of the pool finish before `run` has had to wait for it. An exit waits for the pool.
             let is_of_pool =
                 |thread| with_kernel(|kernel, _| kernel.thread_name(thread).starts_with("tokio-"));

@@ -26,6 +26,8 @@ const REQUEST_MAX: usize = 12 << 30;
 type Boot = Option<(NodeId, u32)>;
 
 seal_state! {
+    /// How many blocks the nodes have asked for.
+    pub(super) static REQUESTS: Cell<u64> = Cell::new(0);
     /// The boot that was last refused a request, and when.
     static REFUSED_AT: Cell<Option<(Boot, VirtualTime)>> = Cell::new(None);
 }
@@ -38,6 +40,7 @@ pub(super) fn has_just_refused() -> bool {
 /// Passes a point, and allocates unless the size is beyond any heap.
 fn grant(size: usize, allocate: impl FnOnce() -> *mut u8) -> *mut u8 {
     points::pass(Point::Allocation);
+    REQUESTS.set(REQUESTS.get() + u64::from(Heap::current() != Some(Heap::SIMULATOR)));
     if size <= REQUEST_MAX || current::NODE.get().is_none() {
         return allocate();
     }

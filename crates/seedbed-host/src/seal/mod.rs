@@ -57,7 +57,7 @@ pub(crate) mod processor;
 mod snapshot;
 mod sorting;
 pub(crate) mod source;
-mod spins;
+pub(crate) mod spins;
 pub(crate) mod stack;
 pub(crate) mod startup;
 pub(crate) mod state;

@@ -28,7 +28,7 @@ pub(crate) fn outside<R>(code: impl FnOnce() -> R) -> R {
 
 /// What code within [`outside`] can use up, and would have used up of the node's if it had run there.
 pub(crate) fn traces() -> impl PartialEq {
-    (Heap::current().map(Heap::live), ENTROPY.get(), map_keys::get())
+    (super::malloc::REQUESTS.get(), ENTROPY.get(), map_keys::get())
 }
 
 /// [`outside`], with another heap.

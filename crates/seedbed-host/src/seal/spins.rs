@@ -1,10 +1,14 @@
 //! Letting other threads run while one spins on `std::hint::spin_loop`.
 //!
-//! That is the instruction `pause`, which the server replaces with an illegal one. Locks and channels execute hundreds
-//! before they wait, and a trap is slow. So an instruction is put back once its loop is seen to end by itself. With one
-//! thread running at a time, a loop that waits for another thread never does.
+//! That is the instruction `pause`, which the server replaces with an illegal one. A loop that comes back to the same
+//! registers and stack can only be waiting, so its thread is suspended at once. Any other may be counting towards its end,
+//! and is suspended only as often as its rounds would take real time. A trap is slow, so the instruction is put back in a
+//! loop that goes on to block or yield by itself, as those of locks and channels do.
 
 use std::cell::{OnceCell, RefCell};
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
 
 use super::heap::Heap;
 use super::patch;
@@ -14,22 +18,28 @@ use crate::entry::points::{self, Progress};
 pub(super) const PAUSE: [u8; 2] = [0xf3, 0x90];
 /// `ud2`.
 const TRAPPED_PAUSE: [u8; 2] = [0x0f, 0x0b];
-/// A loop that pauses this often without a break is taken to wait for another thread.
-const STREAK_MAX: u32 = 1000;
+const ROUNDS_PER_SUSPENSION: u32 = 1000;
+/// After this many rounds, a node's only thread goes on untrapped.
+const LONE_ROUNDS_MAX: u32 = 100_000;
+/// How much of the stack is compared. It begins with the red zone, which lies below the stack pointer.
+const RED_ZONE: usize = 128;
+const STACK_COMPARED: usize = RED_ZONE + 384;
 
+/// The pauses of one thread since its last break.
 #[derive(Default)]
-struct Spins {
-    /// The instructions of the latest unbroken streak, how often they were executed, and where the thread was.
-    streak: Vec<usize>,
-    length: u32,
+struct Streak {
+    instructions: Vec<usize>,
+    rounds: u32,
     progress: Progress,
-    /// Those whose loops wait for another thread.
-    waiting: Vec<usize>,
+    /// A digest of the thread's state in the latest round whose number was a power of two.
+    landmark: u64,
 }
 
 seal_state! {
     static TRAPPED: OnceCell<Vec<usize>> = OnceCell::new();
-    static SPINS: RefCell<Option<Spins>> = RefCell::new(None);
+    static STREAK: RefCell<Option<Streak>> = RefCell::new(None);
+    /// The instructions that have been seen to wait, and so are never put back for others' sake.
+    static WAITING: RefCell<Vec<usize>> = RefCell::new(Vec::new());
 }
 
 /// # Safety
@@ -39,39 +49,52 @@ pub(super) unsafe fn trap(addresses: Vec<usize>) {
     TRAPPED.get_or_init(|| addresses).iter().for_each(|&at| unsafe { patch::overwrite(at, &TRAPPED_PAUSE) });
 }
 
-/// Carries out the instruction at this address if it is a `pause`, and says whether it is.
-pub(super) fn pause(address: usize) -> bool {
+/// Carries out the instruction at which a thread has stopped if it is a `pause`, and says whether it is.
+pub(super) fn pause(registers: &[libc::greg_t]) -> bool {
+    let address = registers[libc::REG_RIP as usize] as usize;
     let is_pause = TRAPPED.get().is_some_and(|all| all.contains(&address));
-    if is_pause
-        && is_sealed()
-        && let Some(progress) = points::progress()
+    let Some(progress) = (is_pause && is_sealed()).then(points::progress).flatten() else { return is_pause };
+    let stack = (registers[libc::REG_RSP as usize] as usize - RED_ZONE) as *const [u8; STACK_COMPARED];
+    // SAFETY: a thread's first frames take more than that, and the signal's frame lies below the red zone.
+    let state = (&registers[..=libc::REG_RIP as usize], unsafe { stack.read_volatile() });
+    let digest = FixedState::with_seed(0).hash_one(state);
+    let (rounds, is_waiting) = Heap::SIMULATOR.during(|| note(address, progress, digest));
+    if (is_waiting || rounds.is_multiple_of(ROUNDS_PER_SUSPENSION))
+        && !points::wait_in_spin()
+        && (is_waiting || rounds >= LONE_ROUNDS_MAX)
     {
-        let is_waiting =
-            Heap::SIMULATOR.during(|| SPINS.borrow_mut().get_or_insert_default().note(address, progress));
-        if is_waiting && !points::wait_in_spin() {
-            // It has no other thread to wait for, and will reach the wall limit.
-            restore(address);
-        }
+        restore(address);
     }
-    is_pause
+    true
 }
 
-impl Spins {
-    /// Says whether the instruction is in a loop that waits for another thread.
-    fn note(&mut self, address: usize, progress: Progress) -> bool {
-        if std::mem::replace(&mut self.progress, progress) != progress {
-            self.streak.drain(..).for_each(restore);
-            self.length = 0;
-        }
-        if !self.waiting.contains(&address) && !self.streak.contains(&address) {
-            self.streak.push(address);
-        }
-        self.length += 1;
-        if self.length >= STREAK_MAX {
-            self.waiting.append(&mut self.streak);
-        }
-        self.waiting.contains(&address)
+/// Adds a round to the streak. Returns its number, and whether the thread has been in this state before.
+fn note(address: usize, progress: Progress, digest: u64) -> (u32, bool) {
+    let streak = &mut *STREAK.borrow_mut();
+    // A loop that has points at its blocks gives way there.
+    if streak.take_if(|it| it.progress != progress).is_some_and(|it| it.progress.0 == progress.0) {
+        restore(address);
     }
+    let streak = streak.get_or_insert_with(|| Streak { progress, ..Streak::default() });
+    let is_waiting = streak.rounds > 0 && streak.landmark == digest;
+    streak.rounds += 1;
+    if streak.rounds.is_power_of_two() {
+        streak.landmark = digest;
+    }
+    for (list, is_due) in [(&mut streak.instructions, true), (&mut *WAITING.borrow_mut(), is_waiting)] {
+        list.extend((is_due && !list.contains(&address)).then_some(address));
+    }
+    (streak.rounds, is_waiting)
+}
+
+/// Notes that the running thread is about to block or yield.
+pub(crate) fn note_giving_way() {
+    let Some(progress) = points::progress() else { return };
+    Heap::SIMULATOR.during(|| {
+        let streak = STREAK.take().filter(|it| it.progress == progress && it.rounds > 1);
+        let instructions = streak.into_iter().flat_map(|it| it.instructions);
+        instructions.filter(|at| !WAITING.borrow().contains(at)).for_each(restore);
+    });
 }
 
 fn restore(address: usize) {

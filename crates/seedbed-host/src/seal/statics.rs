@@ -87,7 +87,7 @@ pub(crate) fn is_private(address: usize) -> bool {
 }
 
 /// A word of a static or thread-local, and the value with which every node boots.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Word(usize, u64);
 
 impl Word {
@@ -98,27 +98,16 @@ impl Word {
     }
 }
 
-/// Runs `code`, and gives the words that were pristine before it and are no longer.
-pub(crate) fn first_changed_by<R>(code: impl FnOnce() -> R) -> (R, Lent<Vec<Word>>) {
-    let changed_words = || {
+/// The words that are not pristine.
+pub(crate) fn changed_words() -> Lent<Vec<Word>> {
+    Lent::new(Heap::SIMULATOR.during(|| {
         let statics = &mut *STATICS.borrow_mut();
         if statics.untracked.differs() {
             statics.untracked.release_changed(&mut statics.tracked);
         }
         let words = statics.tracked.iter().flat_map(|line| line.words()).map(|(at, first)| Word(at, first));
-        Vec::from_iter(words.filter(|word| !word.is_pristine()))
-    };
-    let before = Lent::new(Heap::SIMULATOR.during(changed_words));
-    let result = code();
-    let added = || {
-        let after = changed_words();
-        if after == *before {
-            Vec::new()
-        } else {
-            after.into_iter().filter(|word| !before.contains(word)).collect()
-        }
-    };
-    (result, Lent::new(Heap::SIMULATOR.during(added)))
+        words.filter(|word| !word.is_pristine()).collect()
+    }))
 }
 
 /// Makes a node's statics the live ones.

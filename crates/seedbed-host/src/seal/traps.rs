@@ -101,9 +101,9 @@ unsafe extern "C" fn on_system_call(_: c_int, _: *mut libc::siginfo_t, context: 
 unsafe extern "C" fn on_illegal_instruction(signal: c_int, info: *mut libc::siginfo_t, context: *mut c_void) {
     // SAFETY: the kernel passes the signal's description and the interrupted context.
     unsafe {
-        let place = &raw mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs[REG_RIP as usize];
-        if spins::pause(*place as usize) {
-            *place += spins::PAUSE.len() as i64;
+        let registers = &mut (*context.cast::<libc::ucontext_t>()).uc_mcontext.gregs;
+        if spins::pause(registers) {
+            registers[REG_RIP as usize] += spins::PAUSE.len() as i64;
         } else {
             on_crash(signal, info, context);
         }

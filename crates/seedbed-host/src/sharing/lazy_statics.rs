@@ -4,16 +4,17 @@
 //! would differ from one that is not, once it read the static itself. Each boot must therefore fill it before it is spared.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 
 use crate::seal::heap::Heap;
 use crate::seal::outside;
 use crate::seal::statics::{self, Word};
 
-pub(super) struct LazyStatics(RefCell<Vec<Word>>);
+pub(super) struct LazyStatics(RefCell<BTreeSet<Word>>);
 
 impl LazyStatics {
     pub(super) const fn new() -> Self {
-        Self(RefCell::new(Vec::new()))
+        Self(RefCell::new(BTreeSet::new()))
     }
 
     /// Whether whoever is running has filled all that the function has been seen to fill.
@@ -21,16 +22,17 @@ impl LazyStatics {
         !self.0.borrow().iter().any(|word| word.is_pristine())
     }
 
-    /// Calls the function. A static that costs nothing to fill, such as a note of the processor's features, is not kept.
+    /// Calls the function. If it allocates nothing, its statics cost nothing to fill, and are not kept.
     pub(super) fn note<R>(&self, function: impl FnOnce() -> R) -> R {
-        let before = outside::traces();
-        let (result, changed) = statics::first_changed_by(function);
-        if outside::traces() != before {
-            let known = &mut *self.0.borrow_mut();
-            for &word in changed.iter() {
-                if !known.contains(&word) {
-                    Heap::SIMULATOR.during(|| known.push(word));
-                }
+        let (changed, traces) = (statics::changed_words(), outside::traces());
+        let result = function();
+        if outside::traces() != traces {
+            let after = statics::changed_words();
+            if *after != *changed {
+                Heap::SIMULATOR.during(|| {
+                    let changed = BTreeSet::from_iter(changed.iter());
+                    self.0.borrow_mut().extend(after.iter().filter(|word| !changed.contains(word)));
+                });
             }
         }
         result

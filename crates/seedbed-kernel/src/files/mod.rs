@@ -54,8 +54,7 @@ pub(crate) const CALLS: &[(Sysno, Handler)] = &[
     (Sysno::munmap, mappings::unmap),
     (Sysno::mremap, mappings::remap),
     (Sysno::mprotect, mappings::protect),
-    // The pages of a file are never dropped, so no advice changes what they hold.
-    (Sysno::madvise, |_, _| Ok(0)),
+    (Sysno::madvise, mappings::advise),
     (Sysno::msync, mappings::sync),
     (Sysno::mkdir, names::make_directory),
     (Sysno::mkdirat, names::make_directory),

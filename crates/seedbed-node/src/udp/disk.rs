@@ -40,7 +40,9 @@ impl FileDisk {
 
     fn load(path: &Path) -> io::Result<Self> {
         let path = follow_links(std::path::absolute(path)?);
-        let _lock = open_beside(&path, &path.with_added_extension("lock"), 0)?;
+        let _lock = File::create(path.with_added_extension("lock"))?;
+        // It is empty, so it does no harm if it is another user's and stays as it is.
+        _ = fs::metadata(&path).and_then(|disk| access::copy(&disk, &_lock, true));
         _lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => io::Error::new(ErrorKind::ResourceBusy, "in use by another node"),
             TryLockError::Error(error) => error,

@@ -147,7 +147,12 @@ impl Files<'_> {
 
     /// Whether the page at this offset can be written.
     pub fn has_space_at(&self, file: InodeId, offset: u64) -> bool {
-        !self.is_full() || self[file].pages().is_some_and(|pages| pages.has_space_at(offset))
+        !self.is_full() || !self.is_hole(file, offset)
+    }
+
+    /// Whether the page at this offset has been neither written nor reserved.
+    pub fn is_hole(&self, file: InodeId, offset: u64) -> bool {
+        !self[file].pages().is_some_and(|pages| pages.has_space_at(offset))
     }
 
     /// Changes one or two entries as one operation.

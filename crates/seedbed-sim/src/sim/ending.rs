@@ -96,6 +96,8 @@ impl<L: Launch> Sim<L> {
 
     /// Lets time pass until each node that is spinning has left its loop, or has failed for staying in it.
     fn await_busy_loops(&mut self) -> Outcome {
+        // A loop that begins meanwhile is no part of the run.
+        let suspects = self.world.turns.busy_loops.never_left();
         for node in self.world.turns.busy_loops.spinning.clone() {
             self.advance_until(TimeLimit::Time(VirtualTime::NEVER), |sim| {
                 !sim.world.turns.busy_loops.spinning.contains(&node)
@@ -103,7 +105,7 @@ impl<L: Launch> Sim<L> {
             })?;
             self.finish_turn();
         }
-        if let Some(node) = self.world.turns.busy_loops.never_left() {
+        if let Some(&node) = self.world.turns.busy_loops.never_left().intersection(&suspects).next() {
             self.world.fail(Failure {
                 check: Failure::NO_ESCAPE.into(),
                 cause: "a node kept its runtime busy without ever waiting".into(),

@@ -24,8 +24,8 @@ impl BusyLoops {
         }
     }
 
-    /// A node that was stopped in such a loop, and has never shown that it can leave one.
-    pub fn never_left(&self) -> Option<NodeId> {
-        self.entered.difference(&self.left).next().copied()
+    /// The nodes that have been in such a loop, and have never shown that they can leave one.
+    pub fn never_left(&self) -> BTreeSet<NodeId> {
+        &self.entered - &self.left
     }
 }

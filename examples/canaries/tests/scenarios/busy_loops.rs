@@ -1,6 +1,6 @@
 //! A loop that only yields or spins may last for seconds. One that never ends fails, however short the scenario is.
 
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 use std::sync::mpsc;
 use std::time::Instant;
 use std::{hint, thread};
@@ -98,4 +98,53 @@ fn a_thread_that_spins_lets_the_others_run(sim: &mut Sim<Blocking<Spinner>>) -> 
 fn a_spin_that_nothing_ends_fails(sim: &mut Sim<Blocking<Spinner>>) -> Outcome {
     sim.start("ada", 1 << 30);
     sim.run_for(millis(300))
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_loop_that_begins_to_spin_after_the_end_is_not_blamed(sim: &mut Sim<Tokio<Yielder>>) -> Outcome {
+    sim.start("ada", 1000);
+    sim.run_for(millis(200))?;
+    sim.start("bob", 1000);
+    sim.run_for(millis(100))
+}
+
+/// Uses `spin_loop` in the way that its configuration names.
+struct Poller;
+
+impl BlockingNode for Poller {
+    type Config = String;
+    type Command = ();
+    type Event = ();
+
+    fn main(way: String, link: Link<Blocking<Self>>) {
+        static JOBS: AtomicU32 = AtomicU32::new(2);
+        let work = || {
+            for _ in 0..3 {
+                while JOBS.fetch_update(SeqCst, SeqCst, |jobs| jobs.checked_sub(1)).is_err() {
+                    hint::spin_loop();
+                }
+                hint::black_box(Instant::now());
+            }
+        };
+        let delay = || (0..30_000).for_each(|_| hint::spin_loop());
+        let (routine, threads, length): (fn(), _, _) = match way.as_str() {
+            "delay" => (delay, 1, 0),
+            "jobs" => (work, 1, 10),
+            _ => (work, 8, 1500),
+        };
+        let threads = Vec::from_iter((0..threads).map(|_| thread::spawn(routine)));
+        thread::sleep(millis(length));
+        JOBS.store(100, SeqCst);
+        threads.into_iter().for_each(|thread| thread.join().unwrap());
+        link.emit(&());
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn a_spin_takes_as_long_as_it_would_on_linux(sim: &mut Sim<Blocking<Poller>>) -> Outcome {
+    for (way, limit) in [("delay", 5), ("jobs", 15), ("crowd", 1510)] {
+        let node = sim.start(way, way.into());
+        sim.wait(event!(()).on(node)).within(millis(limit))?;
+    }
+    Ok(())
 }

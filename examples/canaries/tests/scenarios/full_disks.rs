@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 
-use memmap2::MmapMut;
+use memmap2::{Advice, MmapMut};
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Exit, Link, Setup};
 
@@ -26,7 +26,12 @@ impl BlockingNode for Storer {
         }
         // SAFETY: nothing else changes the file's length.
         let map = || unsafe { MmapMut::map_mut(&file) }.unwrap();
-        let early = (way != "mapped-late").then(map);
+        let mut early = (way != "mapped-late").then(map);
+        match (way.as_str(), &mut early) {
+            ("zeroed", Some(mapping)) => std::hint::black_box(&mut mapping[4096..]).fill(0),
+            ("populated", Some(mapping)) => mapping.advise(Advice::PopulateWrite).unwrap(),
+            _ => {}
+        }
         link.blocking_command();
         let mut mapping = early.unwrap_or_else(map);
         for (at, byte) in [(0, 1), (4096, 1), (1, 1)] {
@@ -56,18 +61,21 @@ fn stores_on_a_full_disk(sim: &mut Sim<Blocking<Storer>>) -> Outcome {
 
 #[test]
 fn only_a_store_that_needs_more_space_fails() {
-    let causes =
-        [("sparse", "5"), ("mapped-late", "5"), ("reserved", "5"), ("sparse", "1")].map(|(way, seconds)| {
-            let judged =
-                runner().run(&run("stores_on_a_full_disk", &[("way", way), ("seconds", seconds)])).unwrap();
-            judged
-                .verdict
-                .failures
-                .first()
-                .map_or(format!("{:?}", judged.verdict.outcome), |it| it.cause.clone())
-        });
+    let causes = [
+        ("sparse", "5"),
+        ("mapped-late", "5"),
+        ("reserved", "5"),
+        ("sparse", "1"),
+        ("zeroed", "5"),
+        ("populated", "5"),
+    ]
+    .map(|(way, seconds)| {
+        let judged =
+            runner().run(&run("stores_on_a_full_disk", &[("way", way), ("seconds", seconds)])).unwrap();
+        judged.verdict.failures.first().map_or(format!("{:?}", judged.verdict.outcome), |it| it.cause.clone())
+    });
     let cause = "a node stored into a mapped file on a full disk";
-    assert_eq!(causes, [cause, cause, "Pass", "Pass"]);
+    assert_eq!(causes, [cause, cause, "Pass", "Pass", "Pass", "Pass"]);
 }
 
 #[seedbed::test(seeds = 2)]

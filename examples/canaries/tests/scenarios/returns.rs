@@ -150,26 +150,31 @@ fn an_exit_handler_may_wait_after_main_has_returned(sim: &mut Sim<Blocking<Leave
     sim.check_eq("it has finished", sim.files(ada), ["/tmp/state"])
 }
 
-/// Gives the blocking pool a job, and waits for it only after it has ended, as a stall can make any node do.
+/// Gives the blocking pool a job. Either it never waits for that, or only after it has ended, as a stall can make any node do.
 struct LateWaiter;
 
 impl TokioNode for LateWaiter {
-    type Config = ();
+    type Config = bool;
     type Command = ();
     type Event = ();
 
-    async fn run((): (), _: Link<Self>) {
+    async fn run(waits: bool, _: Link<Self>) {
         let job = tokio::task::spawn_blocking(|| ());
-        thread::sleep(millis(1));
-        job.await.unwrap();
+        if waits {
+            thread::sleep(millis(1));
+            job.await.unwrap();
+        }
     }
 }
 
 #[seedbed::test(seeds = 1)]
 fn a_thread_of_the_pool_delays_no_exit(sim: &mut Sim<Tokio<LateWaiter>>) -> Outcome {
     sim.allow_exits(None);
-    let ada = sim.start("ada", ());
-    sim.wait(exited(ada)).within(secs(1)).map(drop)
+    for (name, waits) in [("ada", true), ("bob", false)] {
+        let node = sim.start(name, waits);
+        sim.wait(exited(node)).within(secs(1))?;
+    }
+    Ok(())
 }
 
 #[seedbed::test(seeds = 20)]

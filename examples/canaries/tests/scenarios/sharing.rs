@@ -1,6 +1,5 @@
 //! Functions that are declared pure are computed once for all nodes, and nobody can tell.
 
-use std::collections::HashMap;
 use std::hint::black_box;
 use std::mem::transmute;
 use std::net::SocketAddr;
@@ -203,12 +202,13 @@ fn a_shared_result_outlives_the_node_that_computed_it(sim: &mut Sim<Caller>) -> 
     Ok(())
 }
 
-static WEIGHTS: LazyLock<HashMap<u8, u8>> = LazyLock::new(|| (0..16).map(|key| (key, key)).collect());
+/// The memory that it is made in is freed again.
+static WEIGHTS: LazyLock<[u8; 1 << 12]> = LazyLock::new(|| black_box(vec![1; 1 << 12]).try_into().unwrap());
 
 /// Reads the table only for some keys.
 #[inline(never)]
 fn look_up(key: u8) -> u8 {
-    if key < 16 { WEIGHTS[&key] } else { 0 }
+    if key < 16 { WEIGHTS[usize::from(key)] } else { 0 }
 }
 
 /// Never reads its second argument, for which the compiler may pass anything.
@@ -230,7 +230,7 @@ impl Node for Reader {
 
     fn boot(keys: &Vec<u8>, cx: &mut Context<Vec<String>>) -> Self {
         keys.iter().for_each(|&key| _ = black_box(look_up(key)));
-        black_box(WEIGHTS.len());
+        black_box(WEIGHTS[0]);
         cx.emit(&seeds());
         // SAFETY: a slice is passed as these two words, and the function reads neither.
         let double: fn(u64, usize, usize) -> u64 = unsafe { transmute(black_box(double as *const ())) };

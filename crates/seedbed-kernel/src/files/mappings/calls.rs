@@ -126,3 +126,25 @@ pub(in crate::files) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcom
     kernel.files.mappings.collect_all(&mut disk, call.memory)?;
     kernel.start_file_sync(&mut disk, &scopes, 0)
 }
+
+/// `madvise`. The pages of a file are never dropped, so only the advice that gives them their space changes anything.
+pub(in crate::files) fn advise(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
+    let ([start, length, ..], advice) = (call.arguments, call.integers()[2]);
+    if advice != libc::MADV_POPULATE_WRITE || length == 0 {
+        return Ok(0);
+    }
+    let mut disk = kernel.disk(call.host, b"")?;
+    kernel.files.mappings.collect_all(&mut disk, call.memory)?;
+    for page in pages(start, length)?.step_by(PAGE as usize) {
+        for mapping in kernel.files.mappings.within(page..page + PAGE) {
+            if mapping.writes_through(mapping.access) && disk.is_hole(mapping.inode, mapping.offset_of(page))
+            {
+                if disk.is_full() {
+                    return Err(Errno::EFAULT.into());
+                }
+                mapping.rewrite(&mut disk, page);
+            }
+        }
+    }
+    Ok(0)
+}

@@ -20,7 +20,7 @@ use crate::calls::{Host, Outcome, refuse};
 use crate::descriptors::ObjectId;
 use crate::{Kernel, Memory, Role};
 
-pub(super) use calls::{map, protect, remap, sync, unmap};
+pub(super) use calls::{advise, map, protect, remap, sync, unmap};
 
 /// A change to a node's address space, which only its host can make.
 #[derive(Clone, Copy, Debug)]
@@ -139,6 +139,7 @@ fn fill(
 pub(super) struct Mappings {
     list: Vec<Mapping>,
     caches: BTreeMap<InodeId, Cache>,
+    has_sync_failed: bool,
 }
 
 impl Mappings {
@@ -174,26 +175,28 @@ impl Mappings {
 
     /// [`collect`](Self::collect) for the whole of every file.
     pub fn collect_all(&self, disk: &mut Disk<'_>, memory: &mut dyn Memory) -> Result<(), Errno> {
-        while let Some(page) = memory.take_stored_page() {
-            for mapping in self.within(page..page + PAGE) {
-                let start = mapping.offset + (page - mapping.addresses.start);
-                let bytes = disk[mapping.inode].pages().map(|pages| pages.read(start..start + PAGE));
-                disk.store(mapping.inode, start, &bytes.unwrap_or_default());
-            }
-        }
+        self.collect_unchanged(disk, memory);
         self.caches.keys().try_for_each(|&inode| self.collect(disk, memory, inode, 0..u64::MAX))
     }
 
-    /// Watches the pages that can be stored into. After a failed sync their bytes are visible and will never be durable,
-    /// so a store counts even if it changes nothing. On a full disk, a store may not fit.
-    pub fn watch(&self, memory: &mut dyn Memory) -> Result<(), Errno> {
-        let is_writable =
-            |it: &&Mapping| matches!(it.sharing, Sharing::Shared { .. }) && it.access & PROT_WRITE != 0;
-        self.list.iter().filter(is_writable).try_for_each(|Mapping { addresses, inode, offset, .. }| {
-            let length =
-                (addresses.end - addresses.start).min(self.caches[inode].end.saturating_sub(*offset));
-            memory.change(MemoryChange::Watch(addresses.start, length)).map(drop)
-        })
+    /// Turns the stores that no comparison would find into writes. Zeros give a hole its space. And after a failed sync a
+    /// page's bytes are visible and will never be durable, so a store counts even if it changes nothing.
+    fn collect_unchanged(&self, disk: &mut Disk<'_>, memory: &mut dyn Memory) {
+        while let Some(page) = memory.take_stored_page() {
+            let is_zero =
+                || memory.array(page, PAGE).is_ok_and(|bytes: Vec<u8>| bytes.iter().all(|&byte| byte == 0));
+            for mapping in self.within(page..page + PAGE) {
+                if self.has_sync_failed || disk.is_hole(mapping.inode, mapping.offset_of(page)) && is_zero() {
+                    mapping.rewrite(disk, page);
+                }
+            }
+        }
+    }
+
+    /// Watches every writable page again, because a sync has failed.
+    pub fn watch(&mut self, memory: &mut dyn Memory) -> Result<(), Errno> {
+        self.has_sync_failed = true;
+        self.protect(memory, 0..u64::MAX)
     }
 
     /// Copies bytes that have been written to the file into its cache.
@@ -279,16 +282,32 @@ impl Mapping {
         self.addresses.start < addresses.end && addresses.start < self.addresses.end
     }
 
-    /// Sets the access to the pages that map this range of the file, if any do.
+    fn offset_of(&self, address: u64) -> u64 {
+        self.offset + (address - self.addresses.start)
+    }
+
+    /// Writes to the file what it already has for the page at this address.
+    fn rewrite(&self, disk: &mut Disk<'_>, page: u64) {
+        let start = self.offset_of(page);
+        let bytes = disk[self.inode].pages().map(|pages| pages.read(start..start + PAGE));
+        disk.store(self.inode, start, &bytes.unwrap_or_default());
+    }
+
+    /// Whether stores with this access reach the file.
+    fn writes_through(&self, access: i32) -> bool {
+        matches!(self.sharing, Sharing::Shared { .. }) && access & PROT_WRITE != 0
+    }
+
+    /// Sets the access to the pages that map this range of the file, if any do. The first store into each is watched for.
     fn protect(&self, memory: &mut dyn Memory, range: Range<u64>, access: i32) -> Result<(), Errno> {
         let own_end = self.offset + (self.addresses.end - self.addresses.start);
         let Range { start, end } = range.start.max(self.offset)..range.end.min(own_end);
         if start < end {
-            memory.change(MemoryChange::Protect(
-                self.addresses.start + (start - self.offset),
-                end - start,
-                access,
-            ))?;
+            let (at, length) = (self.addresses.start + (start - self.offset), end - start);
+            memory.change(match self.writes_through(access) {
+                true => MemoryChange::Watch(at, length),
+                false => MemoryChange::Protect(at, length, access),
+            })?;
         }
         Ok(())
     }
@@ -316,22 +335,13 @@ impl Kernel {
                 mappings.refill(&disk, memory).and_then(|()| mappings.collect_all(&mut disk, memory));
             collected.expect("a cache can always be read and written");
         }
-        self.watch_stores_if_full(memory, host);
-    }
-
-    /// Has the host ask [`store_fits`](Self::store_fits) before each store, while the disk is full.
-    #[inline]
-    pub(crate) fn watch_stores_if_full(&mut self, memory: &mut dyn Memory, host: &mut dyn Host) {
-        if !self.files.mappings.list.is_empty() && self.disk(host, b"").is_ok_and(|disk| disk.is_full()) {
-            self.files.mappings.watch(memory).expect("a mapping can always be protected");
-        }
     }
 
     /// Whether the disk has space for a store at this address. Linux raises `SIGBUS` otherwise.
     pub fn store_fits(&mut self, address: u64, host: &mut dyn Host) -> bool {
         let Ok(disk) = self.disk(host, b"") else { return true };
         let mut mappings = self.files.mappings.within(address..address + 1);
-        mappings.all(|it| disk.has_space_at(it.inode, it.offset + (address - it.addresses.start)))
+        mappings.all(|it| disk.has_space_at(it.inode, it.offset_of(address)))
     }
 
     /// Maps a file as `mapping` says, whose addresses have been placed.
@@ -373,7 +383,7 @@ impl Kernel {
     /// Records the access that the mappings at these addresses are given.
     fn note_access(&mut self, addresses: Range<u64>, access: i32) -> Outcome<()> {
         self.split_mappings(&addresses);
-        let Mappings { list, caches } = &mut self.files.mappings;
+        let Mappings { list, caches, .. } = &mut self.files.mappings;
         for mapping in list.iter_mut().filter(|mapping| mapping.overlaps(&addresses)) {
             match mapping.sharing {
                 _ if access & PROT_WRITE == 0 => {}
@@ -407,6 +417,7 @@ impl Kernel {
         memory: &mut dyn Memory,
         hole: Range<u64>,
     ) -> Result<(), Errno> {
+        self.files.mappings.collect_unchanged(disk, memory);
         self.split_mappings(&hole);
         let removed: Vec<_> =
             self.files.mappings.list.extract_if(.., |mapping| mapping.overlaps(&hole)).collect();

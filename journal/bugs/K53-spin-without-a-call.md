@@ -18,6 +18,8 @@ a time: a loop that ends by itself cannot be one that waits for another thread, 
 for one round of each such loop in an attempt. A build with points at every block puts all of them back, and keeps its own rule. My first
 form took a node's main thread for a second one, and turned a plain endless loop from `inconclusive` into a failure.
 
+That argument had two holes, which [TM1](TM1-bounded-spin-takes-seconds.md) and [TM2](TM2-polling-worker-spins.md) mend.
+
 A loop with no `pause` stays open, and fjall's is one. A timer would stop it at a place that differs between executions. That would be
 harmless if every round left the same state, but fjall's moves a job through a queue, and proving such a cycle means comparing all of memory
 at each step. The processor's counter of instructions would do, but most virtual machines withhold it. The run is never a pass, and

@@ -17,7 +17,7 @@ Status: open
 - While a disk is full, its writable mappings are read-only, and each fault asks whether the page has space. If not, the node ends by
   `SIGBUS` where it may exit, and fails otherwise. Noticing the store later, when mappings are compared with their files, would have been
   simpler. But the node could by then have written a commit mark for data that never went in, and would be blamed for a state that Linux
-  never makes. The cost is an `mprotect` for each mapping and call, only on a full disk.
+  never makes. [TM4](TM4-touched-pages-have-no-space.md) has the rule and its cost as they are now.
 
 Two are open. A pause that interrupts calls would be another kind of fault, beside the pause of a virtual machine that is modelled truly,
 and would change what every stored pause means. The thread-locals of shared libraries were not attempted.

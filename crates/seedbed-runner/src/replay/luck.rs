@@ -141,7 +141,9 @@ impl Runner {
         varied: Varied,
         number: u32,
     ) -> Result<(bool, u64), Error> {
-        let ending = self.execute(On::First, &wanted.salted(varied, number), &mut drop)?;
-        Ok((wanted.failure_in(&ending).is_some(), cost(&ending)))
+        let attempt = wanted.salted(varied, number);
+        let ending = self.execute(On::First, &attempt, &mut drop)?;
+        let mut spent = cost(&ending);
+        Ok((self.replay_if_own(wanted, &attempt, ending, &mut spent)?.is_some(), spent))
     }
 }

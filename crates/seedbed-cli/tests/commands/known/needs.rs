@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use seedbed::Action;
 use seedbed::prelude::*;
+use seedbed_format::Trace;
 
 use super::listing;
 use crate::fixture::Project;
@@ -67,5 +68,22 @@ fn a_failure_that_needs_a_restart_does_not_shrink_into_a_known_one_that_needs_no
         };
         project.run(&night("expires")).exits(0);
         project.run(&night("expires,forgets")).exits(100).says("after a restart");
+    }
+}
+
+#[test]
+fn a_bug_that_needs_nothing_is_not_a_stored_one_that_needs_a_restart() {
+    let (project, _) = with_one_known();
+    let group = project.run("keeps_record --seeds 8 --set bugs=forgets").exits(100).last("group");
+    let kept = project.sh(&format!("seedbed keep {} --json", group["artifact"])).exits(0).last("kept");
+    let kept = kept["path"].as_str().unwrap();
+    for (bugs, has_it) in [("expires", 0), ("expires,forgets", 1)] {
+        project
+            .sh(&format!("seedbed replay {kept} --bisect --build ./build --set bugs={bugs}"))
+            .exits(has_it);
+        let mut trace = Trace::read(kept.as_ref()).unwrap();
+        trace.run.parameters.insert("bugs".into(), bugs.into());
+        fs::write(kept, trace.encode()).unwrap();
+        project.test_at("", "known::needs::kept_regressions_of_keeps_record").exits(101 * has_it);
     }
 }

@@ -145,3 +145,13 @@ missed unless its excuse is plain. Paths are in `examples/larkspur/src`.
 | 315 | `session.rs:86`: delete `self.out_of_sync = false;` | Ran | Differ | Missed | A session that works again is still taken to be out of step |
 | 316 | `node/requests.rs:64`: `replace match guard unmatched == *nonce with true` | Ran | Differ | Missed | A challenge that matches no packet is answered at the wrong times |
 | 319 | `session.rs:95`: delete `self.out_of_sync = false;` | Ran | Differ | Missed | A session that works again is still taken to be out of step |
+
+## After the fixes of 0.3.0
+
+The same command caught 226 of 300, with 4 jobs in about 25 minutes. That is short of the 229 above, but the samples differ: the node now has
+484 mutants, so the same seed shuffles them differently. The run came before the last false alarms were mended (TJ6, TJ7, KL5, KL6, TM11).
+
+Of the 74 survivors, 14 are in code that this release added: eight in the filling of far buckets, two in the choice of bootnodes, and four in the
+bound on resending. The rest are mostly in the table above, or are of its kinds. The mutants that send no first datagram, or take a partial reply
+for none, are not among them. Whether any mutant that 0.2.0 caught now survives is not known, since only survivors were recorded then. One that
+deserves a rule drops the request that a handshake carries, which the retry hides.

@@ -8,8 +8,37 @@ Status: open
 
 **Cause.** The runs take a quiet machine for hours.
 
-**Fix.** Not done. While the checks were being changed, these fresh runs of the reference node passed, and none failed: 160 with 4 to 29
-nodes, 60 of the shape `some_faults,all_alone` with 60 to 179, 64 with NATs, 64 with failing sends, and 64 through the tap. The testers'
-cases added about 1,000. The 10,000 runs in a night's proportions, and 200 for each hazard, remain.
+**Fix.** In part. These fresh runs of the reference node all passed, while the checks were being changed. Only 208 of them came after the last
+change that can affect a node without a tap. The times are from an overloaded machine.
+
+| Runs of `network` | Passed | Core-seconds each |
+| --- | --: | --: |
+| `guided`, 50 to 90 nodes | 642 | 2.9 |
+| `dense`, 50 to 90 | 80 | 2.5 |
+| `pct`, 50 to 90 | 60 | 2.5 |
+| `plain`, 50 to 90, 180 s | 20 | 4.0 |
+| `guided`, 91 to 249 | 72 | 7.8 |
+| `guided`, 250 to 500 | 70 | 18.9 |
+| `some_faults,all_alone`, 50 to 249 | 32 | 3.9 |
+
+After that change, 208 runs of 4 to 14 nodes passed with each of these added to `all`: `failed_send`; `nat,rebind`; `swap_addresses,map_address`;
+`kill`; `damage,spoof,misdeliver,skew`; and `mtu`. No storm was run.
+
+The 10,000 runs in a night's proportions remain. With 500 of the shape that C1 needed, they cost about 15 core-hours at those times, taking 115 s
+for a storm. Save this as `fresh.toml`, and run `seedbed sweep fresh.toml --audit 0 --out fresh`.
+
+```toml
+package = "larkspur"
+runs = [
+  { scenario = "network", seeds = "1_000_000..1_006_000", set = { nodes = "50..91" } },
+  { scenario = "network", seeds = "1_006_000..1_007_000", strategy = "dense", set = { nodes = "50..91" } },
+  { scenario = "network", seeds = "1_007_000..1_007_750", strategy = "pct", set = { nodes = "50..91" } },
+  { scenario = "network", seeds = "1_007_750..1_008_000", strategy = "plain", set = { nodes = "50..91", duration = "180s" } },
+  { scenario = "network", seeds = "1_008_000..1_008_975", set = { nodes = "91..250" } },
+  { scenario = "network", seeds = "1_008_975..1_009_975", set = { nodes = "250..501" } },
+  { scenario = "storm", seeds = "1_009_975..1_010_000" },
+  { scenario = "network", seeds = "1_010_000..1_010_500", set = { nodes = "50..250", shape = "some_faults,all_alone" } },
+]
+```
 
 **Test.** None can stand for it. CI runs 16 seeds for each hazard, in `examples/larkspur/tests/scenarios/kit.rs`.

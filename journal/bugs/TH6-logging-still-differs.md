@@ -14,7 +14,7 @@ no later fields.
 
 - A downcast goes on to the node's subscriber. `Dispatch` has no call that takes a `TypeId`, so this reads its one private field. Its size is
   checked when compiling, and a test would notice another layout.
-- A span from before the node's subscriber has one reserved id, which that subscriber is never shown, not even as a new span's parent.
+- A span from before the node's subscriber has one reserved id, which is kept from that subscriber, also as a new span's parent. TM9 has two ways in which it still gets out.
 - `enabled!` and its kin are answered by the node's subscriber alone. Only their callsite's name tells them from a line.
 - A later field goes to the logger. The field names its span's callsite, so nothing is stored.
 - Where `tracing` would feed `log`, it works out the fields of every span, wanted or not, and a span that is opened before the logger still

@@ -312,6 +312,7 @@ mod tests {
     fn a_tap_shows_enough_failures_for_a_dead_peer_to_be_withheld() {
         const TAPPED: Profile = Profile { reports: Reports::TAPPED, ..DILIGENT };
         fn ping_twice(fixture: &mut Fixture, meanwhile: fn(&mut Fixture)) {
+            fixture.wait(REQUEST_DEADLINE);
             for _ in 0..2 {
                 fixture.wait(millis(1)).ask_on_wire(ADA, BOB, Query::Ping);
                 meanwhile(fixture);
@@ -327,5 +328,22 @@ mod tests {
             fixture.deliver(&part);
         }
         answer(TAPPED, |fixture| ping_twice(fixture, part_arrives), &[249], &[BOB]).holds();
+    }
+
+    #[test]
+    fn a_partial_reply_may_clear_a_tapped_nodes_count_only_when_its_request_ends() {
+        const TAPPED: Profile = Profile { reports: Reports::TAPPED, ..DILIGENT };
+        fn fails_twice(fixture: &mut Fixture, after: std::time::Duration) {
+            let [part, ..] = fixture.wait(secs(9)).split_reply(BOB, ADA);
+            fixture
+                .deliver(&part)
+                .pause(ADA, secs(2))
+                .wait(after)
+                .ping_in_vain(ADA, BOB)
+                .ping_in_vain(ADA, BOB);
+        }
+        answer(TAPPED, |fixture| fails_twice(fixture, REQUEST_DEADLINE / 2), &[249], &[BOB]).holds();
+        answer(TAPPED, |fixture| fails_twice(fixture, REQUEST_DEADLINE), &[249], &[BOB])
+            .fails("an answer holds a peer that is known to be dead");
     }
 }

@@ -148,8 +148,11 @@ impl TableKept {
                     }
                 }
             }
-        } else if let Some(entry) = member.table.get(&request.peer).filter(|entry| entry.has_failed(ended))
+        } else if let Some(entry) =
+            member.table.get(&request.peer).filter(|entry| entry.has_failed(ended, history.now))
             && must_evict(member, entry.failures_least + 1)
+            // The node gave up at some time before an inferred end, when its table may have had no entry to spare.
+            && (!ended.inferred || member.table_changed_at < Some(request.started))
         {
             self.expect(node, request.peer, Change::Evict, history, findings);
         }
@@ -432,5 +435,24 @@ mod tests {
         };
         evicted(millis(1)).holds();
         evicted(REQUEST_DEADLINE + micros(1)).fails("a peer was evicted too soon");
+    }
+
+    #[test]
+    fn a_tapped_node_owes_an_eviction_only_if_it_could_spare_the_entry_throughout() {
+        let fails_thrice = |is_spare_from_start: bool| {
+            let mut fixture = Fixture::with(super::CHECK, Profile { reports: Reports::TAPPED, ..DILIGENT });
+            fixture.store(ADA, BOB, 1).wait(2 * REQUEST_DEADLINE);
+            if is_spare_from_start {
+                fixture.store(ADA, CAL, 1).wait(millis(1));
+            }
+            (0..3).for_each(|_| _ = fixture.ask_on_wire(ADA, BOB, Query::Ping));
+            if !is_spare_from_start {
+                fixture.wait(REPLY_TIMEOUT).store(ADA, CAL, 1);
+            }
+            fixture.wait(2 * REQUEST_DEADLINE);
+            fixture
+        };
+        fails_thrice(true).fails("a dead peer was not evicted");
+        fails_thrice(false).holds();
     }
 }

@@ -190,6 +190,11 @@ impl Member {
         self.failures_until_withheld().filter(|_| self.profile.reports.lookup_requests)
     }
 
+    /// How long after a sign of life it may clear a peer's failures unseen. A tap does not show a request end as partial.
+    pub(super) fn lag_of_life(&self) -> Duration {
+        if self.profile.reports.wire { self.profile.request_deadline } else { Duration::ZERO }
+    }
+
     /// When the present pause or stall began.
     pub fn paused_at(&self) -> Option<VirtualTime> {
         self.paused_at
@@ -396,6 +401,9 @@ impl Member {
         if let Some(paused_at) = self.paused_at.take() {
             self.paused_for += now - paused_at;
             self.resumed_at = Some(now);
+            for entry in self.table.values_mut().filter(|entry| entry.alive_at > paused_at) {
+                entry.alive_at = entry.alive_at + (now - paused_at);
+            }
             self.stalled_until = self.stalled_until.min(Some(now));
         }
     }

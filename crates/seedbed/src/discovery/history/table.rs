@@ -8,6 +8,7 @@ use seedbed_node::VirtualTime;
 use seedbed_node::discovery::{Digest, Origin, PeerTag, Record, Reply, kind};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// How many of a peer's records are remembered.
 const VERSIONS_KEPT: usize = 16;
@@ -31,8 +32,8 @@ pub(crate) struct TableEntry {
     pub checked_at: VirtualTime,
     /// Until when a request to its former address may fail without a tap's seeing that.
     doubted_until: Option<VirtualTime>,
-    /// When the peer last gave a sign of life.
-    alive_at: VirtualTime,
+    /// The latest time at which the node may act on the peer's last sign of life.
+    pub(super) alive_at: VirtualTime,
     /// How many requests in a row have failed. Nodes differ in what counts and in what clears the count, so a check
     /// uses whichever bound is in the node's favour.
     pub failures_least: u32,
@@ -42,17 +43,21 @@ pub(crate) struct TableEntry {
 
 impl TableEntry {
     /// Notes a sign of life, which a node may or may not take to clear the peer's failures.
-    fn note_life(&mut self, now: VirtualTime) {
+    fn note_life(&mut self, now: VirtualTime, lag: Duration) {
         self.failures_least = 0;
-        (self.checked_at, self.alive_at) = (now, now);
+        (self.checked_at, self.alive_at) = (now, now + lag);
     }
 
     /// Whether the node must count this end as a failure of the peer's, after any sign of life.
-    pub fn has_failed(&self, &EndedRequest { request, reply, inferred, .. }: &EndedRequest<'_>) -> bool {
+    pub fn has_failed(
+        &self,
+        &EndedRequest { request, reply, inferred, .. }: &EndedRequest<'_>,
+        now: VirtualTime,
+    ) -> bool {
         // An inferred end comes at the deadline, and the node may have given up before the sign.
         *reply == Reply::Missing
             && self.is_tested_by(request)
-            && (!inferred || self.alive_at < request.started)
+            && if inferred { self.alive_at < request.started } else { self.alive_at <= now }
     }
 
     /// A fetch may go to the address that a ping came from, and so need not count as a test of the record.
@@ -66,7 +71,7 @@ impl TableEntry {
         now: VirtualTime,
     ) {
         match reply {
-            Reply::Missing => self.failures_least += u32::from(self.has_failed(ended)),
+            Reply::Missing => self.failures_least += u32::from(self.has_failed(ended, now)),
             Reply::Partial(_) | Reply::Complete(_) => self.failures_least = 0,
         }
         if !reply.is_complete() {
@@ -114,6 +119,7 @@ impl History {
         let (now, addr) = (self.now, self.addresses.find(peer, content));
         let handling = self.handled_by(node).map(|handling| handling.label.kind);
         let member = &mut self[node];
+        let lag = member.lag_of_life();
         let entry = member.table.entry(peer).or_insert(TableEntry {
             seq,
             content,
@@ -124,7 +130,7 @@ impl History {
             confirmed_at: None,
             ponged_at: None,
             checked_at: now,
-            alive_at: now,
+            alive_at: now + lag,
             doubted_until: None,
             failures_least: 0,
             failures_most: 0,
@@ -136,7 +142,7 @@ impl History {
         if addr.is_none() || addr != entry.addr {
             // A node may distrust a new address until the peer has answered there.
             (entry.confirmed_at, entry.ponged_at, entry.failures_most) = (None, None, u32::MAX);
-            entry.note_life(now);
+            entry.note_life(now, lag);
         }
         (entry.seq, entry.content, entry.addr, entry.stored_at) = (seq, content, addr, now);
         member.table_changed_at = Some(now);
@@ -151,9 +157,9 @@ impl History {
     }
 
     pub(super) fn note_life(&mut self, node: NodeId, peer: PeerTag) {
-        let now = self.now;
+        let (now, lag) = (self.now, self[node].lag_of_life());
         if let Some(entry) = self[node].table.get_mut(&peer) {
-            entry.note_life(now);
+            entry.note_life(now, lag);
         }
     }
 }

@@ -20,8 +20,17 @@ The search for foca's error mostly tries runs of a few seconds, which we take to
 
 ## What was done
 
-Nothing that makes it better, for lack of time. [N12's fix](N12-replicas-removed.md) made it worse on purpose: the missed waits above used to get the search among two nodes without that call, and
+[N12's fix](N12-replicas-removed.md) made it worse on purpose: the missed waits above used to get the search among two nodes without that call, and
 such a result can fail correct code. A long schedule is still right, since it replays and passes on the fix. The story names the call when much is left.
+
+One attempt failed. A first pass gave the steps plain times and dropped every decision about a datagram, since such steps can be deleted one by one. It tried 16 ends of that list, with up to half of the budget. For seeds 0 to 76:
+
+| Seed | 27 | 47 | 55 | 60 | 71 | 76 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Decisions without the pass | 551 | 260 | 155 | 2,689 | 161 | 2,499 |
+| With it | 598 | 278 | 173 | 5 | 161 | 2,499 |
+
+It won once, and the budget that it used made three others longer, so it was not kept. These runs have 53,000 to 85,000 events, so the whole budget is about 70 attempts.
 
 The next things to try are whole runs in the search for any failure, and a search among two nodes whose find is kept only if it still fails with the others put back.
 

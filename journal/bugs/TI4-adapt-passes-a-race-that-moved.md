@@ -15,4 +15,4 @@ Calling a schedule stale if its fault falls between other inputs was rejected on
 
 A schedule with decisions is stale if one of its nodes' names now has another number.
 
-**Test.** `edits::a_race_that_a_timer_has_moved_is_found_where_it_is_now` and `edits::a_scenario_with_less_time_or_other_numbers_confirms_no_fix`.
+**Test.** `edits::a_race_that_a_timer_has_moved_is_found_where_it_is_now` and `edits::a_scenario_with_less_time_or_other_numbers_confirms_no_fix`. The tests were not run without the fix. The tester's scripts were wrong before it, and are right now.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It is later too if the log shows that the schedule's own check has held once more than it had at the failure. That also covers a fix which gets there sooner. Accepting the same instant alone would have excused an earlier line, before the own check was judged.
 
-**Test.** `edits::a_fix_may_end_a_wait_sooner_and_fail_a_check_of_the_same_instant_for_want_of_nodes`.
+**Test.** `edits::a_fix_may_end_a_wait_sooner_and_fail_a_check_of_the_same_instant_for_want_of_nodes`. The tests were not run without the fix. The tester's scripts were wrong before it, and are right now.

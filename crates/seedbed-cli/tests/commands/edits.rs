@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 
 use seedbed::LinkQuality;
 use seedbed::prelude::*;
-use seedbed_format::{Strategy, Trace};
+use seedbed_format::{Luck, Strategy, Trace};
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::Project;
@@ -200,6 +200,17 @@ fn a_failure_that_needs_a_links_loss_or_a_tie_outlives_other_ids() {
         }
         adapt(&project, &file, &format!("code={code},metrics,fixed")).exits(0);
     }
+}
+
+#[test]
+fn a_failure_that_needs_a_very_rare_loss_confirms_a_fix_only_while_that_loss_happens() {
+    let project = Project::new();
+    let file = failure(&project, "clerks --set how=loss --set code=retries");
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    trace.artifact_mut().unwrap().seed_luck = Some(Luck { failures: 0, tries: 2500 });
+    fs::write(project.path(&file), trace.encode()).unwrap();
+    adapt(&project, &file, "code=retries,fixed").exits(0);
+    adapt(&project, &file, "code=retries,metrics,fixed").exits(106).says("a link's loss");
 }
 
 #[test]

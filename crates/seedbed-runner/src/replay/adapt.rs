@@ -121,7 +121,15 @@ impl Runner {
             return Ok(Some(why));
         }
         match self.doubt_about_scenario(wanted)? {
-            None => self.doubt_about_luck(trace, wanted),
+            None => self.doubt_about_chance(trace, wanted),
+            found => Ok(found),
+        }
+    }
+
+    /// Why the wanted failure's absence may be due to what no decision fixes.
+    fn doubt_about_chance(&mut self, trace: &Trace, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+        match self.doubt_about_luck(trace, wanted)? {
+            None => self.doubt_about_losses(wanted),
             found => Ok(found),
         }
     }
@@ -211,7 +219,7 @@ impl Runner {
                 return Ok(true);
             }
             let doubt = match self.hindrance(&wanted)? {
-                None if reach == Reach::Full => self.doubt_about_luck(trace, &wanted)?,
+                None if reach == Reach::Full => self.doubt_about_chance(trace, &wanted)?,
                 obstacle => obstacle,
             };
             match doubt {

@@ -7,12 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
-use seedbed_format::log::{Entry, Filter, What};
+use seedbed_format::log::{Datagram, Entry, Filter, Loss, What};
 use seedbed_format::schedule::Decision;
 use seedbed_format::{Artifact, Attempt, Choices, Ending, Kind, Schedule, VirtualTime, Which};
 
 use super::luck::SALTED_RULES;
+use super::wanted::Wanted;
 use crate::census::Census;
+use crate::runner::On;
 use crate::{Error, Runner};
 
 /// Why a trial in which the stored failure did not happen shows no fix. It displays as a clause about the schedule.
@@ -75,6 +77,9 @@ pub enum Staleness {
     /// The scenario draws other values from its dice, and few of those have the failure.
     #[error("its failure needs the values that the scenario drew from its dice, and it now draws others")]
     OtherDraws,
+    /// A datagram that its link lost now arrives, and few seeds have the failure.
+    #[error("its failure may need a link's loss that is rare, and that no longer happens")]
+    OtherLosses,
     /// It needs random values so rare that a pass says nothing.
     #[error("its failure needs rare random values, which changed code may not draw")]
     RareValues,
@@ -138,6 +143,26 @@ impl Runner {
         }
         let other_writes = keeps_other_writes(&old, &new).then_some(Staleness::OtherWrites);
         Ok(census.difference_from(&stored).or(missed_writes).or(other_writes))
+    }
+
+    /// Why the wanted failure's absence may be due to the losses of links, if it is too rare to try under other seeds.
+    pub(super) fn doubt_about_losses(&mut self, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+        let key = |it: &Datagram| (it.from, it.to, it.label.kind, it.label.part, it.sent);
+        let lost = Vec::from_iter(wanted.artifact.events().iter().filter_map(|entry| match &entry.what {
+            What::Drop(datagram, Loss::Dropped) if !entry.decided => Some(key(datagram)),
+            _ => None,
+        }));
+        if lost.is_empty() || !wanted.artifact.seed_luck.is_some_and(|luck| luck.is_too_rare()) {
+            return Ok(None);
+        }
+        let (mut arrived, mut still_lost) = (Vec::new(), Vec::new());
+        let logged = self.as_understood(Attempt { log: Some(Filter::default()), ..wanted.itself() });
+        self.execute(On::First, &logged, &mut |entry| match &entry.what {
+            What::Deliver(datagram) if lost.contains(&key(datagram)) => arrived.push(key(datagram)),
+            What::Drop(datagram, _) if lost.contains(&key(datagram)) => still_lost.push(key(datagram)),
+            _ => {}
+        })?;
+        Ok(arrived.iter().any(|each| !still_lost.contains(each)).then_some(Staleness::OtherLosses))
     }
 
     /// Whether every decision of the attempt takes effect, apart from those that keep writes.

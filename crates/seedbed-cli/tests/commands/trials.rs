@@ -450,6 +450,12 @@ fn a_fix_that_changes_a_crashs_writes_is_confirmed_and_an_edit_that_only_moves_t
     let project = Project::new();
     let file = failure(&project, "steps --set how=crash");
     regression(&project, &file, "indexes-after-sync,counts-saves").exits(0);
+    // No try varies both the writes and a value that the failure needs.
+    let mut trace = Trace::read(&project.path(&file)).unwrap();
+    trace.artifact_mut().unwrap().luck = Some(seedbed_format::Luck { failures: 5, tries: 6 });
+    fs::write(project.path("lucky"), trace.encode()).unwrap();
+    adapt(&project, "lucky", "code=indexes-after-sync").exits(106).says("no longer finds the writes");
+    assert_eq!(bisect(&project, "lucky", "indexes-after-sync"), 125);
     let file = failure(&project, "steps --set 'how=any crash'");
     adapt(&project, &file, "code=indexes-after-sync").exits(0);
     adapt(&project, &file, "code=indexes-later").exits(100);

@@ -129,7 +129,7 @@ impl Runner {
     /// Why the wanted failure's absence may be due to what no decision fixes.
     fn doubt_about_chance(&mut self, trace: &Trace, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
         match self.doubt_about_luck(trace, wanted)? {
-            None => self.doubt_about_losses(wanted),
+            None => Ok(self.doubt_about_losses(wanted)?.or(self.doubt_about_writes(wanted)?)),
             found => Ok(found),
         }
     }

@@ -9,7 +9,7 @@ use std::mem::discriminant;
 
 use seedbed_format::log::{Datagram, Entry, Filter, Loss, What};
 use seedbed_format::schedule::Decision;
-use seedbed_format::{Artifact, Attempt, Choices, Ending, Kind, Schedule, VirtualTime, Which};
+use seedbed_format::{Artifact, Attempt, Choices, Ending, Kind, Luck, Schedule, VirtualTime, Which};
 
 use super::luck::SALTED_RULES;
 use super::wanted::Wanted;
@@ -105,11 +105,17 @@ impl Staleness {
         }
     }
 
-    /// Whether the search near the schedule settles it, by trying the other outcomes of the crashes.
+    /// Whether the search near the schedule settles it, by trying the other outcomes of the crashes. Those tries have one
+    /// set of random values, and tries with others keep the wrong writes. So no such value may matter.
     pub(super) fn is_left_to_search(&self, artifact: &Artifact, ending: &Ending) -> bool {
+        let needs_none = |luck: Option<Luck>| luck.is_some_and(|luck| luck.failures == luck.tries);
+        let drawn = &artifact.referents.draws;
+        let draws_same = !drawn.is_empty() && ending.draws.starts_with(drawn);
         *self == Self::OtherWrites
             && ending.rules >= SALTED_RULES
-            && !artifact.crash_luck.is_some_and(|luck| luck.is_too_rare())
+            && artifact.crash_luck.is_some_and(|luck| !luck.is_too_rare())
+            && needs_none(artifact.luck)
+            && (needs_none(artifact.scenario_luck) || draws_same)
     }
 }
 
@@ -143,6 +149,18 @@ impl Runner {
         }
         let other_writes = keeps_other_writes(&old, &new).then_some(Staleness::OtherWrites);
         Ok(census.difference_from(&stored).or(missed_writes).or(other_writes))
+    }
+
+    /// Whether the wanted failure's crash finds other writes, and no search can make up for that.
+    pub(super) fn doubt_about_writes(&mut self, wanted: &Wanted<'_>) -> Result<Option<Staleness>, Error> {
+        if !wanted.keeps_writes() {
+            return Ok(None);
+        }
+        let whole = self.as_understood(Attempt { give_up_at: VirtualTime::NEVER, ..wanted.itself() });
+        let ending = self.attempt(&whole, drop)?;
+        let why = self.staleness(wanted.artifact, Which::Shrunk, &whole, &ending)?;
+        Ok(why
+            .filter(|why| *why == Staleness::OtherWrites && !why.is_left_to_search(wanted.artifact, &ending)))
     }
 
     /// Why the wanted failure's absence may be due to the losses of links, if it is too rare to try under other seeds.

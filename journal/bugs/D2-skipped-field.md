@@ -20,7 +20,7 @@ Events cross the node's boundary as postcard bytes, and serde tells nobody what 
 - `Debug` shows more fields of some struct or variant than serde writes under that name.
 
 The first alone would fail correct code, such as a key whose point is held in projective coordinates. The second alone would refuse a field that
-has its default and loses nothing. A published value need not have `Debug`, so there the reader's type is refused on the second alone.
+has its default and loses nothing. A published value need not have `Debug`, so there the reader's type was refused on the second alone. [TL6](TL6-skipped-fields.md) has since refined both rules.
 
 Handing the value itself to the checks was rejected on paper: it may point into a heap that a crash unmaps, and the log's hash would not cover it.
 

@@ -45,6 +45,6 @@ pub use driver::{Clock, Disk, Driver, Entropy, Memo, Observer, TimerId, Transpor
 pub use label::{Kind, Label};
 pub use node::{Message, Node};
 #[doc(hidden)]
-pub use round_trip::{check_round_trip, part_with_skipped_field};
+pub use round_trip::{check_round_trip, part_with_skipped_field, part_with_unwritten_field};
 pub use time::{VirtualTime, micros, millis, secs};
 pub use value_type::ValueType;

@@ -4,7 +4,7 @@
 
 use crate::{Message, ValueType, discovery};
 use std::any::{TypeId, type_name};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Says how `message` would arrive as another value, if it would. `bytes` are its encoding.
 ///
@@ -25,7 +25,7 @@ pub fn check_round_trip<T: Message>(message: &T, bytes: &[u8]) -> Result<(), Str
     }
     // Texts can also differ for a value that is intact, such as a point on a curve.
     if !have_same_words(&format!("{message:?}"), &format!("{copy:?}"))
-        && let Some(part) = part_with_skipped_field(message)
+        && let Some(part) = part_with_unwritten_field(message).or_else(|| part_that_was_reset(message, &copy))
     {
         return Err(format!(
             "a `{name}` would lose the value of a field of `{part}` that serde skips. Stop skipping it, or leave it out \
@@ -47,27 +47,65 @@ fn have_same_words(one: &str, other: &str) -> bool {
 
 /// The name of a struct or variant in the value of which `Debug` shows more fields than serde writes.
 #[doc(hidden)]
-pub fn part_with_skipped_field(value: &impl Message) -> Option<String> {
-    let (shown, written) = (format!("{value:#?}"), format!("{:#?}", serde_fmt::to_debug(value)));
-    let mut most_written = BTreeMap::new();
-    for part in parts(&written) {
-        let most = most_written.entry((part.plain_name(), part.bracket)).or_insert(0);
-        *most = part.fields.max(*most);
-    }
-    let lacks_a_field = |part: &Part<'_>| {
-        // A part of which nothing is written has no bracket.
-        let written = [part.bracket, None].map(|bracket| most_written.get(&(part.plain_name(), bracket)));
-        written.into_iter().flatten().max().is_some_and(|&written| written < part.fields)
-    };
-    parts(&shown).into_iter().find(lacks_a_field).map(|part| part.name.into())
+pub fn part_with_unwritten_field(value: &impl Message) -> Option<String> {
+    find_among_longer_parts(value, |_, _| true)
 }
+
+/// The same for a value that has been read, unless those fields could have been computed by a `Debug` of its own.
+///
+/// A skipped field has its default whatever the others hold. A computed one, such as a length, mostly has it only if they do.
+#[doc(hidden)]
+pub fn part_with_skipped_field(value: &impl Message) -> Option<String> {
+    find_among_longer_parts(value, |shown, written| {
+        let has_default = shown.fields - shown.set_fields > written.fields - written.set_fields;
+        has_default && (written.set_fields > 0 || written.fields == 0)
+    })
+}
+
+/// The first part that `Debug` shows with more fields than serde writes, and that passes `test` with a part so written.
+fn find_among_longer_parts(value: &impl Message, test: fn(&Part<'_>, &Part<'_>) -> bool) -> Option<String> {
+    let (shown, written) = (format!("{value:#?}"), format!("{:#?}", serde_fmt::to_debug(value)));
+    let mut by_name = BTreeMap::<_, Vec<_>>::new();
+    parts(&written).into_iter().for_each(|part| by_name.entry(part.plain_name()).or_default().push(part));
+    let is_it = |part: &Part<'_>| {
+        let namesakes = by_name.get(&part.plain_name()).into_iter().flatten();
+        // A part of which nothing is written has no bracket.
+        let mut written = namesakes.filter(|other| other.bracket.is_none() || other.bracket == part.bracket);
+        written.clone().all(|other| other.fields < part.fields) && written.any(|other| test(part, other))
+    };
+    parts(&shown).into_iter().find(is_it).map(|part| part.name.into())
+}
+
+/// The name of a struct or variant in which the copy has defaults that the original has not. The inside of a type that
+/// encodes itself does not count, but a struct of two fields may be a transparent one.
+fn part_that_was_reset<T: Message>(original: &T, copy: &T) -> Option<String> {
+    let written = format!("{:#?}", serde_fmt::to_debug(original));
+    let written: BTreeSet<_> = parts(&written).iter().map(Part::plain_name).collect();
+    let [before, after] = [original, copy].map(|value| {
+        let mut counts = BTreeMap::<String, usize>::new();
+        for part in parts(&format!("{value:#?}")) {
+            if part.fields == 2 || written.contains(&part.plain_name()) {
+                *counts.entry(part.name.into()).or_default() += part.fields - part.set_fields;
+            }
+        }
+        counts
+    });
+    after
+        .into_iter()
+        .find(|(name, count)| before.get(name).is_some_and(|before| before < count))
+        .map(|(name, _)| name)
+}
+
+/// How `Debug` shows the default of a plain type.
+const DEFAULTS: [&str; 8] = ["0", "0.0", "0ns", "false", "None", "\"\"", "[]", "{}"];
 
 /// A struct or a variant, as `{:#?}` shows it.
 struct Part<'a> {
     name: &'a str,
     bracket: Option<char>,
-    /// How many of its fields can hold anything.
+    /// How many of its fields can hold anything, and how many of those hold more than defaults.
     fields: usize,
+    set_fields: usize,
 }
 
 impl Part<'_> {
@@ -80,16 +118,27 @@ impl Part<'_> {
 fn parts(text: &str) -> Vec<Part<'_>> {
     let (mut parts, mut open) = (Vec::<Part<'_>>::new(), Vec::<usize>::new());
     for line in text.lines().map(str::trim) {
-        if line.starts_with(['}', ')', ']']) {
-            open.pop();
-        } else if let Some(&outer) = open.last() {
-            let is_empty = line == ".." || line.ends_with("(),") || line.contains("PhantomData");
-            parts[outer].fields += usize::from(!is_empty);
-        }
         let value = line.rsplit_once(": ").map_or(line, |(_, value)| value);
         let bracket = value.chars().last().filter(|last| "{([".contains(*last));
+        // A field counts at its last line.
+        let is_set = if line.starts_with(['}', ')', ']']) {
+            let closed = open.pop().map(|index| &parts[index]);
+            closed.map(|part| part.set_fields > 0 || ["", "Some"].contains(&part.name))
+        } else {
+            let is_empty = line == ".." || line.ends_with("(),") || line.contains("PhantomData");
+            (!is_empty && bracket.is_none()).then(|| !DEFAULTS.contains(&value.trim_end_matches(',')))
+        };
+        if let (Some(is_set), Some(&outer)) = (is_set, open.last()) {
+            parts[outer].fields += 1;
+            parts[outer].set_fields += usize::from(is_set);
+        }
         open.extend(bracket.map(|_| parts.len()));
-        parts.push(Part { name: value.trim_end_matches([' ', ',', '{', '(', '[']), bracket, fields: 0 });
+        parts.push(Part {
+            name: value.trim_end_matches([' ', ',', '{', '(', '[']),
+            bracket,
+            fields: 0,
+            set_fields: 0,
+        });
     }
     parts.retain(|part| part.name.starts_with(char::is_alphabetic));
     parts
@@ -133,6 +182,43 @@ mod tests {
             assert!(check(nested(3)).unwrap_err().contains(&format!("a field of `{part}`")), "{part}");
             assert_eq!(check(nested(0)), Ok(()));
         }
+    }
+
+    #[test]
+    fn so_is_one_of_a_transparent_struct_or_of_one_with_the_name_of_a_variant() {
+        #[derive(Debug, Serialize, Deserialize)]
+        #[serde(transparent)]
+        #[expect(dead_code, reason = "only `Debug` reads a skipped field")]
+        struct Count(u8, #[serde(skip)] u8);
+        #[derive(Debug, Serialize, Deserialize)]
+        #[expect(dead_code, reason = "only `Debug` reads a skipped field")]
+        struct Lookup(u8, u8, #[serde(skip)] u8);
+        #[derive(Debug, Serialize, Deserialize)]
+        enum Ended {
+            Lookup(u8, u8, Lookup),
+        }
+        assert!(check(Count(1, 3)).unwrap_err().contains("`Count`"));
+        assert!(check(Ended::Lookup(1, 1, Lookup(1, 1, 3))).unwrap_err().contains("`Lookup`"));
+        assert_eq!(check((Count(1, 0), Ended::Lookup(1, 1, Lookup(1, 1, 0)))), Ok(()));
+    }
+
+    #[test]
+    fn a_field_that_debug_computes_is_not_taken_for_a_skipped_one() {
+        #[derive(Serialize, Deserialize)]
+        struct Table {
+            peers: Vec<u8>,
+        }
+        impl std::fmt::Debug for Table {
+            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.debug_struct("Table").field("len", &self.peers.len()).field("peers", &self.peers).finish()
+            }
+        }
+        for peers in [vec![], vec![0], vec![1, 2]] {
+            assert_eq!(part_with_skipped_field(&Table { peers }), None);
+        }
+        let evicted = Event::PeersEvicted { count: 1, _live: 0 };
+        assert_eq!(part_with_skipped_field(&evicted).as_deref(), Some("PeersEvicted"));
+        assert_eq!(part_with_skipped_field(&Event::Bare { _live: 0 }).as_deref(), Some("Bare"));
     }
 
     #[test]

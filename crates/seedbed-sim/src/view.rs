@@ -4,7 +4,7 @@ use crate::record::RecordKind;
 use crate::world::{NodeState, Status, World};
 use crate::{Datagram, Gate, Happening, Seen, address};
 use seedbed_format::{Exit, NodeId, VirtualTime};
-use seedbed_node::{Message, ValueType, part_with_skipped_field};
+use seedbed_node::{Message, ValueType, part_with_skipped_field, part_with_unwritten_field};
 use std::any::TypeId;
 use std::net::SocketAddr;
 use std::panic::Location;
@@ -244,9 +244,10 @@ impl<'a> View<'a> {
             panic!("{node} published `{name}` as `{published}`, but the scenario reads it as `{read}`")
         };
         // Nothing tells whether a skipped field had a value, since a published one need not have `Debug`.
-        if self.0.shapes_read.borrow_mut().insert((TypeId::of::<T>(), value_type.shape))
-            && let Some(part) = part_with_skipped_field(&value)
-        {
+        let shape = (TypeId::of::<T>(), value_type.shape);
+        if self.0.whole_shapes.borrow().contains(&shape) || part_with_unwritten_field(&value).is_none() {
+            self.0.whole_shapes.borrow_mut().insert(shape);
+        } else if let Some(part) = part_with_skipped_field(&value) {
             self.0.misreader.set(Some(reader));
             let node = self.name(node);
             panic!(

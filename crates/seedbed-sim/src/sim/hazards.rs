@@ -72,19 +72,19 @@ impl<L: Launch> Sim<L> {
         M: Launch<Command = L::Command, Event = L::Event>,
     {
         self.world.upgrades.entry(node).or_default().push_back(M::program(config));
+        *self.upgrades_left.entry(node).or_default() += 1;
     }
 
     /// Restarts a node as the next version that has been offered for it. If faults have used them all, it only restarts.
     ///
     /// # Panics
-    /// If none has ever been offered.
+    /// If the scenario has asked for more upgrades of the node than it has offered.
     #[track_caller]
     pub fn upgrade(&mut self, node: NodeId) {
-        assert!(
-            self.world.upgrades.contains_key(&node),
-            "no upgrade has been offered for {}",
-            self.view().name(node)
-        );
+        let Some(left @ 1..) = self.upgrades_left.get_mut(&node) else {
+            panic!("no upgrade has been offered for {}, or none is left", self.view().name(node))
+        };
+        *left -= 1;
         self.redeploy(node, Redeployment::Upgrade);
         self.restart(node);
     }

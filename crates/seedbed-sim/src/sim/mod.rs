@@ -83,6 +83,8 @@ pub struct Sim<L: Launch> {
     actions: u64,
     /// How many choices the scenario has offered under each name.
     choice_counts: BTreeMap<String, u64>,
+    /// For each node, how many more upgrades the scenario has offered than it has asked for.
+    upgrades_left: BTreeMap<NodeId, u32>,
     /// See [`Ending::draws`](seedbed_format::Ending::draws).
     draws: Vec<u64>,
 }
@@ -123,6 +125,7 @@ impl<L: Launch> Sim<L> {
             has_reached_a_sometimes: false,
             actions: 0,
             choice_counts: BTreeMap::new(),
+            upgrades_left: BTreeMap::new(),
             draws: Vec::new(),
         };
         // An earlier attempt of this thread may have left some.

@@ -245,7 +245,8 @@ impl<L: Launch> Sim<L> {
 
     #[track_caller]
     fn refuse_if_taken_down(&mut self, node: NodeId, input: &str) {
-        if self.world.nodes[node.index()].down_by_script {
+        let state = &self.world.nodes[node.index()];
+        if state.down_by_script || state.is_declared_gone {
             let name = self.view().name(node);
             let message =
                 format!("{name} is down, so it would never get it; restart it first, or test `view().is_up`");

@@ -68,8 +68,8 @@ pub(crate) struct World {
     pub recorder: Option<Box<search::Recorder>>,
     /// The scenario's line that has read a value as another type, while the panic for that unwinds.
     pub misreader: Cell<Option<&'static Location<'static>>>,
-    /// The types as which published values have been read, each with the shape of such a value.
-    pub shapes_read: RefCell<FxHashSet<(TypeId, Option<u64>)>>,
+    /// The types as which published values have been read, each with the shape of a value that skips nothing.
+    pub whole_shapes: RefCell<FxHashSet<(TypeId, Option<u64>)>>,
     /// Set once, by whatever ends the run early.
     pub conclusion: Option<Conclusion>,
 }
@@ -92,7 +92,7 @@ impl World {
             usage: bounds::Usage::default(),
             recorder: None,
             misreader: Cell::new(None),
-            shapes_read: RefCell::default(),
+            whole_shapes: RefCell::default(),
             conclusion: None,
         };
         world.set_links(Links::default());

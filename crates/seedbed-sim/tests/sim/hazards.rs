@@ -279,3 +279,15 @@ fn after_a_swap_a_timer_waits_for_the_node_that_has_the_address() {
     });
     assert!(log.iter().any(|entry| matches!(entry.what, What::Timer(_, Some(NodeId(1))))));
 }
+
+#[test]
+fn a_script_cannot_upgrade_a_node_more_often_than_it_has_offered() {
+    fn script<const UPGRADES: u32>(sim: &mut Sim<Puppet>) -> Outcome {
+        let (ada, _) = pair(sim);
+        sim.offer_upgrade(ada, ());
+        (0..UPGRADES).for_each(|_| sim.upgrade(ada));
+        Ok(())
+    }
+    passes(script::<1>);
+    assert_eq!(fails(script::<2>).check, "scenario-completes");
+}

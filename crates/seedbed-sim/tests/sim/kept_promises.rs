@@ -244,6 +244,14 @@ fn a_command_or_a_signal_that_the_script_keeps_from_its_node_fails_the_run() {
         Ok(())
     });
     assert_eq!(failure.cause, "a command in a span was never given");
+    let failure = fails(|sim| {
+        let (node, _) = pair(sim);
+        sim.declare(sim.now(), Action::Restart { node, downtime: None, wiped: false, moved: false });
+        sim.run_for(secs(1))?;
+        sim.command(node, Command::Panic);
+        Ok(())
+    });
+    assert_eq!(failure.cause, "a command went to a node that the scenario had taken down");
 }
 
 #[test]

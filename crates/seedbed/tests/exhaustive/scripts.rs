@@ -108,8 +108,8 @@ fn script(sim: &mut Sim<Scribe>) -> Outcome {
     }
     sim.calm();
     if is_confined {
-        // The sampler knows nothing of parts, so it is left no choice of latency.
-        sim.set_links(Links { latency: millis(10)..millis(10), ..links });
+        // The sampler knows nothing of parts, so it is left no choice of latency, nor of order within a link.
+        sim.set_links(Links { latency: millis(10)..millis(10), keep_order: true, ..links });
         sim.end_searched_part();
     }
     if is_brief {

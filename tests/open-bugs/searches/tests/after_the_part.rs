@@ -22,12 +22,12 @@ fn long_timer(sim: &mut Sim<Scribe>) -> Outcome {
     forbid(sim, bob, "^!xTt")
 }
 
-/// The last of twelve timers of 1 s races a fixed one.
+/// The last of sixteen timers of 1 s races a fixed one.
 #[seedbed::scenario(params(part = "5ms"))]
 fn long_chain(sim: &mut Sim<Scribe>) -> Outcome {
     let ada = sim.start("ada", vec![('!', Send(1, 'a'))]);
-    let chain = ('a'..'m').zip('b'..).map(|(input, next)| (input, Set(1000, next)));
-    let bob = sim.start("bob", chain.chain([('!', Set(12030, 'T'))]).collect());
+    let chain = ('a'..'q').zip('b'..).map(|(input, next)| (input, Set(1000, next)));
+    let bob = sim.start("bob", chain.chain([('!', Set(16030, 'T'))]).collect());
     search(sim, &[ada, bob])?;
-    forbid(sim, bob, "^!abcdefghijklTm")
+    forbid(sim, bob, "^!abcdefghijklmnopTq")
 }

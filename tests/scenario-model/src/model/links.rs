@@ -61,9 +61,11 @@ impl Model<'_> {
             && match self.quality_for(flight).loss_percent {
                 0 => false,
                 100 => true,
-                _ => self
-                    .peek()
-                    .is_some_and(|real| !real.decided && matches!(real.what, What::Drop(_, Loss::Dropped))),
+                _ => self.peek().is_some_and(|real| {
+                    real.id == self.network.flights[flight].id
+                        && !real.decided
+                        && matches!(real.what, What::Drop(_, Loss::Dropped))
+                }),
             };
         if is_lost {
             self.log_treatment(flight, |datagram| What::Drop(datagram, Loss::Dropped), false)?;

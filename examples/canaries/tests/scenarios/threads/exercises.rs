@@ -47,7 +47,7 @@ fn addresses(_: ProgramLink) -> String {
         let on_stack = black_box(0u8);
         // SAFETY: no preconditions.
         let ids = unsafe { (libc::pthread_self(), libc::gettid(), libc::sched_getcpu()) };
-        tracing::info!("a thread looks around");
+        tracing::info!(greeting = "hello".to_string(), "a thread looks around");
         format!(
             "{:?}",
             (

@@ -7,7 +7,8 @@ take 12 minutes for 26 minutes of processor time, and a small project's compilat
   step's `cargo build` would replace that file under them, since its features differ.
 - **The fault schedules run last, beside each other only.** They have limits in real time. Their seeds, limits and workloads are unchanged.
 - **No chain runs under `nice`.** That was the first idea for protecting the tests. But beside 64 busy threads such a process gets a twentieth of
-  a core, and the side chains have time limits too. They compile on a quarter of the cores instead.
+  a core, and the side chains have time limits too. At first each compiled on a quarter of the cores instead. But four of them share one
+  folder, and so one lock, and became the longest path. Only the quick chains are limited now.
 - **Two command tests took 5 to 10 minutes each,** because every attempt that panicked read the debug information again. That was a bug of
   the product, and is fixed with [TG2](bugs/TG2-panics-still-share-ids.md).
 

@@ -22,10 +22,14 @@ pub(super) fn prepare() {
 /// Runs `code` until it returns or touches invalid memory, and says whether it returned.
 ///
 /// # Safety
-/// It must be sound to abandon `code` at any access, without dropping anything. Probes must not nest.
+/// It must be sound to abandon `code` at any access, without dropping anything.
 #[inline]
 pub(crate) unsafe fn probe(mut code: impl FnMut()) -> bool {
-    IS_PROBING.set(true);
+    if IS_PROBING.replace(true) {
+        // The stack is in use, and the outer probe takes any fault.
+        code();
+        return true;
+    }
     // SAFETY: the caller's promise, and only probes use the stack.
     unsafe { CALLER.call_on(STACK_TOP.get(), &mut code) };
     IS_PROBING.replace(false)

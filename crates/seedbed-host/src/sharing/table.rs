@@ -45,7 +45,7 @@ impl<V: Copy> Table<V> {
             let generations = &mut *self.0.borrow_mut();
             generations.key.clear();
             // The compiler may pass garbage for an argument that a function never reads. That call is not shared.
-            // SAFETY: writing a key only appends bytes, and makes no system call.
+            // SAFETY: writing a key only appends bytes.
             unsafe { probe(|| key.write(&mut generations.key)) }.then(|| code(generations))
         };
         (is_sealed() && IS_ON.get()).then(|| Heap::SIMULATOR.during(run)).flatten()

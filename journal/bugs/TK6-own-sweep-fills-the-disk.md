@@ -13,5 +13,6 @@ fails, that room comes free. The reopened store cannot take it back, and so does
 
 The disk can still fail once on the way, which costs a restart of the store. Subtracting the memtables from the free space would often avoid that, but says nothing of compactions, and would
 stop small verdicts on a disk that is only low. The cost is that room. A coordinator that starts on a low disk also makes verdicts wait that much sooner.
+And `du` does not show the room, which broke the set-up of one tester's case: it shrinks a disk to the size of its files. With the size from `df`, that case is right.
 
 **Test.** `a_sweep_that_has_filled_its_disk_can_be_deleted`. It was not seen to fail; the tester's script was, and is right now.

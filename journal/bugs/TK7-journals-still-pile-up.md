@@ -11,3 +11,4 @@ Status: fixed
 **Fix.** Whenever the state has more than three journals, each idle tree gets a write and a flush, whatever emptied it. That costs a few tiny tables.
 
 **Test.** `a_tree_that_fjall_has_emptied_by_itself_shows_a_later_write_once_journals_pile_up`. It needs the new function, so it was not seen to fail.
+The tester's steps gave 14 journals before the fix and one after, in one run each; they strike only about two times in three.

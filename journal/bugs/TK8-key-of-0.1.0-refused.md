@@ -11,4 +11,4 @@ Status: fixed
 **Fix.** For a version 1 build, `sweep --key` submits the plan as 0.1.0 made it. Letting the ledger take the two spellings for one would be wrong for a later build, which may read the value as text.
 It costs one more start of the build for each sweep with a key.
 
-**Test.** `a_plan_can_be_made_as_version_1_stored_it`. It needs the new function, so it was not seen to fail.
+**Test.** `a_plan_can_be_made_as_version_1_stored_it`. It needs the new function, so it was not seen to fail. O8's case was wrong before the fix, and is right now.

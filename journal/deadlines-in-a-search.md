@@ -54,4 +54,4 @@ are now complete, and none of those lacks an outcome. Of the other 148, 65 reach
 The first such run had nine complete searches that lacked an outcome. In each of the six that were read, a node sent two datagrams at once after the part, on a link that may reorder. A search keeps those in order, and the sampler
 let their ids decide. The test now has links keep order after the part, the manual says that a search does, and all nine agree.
 
-With no horizon, as before S1's fix, 8 of the first 200 scripts lack an outcome. With one anchor for each deadline, which undoes part of S2's fix, none of those 200 does.
+With no horizon, as before S1's fix, 8 of the first 200 scripts lack an outcome. With one anchor for each deadline, which undoes part of S2's fix, 1 of the first 1,000 does, and none of the 40 that CI runs.

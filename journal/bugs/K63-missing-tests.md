@@ -16,7 +16,7 @@ They were never written.
 ## Fix
 
 In part. The model now has kills, exits by a signal, swapped addresses, a scripted MTU, NAT and skew, and responses that are values or exits. Of 300 seeds it disagrees on 36 with S3's fix undone, on 5 with N4's, and on 9 with N14's.
-It found [SL1](SL1-declared-step-taken-twice.md), and on seed 6931 a mistake of its own: it took another datagram's loss for that of a lossy link. Of the first 35,000 seeds, that was the only disagreement. The 100,000 that were planned did not fit on a crowded machine.
+It found [SL1](SL1-declared-step-taken-twice.md), and on seed 6931 a mistake of its own: it took another datagram's loss for that of a lossy link. Of the first 35,000 seeds, that was the only disagreement, and it agrees now. The 100,000 that were planned did not fit on a crowded machine.
 
 The two generated searches that became complete unexplained have been examined: see [the deadlines of a search](../deadlines-in-a-search.md).
 

@@ -11,8 +11,8 @@ Status: open
 **Fix.** An unmet `sometimes` has an id to list, and no other excuse. A team whose every run has a known failure may have to list some.
 
 The attribute also registers the names in functions and methods that only this scenario uses. At first it read only private functions of its own file. It now counts
-uses by name over the scenario's folder, such as `tests`, so public helpers and those of `common/mod.rs` count too. That also mends a false alarm: a private function that a
-child module's scenario used as well was taken for this one's own. The folder is parsed once for each crate, and only if it has a `sometimes`.
+uses by name over the scenario's crate ([TL2](TL2-unrelated-file-drops-a-sometimes.md)), so public helpers and those of `common/mod.rs` count too. That also mends a false alarm: a private function that a
+child module's scenario used as well was taken for this one's own. The crate is parsed once for all its scenarios.
 
 **Still open:** a `sometimes` that no run reaches, in a function that several scenarios use, or that a library exports. No fix is possible from the source. Take
 `if has_restarted { sim.sometimes(…) }` in a shared function. A scenario without restarts rightly never reaches it, and one whose restarts a mistake has turned off

@@ -1,24 +1,29 @@
 //! Finds the functions that serve one scenario alone, so that their `sometimes` checks count as its own.
 //!
 //! A function that others call too may have a branch that is meant only for them, so it is left out. Uses are counted by
-//! name, over every file in the scenario's top folder of its package, such as `tests`.
+//! name, over the scenario's crate and the other test targets that share a file with it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 use std::{env, fs};
 
-use proc_macro2::{TokenStream, TokenTree};
-use quote::ToTokens;
-use syn::{Attribute, ImplItem, Item, ItemFn, Signature, Visibility};
+use proc_macro2::{Delimiter, Group, TokenStream, TokenTree};
+use quote::{ToTokens, quote};
+use syn::{Attribute, Block, ImplItem, Item, ItemFn, Signature, Visibility};
 
+use crate::modules::{self, Source, conditions};
 use crate::sometimes::is;
 
-/// How often each name occurs. One that follows a dot is counted with that dot.
+/// How often each name occurs. One that follows a dot is counted with that dot, and one that is surely a function's is
+/// counted once more with `()`.
 type Mentions = BTreeMap<String, usize>;
 
 struct File {
     path: PathBuf,
+    module: Vec<String>,
+    /// If it is of another crate, that crate's files.
+    other_crate: Option<Vec<PathBuf>>,
     mentions: Mentions,
     functions: Vec<Function>,
 }
@@ -31,64 +36,83 @@ struct Function {
     has_unseen_users: bool,
     /// Those in its code, its own name included.
     mentions: Mentions,
-    /// Tokens do not outlive one expansion.
+    /// Its body, after the `cfg`s under which it is compiled. Tokens do not outlive one expansion.
     code: String,
 }
 
-/// The code of the functions that only this scenario uses, directly or through others of them.
-pub(crate) fn of(scenario: &ItemFn) -> TokenStream {
+/// The scenario's body. Each call of a function that only it uses, directly or through others of them, has that
+/// function's code beside it, and so under the same `cfg`s.
+pub(crate) fn inlined(scenario: &ItemFn) -> TokenStream {
     // A crate has many scenarios, and one process expands them all.
-    static FOLDERS: Mutex<BTreeMap<PathBuf, Vec<File>>> = Mutex::new(BTreeMap::new());
+    static CRATES: Mutex<BTreeMap<PathBuf, Vec<File>>> = Mutex::new(BTreeMap::new());
+    let body = scenario.block.to_token_stream();
     let Some(path) = scenario.sig.ident.span().unwrap().local_file().and_then(|it| it.canonicalize().ok())
     else {
-        return TokenStream::new();
+        return body;
     };
-    let package = env::var_os("CARGO_MANIFEST_DIR").and_then(|it| fs::canonicalize(it).ok());
-    let top = path
-        .ancestors()
-        .find(|folder| folder.parent() == package.as_deref())
-        .filter(|top| top.parent().is_some());
-    let mut folders = FOLDERS.lock().expect("nothing panics while it is held");
-    let files = folders.entry(top.unwrap_or(&path).into()).or_insert_with_key(|top| read(top));
-    let home = files.iter().position(|file| file.path == path);
-    let helpers = home.into_iter().flat_map(|home| own_helpers(files, home, scenario));
-    helpers.flat_map(|helper| helper.code.parse::<TokenStream>()).collect()
+    // This process is the compiler's.
+    let root = env::args_os().map(PathBuf::from).find(|it| it.extension().is_some_and(|it| it == "rs"));
+    let root = root.and_then(|it| it.canonicalize().ok()).unwrap_or(path.clone());
+    let mut crates = CRATES.lock().expect("nothing panics while it is held");
+    let files = crates.entry(root).or_insert_with_key(|root| read(root));
+    let Some(home) = files.iter().position(|file| file.path == path) else { return body };
+    let mut helpers = own_helpers(files, home, scenario);
+    inline(body, &mut helpers)
 }
 
-fn read(top: &Path) -> Vec<File> {
-    let mut sources = Vec::from_iter(
-        rust_files(top).into_iter().filter_map(|path| Some((fs::read_to_string(&path).ok()?, path))),
-    );
-    if !sources.iter().any(|(text, _)| text.contains(".sometimes")) {
-        sources.clear();
+fn inline(code: TokenStream, helpers: &mut Vec<&Function>) -> TokenStream {
+    let mut tokens = Vec::new();
+    for token in code {
+        if let TokenTree::Group(group) = &token {
+            tokens.push(Group::new(group.delimiter(), inline(group.stream(), helpers)).into());
+            continue;
+        }
+        let called = helpers.iter().position(|helper| is(&token, &helper.name) && helper.name != "sometimes");
+        tokens.push(token);
+        if let Some(place) = called {
+            let helper = helpers.remove(place);
+            let code = inline(helper.code.parse().unwrap_or_default(), helpers);
+            tokens.push(Group::new(Delimiter::Parenthesis, code).into());
+            helpers.insert(place, helper);
+        }
     }
-    let parsed = sources.into_iter().filter_map(|(text, path)| Some((path, syn::parse_file(&text).ok()?)));
-    parsed.map(|(path, file)| File::new(path, &file, top.ends_with("src"))).collect()
+    TokenStream::from_iter(tokens)
 }
 
-/// The Rust files at or under a path, in order, without those of other packages.
-fn rust_files(path: &Path) -> Vec<PathBuf> {
-    if path.extension().is_some_and(|it| it == "rs") {
-        return vec![path.into()];
+fn read(root: &Path) -> Vec<File> {
+    let own = modules::of_crate(root);
+    let paths = |sources: &[Source]| Vec::from_iter(sources.iter().map(|it| it.path.clone()));
+    if !own.iter().any(|it| fs::read_to_string(&it.path).is_ok_and(|text| text.contains(".sometimes"))) {
+        return Vec::new();
     }
-    let entries = fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
-    let ours = BTreeSet::from_iter(entries.filter(|it| !it.join("Cargo.toml").exists()));
-    ours.iter().flat_map(|path| rust_files(path)).collect()
+    let (own_paths, is_library) = (paths(&own), root.ends_with("lib.rs"));
+    let mut files = Vec::from_iter(own.into_iter().map(|source| File::new(source, None, is_library)));
+    // A root such as `tests/a.rs` shares its folder, and so perhaps its modules, with other targets.
+    let folder = root.parent().filter(|_| own_paths.len() > 1 && !is_library && !root.ends_with("main.rs"));
+    for entry in folder.into_iter().flat_map(fs::read_dir).flatten().flatten() {
+        let is_folder = entry.path().is_dir();
+        let other = modules::of_crate(&if is_folder { entry.path().join("main.rs") } else { entry.path() });
+        let other_paths = paths(&other);
+        let apart = other.into_iter().filter(|source| !own_paths.contains(&source.path));
+        files.extend(apart.map(|source| File::new(source, Some(other_paths.clone()), false)));
+    }
+    files
 }
 
 fn own_helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<&'a Function> {
     let body = mentions(scenario.block.to_token_stream());
-    let functions = files.iter().flat_map(|file| file.functions.iter().map(move |function| (file, function)));
+    let own = files.iter().filter(|file| file.other_crate.is_none());
+    let functions = own.flat_map(|file| file.functions.iter().map(move |function| (file, function)));
     let mut candidates = Vec::from_iter(functions.filter(|(_, function)| !function.has_unseen_users));
     let (mut reached, mut helpers) = (vec![(&files[home], &body)], Vec::new());
     while let Some(place) = candidates.iter().position(|&(home, function)| {
         let count = |(file, mentions): (&File, _)| {
-            if file.can_mean(home, function) { function.count(mentions) } else { 0 }
+            if file.can_mean(home, function) { function.count(mentions, file.path == home.path) } else { 0 }
         };
         let uses: usize = reached.iter().copied().map(count).sum();
         let everywhere = || files.iter().map(|file| count((file, &file.mentions))).sum::<usize>();
         uses > 0
-            && uses + function.count(&function.mentions) == everywhere()
+            && uses + function.count(&function.mentions, true) == everywhere()
             && is_unambiguous(files, home, function, &reached)
     }) {
         let (file, helper) = candidates.remove(place);
@@ -101,8 +125,8 @@ fn own_helpers<'a>(files: &'a [File], home: usize, scenario: &ItemFn) -> Vec<&'a
 /// Whether no use from another file can mean another function of that name.
 fn is_unambiguous(files: &[File], home: &File, function: &Function, uses: &[(&File, &Mentions)]) -> bool {
     let mut users =
-        uses.iter().filter(|(file, mentions)| file.path != home.path && function.count(mentions) > 0);
-    let rivals = || files.iter().filter(|file| file.path != home.path);
+        uses.iter().filter(|(file, mentions)| file.path != home.path && function.count(mentions, false) > 0);
+    let rivals = || files.iter().filter(|file| file.path != home.path && file.other_crate.is_none());
     users.all(|(user, _)| {
         rivals()
             .all(|file| file.functions.iter().all(|it| it.name != function.name || !user.can_mean(file, it)))
@@ -110,47 +134,71 @@ fn is_unambiguous(files: &[File], home: &File, function: &Function, uses: &[(&Fi
 }
 
 impl Function {
-    fn count(&self, mentions: &Mentions) -> usize {
-        let after_dot = self.is_method.then(|| mentions.get(&format!(".{}", self.name))).flatten();
-        mentions.get(&self.name).into_iter().chain(after_dot).sum()
+    /// Its uses. In another file than its own, a field or a variable of that name is none.
+    fn count(&self, mentions: &Mentions, is_at_home: bool) -> usize {
+        let name = format!("{}{}", self.name, if is_at_home { "" } else { "()" });
+        let after_dot = self.is_method.then(|| mentions.get(&format!(".{name}"))).flatten();
+        mentions.get(&name).into_iter().chain(after_dot).sum()
     }
 }
 
 impl File {
-    fn new(path: PathBuf, file: &syn::File, exports: bool) -> Self {
-        let mut new = Self { path, mentions: mentions(file.to_token_stream()), functions: Vec::new() };
-        new.add_functions(&file.items, exports);
+    fn new(
+        Source { path, module, conditions, code }: Source,
+        other_crate: Option<Vec<PathBuf>>,
+        exports: bool,
+    ) -> Self {
+        let mut new = Self {
+            path,
+            module,
+            other_crate,
+            mentions: mentions(code.to_token_stream()),
+            functions: Vec::new(),
+        };
+        new.add_functions(&code.items, &conditions, exports);
         new
     }
 
-    fn add_functions(&mut self, items: &[Item], exports: bool) {
-        let function =
-            |attributes: &[Attribute], visibility: &Visibility, signature: &Signature, code: TokenStream| {
-                let mut names = attributes.iter().filter_map(|attribute| attribute.path().segments.last());
-                Function {
-                    name: signature.ident.to_string(),
-                    is_method: signature.receiver().is_some(),
-                    is_private: matches!(visibility, Visibility::Inherited),
-                    has_unseen_users: names.any(|name| name.ident == "test" || name.ident == "scenario")
-                        || exports && matches!(visibility, Visibility::Public(_)),
-                    code: code.to_string(),
-                    mentions: mentions(code),
-                }
-            };
+    fn add_functions(&mut self, items: &[Item], outer: &TokenStream, exports: bool) {
+        let function = |outer: &TokenStream,
+                        attributes: &[Attribute],
+                        visibility: &Visibility,
+                        signature: &Signature,
+                        body: &Block| {
+            let (mut names, own) =
+                (attributes.iter().filter_map(|it| it.path().segments.last()), conditions(attributes));
+            Function {
+                name: signature.ident.to_string(),
+                is_method: signature.receiver().is_some(),
+                is_private: matches!(visibility, Visibility::Inherited),
+                has_unseen_users: names.any(|name| name.ident == "test" || name.ident == "scenario")
+                    || exports && matches!(visibility, Visibility::Public(_)),
+                code: quote!(#outer #own #body).to_string(),
+                mentions: mentions(quote!(#signature #body)),
+            }
+        };
+        let within = |attributes| TokenStream::from_iter([outer.clone(), conditions(attributes)]);
         for item in items {
             match item {
-                Item::Fn(it) => {
-                    self.functions.push(function(&it.attrs, &it.vis, &it.sig, it.to_token_stream()))
-                }
+                Item::Fn(it) => self.functions.push(function(outer, &it.attrs, &it.vis, &it.sig, &it.block)),
                 Item::Impl(block) if block.trait_.is_none() => {
                     for item in &block.items {
                         if let ImplItem::Fn(it) = item {
-                            self.functions.push(function(&it.attrs, &it.vis, &it.sig, it.to_token_stream()));
+                            self.functions.push(function(
+                                &within(&block.attrs),
+                                &it.attrs,
+                                &it.vis,
+                                &it.sig,
+                                &it.block,
+                            ));
                         }
                     }
                 }
                 Item::Mod(module) => {
-                    module.content.iter().for_each(|(_, items)| self.add_functions(items, exports))
+                    module
+                        .content
+                        .iter()
+                        .for_each(|(_, items)| self.add_functions(items, &within(&module.attrs), exports));
                 }
                 _ => {}
             }
@@ -160,8 +208,11 @@ impl File {
     /// Whether the function's name, where it is mentioned here, can stand for that function.
     fn can_mean(&self, home: &File, function: &Function) -> bool {
         let has_own = || !function.is_method && self.functions.iter().any(|own| own.name == function.name);
-        let is_inner = || ["super", "crate"].iter().any(|&word| self.mentions.contains_key(word));
-        self.path == home.path || !has_own() && (!function.is_private || is_inner())
+        let is_visible = match &self.other_crate {
+            Some(files) => !function.is_private && files.contains(&home.path),
+            None => !function.is_private || self.module.starts_with(&home.module),
+        };
+        self.path == home.path || is_visible && !has_own()
     }
 }
 
@@ -178,13 +229,22 @@ fn mentions(code: TokenStream) -> Mentions {
                         && !TokenStream::from_iter(statement().cloned()).to_string().contains(" as "));
             match token {
                 TokenTree::Group(group) if !is_import => add(group.stream(), counts),
-                TokenTree::Ident(word) if !is_import || word == "super" || word == "crate" => {
+                TokenTree::Ident(word) if !is_import => {
                     let dot = if tokens[..index].iter().rev().take_while(|it| is(it, ".")).count() == 1 {
                         "."
                     } else {
                         ""
                     };
                     *counts.entry(format!("{dot}{word}")).or_default() += 1;
+                    let is_called = match &tokens[index + 1..] {
+                        [TokenTree::Group(next), ..] => next.delimiter() == Delimiter::Parenthesis,
+                        [one, two, three, ..] if is(one, ":") && is(two, ":") => is(three, "<"),
+                        rest => rest.first().is_some_and(|next| is(next, "as")),
+                    };
+                    let ends_path =
+                        matches!(&tokens[..index], [.., one, two] if is(one, ":") && is(two, ":"));
+                    *counts.entry(format!("{dot}{word}()")).or_default() +=
+                        usize::from(is_called || ends_path);
                 }
                 _ => {}
             }
@@ -199,14 +259,50 @@ fn mentions(code: TokenStream) -> Mentions {
 mod tests {
     use super::*;
 
-    /// The names of the helpers of a scenario in the first file.
-    fn helpers(body: &str, sources: &[&str], exports: bool) -> Vec<String> {
+    /// The files of a crate. The first is its root, and has a scenario with this body.
+    fn files(body: &str, sources: &[&str], exports: bool) -> (Vec<File>, ItemFn) {
         let scenario = format!("#[test] fn scenario() {{ {body} }}");
-        let files = Vec::from_iter(sources.iter().enumerate().map(|(index, text)| {
-            let text = format!("{text} {}", if index == 0 { &scenario } else { "" });
-            File::new(index.to_string().into(), &syn::parse_file(&text).unwrap(), exports)
-        }));
-        own_helpers(&files, 0, &syn::parse_str(&scenario).unwrap()).iter().map(|it| it.name.clone()).collect()
+        let files = sources.iter().enumerate().map(|(index, text)| {
+            let code =
+                syn::parse_file(&format!("{text} {}", if index == 0 { &scenario } else { "" })).unwrap();
+            let module = Vec::from_iter((index > 0).then(|| index.to_string()));
+            File::new(
+                Source { path: index.to_string().into(), module, conditions: quote!(), code },
+                None,
+                exports,
+            )
+        });
+        (files.collect(), syn::parse_str(&scenario).unwrap())
+    }
+
+    fn helpers(body: &str, sources: &[&str], exports: bool) -> Vec<String> {
+        let (files, scenario) = files(body, sources, exports);
+        own_helpers(&files, 0, &scenario).iter().map(|it| it.name.clone()).collect()
+    }
+
+    #[test]
+    fn a_field_or_a_variable_of_another_file_is_no_use() {
+        let other =
+            "use super::*; pub(crate) struct Settings { retries: u8 } fn f(retries: u8) { g(retries) }";
+        assert_eq!(helpers("retries();", &["fn retries() {}", other], false), ["retries"]);
+    }
+
+    #[test]
+    fn a_helpers_name_is_demanded_only_where_it_and_its_call_are_compiled() {
+        let common = r#"#[cfg(a)] pub mod metrics { #[cfg(b)] impl It { pub fn judge<A, B>() { sim.sometimes("name", true) } } }"#;
+        let (files, scenario) = files("#[cfg(c)] It::judge();", &["", common], false);
+        let code = inline(scenario.block.to_token_stream(), &mut own_helpers(&files, 0, &scenario));
+        let found = crate::sometimes::names(code);
+        assert_eq!(
+            quote!(#(#found),*).to_string(),
+            quote!(
+                #[cfg(c)]
+                #[cfg(a)]
+                #[cfg(b)]
+                "name"
+            )
+            .to_string()
+        );
     }
 
     #[test]
@@ -225,7 +321,7 @@ mod tests {
             "pub fn apart() { it.method() } pub fn shared() {} pub fn renamed() {} pub fn twin() {}
              impl It { pub fn method(&self) {} }",
             "use super::*; use common::renamed as other; fn child() { inherited(); shared(); other() }",
-            "fn setup() {} fn another_target() { setup(); it.apart() } pub fn twin() {}",
+            "fn setup() {} fn another() { setup(); it.apart() } pub fn twin() {}",
         ];
         let body = "apart(); shared(); inherited(); setup(); renamed(); twin();";
         assert_eq!(helpers(body, &sources, false), ["setup", "apart", "method"]);

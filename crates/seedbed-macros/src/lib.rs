@@ -4,6 +4,7 @@
 #![forbid(unsafe_code)]
 
 mod helpers;
+mod modules;
 mod options;
 mod sometimes;
 mod strategy;
@@ -138,8 +139,7 @@ fn describe(Options { name, .. }: &Options) -> Tokens {
 fn register(options: &Options, function: &ItemFn) -> Tokens {
     let Options { name, faults, parameters, inherited, sometimes: declared, .. } = options;
     let ident = &function.sig.ident;
-    let found =
-        sometimes::names(function.block.to_token_stream().into_iter().chain(helpers::of(function)).collect());
+    let found = sometimes::names(helpers::inlined(function));
     let waits = waits::unnamed(function.block.to_token_stream());
     let body = quote_spanned! {function.sig.span()=>
         |stage| stage.with_waits(&[#(#waits),*]).play_expecting(&[#(#declared,)* #(#found),*], #ident)

@@ -20,10 +20,7 @@ pub(crate) fn unnamed(code: TokenStream) -> Vec<TokenStream> {
             && !tokens.get(index + 2).is_some_and(|next| is(next, "named") || is(next, "at_most"))
         {
             let condition = without_scopes(arguments.stream());
-            let (text, mut parts) = (condition.to_string(), parts(condition));
-            if parts.is_empty() {
-                parts.push(format!("{text:?}"));
-            }
+            let (text, parts) = (condition.to_string(), parts(condition));
             let place = quote_spanned!(method.span()=> file: ::core::file!(), line: ::core::line!());
             found
                 .push(quote!(::seedbed::backend::WrittenWait { #place, text: #text, parts: &[#(#parts),*] }));

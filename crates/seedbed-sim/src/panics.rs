@@ -124,8 +124,11 @@ fn later_words(line: &str, skipped: usize, code: &dyn Code) -> Vec<String> {
     for whole in line.split(' ') {
         let word = whole.trim_end_matches([',', ':', ';', '.']);
         if start > skipped && !word.is_empty() {
-            let is_prose =
-                depth == 0 && !is_quoted && word.chars().all(|c| c.is_lowercase() || "_-'".contains(c));
+            // A variant's name or a symbol may well be in some other text, so it counts only after words of this one.
+            let is_letter = |c: char| {
+                if stretch.is_some() { !c.is_numeric() } else { c.is_lowercase() || "_-'`".contains(c) }
+            };
+            let is_prose = depth == 0 && !is_quoted && word.chars().all(is_letter);
             let began = stretch.unwrap_or(start - 1);
             let is_value =
                 !is_prose || is_common_value(word) || !code.has_words(&line[began..start + word.len()]);
@@ -141,9 +144,9 @@ fn later_words(line: &str, skipped: usize, code: &dyn Code) -> Vec<String> {
     words
 }
 
-/// Whether a word in lower case is a truth value, or may be a short id in hexadecimal.
+/// Whether a word is a truth value, or may be a short id in hexadecimal.
 fn is_common_value(word: &str) -> bool {
-    word.chars().all(|c| c.is_ascii_hexdigit()) || ["true", "false"].contains(&word)
+    word.len() < 4 && word.chars().all(|c| c.is_ascii_hexdigit()) || ["true", "false"].contains(&word)
 }
 
 /// What tells a panic from others that open with the same words.

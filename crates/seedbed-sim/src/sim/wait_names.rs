@@ -12,7 +12,7 @@ pub struct WrittenWait {
     pub line: u32,
     /// The source of its condition, without the choice of nodes.
     pub text: &'static str,
-    /// The patterns, calls and names in that.
+    /// The patterns, calls and names in that. A variable has none.
     pub parts: &'static [&'static str],
 }
 
@@ -58,7 +58,12 @@ impl WaitNames {
     pub fn name(&self, outline: &str, description: &str, location: &Location) -> WaitName {
         let own = self.written.iter().find(|wait| wait.is_at(location));
         let is_twin = |wait: &&WrittenWait| own.is_some_and(|own| wait.line != own.line && wait.is_like(own));
-        let twins = Vec::from_iter(self.written.iter().filter(is_twin));
+        // A variable may hold any condition, so its wait counts unless the run has shown it to be another.
+        let unlike =
+            self.reached.iter().filter(|(other, _)| *other != outline).flat_map(|(_, places)| places);
+        let is_unlike =
+            |wait: &WrittenWait| wait.parts.is_empty() && unlike.clone().any(|(place, _)| wait.is_at(place));
+        let twins = Vec::from_iter(self.written.iter().filter(is_twin).filter(|wait| !is_unlike(wait)));
         let written = twins.iter().filter(|twin| twin.line < location.line);
         let reached = self.reached[outline].iter().take_while(|(place, _)| place != location);
         let is_described_uniquely = reached.clone().all(|(_, other)| other != description)

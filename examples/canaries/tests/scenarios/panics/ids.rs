@@ -12,7 +12,7 @@ use seedbed_format::Run;
 
 use crate::fixture::{attempt, run, runner};
 
-const BUGS: u8 = 16;
+const BUGS: u8 = 22;
 
 #[derive(Default)]
 struct Buggy {
@@ -101,6 +101,12 @@ impl Node for Buggy {
             13 => _ = none.expect("invariant 2"),
             14 => panic!("broken: Table"),
             15 => panic!("broken: Leaders"),
+            16 => panic!("peer {value:?} sent PING twice"),
+            17 => panic!("peer {value:?} sent NODES twice"),
+            18 => panic!("node {bug} committed < applied"),
+            19 => panic!("node {bug} committed > applied"),
+            20 => panic!("entry {bug} dead"),
+            21 => panic!("entry {bug} added"),
             _ => cx.emit(&bug),
         }
     }
@@ -158,8 +164,15 @@ fn like_waits(sim: &mut Sim<Buggy>) -> Outcome {
     if reaches(sim, 5, ada, &[102; 3]) {
         sim.wait(event!(102).times(3)).within(secs(1))?;
     }
-    assert_ne!(missed, 6);
-    assert_ne!(missed, 7);
+    let (leader, follower) = (event!(103).on(ada), event!(103).on(bob));
+    if reaches(sim, 6, ada, &[103]) {
+        sim.wait(leader).within(secs(1))?;
+    }
+    if reaches(sim, 7, bob, &[103]) {
+        sim.wait(follower).within(secs(1))?;
+    }
+    assert_ne!(missed, 8);
+    assert_ne!(missed, 9);
     Ok(())
 }
 
@@ -175,10 +188,11 @@ fn each_wait_of_a_scenario_has_one_name_whichever_others_a_run_reaches() {
             ending.former.is_none_or(|former| former.is_accepted),
         )
     };
-    let (names, keeps_former_id): (Vec<_>, Vec<_>) = (0..8).map(|wait| miss(wait, 0)).unzip();
+    let (names, keeps_former_id): (Vec<_>, Vec<_>) = (0..10).map(|wait| miss(wait, 0)).unzip();
     assert_eq!(BTreeSet::from_iter(&names).len(), names.len(), "{names:#?}");
-    assert_eq!(keeps_former_id, [true, true, false, true, true, true, false, false]);
+    assert_eq!(keeps_former_id, [true, true, false, true, true, true, true, false, false, false]);
     for wait in 0..6 {
         assert_eq!(miss(wait, 1), (names[usize::from(wait)].clone(), keeps_former_id[usize::from(wait)]));
     }
+    assert_eq!([6, 7].map(|wait| miss(wait, 1).0), names[6..8]);
 }

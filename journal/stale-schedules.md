@@ -71,3 +71,17 @@ A fixed schedule took 2 s in the median and at most 10 s, on a machine with more
 Calling every schedule of other rules stale would have made all 30 of the last row red, although all 30 still fail with their defects. Demanding that
 the logs agree past the last decision left 13 stale, since a fix often acts before that. Demanding it only up to the fix's first effect, and
 from there only that the common events keep their times and order, left 3. That step also began to count a timer as a node's own doing, and the two were not measured apart.
+
+### Again, with the later tries
+
+This is one shrunk schedule of each of the same 15 defects, after the fixes of [TF3](bugs/TF3-decision-far-from-failure.md), [TI3](bugs/TI3-adapt-passes-what-the-seed-decides.md),
+[TI4](bugs/TI4-adapt-passes-a-race-that-moved.md) and their kin. The harmless edit has both of the above: one more write at boot, and one more draw before each jitter.
+
+| Change | With the defect: fail | With the fix: pass | With the fix: stale | With the fix: fail | Processor seconds for a fix |
+| --- | --- | --- | --- | --- | --- |
+| None | Not run | 14 | 1 | 0 | 1.4 to 8.4 |
+| The harmless edit | 15 | 14 | 1 | 0 | 1.4 to 8.6 |
+| The upgrade: 15 other schedules, found by 0.2.0 | 15 | 13 | 2 | 0 | 21 to 43 for a pass |
+
+The stale one is again `request-stranded`. Of 0.2.0's, `challenge-overwritten` no longer had its events in their order, and three decisions of `reply-at-deadline` found no event. No new kind of staleness came up.
+A schedule of 0.2.0 costs so much because it has no measurements, and gets up to 2,000 tries of each of three kinds. The machine had over three times as many busy processes as cores.

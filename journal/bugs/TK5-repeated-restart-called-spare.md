@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** It takes only the steps that the schedule lists, as every candidate of 0.2.0 did.
 
 **Test.** `groups::a_declared_fault_is_not_spare_because_the_next_one_would_do_as_well` in `seedbed`'s `shrinking`. It was not run without the fix; the tester's case was.
+
+With the fix, that case's id is matched again. It still exits 106, because its build is of 0.2.0, which cannot say that a run was judged to its end.

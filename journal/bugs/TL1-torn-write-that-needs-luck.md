@@ -12,3 +12,5 @@ Status: fixed
 commit. So the true fix of such a bug is stale again, as is that of a schedule without measurements. Varying both at once would confirm it, at the product of the two odds. That was not built.
 
 **Test.** `trials::a_fix_that_changes_a_crashs_writes_is_confirmed_and_an_edit_that_only_moves_them_is_not`, with a measurement that the test writes. It was not run without the fix.
+
+The tester's case was rerun with the fixed command, and `--adapt` was right. Its kept regression was compiled from source without the fix, and was still green, so that half has not been confirmed on the case.

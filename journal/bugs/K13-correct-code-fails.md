@@ -29,5 +29,6 @@ read.
 
 **Test.** `processes::every_boot_parses_its_options_afresh`, `busy_loops::*` and
 `sharing::neither_a_lazy_table_nor_garbage_for_an_unread_argument_makes_sharing_show` in the canaries. The last two were seen to fail
-without the fix. `sharing::a_function_runs_once_for_each_input…` now expects four calls in place of three, because its function prints.
+without the fix. `sharing::a_function_runs_once_for_each_input…` first had its three calls changed to four, because its function prints. A reviewer pointed out that it then no longer showed what
+its name says, so its nodes now print first, and it expects three again.
 The order that is still `diverged` is in `tests/open-bugs`.

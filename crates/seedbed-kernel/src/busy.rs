@@ -27,6 +27,8 @@ const POLLS_OF_A_RUNTIME: u32 = 15;
 /// Such a node is given time more slowly, so that even a short scenario finds it spinning: within 175 ms.
 const POLL_TIME: Duration = Duration::from_nanos(175);
 const POLLS_MAX: u32 = 1_000_000;
+/// A thread in `spin_loop` pauses for this part of the time for which its node has been busy.
+const SPIN_PAUSE_DIVISOR: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Busy {
@@ -74,7 +76,7 @@ impl Kernel {
         }
     }
 
-    /// Has a thread wait that spins until another has done something. It counts as a runtime that polls for a whole pause.
+    /// Has a thread wait that spins until another has done something. Each round costs a trap, so the pauses grow with the wait.
     /// Returns false, and does nothing, if the node has never had another thread.
     ///
     /// # Errors
@@ -87,8 +89,10 @@ impl Kernel {
             return Ok(self.give_way());
         }
         self.busy.calls = (self.busy.calls.max(FREE_CALLS) + 1).next_multiple_of(CALLS_PER_PAUSE);
-        self.busy.polls += CALLS_PER_PAUSE;
-        match self.take_time(true) {
+        let pause =
+            (self.busy.lasted / SPIN_PAUSE_DIVISOR).clamp(POLL_TIME * CALLS_PER_PAUSE, PAUSE_WHILE_SPINNING);
+        self.busy.polls += (pause.as_nanos() / POLL_TIME.as_nanos()) as u32;
+        match self.take_time(true, pause) {
             Err(Stop::Refused(refusal)) => Err(refusal),
             _ => Ok(true),
         }
@@ -106,11 +110,11 @@ impl Kernel {
             return Ok(());
         }
         self.busy.calls += 1;
-        if self.busy.calls <= FREE_CALLS { Ok(()) } else { self.take_time(can_wait) }
+        if self.busy.calls <= FREE_CALLS { Ok(()) } else { self.take_time(can_wait, Duration::ZERO) }
     }
 
     #[cold]
-    fn take_time(&mut self, can_wait: bool) -> Outcome<()> {
+    fn take_time(&mut self, can_wait: bool, pause_min: Duration) -> Outcome<()> {
         let (thread, role) = (self.running_thread(), self.setup.role);
         let busy = &mut self.busy;
         busy.paused.retain(|&paused| paused != thread);
@@ -133,6 +137,7 @@ impl Kernel {
             polls @ POLLS_OF_A_RUNTIME.. => POLL_TIME * polls.min(CALLS_PER_PAUSE),
             _ => PAUSE_MAX.min(PAUSE_MIN * ((busy.calls - FREE_CALLS) / CALLS_PER_PAUSE)),
         };
+        let pause = pause.max(pause_min);
         busy.spent += pause;
         let start = busy.until.max(self.now);
         busy.until = start.max(self.now + pause);

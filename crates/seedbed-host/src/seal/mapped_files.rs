@@ -4,10 +4,11 @@
 //! since `mremap` can give such memory a second address. Neither counts against the memory limit: stores map far more than
 //! they touch, and what they touch is counted as part of the disk.
 
+use std::ops::Range;
+
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, PROT_READ, PROT_WRITE};
 use seedbed_kernel::{Errno, MemoryChange, Sysno};
 
-use super::heap::Heap;
 use super::layout::PAGE;
 use super::mappings::Mappings;
 use super::private::{Allocations, with_running};
@@ -79,12 +80,15 @@ pub(super) fn let_store(address: usize) -> bool {
         else {
             return false;
         };
-        Heap::SIMULATOR.during(|| mappings.stored_pages.push(page));
-        // SAFETY: the page was writable before it was watched.
-        unsafe {
-            change_in(&mut mappings, MemoryChange::Protect(page as u64, PAGE as u64, PROT_READ | PROT_WRITE))
-        }
-        .is_ok()
+        let protect = |pages: Range<usize>, access: i32| {
+            // SAFETY: watched pages are writable for the node, and a store into one that is read-only comes here.
+            unsealed(|| unsafe {
+                syscalls::syscall3(Sysno::mprotect, pages.start, pages.len(), access as usize)
+            })
+            .is_ok()
+        };
+        mappings.note_store(page..page + PAGE).is_none_or(|oldest| protect(oldest, PROT_READ))
+            && protect(page..page + PAGE, PROT_READ | PROT_WRITE)
     };
     with_running(note) == Some(true)
 }

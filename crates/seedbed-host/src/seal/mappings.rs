@@ -5,6 +5,9 @@ use std::ops::Range;
 use super::heap::{self, Heap};
 use super::layout::without;
 
+/// Each writable stretch among watched pages takes two of the mappings that `vm.max_map_count` allows the whole run.
+const OPENED_MAX: usize = 32;
+
 /// The mappings of one boot.
 pub(super) struct Mappings {
     room: Range<usize>,
@@ -18,6 +21,8 @@ pub(super) struct Mappings {
     /// The pages of files that are read-only just so that a store into them is noticed, and those where one has been.
     watched: Vec<Range<usize>>,
     pub(super) stored_pages: Vec<usize>,
+    /// The stretches of watched pages that have been made writable, oldest first.
+    opened: Vec<Range<usize>>,
 }
 
 impl Mappings {
@@ -30,6 +35,7 @@ impl Mappings {
             files: Vec::new(),
             watched: Vec::new(),
             stored_pages: Vec::new(),
+            opened: Vec::new(),
         }
     }
 
@@ -71,7 +77,21 @@ impl Mappings {
 
     pub(super) fn set_watched(&mut self, range: Range<usize>, is_watched: bool) {
         cut(&mut self.watched, &range);
+        cut(&mut self.opened, &range);
         Heap::SIMULATOR.during(|| self.watched.extend(is_watched.then_some(range)));
+    }
+
+    /// Notes a store into a watched page. Returns a stretch that must be made read-only again, if there are too many.
+    pub(super) fn note_store(&mut self, mut page: Range<usize>) -> Option<Range<usize>> {
+        Heap::SIMULATOR.during(|| {
+            self.stored_pages.push(page.start);
+            let (start, end) = (page.start, page.end);
+            for neighbour in self.opened.extract_if(.., |other| other.end == start || other.start == end) {
+                page = page.start.min(neighbour.start)..page.end.max(neighbour.end);
+            }
+            self.opened.push(page);
+            (self.opened.len() > OPENED_MAX).then(|| self.opened.remove(0))
+        })
     }
 
     pub(super) fn insert_file(&mut self, range: Range<usize>) {
@@ -91,7 +111,9 @@ impl Mappings {
 
     pub(super) fn remove(&mut self, hole: &Range<usize>) {
         let before = self.bytes();
-        for list in [&mut self.mapped, &mut self.reserved, &mut self.files, &mut self.watched] {
+        for list in
+            [&mut self.mapped, &mut self.reserved, &mut self.files, &mut self.watched, &mut self.opened]
+        {
             cut(list, hole);
         }
         heap::refund(before - self.bytes());

@@ -2,10 +2,11 @@
 //!
 //! That is the instruction `pause`, which the server replaces with an illegal one. A loop that comes back to the same
 //! registers and stack can only be waiting, so its thread is suspended at once. Any other may be counting towards its end,
-//! and is suspended only as often as its rounds would take real time. A trap is slow, so the instruction is put back in a
+//! and is suspended only now and then. A trap is slow, so the instruction is put back in a
 //! loop that goes on to block or yield by itself, as those of locks and channels do.
 
 use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
@@ -19,6 +20,8 @@ pub(super) const PAUSE: [u8; 2] = [0xf3, 0x90];
 /// `ud2`.
 const TRAPPED_PAUSE: [u8; 2] = [0x0f, 0x0b];
 const ROUNDS_PER_SUSPENSION: u32 = 1000;
+/// An instruction with fewer rounds before a wait may be a worker's, which then happened to need a lock.
+const LOCK_ROUNDS_MIN: u32 = 32;
 /// After this many rounds, a node's only thread goes on untrapped.
 const LONE_ROUNDS_MAX: u32 = 100_000;
 /// How much of the stack is compared. It begins with the red zone, which lies below the stack pointer.
@@ -28,7 +31,8 @@ const STACK_COMPARED: usize = RED_ZONE + 384;
 /// The pauses of one thread since its last break.
 #[derive(Default)]
 struct Streak {
-    instructions: Vec<usize>,
+    /// How often each instruction was executed.
+    instructions: BTreeMap<usize, u32>,
     rounds: u32,
     progress: Progress,
     /// A digest of the thread's state in the latest round whose number was a power of two.
@@ -39,7 +43,7 @@ seal_state! {
     static TRAPPED: OnceCell<Vec<usize>> = OnceCell::new();
     static STREAK: RefCell<Option<Streak>> = RefCell::new(None);
     /// The instructions that have been seen to wait, and so are never put back for others' sake.
-    static WAITING: RefCell<Vec<usize>> = RefCell::new(Vec::new());
+    static WAITING: RefCell<BTreeSet<usize>> = RefCell::new(BTreeSet::new());
 }
 
 /// # Safety
@@ -81,9 +85,8 @@ fn note(address: usize, progress: Progress, digest: u64) -> (u32, bool) {
     if streak.rounds.is_power_of_two() {
         streak.landmark = digest;
     }
-    for (list, is_due) in [(&mut streak.instructions, true), (&mut *WAITING.borrow_mut(), is_waiting)] {
-        list.extend((is_due && !list.contains(&address)).then_some(address));
-    }
+    *streak.instructions.entry(address).or_default() += 1;
+    WAITING.borrow_mut().extend(is_waiting.then_some(address));
     (streak.rounds, is_waiting)
 }
 
@@ -91,9 +94,11 @@ fn note(address: usize, progress: Progress, digest: u64) -> (u32, bool) {
 pub(crate) fn note_giving_way() {
     let Some(progress) = points::progress() else { return };
     Heap::SIMULATOR.during(|| {
-        let streak = STREAK.take().filter(|it| it.progress == progress && it.rounds > 1);
+        let streak = STREAK.take().filter(|it| it.progress == progress);
         let instructions = streak.into_iter().flat_map(|it| it.instructions);
-        instructions.filter(|at| !WAITING.borrow().contains(at)).for_each(restore);
+        let spun =
+            instructions.filter(|(at, rounds)| *rounds >= LOCK_ROUNDS_MIN && !WAITING.borrow().contains(at));
+        spun.for_each(|(at, _)| restore(at));
     });
 }
 

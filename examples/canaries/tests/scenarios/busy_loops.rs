@@ -127,7 +127,30 @@ impl BlockingNode for Poller {
             }
         };
         let delay = || (0..30_000).for_each(|_| hint::spin_loop());
+        let count = || {
+            let mut rounds = 0u64;
+            while JOBS.load(SeqCst) < 100 {
+                rounds = hint::black_box(rounds + 1);
+                hint::spin_loop();
+            }
+        };
+        // It pauses after each job too, and the second one yields.
+        let yield_once = || {
+            for job in 0..3 {
+                while JOBS.fetch_update(SeqCst, SeqCst, |jobs| jobs.checked_sub(1)).map(|_| pause()).is_err()
+                {
+                    pause();
+                }
+                (job == 1).then(thread::yield_now);
+            }
+        };
+        #[inline(never)]
+        fn pause() {
+            hint::spin_loop();
+        }
         let (routine, threads, length): (fn(), _, _) = match way.as_str() {
+            "count" => (count, 1, 100),
+            "yield" => (yield_once, 1, 10),
             "delay" => (delay, 1, 0),
             "jobs" => (work, 1, 10),
             _ => (work, 8, 1500),
@@ -142,7 +165,7 @@ impl BlockingNode for Poller {
 
 #[seedbed::test(seeds = 1)]
 fn a_spin_takes_as_long_as_it_would_on_linux(sim: &mut Sim<Blocking<Poller>>) -> Outcome {
-    for (way, limit) in [("delay", 5), ("jobs", 15), ("crowd", 1510)] {
+    for (way, limit) in [("delay", 5), ("jobs", 15), ("yield", 15), ("count", 105), ("crowd", 1510)] {
         let node = sim.start(way, way.into());
         sim.wait(event!(()).on(node)).within(millis(limit))?;
     }

@@ -87,3 +87,31 @@ fn a_node_that_may_exit_ends_at_that_store(sim: &mut Sim<Blocking<Storer>>) -> O
     let file = sim.read_file(ada, "/store").unwrap();
     sim.check_eq("only the earlier store was made", [file[0], file[4096], file[1]], [1, 0, 0])
 }
+
+/// Stores into every second page of a large mapping, twice.
+struct Scatterer;
+
+impl BlockingNode for Scatterer {
+    type Config = ();
+    type Command = ();
+    type Event = ();
+
+    fn main((): (), link: Link<Blocking<Self>>) {
+        let file = File::options().read(true).write(true).create_new(true).open("/table").unwrap();
+        file.set_len(2 << 20).unwrap();
+        // SAFETY: nothing else uses the file.
+        let mut mapping = unsafe { MmapMut::map_mut(&file) }.unwrap();
+        for _ in 0..2 {
+            std::hint::black_box(&mut mapping).iter_mut().step_by(8192).for_each(|byte| *byte += 1);
+        }
+        assert!(std::fs::read("/table").unwrap().iter().step_by(8192).all(|&byte| byte == 2));
+        link.emit(&());
+        link.blocking_command();
+    }
+}
+
+#[seedbed::test(seeds = 1)]
+fn scattered_stores_do_not_use_up_the_machines_mappings(sim: &mut Sim<Blocking<Scatterer>>) -> Outcome {
+    sim.start_many(150, ());
+    sim.wait(event!(()).times(150)).within(secs(10)).map(drop)
+}

@@ -63,6 +63,9 @@ impl Node for Caller {
     type Event = Vec<String>;
 
     fn boot(function: &String, cx: &mut Context<Vec<String>>) -> Self {
+        // Otherwise each boot's first call would have to run, to make the buffer of its standard output.
+        println!("starting");
+        black_box(seeds());
         let call = |factor: u64| match function.as_str() {
             "weigh" => weigh(black_box("four"), black_box(factor)),
             "panic" => weigh(black_box("four"), black_box(factor - 1)),
@@ -108,8 +111,7 @@ fn a_function_runs_once_for_each_input_and_once_more_to_check_its_hook() {
         trace.run = run("callers", &[("sharing", sharing)]);
         runner.replay(&trace, Which::Original).unwrap().output.matches("weighing").count()
     };
-    // The second node is not spared its first call, which makes the buffer of its standard output.
-    assert_eq!(["true", "false"].map(calls), [4, 6]);
+    assert_eq!(["true", "false"].map(calls), [3, 6]);
 }
 
 #[test]

@@ -9,7 +9,7 @@
 
 mod calls;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use libc::{PROT_NONE, PROT_WRITE};
@@ -182,7 +182,8 @@ impl Mappings {
     /// Turns the stores that no comparison would find into writes. Zeros give a hole its space. And after a failed sync a
     /// page's bytes are visible and will never be durable, so a store counts even if it changes nothing.
     fn collect_unchanged(&self, disk: &mut Disk<'_>, memory: &mut dyn Memory) {
-        while let Some(page) = memory.take_stored_page() {
+        // The host may watch a page again, and so name it many times.
+        for page in BTreeSet::from_iter(std::iter::from_fn(|| memory.take_stored_page())) {
             let is_zero =
                 || memory.array(page, PAGE).is_ok_and(|bytes: Vec<u8>| bytes.iter().all(|&byte| byte == 0));
             for mapping in self.within(page..page + PAGE) {

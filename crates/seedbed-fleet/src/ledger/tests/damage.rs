@@ -198,9 +198,17 @@ fn a_store_that_is_overwritten_in_place_acknowledges_nothing_more() {
         store.log.compact().unwrap();
         write(&store).unwrap();
 
-        copy_over(&old.path().join(file), &log.join(file));
+        let (from, to) = (old.path().join(file), log.join(file));
+        let answers = loop {
+            copy_over(&from, &to);
+            let answers = [store.check_in_place(), write(&store)];
+            // The flush that ends a compaction may still replace `current`, and then nothing is wrong.
+            if !to.ends_with("current") || fs::read(&to).unwrap() == fs::read(&from).unwrap() {
+                break answers;
+            }
+        };
 
-        for found in [store.check_in_place(), write(&store)] {
+        for found in answers {
             assert!(matches!(found, Err(StoreError::Damaged(_))), "{file}: {found:?}");
         }
     }

@@ -52,6 +52,8 @@ pub(super) struct JobProgress {
     pub(super) dead_copies: u32,
     /// For an audit, who gave the verdict, or is expected to.
     pub(super) author: Option<WorkerLocation>,
+    /// For an audit, the sweep's [`Backlog::time_short_of_workers`] when it was queued.
+    pub(super) queued_at: Duration,
     /// For an audit that has found a mismatch, the worker that should take the next step in locating it.
     pub(super) assignee: Option<WorkerLocation>,
     /// How far the search for the first differing event has come.
@@ -89,6 +91,9 @@ pub struct Backlog {
     /// When the sweep was opened. It is cleared once the sweep gets a slot, or other runs are stopped to make
     /// room.
     pub(super) waiting_since: Option<Instant>,
+    /// For how long in all a machine has been expected back, or a worker benched. Audits time their waits by this clock,
+    /// so that running, or queueing for a sound machine, uses up none of their patience.
+    pub(super) time_short_of_workers: Duration,
     /// How long an attempt may take, unless its scenario says otherwise.
     pub(super) wall_limit: Duration,
     /// Whether the sweep's build has started on some worker, or may have on one that can no longer say.
@@ -121,6 +126,7 @@ impl Backlog {
             weight: Duration::ZERO,
             untouched_time: Duration::MAX,
             waiting_since: None,
+            time_short_of_workers: Duration::ZERO,
             wall_limit: Limits::default().cpu,
             has_started: false,
             not_started_on: HashSet::new(),
@@ -197,7 +203,12 @@ impl Backlog {
     /// Records that a job needs a result.
     pub(super) fn begin(&mut self, job: Job) -> Option<&mut JobProgress> {
         let class = self.class(job.run)?;
-        Some(self.progress.entry(job).or_insert_with(|| JobProgress { class, ..JobProgress::default() }))
+        let queued_at = self.time_short_of_workers;
+        Some(self.progress.entry(job).or_insert_with(|| JobProgress {
+            class,
+            queued_at,
+            ..JobProgress::default()
+        }))
     }
 
     /// Whether `run` lacks a verdict, has shown no sign of failing, and will need an audit that has not begun.

@@ -100,6 +100,7 @@ pub struct Dispatcher {
     held_until: Option<Instant>,
     /// Until then a machine that is missing may only be reconnecting, so no audit goes to its author's.
     expects_machines_until: Option<Instant>,
+    ticked_at: Option<Instant>,
     /// How much work should wait behind each slot.
     queue_time: Duration,
     /// How many slots the fleet had at the last tick.
@@ -379,6 +380,7 @@ impl Dispatcher {
 
     /// Revises estimates and gives every worker what it needs. Call it every [`TICK`], and after `open`.
     pub fn tick(&mut self, now: Instant) {
+        self.time_shortages(now);
         if Some(now) < self.held_until || self.backlogs.is_empty() {
             return;
         }
@@ -438,6 +440,17 @@ impl Dispatcher {
         }
     }
 
+    /// Advances each sweep's [`Backlog::time_short_of_workers`].
+    fn time_shortages(&mut self, now: Instant) {
+        let step = self.ticked_at.replace(now).map_or(Duration::ZERO, |last| now - last);
+        for backlog in self.backlogs.values_mut() {
+            let is_benched = |holder: &LeaseHolder| !holder.is_draining && !holder.serves(backlog.sweep, now);
+            if Some(now) < self.expects_machines_until || self.holders.values().any(is_benched) {
+                backlog.time_short_of_workers += step;
+            }
+        }
+    }
+
     /// Leases one job from the least served sweep that has one for this worker.
     fn lease_next(&mut self, worker: WorkerKey, now: Instant) -> bool {
         let (holders, holder) = (&self.holders, &self.holders[&worker]);
@@ -445,7 +458,9 @@ impl Dispatcher {
         let mut backlogs: Vec<&mut Backlog> = self.backlogs.values_mut().collect();
         backlogs.sort_by_key(|backlog| backlog.weight);
         let job = backlogs.into_iter().find_map(|backlog| {
-            let placement = Placement { holders, holder, sweep: backlog.sweep, expects_machines, now };
+            let Backlog { sweep, time_short_of_workers, .. } = *backlog;
+            let placement =
+                Placement { holders, holder, sweep, expects_machines, time_short_of_workers, now };
             backlog.take_next(&self.costs, |progress, cost| placement.suits(progress, cost))
         });
         job.inspect(|&job| self.lease(worker, job, now)).is_some()
@@ -453,7 +468,8 @@ impl Dispatcher {
 
     fn placement(&self, worker: WorkerKey, sweep: SweepId, now: Instant) -> Placement<'_> {
         let expects_machines = Some(now) < self.expects_machines_until;
-        Placement { holders: &self.holders, holder: &self.holders[&worker], sweep, expects_machines, now }
+        let (holders, time_short_of_workers) = (&self.holders, self.backlogs[&sweep].time_short_of_workers);
+        Placement { holders, holder: &holders[&worker], sweep, expects_machines, time_short_of_workers, now }
     }
 
     fn lease(&mut self, worker: WorkerKey, job: Job, now: Instant) {

@@ -1,13 +1,16 @@
 //! Whether one worker should take a job.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::backlog::JobProgress;
 use super::costs::Cost;
 use super::holder::{FITNESS_BEST, LeaseHolder};
 use super::location::WorkerKey;
 use crate::ledger::SweepId;
+
+/// How long in all an audit waits for machines that are missing or benched. It outlasts a worker's trials.
+const AUDIT_WAIT_MAX: Duration = Duration::from_secs(65);
 
 /// One worker among the others, and the sweep whose job it might take.
 #[derive(Clone, Copy)]
@@ -17,6 +20,8 @@ pub(super) struct Placement<'a> {
     pub(super) sweep: SweepId,
     /// Whether a machine that is missing may be about to join.
     pub(super) expects_machines: bool,
+    /// See [`super::Backlog::time_short_of_workers`].
+    pub(super) time_short_of_workers: Duration,
     pub(super) now: Instant,
 }
 
@@ -32,9 +37,11 @@ impl Placement<'_> {
         let fitness = self.holder.fitness(progress, cost);
         let is_beside_author =
             |holder: &LeaseHolder| progress.author.is_some_and(|it| it.shares_machine_with(holder.location));
+        let waits_for_another_machine =
+            is_beside_author(self.holder) && self.time_short_of_workers < progress.queued_at + AUDIT_WAIT_MAX;
         let better = |other: &LeaseHolder| {
             // An audit proves too little on its author's machine, so it waits for another that is benched.
-            let is_available = match is_beside_author(self.holder) && !is_beside_author(other) {
+            let is_available = match waits_for_another_machine && !is_beside_author(other) {
                 true => other.may_yet_serve(self.sweep, self.now),
                 false => other.serves(self.sweep, self.now),
             };
@@ -44,7 +51,7 @@ impl Placement<'_> {
         };
         let is_worth_waiting = || !progress.lost_on.iter().any(|&lost| progress.keeps_being_lost_on(lost));
         self.holder.welcomes(self.sweep, self.now)
-            && !(is_beside_author(self.holder) && self.expects_machines && is_worth_waiting())
+            && !(waits_for_another_machine && self.expects_machines && is_worth_waiting())
             && (fitness == FITNESS_BEST || !self.holders.values().any(better))
     }
 }

@@ -61,8 +61,9 @@ impl Dispatcher {
             return (queued.cost.memory <= room).then_some(queued.job);
         }
         let expects_machines = Some(now) < self.expects_machines_until;
-        let placement = Placement { holders: &self.holders, holder, sweep, expects_machines, now };
         let backlog = self.backlogs.get_mut(&sweep)?;
+        let (holders, time_short_of_workers) = (&self.holders, backlog.time_short_of_workers);
+        let placement = Placement { holders, holder, sweep, expects_machines, time_short_of_workers, now };
         backlog
             .take_next(&self.costs, |progress, cost| cost.memory <= room && placement.suits(progress, cost))
     }

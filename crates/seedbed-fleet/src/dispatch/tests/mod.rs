@@ -612,6 +612,67 @@ fn an_audit_stops_waiting_for_a_machine_that_is_lost_with_it_again_and_again() {
     assert!(audits.take(3).all(|start| start.machine == "bob"));
 }
 
+/// A fleet in which ada has just begun the one audited run.
+fn audited_storm_at_ada() -> (Model, SweepId) {
+    let mut fleet = Model::with_workers(0);
+    fleet.is_audited = |_| true;
+    fleet.add("ada", PLAIN);
+    let sweep = fleet.submit(plan(&series("storm", 1)));
+    fleet.run_for(secs(0.2));
+    (fleet, sweep)
+}
+
+/// Checks that ada began the audit after about a minute, and that the sweep is done.
+fn assert_ada_audited_after_a_minute(fleet: &Model, sweep: SweepId) {
+    assert!(!fleet.dispatcher.has_work(sweep));
+    let start = fleet.starts.iter().find(|start| start.job.is_audit() && start.machine == "ada").unwrap();
+    assert!((secs(60.0)..secs(100.0)).contains(&start.time), "{:?}", start.time);
+}
+
+#[test]
+fn an_audit_waits_about_a_minute_for_machines_that_come_and_go() {
+    for (is_renamed, memory) in [(true, PLAIN.memory), (false, 1)] {
+        let (mut fleet, sweep) = audited_storm_at_ada();
+        for life in 0..50 {
+            let name = if is_renamed { format!("bob{life}") } else { "bob".into() };
+            let bob = fleet.add(&name, Kind { memory, ..PLAIN });
+            fleet.run_for(secs(2.0));
+            fleet.lose(bob);
+            fleet.run_for(secs(1.0));
+        }
+        assert_ada_audited_after_a_minute(&fleet, sweep);
+    }
+}
+
+#[test]
+fn an_audit_waits_about_a_minute_for_a_broken_worker_that_restarts() {
+    let (mut fleet, sweep) = audited_storm_at_ada();
+    let audit = Job::audit(sweep, 0);
+    for _ in 0..5 {
+        let bob = fleet.add("bob", PLAIN);
+        for _ in 0..300 {
+            fleet.run_for(secs(0.1));
+            if fleet.dispatcher.running(bob) == [audit] {
+                fleet.refuse(bob, audit);
+            }
+        }
+        fleet.lose(bob);
+    }
+    assert_ada_audited_after_a_minute(&fleet, sweep);
+}
+
+#[test]
+fn an_audit_that_has_run_for_minutes_still_waits_for_a_machine_that_is_reconnecting() {
+    let (mut fleet, sweep) = audited_storm_at_ada();
+    let bob = fleet.add("bob", Kind { slowness: 100.0, ..PLAIN });
+    fleet.run_for(secs(150.0));
+    fleet.lose(bob);
+    fleet.run_for(secs(2.0));
+    fleet.add("bob", PLAIN);
+    fleet.finish(sweep);
+    assert!(fleet.starts.iter().filter(|start| start.job.is_audit()).all(|start| start.machine == "bob"));
+}
+
 #[test]
 fn a_build_is_not_blamed_if_it_may_have_started_on_a_worker_that_has_gone() {
     for is_new_leader in [false, true] {

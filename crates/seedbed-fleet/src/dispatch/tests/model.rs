@@ -185,6 +185,13 @@ impl Model {
         self.dispatcher.leave(worker, self.now());
     }
 
+    /// Has a worker give a job back for a fault of its own, such as a full disk.
+    pub fn refuse(&mut self, worker: WorkerKey, job: Job) {
+        self.after(LATENCY, Event::Order { worker, cancel: vec![job], lease: Vec::new() });
+        self.dispatcher.unfinished(worker, job, false, self.now());
+        self.dispatcher.requeue(job);
+    }
+
     /// Ends a worker's session, and has it join again with what it holds.
     pub fn reconnect(&mut self, key: WorkerKey) {
         self.events

@@ -210,22 +210,23 @@ impl Args {
         build: &Build,
         following: &mut Following<'_>,
     ) -> anyhow::Result<()> {
-        let (mut client, mut plan) = (Client::new(endpoint), suite.plan().clone());
+        let (mut client, plan) = (Client::new(endpoint), suite.plan());
         let executable =
             fs::read(build.path()).with_context(|| format!("cannot read {}", build.path().display()))?;
         // Another cargo command may have compiled other code since the build was checked.
         ensure!(Digest::of(&executable) == build.digest(), Error::Replaced(build.path().into()));
         // The build's own release may have submitted this suite under the same key.
-        if self.key.is_some() && self.limits.start(build)?.version() == Version::First {
-            plan = plan.as_version_1_made_it();
-        }
+        let may_be_respelled = self.key.is_some() && self.limits.start(build)?.version() == Version::First;
         if self.detach {
             client.never_give_up(|delay| say(&delay));
         }
-        client
-            .submit(id, self.spec(suite, build), plan.clone(), &executable)
-            .await
-            .with_context(|| format!("cannot submit sweep {id}"))?;
+        let spec = self.spec(suite, build);
+        let submitted = if may_be_respelled {
+            client.submit_in_either_spelling(id, spec, plan.clone(), &executable).await
+        } else {
+            client.submit(id, spec, plan.clone(), &executable).await
+        };
+        submitted.with_context(|| format!("cannot submit sweep {id}"))?;
         drop(executable);
         say(&format!("submitted sweep {id}: {} runs of build {:.12}", plan.len(), build.digest()));
         if self.detach {

@@ -13,3 +13,6 @@ is merely slow ended the loop before any flush, so no sync was left to fail. Thi
 old one let pass. The product did not change.
 
 **Test.** That test. It hangs when the store's own wait for flushes is removed.
+
+**Review.** A tester who did not write the change read it, and ran nothing. The old test was wrong, and the new one is stricter. A write that is merely slow while the flush hangs
+still ends the loop, as before.

@@ -10,3 +10,5 @@ meanwhile. A worker rightly hangs up after 8 s of silence. This comes from readi
 **Fix.** The test makes its seven expected traces before it starts the worker. It compares the same bytes. The product did not change.
 
 **Test.** That test.
+
+**Review.** A tester who did not write the change read it, and ran nothing. The old test was wrong, and the new one is as strict: it compares the same seven whole traces.

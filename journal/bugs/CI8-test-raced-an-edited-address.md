@@ -18,3 +18,9 @@ The pause did not show this, since 3 kept using its open connections. A call tha
 with both pauses. The product did not change.
 
 **Test.** That test. It fails if a stranger is trusted, and if a replaced process is not remembered.
+
+**Review.** A tester who did not write the change read it, and ran nothing. The old test was wrong, and the new one is stricter except in its first assertion. That read the phase only after
+the answer, so a coordinator that answered a stranger and stopped voting a moment later could pass.
+
+The first call must now go unanswered again, unless 3 has called the impostor by itself. The impostor's first request tells which: it is `Identify` only if the test's
+call caused it, and it is noted before any reply. The later assertions stay. The reviewer has not read this change.

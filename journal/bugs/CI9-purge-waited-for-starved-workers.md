@@ -14,3 +14,9 @@ that stalls fails as before, and so does one that has saved 4,096 verdicts witho
 The product did not change.
 
 **Test.** `.ci/faults`.
+
+**Review.** A tester who did not write the change read it, and ran nothing. The old test was wrong, and the new one is as strict about stalls and purges. But it no longer bounded time:
+one verdict each 59 s kept it waiting for 67 hours, so a collapse of throughput did not fail.
+
+The wait now also fails once 3 verdicts a second would have filled the log twice, which is about 23 minutes at 512 KiB. The machine at a load of 280 made over 6 a second.
+The limit was not seen to be reached, and the reviewer has not read this change.

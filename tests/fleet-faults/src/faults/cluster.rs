@@ -14,7 +14,7 @@ use serde::Deserialize;
 use tokio::process::Command;
 use tokio::task::block_in_place;
 use tokio::time::error::Elapsed;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::disk::Disk;
 use super::network::{Cut, Network, Party};
@@ -44,6 +44,8 @@ pub struct ClusterOptions {
 const POLL: Duration = Duration::from_millis(100);
 /// A verdict and its trace take more of the log than this.
 const VERDICT_BYTES_MIN: usize = 256;
+/// A slower cluster has collapsed. A machine with nine times more work than cores still made twice as many.
+const VERDICTS_PER_SECOND_MIN: usize = 3;
 
 /// The processes, their disks and the network between them.
 pub struct Cluster<'a> {
@@ -285,6 +287,7 @@ impl<'a> Cluster<'a> {
 
     /// Waits until the others have purged what a coordinator that is cut off needs next, so that only a snapshot helps.
     /// Only writes bring a purge, so the wait goes on while verdicts come and are still too few to have filled the log.
+    /// It fails once the slowest sound cluster would have filled it.
     pub async fn left_behind(&self, coordinator: Party) -> Result<()> {
         let is_left_behind = |statuses: &Statuses| {
             let applied = statuses[&coordinator].ledger?.applied;
@@ -294,13 +297,17 @@ impl<'a> Cluster<'a> {
                 .all(|(_, status)| status.ledger.is_some_and(|ledger| ledger.purged > applied + 50))
                 .then_some(())
         };
-        let enough = self.recorder.verdicts() + 2 * self.log_bytes / VERDICT_BYTES_MIN;
+        let needed = 2 * self.log_bytes / VERDICT_BYTES_MIN;
+        let (enough, began) = (self.recorder.verdicts() + needed, Instant::now());
+        let limit = Duration::from_secs((needed / VERDICTS_PER_SECOND_MIN) as u64);
         let is_still_filling = || {
             self.recorder.verdicts() < enough && self.recorder.quiet_for().as_secs() < self.workload.patience
         };
         loop {
             match self.until_status("the log to be purged", &self.coordinators, is_left_behind).await {
-                Err(error) if error.is::<Elapsed>() && is_still_filling() => {}
+                Err(error) if error.is::<Elapsed>() && is_still_filling() => {
+                    ensure!(began.elapsed() < limit, "verdicts came too slowly to fill the log in {limit:?}");
+                }
                 ended => return ended,
             }
         }

@@ -1,6 +1,7 @@
 //! Configuration files that were edited, swapped or restored from an old copy.
 
 use std::fs;
+use std::sync::{Arc, OnceLock};
 
 use super::cluster::{Cluster, identity, soon};
 use crate::config::Membership;
@@ -135,7 +136,7 @@ async fn an_old_address_does_not_bring_a_replaced_process_back_into_a_majority()
     old_file.coordinators[1] = socket.address().to_string();
     let replaced = tokio::spawn(async move {
         loop {
-            tokio::spawn(answer_as_a_replaced_process(socket.accept().await.connection));
+            tokio::spawn(answer_as_a_replaced_process(socket.accept().await.connection, Arc::default()));
         }
     });
     cluster.stop(3).await;
@@ -152,12 +153,17 @@ async fn an_old_address_does_not_bring_a_replaced_process_back_into_a_majority()
 }
 
 /// It had rejoined before it was paused and replaced, and nobody has told it so.
-async fn answer_as_a_replaced_process(mut connection: Connection) -> Result<(), WireError> {
+async fn answer_as_a_replaced_process(
+    mut connection: Connection,
+    first: Arc<OnceLock<PeerRequest>>,
+) -> Result<(), WireError> {
     loop {
-        let message = match connection.recv::<Stamped<PeerRequest>>().await?.message {
+        let request = connection.recv::<Stamped<PeerRequest>>().await?.message;
+        let message = match request {
             PeerRequest::Survey => PeerReply::Surveyed(DiskSurvey::default(), Default::default(), Vec::new()),
             _ => PeerReply::Identified { is_new: false },
         };
+        first.get_or_init(|| request);
         connection.send(&Stamped { boot: 1, message }).await?;
     }
 }
@@ -184,19 +190,21 @@ async fn founding_disks_of_format_1_do_not_trust_their_files_for_the_clusters_si
 }
 
 /// Moves coordinator 2's address to a process that has rejoined, while coordinator 3 runs. Returns that process's
-/// endpoint and its task.
-async fn lead_3_to_another_process(cluster: &Cluster) -> (Endpoint, tokio::task::JoinHandle<()>) {
+/// endpoint, and the first request that it gets.
+async fn lead_3_to_another_process(cluster: &Cluster) -> (Endpoint, Arc<OnceLock<PeerRequest>>) {
     let other = Endpoint::new(&cluster.membership(2)).unwrap();
     let mut socket = other.listen("127.0.0.1:0".parse().unwrap()).unwrap();
     let mut old_file = cluster.membership(3);
     old_file.coordinators[1] = socket.address().to_string();
     cluster.edit_file(3, &old_file);
-    let task = tokio::spawn(async move {
+    let first_request = Arc::new(OnceLock::new());
+    let first = first_request.clone();
+    tokio::spawn(async move {
         loop {
-            tokio::spawn(answer_as_a_replaced_process(socket.accept().await.connection));
+            tokio::spawn(answer_as_a_replaced_process(socket.accept().await.connection, first.clone()));
         }
     });
-    (other, task)
+    (other, first_request)
 }
 
 /// What coordinator 3 says to a roll call from that process.
@@ -223,11 +231,16 @@ async fn first_answer_of_3(from: &Endpoint) -> PeerReply {
 async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_never_goes_back_to_it() {
     let cluster = Cluster::new(3).await;
     cluster.save(0..10).await;
-    let (replaced, _task) = lead_3_to_another_process(&cluster).await;
+    cluster.until(3, LedgerPhase::has_rejoined).await;
+    let (replaced, first_request) = lead_3_to_another_process(&cluster).await;
 
     cluster.cut_links(&[(1, 3)]);
 
-    // It may meet that process by a call of its own first. Either way it must have stopped voting before it answers.
+    // It may meet that process by a call of its own first. If not, this call makes it ask who is there, and gets no answer.
+    let is_refused = call_3(&replaced).await.is_err();
+    let has_called_by_itself = first_request.get().is_some_and(|it| !matches!(it, PeerRequest::Identify));
+    assert!(is_refused || has_called_by_itself, "it answered a stranger while it still voted");
+    // Either way it must have stopped voting before it answers.
     assert!(matches!(first_answer_of_3(&replaced).await, PeerReply::Present(_)));
     assert!(!cluster.ledger(3).status().phase.has_rejoined(), "it answered a process that it never checked");
 
@@ -239,7 +252,7 @@ async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_neve
     cluster.edit_file(3, &cluster.membership(3));
     cluster.start(2);
     cluster.assert_saved(3, 10).await;
-    let (replaced, _task) = lead_3_to_another_process(&cluster).await;
+    let (replaced, _) = lead_3_to_another_process(&cluster).await;
     assert!(matches!(call_3(&replaced).await, Ok(PeerReply::Fenced)));
 
     // Nor does it after a restart, though its peers are out of reach. Nothing announces that it has stored this.
@@ -255,6 +268,6 @@ async fn a_running_coordinator_that_is_led_to_a_replaced_process_stalls_and_neve
     cluster.start(3);
     cluster.until(3, |phase| matches!(phase, LedgerPhase::Surveying { .. })).await;
     cluster.cut_links(&[(1, 3)]);
-    let (replaced, _task) = lead_3_to_another_process(&cluster).await;
+    let (replaced, _) = lead_3_to_another_process(&cluster).await;
     assert!(matches!(first_answer_of_3(&replaced).await, PeerReply::Fenced));
 }

@@ -5,7 +5,7 @@ use crate::log::Filter;
 use crate::schedule::{Decision, Step};
 use crate::search::{Path, SearchSummary};
 use crate::{
-    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Run, Schedule, Signature, Until, Vec1,
+    Digest, EventId, Extent, Former, Label, Measurement, NodeId, Pace, Run, Schedule, Signature, Until, Vec1,
     VirtualTime,
 };
 use serde::{Deserialize, Serialize};
@@ -217,6 +217,9 @@ pub struct Ending {
     /// A digest of what the scenario drew from its dice before each of the first waits that followed a draw.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub draws: Vec<u64>,
+    /// Present when the attempt failed or was asked for its log, except from a build of an earlier release.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pace: Option<Pace>,
     /// The revision of the simulator's rules under which the decisions were made. Version 1 builds have 0.
     #[serde(default)]
     pub rules: u32,

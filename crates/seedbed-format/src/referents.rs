@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::compact;
-use crate::{EventId, Kind, NodeId, VirtualTime};
+use crate::{EventId, Kind, NodeId, Position, VirtualTime};
 
 /// The datagrams and choices that a schedule relies on, however long before its failure they came.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +17,9 @@ pub struct Referents {
     /// How far the scenario had got at the failure.
     #[serde(default)]
     pub progress: Progress,
+    /// The same, as its build tells it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub position: Option<Position>,
     /// The [draws](crate::Ending::draws) of its dice until then.
     #[serde(default)]
     pub draws: Vec<u64>,
@@ -31,6 +34,9 @@ pub struct Progress {
     pub waits: u64,
     /// When they ended the last.
     pub last_wait: VirtualTime,
+    /// When the check last opened a window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opened_at: Option<VirtualTime>,
 }
 
 /// A datagram, as far as it can be recognised in the log of other code.

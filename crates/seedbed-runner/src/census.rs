@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use seedbed_format::log::{Datagram, Entry, What};
 use seedbed_format::schedule::{Arrival, Decision, Fate, Step, Trigger};
 use seedbed_format::{
-    Artifact, EventId, Label, NamedDatagram, NodeId, Place, Referents, Reproduction, StoredSchedule,
-    VirtualTime,
+    Artifact, Ending, EventId, Label, NamedDatagram, NodeId, Pace, Place, Referents, Reproduction,
+    StoredSchedule, VirtualTime,
 };
 
 use crate::Staleness;
@@ -147,10 +147,17 @@ impl Census {
         }
     }
 
-    pub fn into_referents(mut self, draws: Vec<u64>) -> Referents {
+    pub fn into_referents(mut self, ending: &Ending) -> Referents {
         self.settle();
         let (datagrams, choices) = (Vec::from_iter(self.datagrams), Vec::from_iter(self.choices));
-        Referents { datagrams, choices, progress: self.tracker.progress, draws }
+        let position = ending.pace.as_ref().map(Pace::position);
+        Referents {
+            datagrams,
+            choices,
+            progress: self.tracker.progress,
+            position,
+            draws: ending.draws.clone(),
+        }
     }
 
     /// How an id of the `old` log may stand for another thing in this one, its counterpart.

@@ -90,7 +90,7 @@ impl StoredEvents {
         events.dedup_by_key(|entry| entry.index);
         let mut artifact = Artifact::of_one(self.failed, self.last.into());
         artifact.keep_key_events(events);
-        artifact.referents = self.census.into_referents(ending.draws.clone());
+        artifact.referents = self.census.into_referents(ending);
         artifact
     }
 }

@@ -4,8 +4,8 @@
 use std::fs;
 use std::net::SocketAddr;
 
-use seedbed::LinkQuality;
 use seedbed::prelude::*;
+use seedbed::{Happening, Link, LinkQuality, Monitor, Review, Seen, Tokio, TokioNode};
 use seedbed_format::{Luck, Strategy, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -173,6 +173,148 @@ fn checks_in_a_row(sim: &mut Sim<Clerk>) -> Outcome {
     }
     sim.check("it is counted once", is_right(sim) != Some(false))?;
     sim.check_eq("all are here", crowd.len(), 5)
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Job {
+    Begun,
+    Done,
+    Spoilt,
+}
+
+/// Its job takes 100 ms once it is fixed. Until then it takes 3 s, and is spoilt 900 ms later.
+struct Labourer {
+    is_fixed: bool,
+}
+
+impl Node for Labourer {
+    type Config = bool;
+    type Command = ();
+    type Event = Job;
+
+    fn boot(&is_fixed: &bool, _: &mut Context<Job>) -> Self {
+        Self { is_fixed }
+    }
+
+    fn on_command(&mut self, cx: &mut Context<Job>, (): ()) {
+        cx.emit(&Job::Begun);
+        cx.set_timer(millis(if self.is_fixed { 100 } else { 3000 }), CLOSE);
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<Job>, token: u64) {
+        if token == EXPIRE {
+            return cx.emit(&Job::Spoilt);
+        }
+        cx.emit(&Job::Done);
+        cx.publish("is done", &true);
+        if !self.is_fixed {
+            cx.set_timer(millis(900), EXPIRE);
+        }
+    }
+
+    fn on_datagram(&mut self, _: &mut Context<Job>, _: SocketAddr, _: &[u8]) {}
+}
+
+/// A job must be done at 2 s.
+struct Foreman;
+
+impl Monitor<Job> for Foreman {
+    fn observe(&mut self, seen: &Seen<'_, Job>, review: &mut Review<'_>) {
+        match seen.what {
+            Happening::Event(Job::Begun) => review.set_alarm(VirtualTime::ZERO + secs(2), 0),
+            Happening::Event(Job::Done) => review.cancel_alarm(VirtualTime::ZERO + secs(2), 0),
+            _ => {}
+        }
+    }
+
+    fn on_alarm(&mut self, _: u64, review: &mut Review<'_>) {
+        review.fail("jobs-end", "a job took too long", "it was not done at 2 s", &[]);
+    }
+}
+
+#[seedbed::scenario(params(code = "", how = "", length = "4s"))]
+fn one_job(sim: &mut Sim<Labourer>) -> Outcome {
+    const UNSPOILT: &str = "nothing is spoilt";
+    let (code, how): (String, String) = (sim.param("code")?, sim.param("how")?);
+    let length = sim.duration_param("length")?;
+    let ada = sim.start("ada", code == "fixed");
+    sim.command(ada, ());
+    match how.as_str() {
+        "response" => sim.after_each("it is done", event!(Job::Begun), |_| event!(Job::Done)).within(secs(2)),
+        "monitor" => sim.monitor(Foreman),
+        "window" => sim.never(UNSPOILT, event!(Job::Spoilt)).over(..length),
+        "opener" | "opener-and-pause" => {
+            sim.never(UNSPOILT, event!(Job::Spoilt)).after(event!(Job::Done), length / 2);
+            if how == "opener" {
+                sim.wait(event!(Job::Done)).within(secs(5))?;
+            } else {
+                sim.run_for(secs(10))?;
+            }
+        }
+        "lasting" => {
+            sim.wait(published("is done", |it: &bool| *it).lasting(millis(500))).within(secs(5))?;
+            sim.never(UNSPOILT, event!(Job::Spoilt)).during(length / 4)?;
+        }
+        "in-wait" => {
+            sim.never(UNSPOILT, event!(Job::Spoilt)).over(..);
+            sim.wait(published("is done", |it: &bool| *it).lasting(secs(1))).within(secs(5))?;
+        }
+        _ => {
+            sim.never(UNSPOILT, event!(Job::Spoilt)).over(..);
+            sim.run_for(secs(2))?;
+            sim.run_for(length / 2)?;
+            let bob = sim.start("bob", true);
+            sim.command(bob, ());
+            sim.wait(event!(Job::Done).on(bob)).within(secs(60))?;
+        }
+    }
+    Ok(())
+}
+
+struct Spinner;
+
+impl TokioNode for Spinner {
+    type Config = bool;
+    type Command = ();
+    type Event = ();
+
+    async fn run(is_fixed: bool, _: Link<Self>) {
+        loop {
+            if is_fixed { tokio::time::sleep(millis(100)).await } else { tokio::task::yield_now().await }
+        }
+    }
+}
+
+#[seedbed::scenario(params(code = ""))]
+fn short_spin(sim: &mut Sim<Tokio<Spinner>>) -> Outcome {
+    let code: String = sim.param("code")?;
+    sim.start("ada", code == "fixed");
+    sim.run_for(secs(2))
+}
+
+#[test]
+fn a_fix_may_meet_a_deadline_or_open_a_window_sooner() {
+    let project = Project::new();
+    for how in ["response", "monitor", "opener", "opener-and-pause", "lasting", "in-wait"] {
+        let file = failure(&project, &format!("one_job --set how={how}"));
+        adapt(&project, &file, "code=fixed").exits(0);
+    }
+}
+
+#[test]
+fn a_fix_may_end_a_busy_loop_that_had_prolonged_the_run() {
+    let project = Project::new();
+    let file = failure(&project, "short_spin");
+    adapt(&project, &file, "code=fixed").exits(0);
+}
+
+#[test]
+fn a_shorter_pause_or_window_confirms_no_fix_whatever_waits_are_around_it() {
+    let project = Project::new();
+    for how in ["pause-and-wait", "window", "opener", "lasting"] {
+        let file = failure(&project, &format!("one_job --set how={how}"));
+        adapt(&project, &file, "length=1s").exits(106).says("judged only until");
+    }
 }
 
 #[test]

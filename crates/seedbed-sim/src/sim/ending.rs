@@ -6,7 +6,7 @@ use crate::record::{COUNTED, SEND_TAG};
 use crate::world::World;
 use crate::{Launch, View};
 use seedbed_format::schedule::Decisions;
-use seedbed_format::{Conclusion, Ending, Failure, Participant, Schedule, VirtualTime};
+use seedbed_format::{Conclusion, Ending, Failure, Pace, Participant, Schedule, VirtualTime};
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -22,6 +22,7 @@ impl<L: Launch> Sim<L> {
         }
         self.finish_turn();
         self.await_commands()?;
+        self.pace.returned_at = Some(self.now());
         let awaited = self.monitors.alarms.note_scenario_returned();
         // Running for no time finishes the turn and sounds the alarms of this instant, which can open a window.
         self.run_for(Duration::ZERO)?;
@@ -195,6 +196,8 @@ impl<L: Launch> Sim<L> {
             is_calm_again: world.scheduler.is_calm_again(),
             path,
             draws: std::mem::take(&mut self.draws),
+            pace: (is_described && self.pace.legs.len() <= Pace::LEGS_MAX)
+                .then(|| std::mem::take(&mut self.pace)),
             rules: RULES,
             could_go_on: world.failures.could_go_on,
             extent,

@@ -38,7 +38,8 @@ use crate::world::World;
 use crate::{Dice, Launch, View, strategy};
 use seedbed_format::schedule::{Decision, Step, Trigger};
 use seedbed_format::{
-    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Parameter, Sketch, Varied, VirtualTime,
+    Choices, Conclusion, Coverage, EventId, Failure, Location, NodeId, Pace, Parameter, Sketch, Varied,
+    VirtualTime,
 };
 use std::collections::BTreeMap;
 use std::fmt::{Debug, Display};
@@ -87,6 +88,7 @@ pub struct Sim<L: Launch> {
     upgrades_left: BTreeMap<NodeId, u32>,
     /// See [`Ending::draws`](seedbed_format::Ending::draws).
     draws: Vec<u64>,
+    pace: Pace,
 }
 
 impl<L: Launch> Sim<L> {
@@ -127,6 +129,7 @@ impl<L: Launch> Sim<L> {
             choice_counts: BTreeMap::new(),
             upgrades_left: BTreeMap::new(),
             draws: Vec::new(),
+            pace: Pace::default(),
         };
         // An earlier attempt of this thread may have left some.
         take_drawn();

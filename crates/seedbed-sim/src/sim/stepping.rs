@@ -31,7 +31,7 @@ impl<L: Launch> Sim<L> {
     /// # Errors
     /// If a check fails meanwhile.
     pub fn run_for(&mut self, duration: Duration) -> Outcome {
-        self.advance(TimeLimit::Time(self.now() + duration), || false)
+        self.pass_time(TimeLimit::Time(self.now() + duration))
     }
 
     /// As [`run_for`](Self::run_for). It handles every event before `time`, and none at it.
@@ -39,7 +39,20 @@ impl<L: Launch> Sim<L> {
     /// # Errors
     /// If a check fails meanwhile.
     pub fn run_until(&mut self, time: VirtualTime) -> Outcome {
-        self.advance(TimeLimit::FixedTime(time), || false)
+        self.pass_time(TimeLimit::FixedTime(time))
+    }
+
+    /// Lets a time pass that the scenario has chosen, and notes it as a pause.
+    fn pass_time(&mut self, until: TimeLimit) -> Outcome {
+        let (began, is_pause) = (self.now(), self.proceed().is_ok() && self.pace.returned_at.is_none());
+        let outcome = self.advance(until, || false);
+        if is_pause {
+            let length = self.now() - began;
+            self.pace.last_leg.pauses += 1;
+            self.pace.last_leg.paused += length;
+            self.pace.is_pausing = outcome.is_err();
+        }
+        outcome
     }
 
     /// Lets time pass for an action that cannot happen before `time`.

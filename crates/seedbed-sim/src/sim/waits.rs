@@ -4,7 +4,7 @@ use super::stepping::TimeLimit;
 use super::{Outcome, Sim, Stopped, Watch, failure};
 use crate::record::RecordKind;
 use crate::{Condition, Interest, Launch};
-use seedbed_format::{Failure, Former, Location, NodeId, VirtualTime};
+use seedbed_format::{Failure, Former, Leg, Location, NodeId, Pace, VirtualTime};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -59,7 +59,12 @@ impl<L: Launch> Sim<L> {
         Watch(watched): &Watch<L::Event, T>,
         deadline: VirtualTime,
     ) -> Outcome<Option<T>> {
+        let began = self.now();
         self.advance(TimeLimit::Deadline(deadline), || watched.borrow().result.is_some())?;
+        let met_at = Some(self.now()).filter(|&now| now > began && watched.borrow().result.is_some());
+        if self.pace.legs.len() <= Pace::LEGS_MAX {
+            self.pace.legs.push(Leg { met_at, ..std::mem::take(&mut self.pace.last_leg) });
+        }
         let Some((output, position)) = watched.borrow_mut().result.take() else { return Ok(None) };
         self.missed.end_wait();
         self.use_up(position);

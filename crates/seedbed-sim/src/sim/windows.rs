@@ -114,11 +114,15 @@ impl<L: Launch> Window<'_, L> {
             Bound::Excluded(&end) => now + end,
             Bound::Unbounded => VirtualTime::NEVER,
         };
+        if end != VirtualTime::NEVER {
+            self.sim.pace.windows_end = self.sim.pace.windows_end.max(end);
+        }
         self.install(Phase::Scheduled(start), end - start);
     }
 
     /// Checks for `length` from the first time that `opener` holds, while the scenario carries on.
     pub fn after(self, opener: impl Condition<L::Event>, length: Duration) {
+        self.sim.pace.opened_by_condition.insert(self.name.clone());
         self.install(Phase::Awaiting(test(opener)), length);
     }
 

@@ -17,3 +17,4 @@ a long audit does use up its patience.
 
 **Test.** `an_audit_waits_about_a_minute_for_a_broken_worker_that_restarts`. `an_audit_that_has_run_for_minutes_still_waits_for_a_machine_that_is_reconnecting` guards the clock.
 The tester's script now ends after 74 s, with a build of 0.2.0.
+The first test fails without the fix.

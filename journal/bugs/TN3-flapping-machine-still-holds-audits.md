@@ -17,3 +17,4 @@ then never waits, and is leased to one after another.
 
 **Test.** `an_audit_waits_about_a_minute_for_machines_that_come_and_go`, with both cases.
 The tester's two scripts now end after 82 s each, with a build of 0.2.0.
+The new test fails without the fix.

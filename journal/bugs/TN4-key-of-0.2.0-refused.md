@@ -13,3 +13,4 @@ It costs one more request and one more packing of the build, only after a refusa
 
 **Test.** `a_sweep_of_a_version_1_build_is_found_in_either_spelling`.
 The tester's script is right now.
+The new test fails without the fix.

@@ -213,6 +213,10 @@ impl<E, C: Condition<E>> Condition<E> for Unit<C> {
         self.0.culprits()
     }
 
+    fn held_alternatives(&self) -> Vec<(u64, Vec<NodeId>)> {
+        self.0.held_alternatives()
+    }
+
     fn interests(&self) -> Vec<Interest> {
         self.0.interests()
     }

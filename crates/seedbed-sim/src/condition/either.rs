@@ -84,6 +84,13 @@ impl<E, A: Condition<E>, B: Condition<E>> Condition<E> for Or<A, B> {
         if self.has_first_held { self.first.culprits() } else { self.second.culprits() }
     }
 
+    fn held_alternatives(&self) -> Vec<(u64, Vec<NodeId>)> {
+        let first = self.has_first_held.then(|| self.first.held_alternatives()).into_iter().flatten();
+        let second = self.has_second_held.then(|| self.second.held_alternatives()).into_iter().flatten();
+        let on_side = |side: u64| move |(number, nodes): (u64, _)| (number << 1 | side, nodes);
+        first.map(on_side(0)).chain(second.map(on_side(1))).collect()
+    }
+
     /// A mistake in either half counts, since the other half would hide it.
     fn flaw(&self, view: View<'_>) -> Option<Flaw> {
         self.first.flaw(view).into_iter().chain(self.second.flaw(view)).min()

@@ -94,6 +94,13 @@ pub trait Condition<E>: 'static {
         Vec::new()
     }
 
+    /// The alternatives of an [`or`](Self::or) that have just held, each with a number of its own and its culprits. Any
+    /// other condition is its only one.
+    #[doc(hidden)]
+    fn held_alternatives(&self) -> Vec<(u64, Vec<NodeId>)> {
+        vec![(1, self.culprits())]
+    }
+
     /// A mistake in the scenario, if there is one, that has kept the condition from checking anything so far.
     fn flaw(&self, _view: View<'_>) -> Option<Flaw> {
         None

@@ -151,7 +151,7 @@ impl<L: Launch> Window<'_, L> {
             location,
             is_unjudged: false,
             has_failed: false,
-            standing: None,
+            standing: Vec::new(),
             violation,
             witnesses,
             length,
@@ -175,8 +175,8 @@ struct Guard<E> {
     is_unjudged: bool,
     /// A run that goes on may show it another bug, so it stays open after a violation.
     has_failed: bool,
-    /// The nodes of a violation that has been reported and still holds, as a wrong value does.
-    standing: Option<Vec<NodeId>>,
+    /// The alternatives that have been reported and still hold, as a wrong value does, with their nodes.
+    standing: Vec<(u64, Vec<NodeId>)>,
     /// Whether its opener had held before it was added.
     has_old_opener: bool,
 }
@@ -229,13 +229,15 @@ impl<E: Message> Guard<E> {
             return;
         }
         self.witnesses.retain_mut(|witness| witness.check(seen, review).is_none());
-        let is_new = self.violation.check(seen, review).is_some()
-            && self
+        let held = self.held(seen, review);
+        let is_new = |(number, nodes): &(u64, Vec<NodeId>)| {
+            !self
                 .standing
-                .as_ref()
-                .is_none_or(|old| self.violation.inner.culprits().iter().any(|it| !old.contains(it)));
-        if is_new {
-            let nodes = self.culprits(seen, review.view);
+                .iter()
+                .any(|(old, known)| old == number && nodes.iter().all(|it| known.contains(it)))
+        };
+        if let Some((_, nodes)) = held.into_iter().find(is_new) {
+            let nodes = Self::culprits(nodes, seen, review.view);
             let mut message = match seen {
                 Some(Seen { what: Happening::Event(event), time, .. }) => format!("{event:?} at {time}"),
                 _ => format!("{} at {}", self.violation.inner.describe(), review.view.now()),
@@ -248,13 +250,17 @@ impl<E: Message> Guard<E> {
             self.has_failed = true;
         }
         if self.has_failed {
-            self.standing = self.violation.check(None, review).map(|()| self.violation.inner.culprits());
+            self.standing = self.held(None, review);
         }
     }
 
-    /// The nodes to blame for a violation that has just held.
-    fn culprits(&self, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Vec<NodeId> {
-        let mut nodes = self.violation.inner.culprits();
+    /// Checks for a violation, and gives the alternatives that hold.
+    fn held(&mut self, seen: Option<&Seen<'_, E>>, review: &mut Review<'_>) -> Vec<(u64, Vec<NodeId>)> {
+        self.violation.check(seen, review).map_or(Vec::new(), |()| self.violation.inner.held_alternatives())
+    }
+
+    /// The nodes to blame for a violation that has just held, given those that its condition names.
+    fn culprits(mut nodes: Vec<NodeId>, seen: Option<&Seen<'_, E>>, view: View<'_>) -> Vec<NodeId> {
         match seen {
             Some(Seen { what: Happening::Sent(datagram, _) | Happening::Delivered(datagram, _), .. }) => {
                 nodes.extend([datagram.from].into_iter().chain(datagram.to));

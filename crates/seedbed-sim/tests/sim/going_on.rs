@@ -38,7 +38,7 @@ fn three_failures(sim: &mut Sim<Puppet>) -> Outcome {
 }
 
 #[test]
-fn windows_fail_once_each_and_a_failed_check_ends_the_run() {
+fn a_window_is_listed_once_for_each_signature_and_a_failed_check_ends_the_run() {
     let (ending, log) = play_until(Until::End, three_failures);
     assert_eq!(failed_checks(&ending), ["ada is calm", "bob is calm", "it adds up"]);
     assert_eq!((ending.instances, ending.could_go_on), (vec![2, 1, 1], false));
@@ -74,6 +74,23 @@ fn a_violation_that_stands_counts_once_for_each_node() {
         Ok(())
     });
     assert_eq!((failed_checks(&ending), &ending.instances), (vec!["value", "watch"], &vec![2, 1]));
+}
+
+#[test]
+fn a_value_that_stays_wrong_hides_no_other_half_of_an_or() {
+    use seedbed_sim::{Condition, event};
+    let (ending, _) = play_until(Until::End, |sim| {
+        let (ada, bob) = pair(sim);
+        sim.never("first", raised().or(event!(Event::Got(_)))).over(..secs(5));
+        sim.never("nested", event!(Event::Synced).or(event!(Event::Got(_)).or(raised()))).over(..secs(5));
+        sim.command(bob, Command::Show(vec![true, true]));
+        sim.run_for(secs(1))?;
+        sim.command(ada, Command::Ask(sim.view().address(bob)));
+        Ok(())
+    });
+    assert_eq!(failed_checks(&ending), ["first", "nested", "first", "nested"]);
+    assert_eq!(ending.instances, [1, 1, 3, 3]);
+    assert_eq!(ending.conclusion.earlier_failures()[2].nodes, [seedbed_format::NodeId(0)]);
 }
 
 fn misses_a_wait(sim: &mut Sim<Puppet>) -> Outcome {

@@ -25,3 +25,6 @@ colour() {
 }
 # Sets a constant in a test target's source, starting from the present text.
 set_const() { sed -i -E "s/^(const $2: [a-z0-9]+ = ).*;/\1$3;/" "tests/$1.rs"; }
+run() { status run "$@" --jobs "${JOBS:-2}" --json --out "$work/results"; }
+# Prints the exit status of `replay --adapt` for each artifact of the latest run.
+adapt_all() { for file in "$work"/results/*.seedbed; do status replay "$file" --adapt "$@"; done | paste -sd' '; }

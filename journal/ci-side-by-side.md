@@ -12,4 +12,5 @@ take 12 minutes for 26 minutes of processor time, and a small project's compilat
 - **Two command tests took 5 to 10 minutes each,** because every attempt that panicked read the debug information again. That was a bug of
   the product, and is fixed with [TG2](bugs/TG2-panics-still-share-ids.md).
 
-The price is disk: the folders now exist at the same time.
+One run then took 26 minutes, beside two other builds. The workspace's tests are the longest chain, at 24, and the fault schedules take 2.
+The price is disk: the folders now exist at the same time, and the checkout ends at 18 GB.

@@ -14,4 +14,4 @@ test had overwritten it, the damage was gone, and `Ok` was the right answer.
 bytes are still in place.
 
 **Test.** That one.
-With the change it passed 196 of 196.
+With the change it passed 196 of 196. Another developer read it, and found it as strict.

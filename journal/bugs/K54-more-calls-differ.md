@@ -1,6 +1,6 @@
 # K54. More calls differ from Linux without a refusal
 
-Status: open
+Status: fixed
 
 **Found by** a reading of the project's own journal and manual.
 
@@ -9,7 +9,7 @@ Status: open
 
 **Cause.** The manual admitted each.
 
-**Fix.** Three are fixed.
+**Fix.** All five.
 
 - Inline mappings are the node's own ([H21](H21-huge-requests.md)).
 - The kernel copies a node's memory in a [probe](K29-unused-argument.md), and an invalid access is `EFAULT`. Leaving the handler by a jump
@@ -18,8 +18,15 @@ Status: open
   `SIGBUS` where it may exit, and fails otherwise. Noticing the store later, when mappings are compared with their files, would have been
   simpler. But the node could by then have written a commit mark for data that never went in, and would be blamed for a state that Linux
   never makes. [TM4](TM4-touched-pages-have-no-space.md) has the rule and its cost as they are now.
+- A pause interrupts the calls that `signal(7)` lists for a stopped process. [Pauses that interrupt](../pauses-that-interrupt.md) has the design.
+- A shared library finds a thread-local through `__tls_get_addr`, which looked in a table that every thread's record shared. The executable now
+  defines that function, and moves the answer to the running thread's copy. Giving each thread a table of its own was rejected, because the loader
+  may pass a table to `realloc`. Two more faults of the kind were beside it. A new thread began with the main thread's present values, and not with the
+  library's first ones. And the main threads of all boots shared one copy, which is now swapped with a boot's statics. A library that replaces
+  `malloc` keeps one copy for the main threads, or its caches would hand out the same block twice. That was reasoned, and not tried. The cost is a few more
+  cache lines to compare in each turn, in a build that has such libraries. It was not measured.
 
-Two are open. A pause that interrupts calls would be another kind of fault, beside the pause of a virtual machine that is modelled truly,
-and would change what every stored pause means. The thread-locals of shared libraries were not attempted.
+`/dev/shm` is still part of the node's one disk. A call that stores into a hole on a full disk is now refused ([HL1](HL1-holes-keep-their-space.md)).
 
-**Test.** `on_linux::*` with the program `invalid-buffers`, and `full_disks::*`, in the canaries. Both failed without the fix. The pause is in `tests/open-bugs`.
+**Test.** In the canaries: `on_linux::*` with the program `invalid-buffers`, `full_disks::*`, `pauses::*`, which also stops a real process in each call, and
+`threads::libraries::*`, with both models of thread-locals. Each failed without its fix.

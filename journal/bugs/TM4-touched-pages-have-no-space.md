@@ -13,6 +13,6 @@ zeros, the zeros are written. Writing every such page would have been simpler, b
 schedules. The advice gives pages their space. This replaces the `mprotect` at every call by one fault for each page.
 
 The tester also showed two departures that remain, and that are part of [K54](K54-more-calls-differ.md): `/dev/shm` is on the node's one
-disk, and a `read` into a hole succeeds.
+disk, and a `read` into a hole succeeded until [HL1](HL1-holes-keep-their-space.md)'s fix.
 
 **Test.** `full_disks::only_a_store_that_needs_more_space_fails`, with `zeroed` and `populated`. They were not run without the fix.

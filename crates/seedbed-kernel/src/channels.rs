@@ -99,10 +99,8 @@ impl Channel {
         self.unread.iter().take(writes).map(Vec::len).sum()
     }
 
-    /// Takes up to `limit` bytes from the start of a stream.
-    fn take_bytes(&mut self, limit: usize, only_look: bool) -> Vec<u8> {
-        let bytes: Vec<u8> = self.unread.iter().flatten().take(limit).copied().collect();
-        let mut rest = if only_look { 0 } else { bytes.len() };
+    /// Drops so many bytes from the start of a stream.
+    fn skip(&mut self, mut rest: usize) {
         while rest > 0 {
             let mut write = self.pop();
             if write.len() > rest {
@@ -112,7 +110,6 @@ impl Channel {
             }
             rest -= write.len();
         }
-        bytes
     }
 
     fn pop(&mut self) -> Vec<u8> {
@@ -217,17 +214,32 @@ pub(crate) fn read(
         }
     }
     let end = kernel.channel_mut(id);
-    let bytes = match end.unread.front() {
+    // An invalid buffer loses a message, but none of a stream's bytes.
+    let read = match end.unread.front() {
         None => return Ok(0),
-        Some(_) if !end.keeps_boundaries() => end.take_bytes(room, only_look),
-        Some(message) if only_look => message.clone(),
-        Some(_) => end.pop(),
+        Some(_) if !end.keeps_boundaries() => {
+            let bytes: Vec<u8> = end.unread.iter().flatten().take(room).copied().collect();
+            check_whole(call.memory.scatter_valid(buffers, &bytes)?, bytes.len())?;
+            end.skip(if only_look { 0 } else { bytes.len() });
+            Ok(bytes.len())
+        }
+        Some(message) => {
+            let message = if only_look { message.clone() } else { end.pop() };
+            call.memory.scatter(buffers, &message).map(|_| message.len())
+        }
     };
     if let (Peer::Open(peer), false) = (end.peer, only_look) {
         kernel.notify(peer, EPOLLOUT);
     }
-    call.memory.scatter(buffers, &bytes)?;
-    Ok(bytes.len())
+    Ok(read?)
+}
+
+/// How much of a partly valid buffer a stream moves depends on how Linux has divided the stream's bytes among its own.
+fn check_whole(valid: usize, length: usize) -> Outcome<()> {
+    if valid < length {
+        return Err(refuse("gave a pipe or a stream socket a buffer that is only partly valid", ""));
+    }
+    Ok(())
 }
 
 /// Returns how many bytes were written. A blocking write waits until all have been. `flags` are those of `send`.
@@ -276,8 +288,11 @@ pub(crate) fn write(
         _ => Some(length.min(before + room)),
     };
     if let Some(fitting) = fitting {
-        let mut bytes = Vec::new();
-        call.memory.gather(buffers, fitting, &mut bytes)?;
+        let mut bytes = call.memory.gather_valid(buffers, fitting)?;
+        if end.keeps_boundaries() && bytes.len() < fitting {
+            return Err(Errno::EFAULT.into());
+        }
+        check_whole(bytes.len(), fitting)?;
         let receiver = kernel.channel_mut(peer);
         receiver.unread_memory += receiver.memory_for(fitting - before);
         receiver.unread.push_back(bytes.split_off(before));

@@ -166,12 +166,17 @@ fn wait(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
             continue;
         }
         let events = kernel.events_of(&interest);
-        kernel.interests[place - 1].is_marked = false;
         if events == 0 {
+            kernel.interests[place - 1].is_marked = false;
             continue;
         }
-        call.memory
-            .put(events_at + (count * size_of::<Event>()) as u64, &Event { events, data: interest.data })?;
+        // An event that cannot be stored is left for the next wait.
+        let at = events_at + (count * size_of::<Event>()) as u64;
+        match call.memory.put(at, &Event { events, data: interest.data }) {
+            Err(_) if count > 0 => break,
+            stored => stored?,
+        }
+        kernel.interests[place - 1].is_marked = false;
         count += 1;
         if interest.events & EPOLLONESHOT != 0 {
             kernel.interests[place - 1].events = 0;

@@ -71,8 +71,7 @@ fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcom
         Object::File(_) => files::write(kernel, call, id, buffers),
         Object::Null | Object::Random => Ok(total_length(buffers) as u64),
         Object::Output => {
-            let mut bytes = Vec::new();
-            call.memory.gather(buffers, usize::MAX, &mut bytes)?;
+            let bytes = call.memory.gather_valid(buffers, usize::MAX)?;
             call.host.print(&bytes);
             Ok(bytes.len() as u64)
         }
@@ -84,13 +83,19 @@ fn write(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer]) -> Outcom
 }
 
 fn fill_random(call: &mut Call<'_>, buffers: &[Buffer]) -> Outcome {
+    let mut count = 0;
     for &Buffer { start, length } in buffers {
         for offset in (0..length).step_by(size_of::<u64>()) {
             let word = call.host.random().to_le_bytes();
-            call.memory.write(start + offset, &word[..word.len().min((length - offset) as usize)])?;
+            let part = Buffer { start: start + offset, length: (length - offset).min(word.len() as u64) };
+            let filled = call.memory.scatter_valid(&[part], &word).unwrap_or(0) as u64;
+            count += filled;
+            if filled < part.length {
+                return if count == 0 { Err(Errno::EFAULT.into()) } else { Ok(count) };
+            }
         }
     }
-    Ok(total_length(buffers) as u64)
+    Ok(count)
 }
 
 impl Kernel {

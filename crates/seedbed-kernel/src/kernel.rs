@@ -164,8 +164,9 @@ impl Kernel {
         let handler = calls::handler(number).unwrap_or(process::unknown);
         let call = &mut Call { number, arguments, memory, host };
         self.descriptors.kept = self.threads.kept_object();
-        let outcome =
-            self.count_call(call.host, self.setup.role == Role::Main).and_then(|()| handler(self, call));
+        let outcome = self.interrupt_after_pause(call).unwrap_or_else(|| {
+            self.count_call(call.host, self.setup.role == Role::Main).and_then(|()| handler(self, call))
+        });
         self.descriptors.kept = None;
         if matches!(outcome, Err(Stop::Blocked)) && calls::takes_one_descriptor(number) {
             self.threads.wait_on((arguments[0] as u32).into());

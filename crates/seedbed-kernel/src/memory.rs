@@ -1,6 +1,9 @@
 //! Reading and writing the memory of the node that makes a call.
 
+use std::ops::Range;
+
 use bytemuck::Pod;
+use seedbed_sim::disk::PAGE;
 use syscalls::Errno;
 
 use crate::MemoryChange;
@@ -106,6 +109,44 @@ impl dyn Memory + '_ {
         }
         Ok(bytes.len() - rest.len())
     }
+
+    /// Like [`gather`](Self::gather), but stops at the first invalid page, which is an error only if no byte came before it.
+    pub(crate) fn gather_valid(&self, buffers: &[Buffer], limit: usize) -> Result<Vec<u8>, Errno> {
+        let mut bytes = Vec::new();
+        if self.gather(buffers, limit, &mut bytes).is_err() {
+            let read = |at, part: Range<usize>| self.read(at, &mut vec![0; part.len()]);
+            bytes.clear();
+            self.gather(buffers, copy_by_page(buffers, limit, read)?, &mut bytes)?;
+        }
+        Ok(bytes)
+    }
+
+    /// The same for [`scatter`](Self::scatter).
+    pub(crate) fn scatter_valid(&mut self, buffers: &[Buffer], bytes: &[u8]) -> Result<usize, Errno> {
+        self.scatter(buffers, bytes)
+            .or_else(|_| copy_by_page(buffers, bytes.len(), |at, part| self.write(at, &bytes[part])))
+    }
+}
+
+/// Gives `copy` the address of each page's part of the buffers, and its place among their first `limit` bytes, until that
+/// fails. Returns how many bytes were copied, or the error if none was.
+fn copy_by_page(
+    buffers: &[Buffer],
+    limit: usize,
+    mut copy: impl FnMut(u64, Range<usize>) -> Result<(), Errno>,
+) -> Result<usize, Errno> {
+    let mut count = 0;
+    for &Buffer { start: mut at, length } in buffers {
+        let end = count + (limit - count).min(length as usize);
+        while count < end {
+            let length = (end - count).min((PAGE - at % PAGE) as usize);
+            if let Err(errno) = copy(at, count..count + length) {
+                return if count == 0 { Err(errno) } else { Ok(count) };
+            }
+            (at, count) = (at + length as u64, count + length);
+        }
+    }
+    Ok(count)
 }
 
 /// How many bytes the buffers hold in all.

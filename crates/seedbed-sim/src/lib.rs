@@ -66,7 +66,7 @@ pub use interest::Interest;
 pub use message::decode;
 pub use monitor::{Happening, Monitor, Review, Seen};
 pub use points::PointCounts;
-pub use port::{Conditions, Port};
+pub use port::{Conditions, Port, Resumption};
 pub use process::{ClosedPort, Input, Launch, Process, Program};
 pub use prompter::{PromptContext, Prompter};
 pub use scenario::{Scenario, Stage, execute};

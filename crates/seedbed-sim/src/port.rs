@@ -80,6 +80,17 @@ pub struct Conditions {
     pub send_error: Option<SendError>,
     /// Whether it has just resumed, and datagrams that arrived during its pause are still to come.
     pub has_backlog: bool,
+    /// Present in its first turn after a pause.
+    pub resumption: Option<Resumption>,
+}
+
+/// What a pause does to an `epoll_wait` that has both timed out and got events meanwhile. Linux can do either.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Resumption {
+    /// The wait reports the events, as if the pause had begun just before it. A runtime finds them and its timers together.
+    EventsFirst,
+    /// The wait is interrupted, like any other. A runtime fires its timers before it looks again.
+    TimersFirst,
 }
 
 /// The port of one turn.

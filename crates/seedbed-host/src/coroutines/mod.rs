@@ -237,10 +237,19 @@ impl Coroutines {
         }
     }
 
-    /// Whether the address lies on the stack of any thread, even one that has ended.
-    pub(crate) fn is_on_a_stack(&self, address: usize) -> bool {
+    /// The stack on which the address lies, even if its thread has ended.
+    pub(crate) fn stack_around(&self, address: usize) -> Option<Range<usize>> {
         let threads = self.live.iter().flatten().chain(self.ended.iter().map(|(thread, _)| thread));
-        threads.map(|thread| &thread.stack).chain(&self.spare_stacks).any(|stack| stack.contains(&address))
+        threads
+            .map(|thread| &thread.stack)
+            .chain(&self.spare_stacks)
+            .find(|stack| stack.contains(&address))
+            .cloned()
+    }
+
+    /// Whether the address lies on this thread's stack.
+    pub(crate) fn is_on_stack_of(&mut self, thread: ThreadId, address: usize) -> bool {
+        self.get(thread).stack.contains(&address)
     }
 
     /// Whether any word in the frames of a suspended thread, or among the registers saved there, meets a condition.

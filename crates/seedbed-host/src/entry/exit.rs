@@ -59,6 +59,16 @@ interpose! {
     }
 }
 
+/// Refuses a call that has stored into a mapping where the disk has no space. Linux would have cut it short.
+#[cold]
+pub(super) fn refuse_unless_stores_fit() {
+    if !with_kernel(|kernel, seal| {
+        mapped_files::all_stored_pages(|&page| kernel.store_fits(page as u64, seal))
+    }) {
+        refuse("had a call store into a mapped file on a full disk", String::new)
+    }
+}
+
 /// Ends the process as `SIGBUS` would, if its disk has no space for the store that it is about to make into a mapping.
 pub(crate) fn end_unless_store_fits(address: usize) {
     if with_kernel(|kernel, seal| kernel.store_fits(address as u64, seal)) {

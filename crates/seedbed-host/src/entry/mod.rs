@@ -29,7 +29,7 @@ use crate::hosted::classifier;
 use crate::seal::fault::refuse;
 use crate::seal::heap::{Heap, Lent};
 use crate::seal::state::seal_state;
-use crate::seal::{anonymous_memory, current, mmap, output, outside, spins, startup, traps};
+use crate::seal::{anonymous_memory, current, mapped_files, mmap, output, outside, spins, startup, traps};
 use memory::OwnMemory;
 use points::Interruptibility;
 
@@ -162,6 +162,9 @@ unsafe fn answer(number: Sysno, arguments: [u64; 6]) -> i64 {
             };
             (answer, kernel.has_traffic(), signal)
         });
+        if mapped_files::HAS_CALL_STORED.replace(false) {
+            exit::refuse_unless_stores_fit();
+        }
         if number == Sysno::futex && matches!(answer, Answer::Blocked | Answer::Done(1..)) {
             FUTEX_CALLS.set(FUTEX_CALLS.get() + 1);
         }

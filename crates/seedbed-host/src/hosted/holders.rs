@@ -1,7 +1,7 @@
 //! Telling that a suspended thread does not hold a lock.
 //!
-//! A lock does not name its holder, but the holder must be able to release it. So its frames have a pointer into the block
-//! or the static that contains the lock, or the code of one of those frames names that static. Stale words on the stack
+//! A lock does not name its holder, but the holder must be able to release it. So its frames have a pointer into the block,
+//! the stack or the static that contains the lock, or the code of one of those frames names that static. Stale words on the stack
 //! only make a thread seem a holder. A guard that has been moved to the heap is not seen.
 
 use std::ops::Range;
@@ -27,9 +27,9 @@ pub(super) unsafe fn may_hold(
     let is_static = executable::contains(lock);
     let object = match is_static {
         true => source::symbol_at(lock),
-        false if coroutines.is_on_a_stack(lock) => None,
-        // SAFETY: a lock that is waited for lies in a live block.
-        false => unsafe { private::block_around(lock) },
+        false if coroutines.is_on_stack_of(thread, lock) => None,
+        // SAFETY: a lock that is waited for, and is on no stack, lies in a live block.
+        false => coroutines.stack_around(lock).or_else(|| unsafe { private::block_around(lock) }),
     };
     let Some(object) = object else { return true };
     // SAFETY: the caller's promise.

@@ -49,7 +49,13 @@ struct Scheduler;
 
 impl Scheduler {
     fn take(&mut self, input: &Input<'_>) {
-        if !with_port(|kernel, port| kernel.begin(port.now(), input)) {
+        let is_taken = with_port(|kernel, port| {
+            if let Some(resumption) = port.conditions().resumption {
+                kernel.resume(resumption);
+            }
+            kernel.begin(port.now(), input)
+        });
+        if !is_taken {
             return with_port(|_, port| port.refuse_datagram());
         }
         let had_returned = with_threads(|all| all.has_returned);

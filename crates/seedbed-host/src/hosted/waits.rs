@@ -143,6 +143,18 @@ impl<'a> Waiter<'a> {
             && self.backtrace.source().is_none()
     }
 
+    /// Whether it is one of rayon's workers, and has no job. Its frames are full of words that its last job has left.
+    /// A job is called through a pointer, so every build has a frame for it.
+    fn is_idle_in_rayon(&self) -> bool {
+        let functions = self.backtrace.function_names();
+        let is_in = |ends: &[&str]| {
+            functions
+                .iter()
+                .any(|name| name.contains("rayon_core::") && ends.iter().any(|end| name.ends_with(end)))
+        };
+        is_in(&["ThreadBuilder::run", "ThreadBuilder>::run", "::main_loop"]) && !is_in(&["Job>::execute"])
+    }
+
     /// What it does and where, in words that follow its name.
     fn describe(&self, all: &[Self]) -> String {
         let name_of = |id| all.iter().find(|other| other.state.id == id).map_or("", |other| other.state.name);
@@ -213,7 +225,7 @@ pub(super) unsafe fn find_deadlock(kernel: &Kernel, coroutines: &mut Coroutines)
             || locks.iter().any(|&lock| unsafe { holders::may_hold(coroutines, state.id, backtrace, lock as usize) })
     };
     let refined = |thread: &Waiter<'_>| match thread.meaning {
-        Meaning::Idle if thread.is_idle_in_tokio() => Meaning::Finished,
+        Meaning::Idle if thread.is_idle_in_tokio() || thread.is_idle_in_rayon() => Meaning::Finished,
         Meaning::Idle if !may_hold_any(thread) => Meaning::Finished,
         _ => thread.meaning.clone(),
     };

@@ -4,6 +4,7 @@
 //! since `mremap` can give such memory a second address. Neither counts against the memory limit: stores map far more than
 //! they touch, and what they touch is counted as part of the disk.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_NORESERVE, MAP_PRIVATE, MAP_SHARED, PROT_READ, PROT_WRITE};
@@ -12,7 +13,12 @@ use seedbed_kernel::{Errno, MemoryChange, Sysno};
 use super::layout::PAGE;
 use super::mappings::Mappings;
 use super::private::{Allocations, with_running};
-use super::state::unsealed;
+use super::state::{seal_state, unsealed};
+
+seal_state! {
+    /// Whether the call that is being answered has stored into a watched page. The kernel is busy then, and is asked afterwards.
+    pub(crate) static HAS_CALL_STORED: Cell<bool> = Cell::new(false);
+}
 
 /// Whether the running node has a file mapped at any of these addresses.
 pub(super) fn holds_file(start: usize, length: usize) -> bool {
@@ -96,6 +102,11 @@ pub(super) fn let_store(address: usize) -> bool {
 /// A page for which [`let_store`] has done so.
 pub(crate) fn take_stored_page() -> Option<usize> {
     with_running(|running| running.mappings.borrow_mut().stored_pages.pop())?
+}
+
+/// Whether all such pages meet a condition.
+pub(crate) fn all_stored_pages(condition: impl FnMut(&usize) -> bool) -> bool {
+    with_running(|running| running.mappings.borrow().stored_pages.iter().all(condition)) != Some(false)
 }
 
 /// Unmaps all that a boot has mapped, and the caches of its files.

@@ -100,6 +100,7 @@ pub(crate) fn prepare() -> Vec<Guard> {
     let mut private = statics::ranges(&executable, &large);
     private.extend(libc_state::variables());
     private.push(thread_record::robust_list());
+    private.extend(thread_record::libraries_thread_locals());
     libc_state::clear_errno();
     // SAFETY: statics and this thread's thread-locals stay mapped, and the only other thread is waiting.
     unsafe {

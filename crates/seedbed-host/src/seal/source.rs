@@ -153,6 +153,14 @@ impl Backtrace {
 
     /// The names of the innermost functions, as far out as they belong to these crates. A C function's crate is empty.
     pub(crate) fn functions_within(&self, crates: &[&str]) -> Vec<String> {
+        self.function_names()
+            .into_iter()
+            .take_while(|name| crates.contains(&executable::crate_of(name)))
+            .collect()
+    }
+
+    /// The names of the functions that are not inlined, innermost first.
+    pub(crate) fn function_names(&self) -> Vec<String> {
         let bias = Executable::locate().bias();
         let is_called = |code: &Range<usize>| self.0.iter().any(|at| code.contains(&at.wrapping_sub(bias)));
         let info = DEBUG_INFO.get_or_init(DebugInfo::read).as_ref();
@@ -163,11 +171,7 @@ impl Backtrace {
             let own = symbols.iter().find(|(_, code)| code.contains(&address.wrapping_sub(bias)));
             own.map(|(name, _)| name.clone()).or_else(|| library_function_at(address))
         };
-        self.0
-            .iter()
-            .filter_map(name_at)
-            .take_while(|name| crates.contains(&executable::crate_of(name)))
-            .collect()
+        self.0.iter().filter_map(name_at).collect()
     }
 
     /// Whether a frame, even an inlined one, is in one of these files. Each is a dependency's name and the end of a path.

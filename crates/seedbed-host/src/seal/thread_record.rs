@@ -19,6 +19,7 @@ use std::ffi::{c_int, c_void};
 use std::ops::Range;
 use std::{mem, ptr, slice};
 
+use super::interpose::interpose;
 use super::state::{seal_state, unsealed};
 use super::stop;
 
@@ -46,8 +47,8 @@ struct Home {
     /// How far below the record the executable's thread-locals begin, and how far those of the libraries do.
     own_depth: usize,
     libraries_depth: usize,
-    /// What the executable's thread-locals start as. The rest of them start as zero.
-    initial: &'static [u8],
+    /// The executable's thread-locals, and then those of each library but the C library.
+    blocks: Vec<Block>,
     can_write_fs: bool,
 }
 
@@ -62,9 +63,19 @@ fn home() -> &'static Home {
 /// The calling thread's thread-locals of the executable or of one library.
 #[derive(Clone, Copy)]
 struct Block {
+    /// Where its owner is loaded.
+    base: usize,
     start: usize,
+    size: usize,
     alignment: usize,
+    /// What its first bytes start as. The rest start as zero.
     initial: &'static [u8],
+}
+
+impl Block {
+    fn addresses(&self) -> Range<usize> {
+        self.start..self.start + self.size
+    }
 }
 
 /// Asks the loader for every block. The executable's comes first.
@@ -76,7 +87,9 @@ fn thread_local_blocks() -> Vec<Block> {
             let headers = slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into());
             blocks.extend(headers.iter().filter(|header| header.p_type == libc::PT_TLS).map(|header| {
                 Block {
+                    base: object.dlpi_addr as usize,
                     start: object.dlpi_tls_data.addr(),
+                    size: header.p_memsz as usize,
                     alignment: header.p_align as usize,
                     initial: slice::from_raw_parts(
                         (object.dlpi_addr + header.p_vaddr) as _,
@@ -116,10 +129,13 @@ pub(super) fn prepare() {
             == [address + offset + 8, address + offset + 8, LINK_TO_FUTEX.cast_unsigned()]
     };
     let robust_offset = (0..size_of_val(words) - 24).step_by(8).find(is_robust_list);
-    let blocks = thread_local_blocks();
+    let mut blocks = thread_local_blocks();
+    blocks.retain(|block| (stack.addr()..address).contains(&block.start));
     let [own, ..] = blocks[..] else { unreachable!("the standard library has thread-locals") };
-    let lowest =
-        blocks.iter().map(|block| block.start).filter(|start| (stack.addr()..address).contains(start)).min();
+    let lowest = blocks.iter().map(|block| block.start).fold(own.start, usize::min);
+    // The C library sets up its own when it starts a thread, so a new thread gets home's.
+    // SAFETY: no preconditions.
+    blocks.retain(|block| !block.addresses().contains(&unsafe { libc::__errno_location() }.addr()));
     _ = HOME.set(Home {
         address,
         size: size_of_val(words),
@@ -127,8 +143,8 @@ pub(super) fn prepare() {
         robust_offset: robust_offset.expect("the C library keeps a thread's robust mutexes in its record"),
         alignment: own.alignment.max(ALIGNMENT_MIN),
         own_depth: address - own.start,
-        libraries_depth: address - lowest.unwrap_or(own.start),
-        initial: own.initial,
+        libraries_depth: address - lowest,
+        blocks,
         can_write_fs: features & HWCAP2_FSGSBASE != 0,
     });
 }
@@ -137,6 +153,25 @@ pub(super) fn prepare() {
 pub(super) fn robust_list() -> Range<usize> {
     let start = home().address + home().robust_offset;
     start..start + 2 * size_of::<usize>()
+}
+
+/// The addresses of home's thread-locals of shared libraries other than the C library. Each boot needs its own.
+/// A library that replaces `malloc` is left out, since its caches must agree with its heap, which all boots share.
+pub(super) fn libraries_thread_locals() -> impl Iterator<Item = Range<usize>> {
+    // SAFETY: zero is a valid description, and the name is a C string.
+    let allocator = unsafe {
+        let mut found: libc::Dl_info = mem::zeroed();
+        libc::dladdr(libc::dlsym(libc::RTLD_NEXT, c"malloc".as_ptr()), &mut found);
+        found.dli_fbase.addr()
+    };
+    home().blocks[1..].iter().filter(move |block| block.base != allocator).map(Block::addresses)
+}
+
+interpose! {
+    // A shared library asks this where a thread-local is. The loader's table is home's, to which every record points.
+    fn __tls_get_addr(index: *const c_void) -> usize {
+        Record::selected().own_copy_of(unsealed(|| __tls_get_addr(index)))
+    }
 }
 
 /// Takes the real thread's id out of its record, from where it would reach a node.
@@ -178,7 +213,7 @@ impl Record {
     pub(crate) fn own_copy_of(self, address: usize) -> usize {
         let home = home();
         let depth = home.address.wrapping_sub(address);
-        if depth <= home.own_depth { self.0 - depth } else { address }
+        if depth <= home.libraries_depth { self.0 - depth } else { address }
     }
 
     /// Makes a new thread's record and thread-locals below `end`. Returns the record, and where the stack can begin.
@@ -187,8 +222,9 @@ impl Record {
     /// # Safety
     /// There must be room for both below `end`, which nothing else uses.
     pub(crate) unsafe fn create(end: usize, number: u32) -> (Self, usize) {
-        let &Home { address: old, size, id_offset, alignment, own_depth, libraries_depth, initial, .. } =
-            home();
+        let &Home {
+            address: old, size, id_offset, alignment, own_depth, libraries_depth, ref blocks, ..
+        } = home();
         if size > RECORD_ROOM || libraries_depth - own_depth > LIBRARIES_ROOM {
             stop::die(
                 "a node cannot start a thread: the build's shared libraries have over 4 KiB of thread-locals",
@@ -199,9 +235,11 @@ impl Record {
         unsafe {
             let copy = (new - libraries_depth) as *mut u8;
             copy.copy_from_nonoverlapping((old - libraries_depth) as _, libraries_depth + size);
-            let own = (new - own_depth) as *mut u8;
-            own.write_bytes(0, own_depth);
-            own.copy_from_nonoverlapping(initial.as_ptr(), initial.len());
+            for &Block { start, size, initial, .. } in blocks {
+                let own = (new - (old - start)) as *mut u8;
+                own.write_bytes(0, size);
+                own.copy_from_nonoverlapping(initial.as_ptr(), initial.len());
+            }
             // A record points to itself and into itself, in places that differ between releases.
             for word in slice::from_raw_parts_mut(new as *mut usize, size / size_of::<usize>()) {
                 if (old..old + size).contains(word) {

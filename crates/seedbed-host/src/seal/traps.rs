@@ -155,7 +155,9 @@ unsafe extern "C" fn on_crash(signal: c_int, info: *mut libc::siginfo_t, context
     // SAFETY: all these signals carry an address.
     let address = unsafe { info.si_addr() }.addr();
     if signal == libc::SIGSEGV && mapped_files::let_store(address) {
-        if !probe::IS_PROBING.get() {
+        if probe::IS_PROBING.get() {
+            mapped_files::HAS_CALL_STORED.set(true);
+        } else {
             entry::exit::end_unless_store_fits(address);
         }
         return;

@@ -1,6 +1,6 @@
 //! Reading, writing and resizing files.
 
-use seedbed_sim::disk::{Attribute, Content, DiskFull, Files as Disk, InodeId, Pages, SyncScope};
+use seedbed_sim::disk::{Attribute, Content, DiskFull, Files as Disk, InodeId, PAGE, Pages, SyncScope};
 use syscalls::{Errno, Sysno};
 
 use super::paths::{LastLink, WRITE, check_permission};
@@ -82,14 +82,14 @@ fn read_from(kernel: &mut Kernel, call: &mut Call<'_>, buffers: &[Buffer], offse
     let (start, room) = (offset.unwrap_or(kernel.file(id).offset), total_length(buffers).min(TRANSFER_MAX));
     let mut disk = kernel.disk(call.host, b"")?;
     if let Content::Device(_) = disk[inode].content {
-        return Ok(call.memory.scatter(buffers, &vec![0; room])? as u64);
+        return Ok(call.memory.scatter_valid(buffers, &vec![0; room])? as u64);
     }
     if start < pages(&disk, inode)?.length() {
         check_alignment(kernel.descriptors[id].flags, start, buffers)?;
     }
     let range = start..start.saturating_add(room as u64);
     kernel.files.mappings.collect(&mut disk, call.memory, inode, range.clone())?;
-    let length = call.memory.scatter(buffers, &pages(&disk, inode)?.read(range))? as u64;
+    let length = call.memory.scatter_valid(buffers, &pages(&disk, inode)?.read(range))? as u64;
     if offset.is_none() {
         kernel.file(id).offset += length;
     }
@@ -111,8 +111,8 @@ fn write_to(
     if !kernel.descriptors[id].can_write() {
         return Err(Errno::EBADF.into());
     }
-    let (flags, mut bytes) = (flags | kernel.descriptors[id].flags, Vec::new());
-    call.memory.gather(buffers, TRANSFER_MAX, &mut bytes)?;
+    let (flags, bytes) =
+        (flags | kernel.descriptors[id].flags, call.memory.gather_valid(buffers, TRANSFER_MAX)?);
     let mut disk = kernel.disk(call.host, b"")?;
     let Some(file) = disk[inode].pages().filter(|_| !bytes.is_empty()) else { return Ok(bytes.len() as u64) };
     // Linux appends even if the call names an offset.
@@ -232,14 +232,26 @@ pub(super) fn allocate(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     match mode as i32 {
         _ if end > LENGTH_MAX => return Err(Errno::EFBIG.into()),
         PUNCH_HOLE => {
+            kernel.files.mappings.collect_unchanged(&mut disk, call.memory);
             kernel.files.mappings.collect(&mut disk, call.memory, inode, offset..end)?;
             let written = pages(&disk, inode)?.written_parts(offset..end);
             for (start, length) in written.map(|(start, part)| (start, part.len())).collect::<Vec<_>>() {
                 kernel.write_bytes(&mut disk, call.memory, inode, start, &vec![0; length])?;
             }
+            let end = if end > present_length { end.max(present_length.next_multiple_of(PAGE)) } else { end };
+            let hole = offset.next_multiple_of(PAGE)..end / PAGE * PAGE;
+            if !hole.is_empty() {
+                kernel.set_attribute(
+                    &mut disk,
+                    call.memory,
+                    inode,
+                    Attribute::Freed(hole.start, hole.end),
+                )?;
+                kernel.files.mappings.watch_again(call.memory, inode, hole)?;
+            }
         }
         mode @ (0 | libc::FALLOC_FL_KEEP_SIZE) => {
-            kernel.set_attribute(&mut disk, call.memory, inode, Attribute::Reserved(end))?;
+            kernel.set_attribute(&mut disk, call.memory, inode, Attribute::Reserved(offset, end))?;
             if mode == 0 && end > present_length {
                 kernel.set_attribute(&mut disk, call.memory, inode, Attribute::Length(end))?;
             }

@@ -5,6 +5,7 @@
 
 mod calls;
 mod futexes;
+mod pauses;
 pub(crate) mod signals;
 mod stalls;
 mod states;
@@ -15,6 +16,7 @@ mod timer;
 use std::time::Duration;
 
 use seedbed_format::VirtualTime;
+use seedbed_sim::Resumption;
 use seedbed_sim::prefetch::prefetch;
 use slab::Slab;
 use syscalls::{Errno, Sysno};
@@ -94,11 +96,17 @@ struct Thread {
     call_descriptor: Option<(u64, Option<ObjectId>)>,
     /// The latest call in which it blocked.
     blocked_in: Option<Sysno>,
+    /// Present if a pause has interrupted that call, which has not yet returned.
+    resumption: Option<Resumption>,
 }
 
 impl Thread {
     fn can_run(&self, now: VirtualTime) -> bool {
         self.wait.is_none() || self.wakes_at.is_some_and(|time| time <= now)
+    }
+
+    fn is_in_epoll(&self) -> bool {
+        matches!(self.blocked_in, Some(Sysno::epoll_wait | Sysno::epoll_pwait | Sysno::epoll_pwait2))
     }
 }
 

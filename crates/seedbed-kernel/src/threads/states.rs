@@ -1,7 +1,6 @@
 //! What can be told about a node's threads from outside, to explain why it does nothing.
 
 use seedbed_format::VirtualTime;
-use syscalls::Sysno;
 
 use super::{Thread, ThreadId, Wait};
 use crate::Kernel;
@@ -54,15 +53,13 @@ impl Kernel {
     }
 
     fn can_be_woken_from_outside(&self, thread: &Thread) -> bool {
-        let is_in_epoll =
-            matches!(thread.blocked_in, Some(Sysno::epoll_wait | Sysno::epoll_pwait | Sysno::epoll_pwait2));
         match thread.wait {
             _ if thread.wakes_at.is_some() => true,
             Some(Wait::Futex { .. } | Wait::End(_) | Wait::Sleep) => false,
             Some(Wait::Descriptors) => {
                 let mut sources = self.descriptors.objects().filter(|(_, object)| hears_from_outside(object));
                 sources.any(|(id, _)| {
-                    !is_in_epoll || self.interests.iter().any(|interest| interest.object == id)
+                    !thread.is_in_epoll() || self.interests.iter().any(|interest| interest.object == id)
                 })
             }
             None | Some(Wait::Sync | Wait::Signal | Wait::Stall | Wait::EndOfAnyStall) => true,

@@ -11,7 +11,7 @@ use crate::Kernel;
 
 /// How late a wait for descriptors may end. Runtimes count its timeout in whole milliseconds, so they name one deadline
 /// a little differently each time.
-const SLACK: Duration = Duration::from_nanos(999_999);
+pub(super) const SLACK: Duration = Duration::from_nanos(999_999);
 
 /// The timer that is set, and when it is due.
 pub(super) type Timer = Option<(TimerId, VirtualTime)>;

@@ -100,12 +100,17 @@ impl Files<'_> {
     /// If it sets aside more space on a full disk.
     pub fn set(&mut self, inode: InodeId, attribute: Attribute) -> Result<(), DiskFull> {
         let what = match attribute {
-            Attribute::Reserved(end) => {
-                if self.is_full() && !(0..end).step_by(PAGE as usize).all(|at| self.has_space_at(inode, at)) {
+            Attribute::Reserved(start, end) => {
+                let mut pages = start / PAGE..end.div_ceil(PAGE);
+                if self.is_full() && pages.any(|page| self.is_hole(inode, page * PAGE)) {
                     return Err(DiskFull);
                 }
-                format!("reserve {end} bytes")
+                match start {
+                    0 => format!("reserve {end} bytes"),
+                    _ => format!("reserve {} bytes at {start}", end - start),
+                }
             }
+            Attribute::Freed(start, end) => format!("free {} bytes at {start}", end - start),
             Attribute::Length(length) => format!("set length to {length}"),
             Attribute::Mode(mode) => format!("set mode to {mode:o}"),
             Attribute::Times { .. } => "set times".into(),

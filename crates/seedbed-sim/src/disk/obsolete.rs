@@ -95,7 +95,9 @@ fn find_overwritten(operations: &[Operation]) -> Vec<bool> {
                 lengths.extend((!is_cut).then_some((file, length)));
                 is_cut
             }
-            Reach::Attribute(file, Attribute::Reserved(_)) => lengths.get(&file) == Some(&0),
+            Reach::Attribute(file, Attribute::Reserved(..) | Attribute::Freed(..)) => {
+                lengths.get(&file) == Some(&0)
+            }
             Reach::Attribute(inode, attribute) => {
                 let (later, kind) = (attributes.entry(inode).or_default(), discriminant(&attribute));
                 let is_set_again = later.contains(&kind);

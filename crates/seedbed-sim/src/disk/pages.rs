@@ -1,5 +1,6 @@
 //! The contents of a regular file.
 
+use rangemap::RangeSet;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -11,8 +12,8 @@ pub const PAGE: u64 = 4096;
 #[derive(Clone, Default)]
 pub struct Pages {
     length: u64,
-    /// The space before this offset has been set aside, whether or not it has been written.
-    reserved: u64,
+    /// The indexes of the pages whose space has been set aside, whether or not they have been written.
+    reserved: RangeSet<u64>,
     /// By index. A page may be short, and the rest of it reads as zeros.
     written: BTreeMap<u64, Rc<Vec<u8>>>,
 }
@@ -32,8 +33,8 @@ impl Pages {
 
     /// The bytes of the disk that the file takes up.
     pub fn space(&self) -> u64 {
-        let reserved = self.reserved.div_ceil(PAGE);
-        (reserved + self.written.range(reserved..).count() as u64) * PAGE
+        let reserved: u64 = self.reserved.iter().map(|pages| pages.end - pages.start).sum();
+        (reserved + self.written.keys().filter(|index| !self.reserved.contains(index)).count() as u64) * PAGE
     }
 
     /// As much of `range` as lies within the file.
@@ -57,7 +58,7 @@ impl Pages {
 
     /// Whether the byte at `offset` can be written without more space.
     pub(super) fn has_space_at(&self, offset: u64) -> bool {
-        offset / PAGE < self.reserved.div_ceil(PAGE) || self.written.contains_key(&(offset / PAGE))
+        self.reserved.contains(&(offset / PAGE)) || self.written.contains_key(&(offset / PAGE))
     }
 
     /// Writes bytes that lie within one page.
@@ -75,7 +76,7 @@ impl Pages {
 
     pub(super) fn set_length(&mut self, length: u64) {
         if length <= self.length {
-            self.reserved = self.reserved.min(length);
+            self.reserved.remove(length.div_ceil(PAGE)..u64::MAX);
             self.written.split_off(&length.div_ceil(PAGE));
             if let Some(last) = self.written.get_mut(&(length / PAGE)) {
                 Rc::make_mut(last).truncate((length % PAGE) as usize);
@@ -84,8 +85,16 @@ impl Pages {
         self.length = length;
     }
 
-    pub(super) fn reserve(&mut self, end: u64) {
-        self.reserved = self.reserved.max(end);
+    /// Sets aside every page that has some of these bytes. The range must not be empty.
+    pub(super) fn reserve(&mut self, bytes: Range<u64>) {
+        self.reserved.insert(bytes.start / PAGE..bytes.end.div_ceil(PAGE));
+    }
+
+    /// Gives up the space of these whole pages. One that is not all zeros keeps it, so no byte changes.
+    pub(super) fn free(&mut self, bytes: Range<u64>) {
+        let pages = bytes.start / PAGE..bytes.end / PAGE;
+        self.written.extract_if(pages.clone(), |_, page| page.iter().all(|&byte| byte == 0)).for_each(drop);
+        self.reserved.remove(pages);
     }
 }
 

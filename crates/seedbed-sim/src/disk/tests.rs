@@ -168,11 +168,11 @@ fn a_second_sync_does_not_save_what_a_failed_one_gave_up() {
 fn a_full_disk_takes_only_writes_that_need_no_space() {
     let mut machine = Machine::default();
     let file = machine.create("a", b"x");
-    machine.turn(|files| files.set(file, Attribute::Reserved(2 * PAGE))).unwrap();
+    machine.turn(|files| files.set(file, Attribute::Reserved(0, 2 * PAGE))).unwrap();
     machine.disk.update(DiskUpdate::FullUntil(VirtualTime(1)));
     machine.turn(|files| {
         assert_eq!(files.write(file, 1, &[1; 3 * PAGE as usize]), 2 * PAGE - 1);
-        assert!(files.set(file, Attribute::Reserved(3 * PAGE)).is_err());
+        assert!(files.set(file, Attribute::Reserved(0, 3 * PAGE)).is_err());
         files.set(file, Attribute::Length(0)).unwrap();
         assert_eq!(files.write(file, 0, b"x"), 0);
     });

@@ -120,8 +120,10 @@ impl Change {
 pub enum Attribute {
     /// Truncates or extends a file.
     Length(u64),
-    /// Sets aside a file's space up to this offset.
-    Reserved(u64),
+    /// Sets aside a file's space from the first offset up to the second.
+    Reserved(u64, u64),
+    /// Gives up the space between two offsets, which has been filled with zeros. Each is the start of a page.
+    Freed(u64, u64),
     /// Sets the permission bits.
     Mode(u32),
     /// Sets the times.
@@ -196,7 +198,8 @@ impl Tree {
             },
             Change::Attribute(inode, attribute) => match *attribute {
                 Attribute::Length(length) => self.modify_file(*inode, time).set_length(length),
-                Attribute::Reserved(end) => self.modify_file(*inode, time).reserve(end),
+                Attribute::Reserved(start, end) => self.modify_file(*inode, time).reserve(start..end),
+                Attribute::Freed(start, end) => self.modify_file(*inode, time).free(start..end),
                 Attribute::Mode(mode) => self.change(*inode, time).mode = mode,
                 Attribute::Times { accessed, modified } => {
                     let inode = self.change(*inode, time);

@@ -187,6 +187,7 @@ impl World {
         let conditions = Conditions {
             send_error: self.impairments.send_error(node),
             has_backlog: self.nodes.has_backlog(node),
+            resumption: self.nodes.take_resumption(node),
         };
         let turn = Turn { conditions, node, boot, id, now: self.now(), may_exit, skew, input };
         let is_accepted = self.turns.run(turn, &mut *self.host);

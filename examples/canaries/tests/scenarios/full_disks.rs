@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 
 use memmap2::{Advice, MmapMut};
 use seedbed::prelude::*;
 use seedbed::{Blocking, BlockingNode, Exit, Link, Setup};
 
-use crate::fixture::{run, runner};
+use crate::fixture::{attempt, run, runner};
 
 /// At its command, stores into the first page of a file, which has space, and into the second, which may have none.
 struct Storer;
@@ -20,9 +21,14 @@ impl BlockingNode for Storer {
     fn main(way: String, link: Link<Blocking<Self>>) {
         let file = File::options().read(true).write(true).open("/store").unwrap();
         file.set_len(8192).unwrap();
-        if way == "reserved" {
-            // SAFETY: it takes no pointer.
-            assert_eq!(unsafe { libc::fallocate(file.as_raw_fd(), 0, 0, 8192) }, 0);
+        // SAFETY: it takes no pointer.
+        let allocate =
+            |mode, at, length| assert_eq!(unsafe { libc::fallocate(file.as_raw_fd(), mode, at, length) }, 0);
+        let punch = |at, length| allocate(libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE, at, length);
+        match way.as_str() {
+            "reserved" | "reserved-and-punched" | "half-punched" => allocate(0, 0, 8192),
+            "reserved-beyond" => allocate(0, 8192, 4096),
+            _ => {}
         }
         // SAFETY: nothing else changes the file's length.
         let map = || unsafe { MmapMut::map_mut(&file) }.unwrap();
@@ -30,10 +36,22 @@ impl BlockingNode for Storer {
         match (way.as_str(), &mut early) {
             ("zeroed", Some(mapping)) => std::hint::black_box(&mut mapping[4096..]).fill(0),
             ("populated", Some(mapping)) => mapping.advise(Advice::PopulateWrite).unwrap(),
+            ("punched" | "punched-and-reserved", Some(mapping)) => {
+                std::hint::black_box(mapping)[4096] = 1;
+                punch(4096, 4096);
+                if way == "punched-and-reserved" {
+                    allocate(0, 4096, 1);
+                }
+            }
+            ("reserved-and-punched", _) => punch(4096, 4096),
+            ("half-punched", _) => punch(4096, 2048),
             _ => {}
         }
         link.blocking_command();
         let mut mapping = early.unwrap_or_else(map);
+        if way == "read" {
+            file.read_at(&mut mapping[4096..4098], 0).unwrap();
+        }
         for (at, byte) in [(0, 1), (4096, 1), (1, 1)] {
             // SAFETY: it is a valid place.
             unsafe { (&raw mut mapping[at]).write_volatile(byte) };
@@ -76,6 +94,23 @@ fn only_a_store_that_needs_more_space_fails() {
     });
     let cause = "a node stored into a mapped file on a full disk";
     assert_eq!(causes, [cause, cause, "Pass", "Pass", "Pass", "Pass"]);
+}
+
+#[test]
+fn a_hole_needs_space_however_it_was_made_and_whoever_fills_it() {
+    let mut runner = runner();
+    let cause = Some("a node stored into a mapped file on a full disk");
+    for (way, cause) in [
+        ("punched", cause),
+        ("reserved-and-punched", cause),
+        ("reserved-beyond", cause),
+        ("half-punched", None),
+        ("punched-and-reserved", None),
+        ("read", Some("a node had a call store into a mapped file on a full disk")),
+    ] {
+        let ending = attempt(&mut runner, &run("stores_on_a_full_disk", &[("way", way)]));
+        assert_eq!(ending.conclusion.failure().map(|failure| failure.cause.as_str()), cause, "{way}");
+    }
 }
 
 #[seedbed::test(seeds = 2)]

@@ -13,6 +13,7 @@ mod memory;
 mod on_linux;
 mod outside;
 mod panics;
+mod pauses;
 mod processes;
 mod processor;
 mod refusals;

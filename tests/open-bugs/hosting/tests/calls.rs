@@ -1,4 +1,4 @@
-//! Correct nodes that do not pass, and a broken one that does.
+//! Correct nodes that do not pass.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -20,17 +20,6 @@ impl BlockingNode for Worker {
                 std::thread::spawn(|| IS_READY.store(true, SeqCst));
                 while !IS_READY.load(SeqCst) {}
             }
-            // After `SIGSTOP` and `SIGCONT`, Linux answers `EINTR`.
-            "interrupted" => unsafe {
-                let mut event = std::mem::zeroed();
-                assert_eq!(libc::epoll_wait(libc::epoll_create1(0), &mut event, 1, 2000), 0);
-            },
-            // Linux writes the first page.
-            "half-valid" => unsafe {
-                let pages = libc::mmap(std::ptr::null_mut(), 8192, libc::PROT_READ, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS, -1, 0);
-                libc::mprotect(pages.add(4096), 4096, libc::PROT_NONE);
-                assert_eq!(libc::write(libc::creat(c"/file".as_ptr(), 0o600), pages, 8192), 4096);
-            },
             _ => {}
         }
         link.blocking_command();

@@ -127,9 +127,12 @@ pub(in crate::files) fn sync(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcom
     kernel.start_file_sync(&mut disk, &scopes, 0)
 }
 
-/// `madvise`. The pages of a file are never dropped, so only the advice that gives them their space changes anything.
+/// `madvise`. The pages of a file are never dropped, so only the advice about their space changes anything.
 pub(in crate::files) fn advise(kernel: &mut Kernel, call: &mut Call<'_>) -> Outcome {
     let ([start, length, ..], advice) = (call.arguments, call.integers()[2]);
+    if advice == libc::MADV_REMOVE {
+        return Err(refuse("punched a hole with `MADV_REMOVE`", "Use `fallocate` instead"));
+    }
     if advice != libc::MADV_POPULATE_WRITE || length == 0 {
         return Ok(0);
     }

@@ -181,7 +181,7 @@ impl Mappings {
 
     /// Turns the stores that no comparison would find into writes. Zeros give a hole its space. And after a failed sync a
     /// page's bytes are visible and will never be durable, so a store counts even if it changes nothing.
-    fn collect_unchanged(&self, disk: &mut Disk<'_>, memory: &mut dyn Memory) {
+    pub fn collect_unchanged(&self, disk: &mut Disk<'_>, memory: &mut dyn Memory) {
         // The host may watch a page again, and so name it many times.
         for page in BTreeSet::from_iter(std::iter::from_fn(|| memory.take_stored_page())) {
             let is_zero =
@@ -198,6 +198,19 @@ impl Mappings {
     pub fn watch(&mut self, memory: &mut dyn Memory) -> Result<(), Errno> {
         self.has_sync_failed = true;
         self.protect(memory, 0..u64::MAX)
+    }
+
+    /// Watches the pages of this range of a file again, because they have lost their space.
+    pub fn watch_again(
+        &self,
+        memory: &mut dyn Memory,
+        inode: InodeId,
+        range: Range<u64>,
+    ) -> Result<(), Errno> {
+        let mut mappings = self.list.iter().filter(|mapping| mapping.inode == inode);
+        mappings.try_for_each(|it| {
+            it.protect(memory, range.start..range.end.min(self.caches[&inode].end), it.access)
+        })
     }
 
     /// Copies bytes that have been written to the file into its cache.

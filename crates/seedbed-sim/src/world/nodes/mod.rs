@@ -39,6 +39,8 @@ pub(crate) struct NodeState {
     pub boot_id: EventId,
     /// While it is paused, the id of the event that will resume it.
     pub pause: Option<EventId>,
+    /// What its next turn is told, if it has been paused since its last.
+    resumption: Option<crate::Resumption>,
     /// The position at which the log ended when the scenario declared it.
     pub declared_at: usize,
     /// Whether time had passed by then, or a command had been given.
@@ -137,6 +139,7 @@ impl NodeTable {
             boots: 0,
             boot_id: follow(timeline.root(), Branch::FirstBoot, node.0.into()),
             pause: None,
+            resumption: None,
             paused_by_script: false,
             down_by_script: false,
             is_declared_gone: false,

@@ -1,6 +1,7 @@
 //! Pauses, and the inputs that wait until a node resumes.
 
 use super::{NodeTable, Timer};
+use crate::Resumption;
 use crate::dice::{Branch, follow};
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
@@ -26,6 +27,10 @@ impl NodeTable {
         let resumption = follow(id, Branch::End, 0);
         self.states[node.index()].keep_status(&timeline.log);
         self.states[node.index()].pause = Some(resumption);
+        // An id is a hash, so half of all faults have each order. In a split backlog, the inputs give the order.
+        let has_timers_first = resumption.0.is_multiple_of(2) && !self.splits_backlogs;
+        self.states[node.index()].resumption =
+            Some(if has_timers_first { Resumption::TimersFirst } else { Resumption::EventsFirst });
         timeline.record(id, None, node, true, RecordKind::Pause);
         timeline.schedule(end, resumption, Task::Resume(node));
     }
@@ -45,6 +50,7 @@ impl NodeTable {
         }
         state.keep_status(&timeline.log);
         state.paused_by_script = true;
+        state.resumption = Some(Resumption::EventsFirst);
         // Replacing the resumption's id cancels the one that a fault has queued.
         if state.up && state.pause.replace(follow(id, Branch::End, 0)).is_none() {
             timeline.record(id, None, node, false, RecordKind::Pause);
@@ -69,6 +75,12 @@ impl NodeTable {
             self.resumed = Some(node);
             timeline.record(id, None, node, false, RecordKind::Resume);
         }
+    }
+
+    /// What the node's turn must be told of a pause since its last.
+    #[inline]
+    pub fn take_resumption(&mut self, node: NodeId) -> Option<Resumption> {
+        self.states[node.index()].resumption.take()
     }
 
     /// Keeps the input for later if the node is paused, and says whether it did.

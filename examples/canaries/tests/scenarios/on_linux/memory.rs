@@ -1,6 +1,9 @@
 //! Allocating and mapping memory.
 
 use std::hint::black_box;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixDatagram;
 use std::{fs, ptr};
 
 use memmap2::{MmapMut, MmapOptions, RemapOptions};
@@ -18,6 +21,13 @@ pub const PROGRAMS: &[Program] = &[
     ("grown-file", grown_file, "7"),
     ("getline-grows", getline_grows, "501"),
     ("invalid-buffers", invalid_buffers, "[14, 14, 14, 14, 14]"),
+    ("partly-valid-buffers", partly_valid_buffers, "[4096, 4096, 4096, 10, 10, 4096, 4096, -1, -1]"),
+    (
+        "bytes-outlast-an-invalid-buffer",
+        bytes_outlast_an_invalid_buffer,
+        "[[-1, 3], [-1, 3], [-1, -1], [-1, 1]]",
+    ),
+    ("punched-hole", punched_hole, "[4, 2, 3]"),
 ];
 
 /// Each call fails with `EFAULT`, and the process goes on.
@@ -39,6 +49,76 @@ fn invalid_buffers() -> String {
         ]
     };
     format!("{errors:?}")
+}
+
+/// Two pages, of which only the first can be touched.
+fn half_valid_pages() -> *mut libc::c_void {
+    // SAFETY: the mapping is new.
+    unsafe {
+        let (access, flags) = (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_PRIVATE | libc::MAP_ANONYMOUS);
+        let pages = libc::mmap(ptr::null_mut(), 8192, access, flags, -1, 0);
+        assert_eq!(libc::mprotect(pages.add(4096), 4096, libc::PROT_NONE), 0);
+        pages
+    }
+}
+
+/// A file or a device moves the bytes before the invalid page. A message goes whole or not at all.
+fn partly_valid_buffers() -> String {
+    fs::write("long", [1; 8192]).unwrap();
+    let (pages, (one, other)) = (half_valid_pages(), UnixDatagram::pair().unwrap());
+    one.send(&[1; 8192]).unwrap();
+    // SAFETY: the kernel checks every pointer.
+    let results = unsafe {
+        let (long, new) = (libc::open(c"long".as_ptr(), libc::O_RDWR), libc::creat(c"new".as_ptr(), 0o600));
+        let parts = [pages, pages.add(4096), pages].map(|iov_base| libc::iovec { iov_base, iov_len: 10 });
+        [
+            libc::write(new, pages, 8192),
+            fs::read("new").unwrap().len() as isize,
+            libc::read(long, pages, 8192),
+            libc::readv(long, parts.as_ptr(), 3),
+            libc::writev(new, parts.as_ptr(), 3),
+            libc::read(libc::open(c"/dev/zero".as_ptr(), libc::O_RDONLY), pages, 8192),
+            libc::syscall(libc::SYS_getrandom, pages, 8192, 0) as isize,
+            libc::write(one.as_raw_fd(), pages, 8192),
+            libc::read(other.as_raw_fd(), pages, 8192),
+        ]
+    };
+    format!("{results:?}")
+}
+
+/// A read into an invalid buffer and then into a valid one: of a pipe, a stream, datagrams, and an edge-triggered event.
+fn bytes_outlast_an_invalid_buffer() -> String {
+    let (pages, mut ends) = (half_valid_pages(), [0; 2]);
+    // SAFETY: the kernel checks every pointer.
+    unsafe {
+        let buffers = [pages.add(4096), pages];
+        let mut results = Vec::from([0, libc::SOCK_STREAM, libc::SOCK_DGRAM].map(|kind| {
+            match kind {
+                0 => libc::pipe2(ends.as_mut_ptr(), libc::O_NONBLOCK),
+                _ => libc::socketpair(libc::AF_UNIX, kind | libc::SOCK_NONBLOCK, 0, ends.as_mut_ptr()),
+            };
+            libc::write(ends[1], pages, 3);
+            buffers.map(|buffer| libc::read(ends[0], buffer, 8))
+        }));
+        let epoll = libc::epoll_create1(0);
+        let mut event = libc::epoll_event { events: (libc::EPOLLOUT | libc::EPOLLET) as u32, u64: 0 };
+        libc::epoll_ctl(epoll, libc::EPOLL_CTL_ADD, ends[1], &mut event);
+        results.push(buffers.map(|buffer| libc::epoll_wait(epoll, buffer.cast(), 1, 0) as isize));
+        format!("{results:?}")
+    }
+}
+
+/// The pages that a file takes up: when it is whole, with a hole, and with a page of that set aside again.
+fn punched_hole() -> String {
+    fs::write("holes", [1; 4 * 4096]).unwrap();
+    let file = fs::File::options().write(true).open("holes").unwrap();
+    let pages_after = |(mode, at, length)| {
+        // SAFETY: it takes no pointer.
+        assert_eq!(unsafe { libc::fallocate(file.as_raw_fd(), mode, at, length) }, 0);
+        file.metadata().unwrap().blocks() / 8
+    };
+    let punch = libc::FALLOC_FL_PUNCH_HOLE | libc::FALLOC_FL_KEEP_SIZE;
+    format!("{:?}", [(punch, 1, 4096), (punch, 4000, 9000), (0, 9000, 1)].map(pages_after))
 }
 
 /// Address space that cannot be touched is no memory.

@@ -12,7 +12,10 @@ use super::{Main, ProgramLink, program};
 use crate::fixture::{attempt, run, runner};
 
 /// Each with some words of its failure.
-const DEADLOCKS: [(&str, Main, &str); 9] = [
+const DEADLOCKS: [(&str, Main, &str); 12] = [
+    ("local-beside-idlers", |link| (idle(), idle(), locked_twice(link)).2, "thread main waits for a lock"),
+    ("local-beside-rayon", |link| (rayon_core::broadcast(|_| ()), locked_twice(link)).1, "waits for a lock"),
+    ("used-by-rayon", used_by_rayon_and_locked_twice, "thread main waits for a lock"),
     ("statics-beside-idlers", |link| (idle(), idle(), crossed_locks(link)).2, "waits for a lock"),
     ("boxed-beside-idlers", |_| (idle(), idle(), boxed_lock_twice()).2, "thread main waits for a lock"),
     (
@@ -28,7 +31,10 @@ const DEADLOCKS: [(&str, Main, &str); 9] = [
     ("c-twice", c_locked_twice, "thread main waits for a lock"),
 ];
 
-const IDLERS: [(&str, Main); 4] = [
+const IDLERS: [(&str, Main); 7] = [
+    ("scoped-pool", scoped_pool),
+    ("rayon-job", held_by_a_rayon_job),
+    ("rayon-caller", held_by_a_caller_of_rayon),
     ("pool", idle_pool),
     ("parking-pool", idle_parking_pool),
     ("main-in-pool", main_in_pool),
@@ -133,6 +139,48 @@ fn idle() {
 fn boxed_lock_twice() -> String {
     let lock = black_box(Arc::new(Mutex::new(())));
     format!("{:?}", (lock.lock(), lock.lock()))
+}
+
+/// Each of the pool's threads has had the lock, and is idle now.
+fn used_by_rayon_and_locked_twice(_: ProgramLink) -> String {
+    let lock = Arc::new(Mutex::new(0));
+    rayon_core::broadcast(|_| *lock.lock().unwrap() += 1);
+    format!("{:?}", (lock.lock(), lock.lock()))
+}
+
+/// As [`idle_pool`], with a lock on the main thread's stack.
+fn scoped_pool(link: ProgramLink) -> String {
+    let (_jobs, queue) = mpsc::channel::<()>();
+    let queue = Mutex::new(queue);
+    thread::scope(|scope| {
+        (0..3).for_each(|_| _ = scope.spawn(|| while queue.lock().unwrap().recv().is_ok() {}));
+        thread::sleep(seedbed::millis(2));
+        link.emit(&"idle".into());
+    });
+    unreachable!("the workers never end")
+}
+
+/// Holds a lock that another thread wants, and waits in rayon for a job that idles for good.
+fn held_by_a_caller_of_rayon(link: ProgramLink) -> String {
+    let lock = Arc::new(Mutex::new(()));
+    let (_held, wanted) = (lock.lock(), lock.clone());
+    thread::spawn(move || drop(wanted.lock()));
+    rayon_core::broadcast(|context| {
+        thread::sleep(seedbed::millis(2));
+        if context.index() == 0 {
+            link.emit(&"idle".into());
+        }
+        while rayon_core::current_thread_index() == Some(0) {
+            thread::park();
+        }
+    });
+    unreachable!("a job never ends")
+}
+
+/// The same on a thread of rayon's, which meanwhile looks for other jobs as an idle one does.
+fn held_by_a_rayon_job(link: ProgramLink) -> String {
+    let pool = rayon_core::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    pool.install(|| held_by_a_caller_of_rayon(link))
 }
 
 /// The threads want one lock from different places.

@@ -2,6 +2,7 @@
 
 mod deadlocks;
 mod exercises;
+mod libraries;
 mod races;
 
 use seedbed::prelude::*;

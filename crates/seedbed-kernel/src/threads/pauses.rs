@@ -1,0 +1,48 @@
+//! The calls that fail with `EINTR` once a process has been stopped and continued, although no handler runs.
+//!
+//! A resumption is no input, so such a call fails only when something next wakes it.
+
+use seedbed_sim::Resumption;
+use syscalls::Errno;
+
+use super::timer::SLACK;
+use super::{Thread, Wait};
+use crate::Kernel;
+use crate::calls::{self, Call, Outcome};
+
+impl Thread {
+    /// Whether it is in one of the calls that `signal(7)` lists. Linux restarts all others.
+    fn is_interrupted_by_pause(&self) -> bool {
+        let has_socket_timeout =
+            self.call_deadline.is_some() && self.blocked_in.is_some_and(calls::takes_one_descriptor);
+        match self.wait {
+            Some(Wait::Descriptors) => self.is_in_epoll() || has_socket_timeout,
+            wait => wait == Some(Wait::Signal),
+        }
+    }
+}
+
+impl Kernel {
+    /// Notes that the node has been paused. Call it before the next turn [begins](Self::begin).
+    pub fn resume(&mut self, resumption: Resumption) {
+        for (_, thread) in self.threads.all.iter_mut().filter(|(_, thread)| thread.is_interrupted_by_pause())
+        {
+            thread.resumption = Some(resumption);
+        }
+    }
+
+    /// The outcome of a call that is being repeated, if a pause has cut it short.
+    #[inline]
+    pub(crate) fn interrupt_after_pause(&mut self, call: &Call<'_>) -> Option<Outcome> {
+        let thread = self.threads.running();
+        let resumption = thread.resumption.take()?;
+        // A runtime rounds its timeout up, so its own timer may be due before the call's.
+        let is_overdue = thread.call_deadline.is_some_and(|deadline| deadline <= self.now + SLACK);
+        let moved = thread.call_progress.filter(|&count| count > 0);
+        let reports_events = resumption == Resumption::EventsFirst
+            && is_overdue
+            && thread.is_in_epoll()
+            && self.descriptors.id(call.arguments[0]).is_ok_and(|epoll| self.has_events(epoll));
+        (!reports_events).then(|| moved.ok_or(Errno::EINTR.into()))
+    }
+}

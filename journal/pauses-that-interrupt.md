@@ -1,0 +1,28 @@
+# Pauses that interrupt
+
+A pause used to be that of a virtual machine, which no call notices. But `SIGSTOP`, a debugger and a frozen container all end `epoll_wait` with `EINTR`,
+and a loop around mio that unwraps the result dies of it. Such a node passed.
+
+## What was rejected
+
+- **A second kind of fault.** It needs a new decision in every format and strategy, and nobody would turn it on.
+- **Interrupting always.** tokio then always fires its overdue timers before it reads. The other order would be lost, and a script that follows the manual of 0.2.0, such as the canary
+  `a_tokio_node_is_paused_past_its_deadline`, would fail on correct code.
+- **A turn at the resumption.** That is when Linux returns. But it is a new kind of input for every strategy, the search and the model of scenarios, and would change the hash of
+  every run with a pause.
+
+## The design
+
+For a runtime that repeats the call, `EINTR` changes the order in only one case: the wait has timed out and has events too. Linux has both answers there, since a thread
+that is stopped just before the call gets the events. So every pause interrupts, and only that case is chosen. A script keeps the order that it had. A strategy's pause takes
+a bit of its own id, which shrinking leaves alone. The discovery kit splits backlogs, and keeps its order too.
+
+The kernel marks the threads in the node's first turn after the pause, and a marked call fails when it is next woken. That can be later than on Linux, by less than the call's
+timeout. A loop that then starts its timeout again waits no longer than it would on Linux after a pause that ended at that later moment.
+
+A search places pauses of the shortest length, and does not try both orders for one. It did not before either.
+
+## What went wrong
+
+The first form took a wait for timed out only at its own deadline. The model of scenarios then found a tokio timer that fired before a waiting command: tokio rounds
+its timeout up to a millisecond, so its timer was due and the call's was not. A wait now counts as timed out within that millisecond.

@@ -2,7 +2,7 @@
 
 Status: open
 
-It is fixed for runtimes and for tears. A plain `Node` that hides deadlines behind one timer has one limit left.
+It is fixed for runtimes, for tears, and for a plain `Node` that hides deadlines behind one timer. What is left is a bug that needs such a deadline and also one order of over 1,024.
 
 Found by a reader of the manual, which admitted it.
 
@@ -26,8 +26,8 @@ That left two limits, which the manual stated. Both are now closed for runtimes.
 
 **A timer that is cancelled while it is hidden.** Each turn says how long after each earlier anchor its node has shown a timer. No hidden one is shorter than the
 longest such time of any attempt. If the next turn can come later than that, the search makes an attempt at the latest time. That either raises the bound or shows the
-timer, and if two tries do neither it is a gap. Doing the same for a plain `Node` was tried, and took the tutorial's search to 16,441 attempts, so a `Node` that keeps its
-own deadlines behind one timer has the old limit. The first version crept towards the latest time by 2 ns an attempt, because it bisected only down to a millisecond.
+timer, and if two tries do neither it is a gap. Doing the same for a plain `Node` was tried, and took the tutorial's search to 16,441 attempts. For a `Node` that keeps its
+own deadlines behind one timer, the search [tries its orders at other times](../other-times.md) instead, and searches on from any timer that this shows. The first version crept towards the latest time by 2 ns an attempt, because it bisected only down to a millisecond.
 
 **Rounding.** A runtime's timer can be up to 2 ms from where the search has it, once a turn of its node moves. An order that is ruled out, and would be possible with that leeway,
 is a gap. So are two timers of a node that could fall due within 2 ms, where it used to take 5 ms of overlap. At first this made the search of two `discv5` nodes incomplete, for
@@ -40,4 +40,4 @@ The search of two `discv5` nodes is still complete, after 426 attempts where it 
 `deadlines::a_timer_that_a_runtime_hid_counts_from_the_turn_that_set_it`, `a_timer_that_is_cancelled_while_it_is_hidden_is_brought_to_light`, the cases `hidden race` and `rounding` of `gaps.rs`, and
 `parts::a_crash_tears_an_append_at_every_byte`, in `crates/seedbed/tests/exhaustive`.
 
-The tests of the last two limits fail with their fixes switched off. Expected to fail: `tests/open-bugs/searches/hidden-deadline.sh`.
+The tests of the last two limits fail with their fixes switched off. `other_times::a_deadline_that_a_node_keeps_to_itself_is_brought_to_light` has the plain `Node`. Expected to fail, with 10,000 orders: `tests/open-bugs/searches/hidden-deadline.sh`.

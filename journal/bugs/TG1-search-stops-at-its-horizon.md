@@ -2,7 +2,7 @@
 
 Status: open
 
-The tester's cases are fixed. What moves very long after a part is still not varied.
+The tester's cases are fixed, and so are a long timer, a long chain and a tick. What is left is a bug that needs one of those and also one order of over 1,024.
 
 **Found by** a tester of the fixes to searches, ids and shrinking.
 
@@ -26,7 +26,8 @@ It has to stop somewhere, since a node that was restarted ticks out of phase for
 After the first horizon the seed breaks ties, or periodic timers would double the search in each period. The solver now works on roots alone, since nearly
 every event after a part keeps a fixed distance from one. Its gain by itself was not measured.
 
-So a chain of over ten steps, a tick in a larger search and a timer of over 2 s are still tried at one time only. The manual states those bounds.
+That left a chain of over ten steps, a tick in a larger search and a timer of over 2 s at one time only. A search now [tries its orders at other times](../other-times.md), which finds each of the three, even in a window of 1 ms.
+It is a sample, and that entry says why no exact way fits the tutorial's race.
 
 Reading the solver also showed that the end of a NAT's mapping was kept strictly after independent events at other nodes, in whichever order a prefix had
 first been visited. That could rule out an order, and is mended. No scenario was seen to miss one for it.
@@ -35,4 +36,4 @@ first been visited. That could rule out an order, and is mended. No scenario was
 
 **Test.** `parts::whatever_moves_with_the_part_is_followed_from_step_to_step` and `periodic_timers_do_not_keep_a_search_from_its_end` in
 `crates/seedbed/tests/exhaustive`. The generated scripts there now also have brief parts. The first test fails with the later horizons switched off.
-Expected to fail: `tests/open-bugs/searches/after-the-part.sh`.
+`other_times::what_moves_long_after_a_part_is_tried_even_in_a_narrow_window` has the three cases beyond the bounds. Expected to fail, with 10,000 orders: `tests/open-bugs/searches/after-the-part.sh`.

@@ -49,6 +49,9 @@ pub struct Path {
     pub limits: SearchLimits,
     /// When the last event that the search orders happened.
     pub searched_until: VirtualTime,
+    /// A hash of the order of the events that began no transition.
+    #[serde(default)]
+    pub later_order: u64,
     /// The kinds of fault that were allowed in that part, and that a search can place.
     pub faults: BTreeSet<String>,
     /// What the scenario leaves open and a search cannot vary, as clauses.
@@ -233,9 +236,12 @@ pub enum Timing {
 /// What an exhaustive search covered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SearchSummary {
-    /// How many attempts it made, apart from replays and shrinking.
+    /// How many attempts it made to try every order.
     pub attempts: u64,
-    /// How many of those failed.
+    /// How many more it made, to try some of those orders at other times.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub retimed: u64,
+    /// How many of either kind failed.
     pub failed: u64,
     /// The most faults that it placed in one attempt.
     pub faults: u32,
@@ -245,6 +251,10 @@ pub struct SearchSummary {
     pub until: VirtualTime,
     /// What it left out, as clauses. There are none if it is complete.
     pub gaps: BTreeSet<String>,
+}
+
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 impl SearchSummary {
@@ -257,11 +267,15 @@ impl SearchSummary {
 impl fmt::Display for SearchSummary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let joined = |set: &BTreeSet<String>, by| set.iter().cloned().collect::<Vec<_>>().join(by);
-        let Self { attempts, failed, faults, kinds, until, gaps } = self;
+        let Self { attempts, retimed, failed, faults, kinds, until, gaps } = self;
         let (state, verb) =
             if self.is_complete() { ("complete", "tried") } else { ("not complete", "was to try") };
         let plural = if *attempts == 1 { "" } else { "s" };
-        write!(f, "The search is {state} after {attempts} attempt{plural}, of which {failed} failed")?;
+        write!(f, "The search is {state} after {attempts} attempt{plural}")?;
+        if *retimed > 0 {
+            write!(f, " and {retimed} more at other times")?;
+        }
+        write!(f, ", of which {failed} failed")?;
         if !gaps.is_empty() {
             write!(f, ": {}", joined(gaps, "; "))?;
         }
@@ -274,9 +288,11 @@ impl fmt::Display for SearchSummary {
             1 => write!(f, "at most one fault ({})", joined(kinds, ", "))?,
             _ => write!(f, "at most {faults} faults ({})", joined(kinds, ", "))?,
         }
+        let times =
+            if *retimed > 0 { "Times were only sampled" } else { "Each order was tried at one set of times" };
         write!(
             f,
-            ", in the searched part of the run, which ended by {until}. Each order was tried at one set of times. \
+            ", in the searched part of the run, which ended by {until}. {times}. \
              The seed chose random draws and the order of threads."
         )
     }

@@ -125,6 +125,7 @@ impl<'a> From<Saved<'a>> for VerdictLine<'a> {
 pub struct SearchLine<'a> {
     run: u64,
     attempts: u64,
+    retimed: u64,
     complete: bool,
     failed: u64,
     faults: u32,
@@ -135,10 +136,11 @@ pub struct SearchLine<'a> {
 impl<'a> SearchLine<'a> {
     /// The line for the search of the run with this number.
     pub fn new(run: u64, search: &'a SearchSummary) -> Self {
-        let SearchSummary { attempts, failed, faults, ref gaps, .. } = *search;
+        let SearchSummary { attempts, retimed, failed, faults, ref gaps, .. } = *search;
         Self {
             run,
             attempts,
+            retimed,
             complete: search.is_complete(),
             failed,
             faults,

@@ -1,11 +1,9 @@
 #!/usr/bin/env bash
 # shellcheck source-path=SCRIPTDIR
-# TG1. A search must not pass a bug that needs only a timer which moves with what began in its part.
+# TG1. A search of thousands of orders must not pass a bug that needs one of them, and a late timer that moves with its part.
 source "$(dirname "$0")/common.sh"
 binary=$(build after_the_part) || exit 2
-for scenario in long_timer long_chain; do
-    search=("$scenario" --build "$binary" --strategy exhaustive)
-    [ "$(run "${search[@]}" --set part=30s)" = 100 ] || broken "$scenario: a longer part misses it too"
-    [ "$(run "${search[@]}")" != 0 ] || wrong "$scenario: the search is complete, and passes"
-done
+search=(long_timer --build "$binary" --strategy exhaustive)
+[ "$(run "${search[@]}" --set options=1000)" = 100 ] || broken "a search of fewer orders misses it too"
+[ "$(run "${search[@]}" --set options=10000)" != 0 ] || wrong "the search is complete, and passes"
 finish

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # shellcheck source-path=SCRIPTDIR
-# K2. A search must not pass a bug that needs a deadline which a node keeps behind its one timer.
+# K2. A search of thousands of orders must not pass a bug that needs one of them, and a deadline behind a node's one timer.
 source "$(dirname "$0")/common.sh"
 binary=$(build hidden_deadline) || exit 2
-[ "$(run t --build "$binary" --seeds 0..200)" = 100 ] || broken "guided misses it"
-[ "$(run t --build "$binary" --strategy exhaustive)" != 0 ] || wrong "the search is complete, and passes"
+search=(t --build "$binary" --strategy exhaustive)
+[ "$(run "${search[@]}" --set options=1000)" = 100 ] || broken "a search of fewer orders misses it too"
+[ "$(run "${search[@]}" --set options=10000)" != 0 ] || wrong "the search is complete, and passes"
 finish

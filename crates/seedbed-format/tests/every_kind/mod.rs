@@ -100,6 +100,7 @@ fn traces() -> [Trace; 6] {
 fn coverage() -> Coverage {
     let search = SearchSummary {
         attempts: 720,
+        retimed: 0,
         failed: 2,
         faults: 1,
         kinds: ["drop".into()].into(),

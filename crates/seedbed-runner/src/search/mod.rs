@@ -4,7 +4,8 @@
 //! that event to come next ([`times`]). If so, it takes the resulting transition from those that are [`known`], or else
 //! makes an attempt to learn it. Every possible run is a chain of such prefixes, so none is left out. The transition
 //! that ends a run is known only after its own prefix, so every distinct run is really executed and judged. An order is
-//! ruled out only if no guess about what a deadline counts from would allow it ([`doubts`]).
+//! ruled out only if no guess about what a deadline counts from would allow it ([`doubts`]). Last, it tries
+//! orders again at [`other_times`], for what it does not order.
 //!
 //! Dynamic partial-order reduction (Flanagan and Godefroid, 2005) would reverse the races of each attempt instead. That
 //! assumes that independent events can always be swapped, which bounded latencies make false. `journal/every-order.md`
@@ -16,6 +17,7 @@
 mod doubts;
 mod judge;
 mod known;
+mod other_times;
 mod prefix;
 mod size;
 mod times;
@@ -32,6 +34,7 @@ use seedbed_format::{Attempt, Conclusion, Ending, EventId, Run};
 
 use doubts::Doubts;
 use known::Known;
+use other_times::OtherTimes;
 use prefix::{Name, Prefix, faults_among, name_of, outcome};
 use times::{Corrections, Inquiry, Lessons, Tie, Timetable, nanos, tie};
 
@@ -96,6 +99,26 @@ impl Branch {
         }
     }
 
+    fn name(&self) -> Name {
+        name_of((self.prefix.name, self.input.0, &self.options))
+    }
+
+    fn lessons<'a>(&'a self, doubts: &'a Doubts) -> Lessons<'a> {
+        Lessons { doubts, corrections: &self.corrections, ties: &self.ties }
+    }
+
+    /// The earliest times at which it can be taken.
+    fn timetable<'a>(&'a self, doubts: &'a Doubts) -> Option<Timetable<'a>> {
+        Timetable::new(&self.prefix, self.input, self.lessons(doubts))
+    }
+
+    /// Adds the decisions of its choices to those of its times. Of two decisions about one datagram the first counts.
+    fn with_options(&self, mut times: Vec<Decision>) -> Vec<Decision> {
+        times.extend(self.prefix.transitions.iter().flat_map(|(each, _)| decisions_of(&each.choices)));
+        times.extend(self.decisions.iter().cloned());
+        times
+    }
+
     /// About how many bytes it takes, with its share of its prefix.
     fn bytes(&self) -> usize {
         2 * size_of::<Self>()
@@ -144,6 +167,7 @@ pub struct Search {
     memory_limit: u64,
     /// The branches of the latest batch.
     running: Vec<Branch>,
+    other_times: Option<OtherTimes>,
     /// How many orders no attempt could bring about.
     unreached: u64,
     is_cut_short: bool,
@@ -155,6 +179,7 @@ impl Search {
     pub fn new(run: Run) -> Self {
         let start = Branch::new(&Rc::new(Prefix::empty()), Pending::START.id, &[]);
         Self {
+            other_times: Some(OtherTimes::new(run.seed)),
             run,
             is_reduced: true,
             limits: SearchLimits::default(),
@@ -174,6 +199,12 @@ impl Search {
     /// A search that takes no two events to be independent. It serves to test the other.
     pub fn unreduced(run: Run) -> Self {
         Self { is_reduced: false, ..Self::new(run) }
+    }
+
+    /// The same search, which tries each order at one set of times. Samples then cannot cover up for an order that it
+    /// has missed, so it serves to test the search.
+    pub fn without_other_times(self) -> Self {
+        Self { other_times: None, ..self }
     }
 
     /// The same search, which is cut short once it keeps about this many bytes.
@@ -209,14 +240,9 @@ impl Search {
                     self.cut_short(format!("it reached its limit of {limit} attempts"), branch.faults);
                 }
                 Plan::Postpone => postponed.push(branch),
-                Plan::Attempt { question, mut decisions, aim } => {
+                Plan::Attempt { question, decisions, aim } => {
                     asked.insert(question);
-                    // Of two decisions about one datagram the first counts, so the times go before the options.
-                    decisions.extend(
-                        branch.prefix.transitions.iter().flat_map(|(each, _)| decisions_of(&each.choices)),
-                    );
-                    decisions.extend(branch.decisions.iter().cloned());
-                    attempts.push(Attempt::of_search(self.run.clone(), decisions));
+                    attempts.push(Attempt::of_search(self.run.clone(), branch.with_options(decisions)));
                     (branch.aim, branch.changes) = (aim, self.doubts.changes);
                     self.running.push(branch);
                 }
@@ -226,13 +252,21 @@ impl Search {
             }
         }
         postponed.into_iter().rev().for_each(|branch| self.push_branch(branch));
+        // A search that is not complete claims nothing that other times could refute.
+        if attempts.is_empty()
+            && self.summary.is_complete()
+            && self.unreached == 0
+            && let Some(other_times) = &mut self.other_times
+        {
+            let batch = other_times.next_batch(BATCH_SIZES.1 as usize, &self.doubts);
+            attempts.extend(batch.into_iter().map(|each| Attempt::of_search(self.run.clone(), each)));
+        }
         Ok(attempts)
     }
 
     /// Decides what to do with a branch. `is_wanted` says whether this batch has room for an attempt with some question.
     fn plan(&self, branch: &Branch, is_wanted: impl Fn(Name) -> bool) -> Plan {
-        let Branch { prefix, input, options, corrections, ties, .. } = branch;
-        let lessons = Lessons { doubts: &self.doubts, corrections, ties };
+        let (Branch { prefix, input, options, .. }, lessons) = (branch, branch.lessons(&self.doubts));
         let ask = |question, times: Timetable<'_>, aim| match is_wanted(question) {
             true => Plan::Attempt { question, decisions: times.into_decisions(), aim },
             false => Plan::Postpone,
@@ -244,7 +278,7 @@ impl Search {
         let hides_a_race = !prefix.hides_no_race.get() && Timetable::might_hide_a_race(prefix, lessons);
         prefix.hides_no_race.set(!hides_a_race);
         if !hides_a_race {
-            if let Some(mut times) = Timetable::new(prefix, *input, lessons) {
+            if let Some(mut times) = branch.timetable(&self.doubts) {
                 return match self.known.get(prefix, *input, options) {
                     Ok(_)
                         if branch.exposures <= EXPOSURES
@@ -341,8 +375,11 @@ impl Search {
             }
         }
         let mut longer = Prefix::clone(prefix);
-        longer.push(transition);
+        longer.push(transition.clone());
         if self.visited.insert(longer.name) {
+            if let Some(other_times) = self.other_times.as_mut().filter(|_| transition.is_last) {
+                other_times.add(Branch::new(prefix, transition.input, &transition.choices));
+            }
             let longer = Rc::new(longer);
             longer.pending().for_each(|event| self.push_branch(Branch::new(&longer, event.id, &[])));
         }
@@ -350,44 +387,64 @@ impl Search {
 
     /// Reads how the attempts of the latest batch ended. An error says why an attempt could not finish.
     pub fn learn(&mut self, endings: impl IntoIterator<Item = Result<Ending, String>>) {
+        if self.other_times.as_ref().is_some_and(OtherTimes::is_running) {
+            let names: Vec<_> = endings.into_iter().map(|ending| self.learn_retimed(ending)).collect();
+            return self.other_times.as_mut().expect("it is running").learn(names);
+        }
         for (branch, ending) in std::mem::take(&mut self.running).into_iter().zip(endings) {
             self.summary.attempts += 1;
-            let path = ending.and_then(|ending| {
-                self.summary.failed += u64::from(ending.conclusion.failure().is_some());
-                match ending.conclusion {
-                    Conclusion::Unfinished(why) | Conclusion::Rejected(why) => Err(why),
-                    _ => ending.path.ok_or("the build is too old to be searched".into()),
-                }
-            });
-            match path {
+            match self.path_of(ending) {
                 Ok(path) => self.learn_path(branch, path),
-                Err(why) => self.cut_short(format!("an attempt did not finish ({why})"), branch.faults),
+                Err(gap) => self.cut_short(gap, branch.faults),
             }
         }
     }
 
-    fn learn_path(&mut self, mut branch: Branch, path: Path) {
-        if self.summary.attempts == 1 {
-            self.limits = path.limits;
-            self.summary.faults = path.limits.faults;
-        }
-        self.summary.kinds.extend(path.faults);
-        self.summary.gaps.extend(path.gaps);
+    /// Adds an attempt to the summary, and returns its path, or else a gap.
+    fn path_of(&mut self, ending: Result<Ending, String>) -> Result<Path, String> {
+        let path = ending.and_then(|ending| {
+            self.summary.failed += u64::from(ending.conclusion.failure().is_some());
+            match ending.conclusion {
+                Conclusion::Unfinished(why) | Conclusion::Rejected(why) => Err(why),
+                _ => ending.path.ok_or("the build is too old to be searched".into()),
+            }
+        });
+        let mut path = path.map_err(|why| format!("an attempt did not finish ({why})"))?;
+        self.summary.kinds.append(&mut path.faults);
+        self.summary.gaps.append(&mut path.gaps);
         self.summary.until = self.summary.until.max(path.searched_until);
-        if path.is_lost && branch.faults == 0 {
-            return self.cut_short("it found the run too large, and needs `search_within`".into(), 0);
-        }
+        Ok(path)
+    }
 
+    /// Reads an attempt at other times, and returns a name for its events.
+    fn learn_retimed(&mut self, ending: Result<Ending, String>) -> Name {
+        self.summary.retimed += 1;
+        let path = self.path_of(ending).unwrap_or_else(|gap| {
+            self.summary.gaps.insert(gap);
+            Path::default()
+        });
+        name_of((self.remember(path.transitions, true).name, path.later_order))
+    }
+
+    /// Remembers the transitions of an attempt, searches on from those that come as a surprise, and returns them all.
+    fn remember(&mut self, transitions: Vec<Transition>, is_retimed: bool) -> Prefix {
         let (mut prefix, mut times) = (Prefix::empty(), HashMap::new());
-        for mut transition in path.transitions {
+        let has_runtime = transitions.iter().flat_map(|each| &each.created).any(|event| event.is_rounded);
+        for mut transition in transitions {
             if !self.is_reduced {
                 transition.footprint = Footprint::World;
             }
             let transition = Rc::new(transition);
-            let options: Vec<_> = transition.choices.iter().map(|choice| choice.taken).collect();
-            let expected = self.known.get(&prefix, transition.input, &options);
-            if expected.is_ok_and(|expected| outcome(&expected) != outcome(&transition)) {
+            let is_surprise = if is_retimed {
+                // Other times are expected to change what is not searched, and the idle wakes of a runtime.
+                !transition.is_last && !has_runtime && !self.visited.contains(&prefix.name_after(&transition))
+            } else {
                 // The same history had another result at another time, so both are searched.
+                let options: Vec<_> = transition.choices.iter().map(|choice| choice.taken).collect();
+                let expected = self.known.get(&prefix, transition.input, &options);
+                expected.is_ok_and(|expected| outcome(&expected) != outcome(&transition))
+            };
+            if is_surprise {
                 self.take(&Rc::new(prefix.clone()), transition.clone(), 0);
             }
             self.known.insert(&prefix, &transition);
@@ -395,7 +452,19 @@ impl Search {
             let name = prefix.push(transition.clone());
             self.doubts.observe(name, &transition, &times);
         }
+        prefix
+    }
 
+    fn learn_path(&mut self, mut branch: Branch, path: Path) {
+        if self.summary.attempts == 1 {
+            self.limits = path.limits;
+            self.summary.faults = path.limits.faults;
+        }
+        if path.is_lost && branch.faults == 0 {
+            return self.cut_short("it found the run too large, and needs `search_within`".into(), 0);
+        }
+
+        let prefix = self.remember(path.transitions, false);
         branch.exposures +=
             u32::from(branch.aim == Aim::HiddenTimer && self.doubts.changes == branch.changes);
         let is_unanswered = branch.aim == Aim::Anchors

@@ -93,10 +93,19 @@ impl Prefix {
         name_of((own, footprint, shared))
     }
 
+    fn name_of_next(&self, transition: &Transition) -> Name {
+        name_of((self.context(transition.input, transition.footprint), outcome(transition)))
+    }
+
+    /// The name that it would have with this transition added.
+    pub fn name_after(&self, transition: &Transition) -> Name {
+        self.name.wrapping_add(self.name_of_next(transition))
+    }
+
     /// Adds the transition that comes next, and returns its name.
     pub fn push(&mut self, transition: Rc<Transition>) -> Name {
         let Transition { input, footprint, .. } = *transition;
-        let name = name_of((self.context(input, footprint), outcome(&transition)));
+        let name = self.name_of_next(&transition);
         self.faults += u32::from(self.event(input).is_fault()) + faults_among(&transition.choices);
         if let Some(node) = self.event(input).node {
             self.nodes.insert(node, name);

@@ -22,11 +22,12 @@ impl<L: Launch> Sim<L> {
     // This saves the attempts that would vary the rest of the run. It is off because those orders then go untried, so
     // use it when the whole search is too large. See `journal/every-order.md`.
     /// Runs `part`, and confines the `exhaustive` strategy to it. Outside the parts that are named like this, a search
-    /// places no fault and every datagram takes its link's least latency. It still tries every option of a
-    /// [choice](Self::choose) there.
+    /// places no fault, and every datagram takes the least latency and keeps its place on its link, even one that may
+    /// reorder. It still tries every option of a [choice](Self::choose) there.
     ///
     /// Only datagrams that are sent inside the part are varied, so give the commands that start a race inside it. They
-    /// and the faults that begin in it are varied to their ends, even after the part. Under other strategies this only runs `part`.
+    /// and the faults that begin in it are varied to their ends, even after the part. What they cause is ordered for
+    /// up to ten steps of 2 s each, and beyond that its times are only sampled. Under other strategies this only runs `part`.
     pub fn search_within<T>(&mut self, part: impl FnOnce(&mut Self) -> T) -> T {
         let is_nested = self.begin_searched_part();
         let result = part(self);

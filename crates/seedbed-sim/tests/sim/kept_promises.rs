@@ -40,16 +40,18 @@ fn a_copy_does_not_stand_in_for_a_lost_original_on_a_link_that_keeps_order() {
         (script::<{ Faults::PARTITION.bits() }> as Script, Loss::Partitioned),
         (script::<{ Faults::RESTART.bits() }>, Loss::Down),
         (script::<{ Faults::RESTART.union(Faults::PAUSE).bits() }>, Loss::Down),
+        (script::<{ Faults::PARTITION.union(Faults::RESTART).bits() }>, Loss::Partitioned),
         (script::<{ Faults::DAMAGE.bits() }>, Loss::Damaged),
         (script::<{ Faults::MTU.bits() }>, Loss::TooLarge),
         (script::<{ Faults::NAT.bits() }>, Loss::Nat),
     ] {
-        let mut lost = 0;
+        let (mut lost, mut copies) = (0, 0);
         for seed in 0..40 {
             let (_, log) = play_attempt(&attempt(seed, Strategy::Guided, Choices::Strategy), script);
             let (mut seen, mut forged) = (Vec::new(), Vec::new());
             for entry in log {
                 match entry.what {
+                    What::Duplicate(..) => copies += 1,
                     What::Forge(..) => forged.push(entry.id),
                     What::Drop(_, why) => lost += u32::from(why == loss),
                     What::Deliver(datagram)
@@ -62,7 +64,7 @@ fn a_copy_does_not_stand_in_for_a_lost_original_on_a_link_that_keeps_order() {
             }
             assert!(seen.is_sorted(), "{loss:?}, seed {seed}: {seen:?}");
         }
-        assert!(lost > 0, "{loss:?}");
+        assert!(lost > 0 && copies > 0, "{loss:?}");
     }
 }
 

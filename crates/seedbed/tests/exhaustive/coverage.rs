@@ -130,8 +130,8 @@ fn three_greetings(sim: &mut Sim<Scribe>) -> Outcome {
 #[test]
 fn a_race_among_three_nodes_needs_under_a_tenth_of_the_attempts() {
     let run = run("three_greetings", &[]);
-    let (reduced, few) = outcomes(&mut runner(), Search::new(run.clone()));
-    let (plain, all) = outcomes(&mut runner(), Search::unreduced(run));
+    let (reduced, few) = outcomes(&mut runner(), Search::new(run.clone()).without_other_times());
+    let (plain, all) = outcomes(&mut runner(), Search::unreduced(run).without_other_times());
     println!("{} attempts of {}", few.attempts, all.attempts);
     assert_eq!((reduced.len(), &reduced), (8, &plain));
     assert!(all.attempts >= 720 && few.attempts <= 72, "{} attempts of {}", few.attempts, all.attempts);

@@ -72,7 +72,8 @@ fn hidden_and_cancelled(sim: &mut Sim<Scribe>) -> Outcome {
 
 #[test]
 fn a_timer_that_is_cancelled_while_it_is_hidden_is_brought_to_light() {
-    let (found, _) = outcomes(&mut runner(), Search::new(run("hidden_and_cancelled", &[])));
+    let (found, _) =
+        outcomes(&mut runner(), Search::new(run("hidden_and_cancelled", &[])).without_other_times());
     assert_eq!(found, set(&["x?T", "x?tT"]));
 }
 

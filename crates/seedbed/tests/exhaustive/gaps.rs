@@ -87,8 +87,10 @@ fn what_a_search_cannot_vary_is_a_gap() {
         ("hidden race", "two timers"),
         ("rounding", "rounds a timer"),
     ] {
-        let (_, summary) =
-            outcomes(&mut runner(), Search::new(run("leaving_something_open", &[("case", case)])));
+        let (_, summary) = outcomes(
+            &mut runner(),
+            Search::new(run("leaving_something_open", &[("case", case)])).without_other_times(),
+        );
         assert!(summary.gaps.iter().any(|each| each.contains(gap)), "{case}: {summary}");
     }
 }

@@ -191,7 +191,7 @@ enum Comparison {
 /// Panics if a search that says it is complete lacks an outcome, or has one that plain enumeration does not.
 fn compare(runner: &mut Runner, number: u64) -> Comparison {
     let run = run("generated", &[("number", &number.to_string())]);
-    let (reduced, summary) = outcomes(runner, Search::new(run.clone()));
+    let (reduced, summary) = outcomes(runner, Search::new(run.clone()).without_other_times());
     if summary.attempts == ATTEMPTS_MAX {
         return Comparison::TooLarge;
     } else if !summary.is_complete() {
@@ -203,7 +203,7 @@ fn compare(runner: &mut Runner, number: u64) -> Comparison {
         assert!(reduced.contains(&sampled), "scenario {number}, seed {seed}: the search missed `{sampled}`");
     }
 
-    let (plain, whole) = outcomes(runner, Search::unreduced(run));
+    let (plain, whole) = outcomes(runner, Search::unreduced(run).without_other_times());
     if whole.attempts == ATTEMPTS_MAX {
         assert!(plain.is_subset(&reduced), "scenario {number}");
         return Comparison::TooLarge;

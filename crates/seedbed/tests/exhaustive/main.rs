@@ -7,6 +7,7 @@ mod deadlines;
 mod gaps;
 mod generated;
 mod node;
+mod other_times;
 mod parts;
 mod scripts;
 mod verdicts;
@@ -25,12 +26,15 @@ fn runner() -> Runner {
     runner_with(Options::default())
 }
 
-/// The outcomes of a search that must be complete.
+/// The outcomes of a search that must be complete. It must find each by its orders, and none more at other times.
 #[track_caller]
 fn searched(scenario: &str, parameters: &[(&str, &str)]) -> BTreeSet<String> {
-    let (outcomes, summary) = outcomes(&mut runner(), Search::new(run(scenario, parameters)));
+    let (runner, search) = (&mut runner(), || Search::new(run(scenario, parameters)));
+    let (by_orders, _) = outcomes(runner, search().without_other_times());
+    let (all, summary) = outcomes(runner, search());
     assert!(summary.is_complete(), "{summary}");
-    outcomes
+    assert_eq!(by_orders, all);
+    all
 }
 
 fn set(outcomes: &[&str]) -> BTreeSet<String> {

@@ -1,7 +1,7 @@
 //! What begins in a searched part is varied to its end, and a fault can come between any two turns.
 
 use seedbed::prelude::*;
-use seedbed::{Action, Happening, Interest, Monitor, Review, Seen, Tokio};
+use seedbed::{Action, Happening, Interest, Links, Monitor, Review, Seen, Tokio};
 use seedbed_format::{Run, RunOutcome};
 use seedbed_runner::Search;
 
@@ -104,6 +104,31 @@ fn whatever_moves_with_the_part_is_followed_from_step_to_step() {
         assert_eq!(searched("chain_after_the_part", &[("case", case)]), set(&["0", "1"]), "{case}");
     }
     assert_eq!(searched("chain_after_the_part", &[("case", "ticks")]), set(&["3", "4"]));
+}
+
+/// After the part, at a time that moves, Bob sends Cyd two letters on a link that may reorder. Her timer races with them.
+#[seedbed::scenario]
+fn two_letters_after_the_part(sim: &mut Sim<Scribe>) -> Outcome {
+    sim.set_links(Links { keep_order: false, ..Links::default() });
+    let ada = start(sim, [('!', Send(1, 'x'))]);
+    start(sim, [('x', Set(100, 't')), ('t', Send(2, 'a')), ('t', Send(2, 'b'))]);
+    let cyd = start(sim, [('!', Set(150, 'T'))]);
+    sim.search_within(|sim| [ada, cyd].into_iter().for_each(|node| sim.command(node, Handle('!'))));
+    sim.run_for(secs(1))?;
+    note_history(sim, cyd)
+}
+
+#[test]
+fn letters_after_the_part_move_with_it_and_keep_their_places_on_a_link_that_may_reorder() {
+    for seed in 0..8 {
+        let search = Search::new(Run { seed, ..run("two_letters_after_the_part", &[]) });
+        let (found, summary) = outcomes(&mut runner(), search.without_other_times());
+        assert_eq!(
+            (found, summary.is_complete()),
+            (set(&["!abT", "!aTb", "!Tab"]), true),
+            "{seed}: {summary}"
+        );
+    }
 }
 
 /// Bob's timer `t` moves for ever, and his `a` and `b` tie in every period.

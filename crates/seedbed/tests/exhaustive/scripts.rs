@@ -11,6 +11,9 @@ use crate::generated::{ATTEMPTS_MAX, LONGEST_FAULT, rules, samples};
 use crate::node::{AsyncScribe, Command, Event, Scribe, history, note};
 use crate::{outcomes, run, runner};
 
+/// The note of a script whose nodes run on tokio.
+const ON_TOKIO: &str = "on tokio";
+
 fn span(dice: &mut Dice) -> Duration {
     millis(5 * (1 + dice.below(12)))
 }
@@ -70,6 +73,9 @@ fn script(sim: &mut Sim<Scribe>) -> Outcome {
     sim.set_links(links.clone());
     sim.set_longest_fault(LONGEST_FAULT);
     let (count, has_tokio) = (2 + dice.below(2) as usize, dice.chance(1, 4));
+    if has_tokio {
+        note(sim, ON_TOKIO);
+    }
     let start = |rules| match has_tokio {
         true => sim.start_as::<Tokio<AsyncScribe>>("node", rules),
         false => sim.start("node", rules),
@@ -124,24 +130,28 @@ fn script(sim: &mut Sim<Scribe>) -> Outcome {
     Ok(())
 }
 
-/// Compares the scripts with these numbers, and returns how many of their searches are complete.
-fn compare_all(count: u64, threads: u64) -> usize {
+/// Compares the first `count` scripts. Returns how many of their searches are complete, and how many of those have tokio.
+fn compare_all(count: u64, threads: u64) -> (usize, usize) {
     let share = |first| {
         let runner = &mut runner();
         let compare = |number: u64| {
             let run = run("script", &[("number", &number.to_string())]);
-            let (found, summary) = outcomes(runner, Search::new(run.clone()));
+            let by_orders = |seed| Search::new(Run { seed, ..run.clone() }).without_other_times();
+            let (found, summary) = outcomes(runner, by_orders(run.seed));
             if !summary.is_complete() {
                 println!("script {number} is not complete: {:?}", summary.gaps);
                 return None;
             }
+            // No node here reads the clock, so other times must leave the search complete.
+            let (_, summary) = outcomes(runner, Search::new(run.clone()));
+            assert!(summary.is_complete(), "script {number}: {summary}");
             let sampled = samples(runner, &run);
             // The seed breaks the ties outside a searched part, so a sample's own seed has the last word.
             let missed = sampled.into_iter().find(|&(seed, ref sampled)| {
-                !found.contains(sampled)
-                    && !outcomes(runner, Search::new(Run { seed, ..run.clone() })).0.contains(sampled)
+                !found.contains(sampled) && !outcomes(runner, by_orders(seed)).0.contains(sampled)
             });
-            Some(missed.map(|(seed, sampled)| format!("script {number}, seed {seed}: {sampled}")))
+            let missed = missed.map(|(seed, sampled)| format!("script {number}, seed {seed}: {sampled}"));
+            Some((found.iter().all(|outcome| outcome.contains(ON_TOKIO)), missed))
         };
         (first..count).step_by(threads as usize).filter_map(compare).collect::<Vec<_>>()
     };
@@ -149,15 +159,17 @@ fn compare_all(count: u64, threads: u64) -> usize {
         let threads: Vec<_> = (0..threads).map(|first| scope.spawn(move || share(first))).collect();
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     });
-    println!("{} of {count} are complete", complete.len());
-    let missed: Vec<_> = complete.iter().flatten().collect();
+    let on_tokio = complete.iter().filter(|(has_tokio, _)| *has_tokio).count();
+    println!("{} of {count} are complete, and {on_tokio} of those have tokio", complete.len());
+    let missed: Vec<_> = complete.iter().filter_map(|(_, missed)| missed.as_ref()).collect();
     assert!(missed.is_empty(), "{} complete searches lack an outcome: {missed:#?}", missed.len());
-    complete.len()
+    (complete.len(), on_tokio)
 }
 
 #[test]
 fn a_complete_search_of_a_script_has_the_outcome_of_every_sample() {
-    assert!(compare_all(40, 2) >= 30);
+    let (complete, on_tokio) = compare_all(40, 2);
+    assert!(complete >= 30 && on_tokio >= 5);
 }
 
 // This compares many more searches. It is off for its length, so run it after a change to the search. See
@@ -165,5 +177,6 @@ fn a_complete_search_of_a_script_has_the_outcome_of_every_sample() {
 #[test]
 #[ignore = "takes several core-minutes"]
 fn the_same_holds_of_two_thousand_scripts() {
-    assert!(compare_all(2000, 4) >= 1500);
+    let (complete, on_tokio) = compare_all(2000, 4);
+    assert!(complete >= 1500 && on_tokio >= 300);
 }

@@ -13,6 +13,7 @@ mod horizon;
 mod sends;
 
 use super::World;
+use crate::dice::mix;
 use crate::monitor::Alarm;
 use crate::queue::{Due, Task};
 use crate::record::RecordKind;
@@ -277,6 +278,7 @@ impl Recorder {
         }
         if !self.is_recording() {
             self.has_drifted |= !anchor.moves_with(&self.anchor);
+            self.path.later_order = mix(self.path.later_order, id.0);
             return self.cancel(is_it);
         }
         let footprint = if node.is_some() { Footprint::Node } else { Footprint::World };

@@ -6,6 +6,8 @@
 //! Ford's algorithm finds the earliest one. One rule has several cases, which are tried in turn when it is broken: an event
 //! comes within its own range, or directly after a datagram that is ahead of it, or at once if it is created too late.
 
+mod draws;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,6 +17,8 @@ use seedbed_format::{EventId, NodeId, VirtualTime};
 
 use super::doubts::{Doubt, Doubts, Guess, separation, tolerance};
 use super::prefix::Prefix;
+
+pub(super) use draws::Lean;
 
 /// Ordered events are kept this many nanoseconds apart where the links allow, and else the next distance. The first
 /// outlasts a runtime's rounding of its timers to milliseconds.
@@ -33,6 +37,12 @@ struct Constraint {
     earlier: usize,
     later: usize,
     gap: i64,
+}
+
+impl Constraint {
+    fn holds(&self, times: &[i64]) -> bool {
+        times[self.earlier].saturating_add(self.gap) <= times[self.later]
+    }
 }
 
 struct Event<'a> {
@@ -434,7 +444,7 @@ impl<'a> Timetable<'a> {
     /// A solution in which no event comes before its time in `times`.
     fn solve(&mut self, times: Vec<i64>) -> Option<Vec<i64>> {
         let times = self.earliest_times(times)?;
-        let is_broken = |each: &Constraint| times[each.earlier].saturating_add(each.gap) > times[each.later];
+        let is_broken = |each: &Constraint| !each.holds(&times);
         let Some(cases) = self.alternatives.iter().find(|cases| cases.iter().all(is_broken)) else {
             return Some(times);
         };
@@ -446,21 +456,17 @@ impl<'a> Timetable<'a> {
         })
     }
 
-    /// As [`solve`](Self::solve), without regard to the alternatives.
-    ///
-    /// It solves only for the roots, since there are far fewer of those after a searched part.
-    fn earliest_times(&self, times: Vec<i64>) -> Option<Vec<i64>> {
-        let place = |number: usize| {
-            let Event { root, least, .. } = self.events[number];
-            (root, least.saturating_sub(self.events[root].least))
-        };
-        let mut roots = vec![0; times.len()];
-        for (time, (root, offset)) in times.iter().zip((0..).map(place)) {
-            roots[root] = time.saturating_sub(offset).max(roots[root]);
-        }
+    /// An event's root, and how long after that it comes.
+    fn place(&self, number: usize) -> (usize, i64) {
+        let Event { root, least, .. } = self.events[number];
+        (root, least.saturating_sub(self.events[root].least))
+    }
+
+    /// What the constraints demand of the roots, unless one cannot hold at any times.
+    fn among_roots<'c>(&self, all: impl Iterator<Item = &'c Constraint>) -> Option<Vec<Constraint>> {
         let mut constraints = Vec::new();
-        for &Constraint { earlier, later, gap } in &self.constraints {
-            let ((earlier, from), (later, to)) = (place(earlier), place(later));
+        for &Constraint { earlier, later, gap } in all {
+            let ((earlier, from), (later, to)) = (self.place(earlier), self.place(later));
             let gap = gap.saturating_add(from.saturating_sub(to));
             if earlier != later {
                 constraints.push(Constraint { earlier, later, gap });
@@ -468,6 +474,19 @@ impl<'a> Timetable<'a> {
                 return None;
             }
         }
+        Some(constraints)
+    }
+
+    /// As [`solve`](Self::solve), without regard to the alternatives.
+    ///
+    /// It solves only for the roots, since there are far fewer of those after a searched part.
+    fn earliest_times(&self, times: Vec<i64>) -> Option<Vec<i64>> {
+        let place = |number| self.place(number);
+        let mut roots = vec![0; times.len()];
+        for (time, (root, offset)) in times.iter().zip((0..).map(place)) {
+            roots[root] = time.saturating_sub(offset).max(roots[root]);
+        }
+        let constraints = self.among_roots(self.constraints.iter())?;
         for _ in 0..=self.events.iter().enumerate().filter(|(number, event)| event.root == *number).count() {
             let mut is_settled = true;
             for &Constraint { earlier, later, gap } in &constraints {
@@ -507,6 +526,10 @@ impl<'a> Timetable<'a> {
     /// The decisions that make the events happen at their times, and in their order.
     pub fn into_decisions(mut self) -> Vec<Decision> {
         self.add_margins();
+        self.decisions()
+    }
+
+    fn decisions(&self) -> Vec<Decision> {
         let since_anchor = |number: usize| {
             Duration::from_nanos((self.times[number] - self.times[self.events[number].anchor]) as u64)
         };

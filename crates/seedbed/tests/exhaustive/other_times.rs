@@ -1,0 +1,119 @@
+//! What a search does not order, it tries at other times.
+
+use std::net::SocketAddr;
+
+use seedbed::prelude::*;
+use seedbed::{Links, TimerId};
+use seedbed_format::{Run, RunOutcome};
+use seedbed_runner::{Options, Search};
+
+use crate::node::Act::*;
+use crate::node::Command::Handle;
+use crate::node::{Letter, NOTE, Scribe, history, note, rule};
+use crate::{outcomes, run, runner, runner_with, set};
+
+/// Bob's `t` moves with a letter, and races with his `T` and `U` further from the part than the search follows.
+#[seedbed::scenario(params(case = "", wrong = ""))]
+fn far_from_the_part(sim: &mut Sim<Scribe>) -> Outcome {
+    let (case, wrong): (String, String) = (sim.param("case")?, sim.param("wrong")?);
+    let mut rules = vec![rule('!', Set(16030, 'T')), rule('!', Set(16031, 'U'))];
+    match case.as_str() {
+        "long timer" => rules.push(rule('a', Set(16000, 't'))),
+        "long chain" => {
+            rules.extend(('a'..'p').zip('b'..).map(|(input, next)| rule(input, Set(1000, next))));
+            rules.push(rule('p', Set(1000, 't')));
+        }
+        _ => rules.extend([rule('a', Set(1000, 't')), rule('t', Set(1000, 't'))]),
+    }
+    // With these many varied letters, no tick is followed.
+    let letters = if case == "ticks" { "avwxyz" } else { "a" };
+    let ada = sim.start("ada", letters.chars().map(|letter| rule('!', Send(1, letter))).collect());
+    let bob = sim.start("bob", rules);
+    sim.search_within(|sim| [ada, bob].into_iter().for_each(|node| sim.command(node, Handle('!'))));
+    sim.run_for(millis(16500))?;
+    let history = history(sim, bob)?;
+    let order = &history[history.len() - 3..];
+    note(sim, order);
+    sim.check("the order is harmless", order != wrong)
+}
+
+#[test]
+fn what_moves_long_after_a_part_is_tried_even_in_a_narrow_window() {
+    for (case, seed) in
+        ["long timer", "long chain", "ticks"].into_iter().flat_map(|case| [(case, 0), (case, 1)])
+    {
+        let run = Run { seed, ..run("far_from_the_part", &[("case", case)]) };
+        let (found, summary) = outcomes(&mut runner(), Search::new(run));
+        assert_eq!((found, summary.is_complete()), (set(&["tTU", "TtU", "TUt"]), true), "{case}: {summary}");
+    }
+}
+
+#[test]
+fn a_failure_at_other_times_gives_the_same_file_on_any_number_of_cores() {
+    let run = run("far_from_the_part", &[("case", "long timer"), ("wrong", "TtU")]);
+    let [one, several] = [1, 3].map(|cores: usize| {
+        runner_with(Options { cores: cores.try_into().unwrap(), ..Options::default() }).run(&run).unwrap()
+    });
+    assert_eq!((one.verdict.outcome, &one.file), (RunOutcome::Fail, &several.file));
+}
+
+/// Keeps its deadlines behind one timer. The first to pass cancels the others.
+#[derive(Default)]
+struct Multiplexer {
+    /// The timer, and when it is due.
+    timer: Option<(TimerId, VirtualTime)>,
+}
+
+impl Multiplexer {
+    fn add_deadline(&mut self, cx: &mut Context<u64>, milliseconds: u64) {
+        let due = cx.now() + millis(milliseconds);
+        if self.timer.is_none_or(|(_, set)| due < set) {
+            self.timer.into_iter().for_each(|(timer, _)| cx.cancel_timer(timer));
+            self.timer = Some((cx.set_timer(millis(milliseconds), milliseconds), due));
+        }
+    }
+}
+
+impl Node for Multiplexer {
+    type Config = ();
+    type Command = Option<SocketAddr>;
+    type Event = u64;
+
+    fn boot((): &(), _: &mut Context<u64>) -> Self {
+        Self::default()
+    }
+
+    fn on_datagram(&mut self, cx: &mut Context<u64>, _: SocketAddr, _: &[u8]) {
+        self.add_deadline(cx, 25);
+    }
+
+    fn on_command(&mut self, cx: &mut Context<u64>, peer: Option<SocketAddr>) {
+        match peer {
+            Some(peer) => cx.send(peer, b"x", Letter),
+            None => self.add_deadline(cx, 10),
+        }
+    }
+
+    fn on_timer(&mut self, cx: &mut Context<u64>, length: u64) {
+        cx.emit(&length);
+    }
+}
+
+/// Bob's deadline of 10 ms comes first only if the letter takes over 17 ms. Otherwise he never shows it.
+#[seedbed::scenario]
+fn hidden_deadline(sim: &mut Sim<Multiplexer>) -> Outcome {
+    sim.set_links(Links { latency: millis(10)..millis(30), ..Links::default() });
+    let (ada, bob) = (sim.start("ada", ()), sim.start("bob", ()));
+    sim.command(ada, Some(sim.view().address(bob)));
+    sim.run_for(millis(32))?;
+    sim.command(bob, None);
+    let length = sim.wait(event!(10 | 25)).within(secs(1))?.event;
+    sim.reached(&format!("{NOTE}{length}"));
+    Ok(())
+}
+
+#[test]
+fn a_deadline_that_a_node_keeps_to_itself_is_brought_to_light() {
+    let (found, summary) = outcomes(&mut runner(), Search::new(run("hidden_deadline", &[])));
+    assert_eq!((found, summary.is_complete()), (set(&["10", "25"]), true), "{summary}");
+}

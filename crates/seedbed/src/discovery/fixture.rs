@@ -207,8 +207,22 @@ impl Fixture {
         self.wait(secs(1) + SETTLING)
     }
 
+    /// Replaces a node by one that has never booted, and whose first record gives this address.
+    pub fn redeclare(&mut self, node: NodeId, addr: SocketAddr) -> &mut Fixture {
+        let history = &mut self.judge.history;
+        let member =
+            Member::new(history[node].name.clone(), history[node].profile.clone(), Vec::new(), false);
+        history.add_member(node, member);
+        history.declare_address(node, addr);
+        self
+    }
+
     pub fn boot(&mut self, node: NodeId) -> &mut Fixture {
-        self.see(Observation::Booted { node, addr: addr(node) })
+        self.boot_at(node, addr(node))
+    }
+
+    pub fn boot_at(&mut self, node: NodeId, addr: SocketAddr) -> &mut Fixture {
+        self.see(Observation::Booted { node, addr })
     }
 
     pub fn crash(&mut self, node: NodeId, wiped: bool) -> &mut Fixture {
@@ -227,7 +241,7 @@ impl Fixture {
 
     /// Restarts a node at the first address of another.
     pub fn take_address(&mut self, node: NodeId, of: NodeId) -> &mut Fixture {
-        self.crash(node, false).see(Observation::Booted { node, addr: addr(of) }).publish(node, 2, "moved")
+        self.crash(node, false).boot_at(node, addr(of)).publish(node, 2, "moved")
     }
 
     pub fn pause(&mut self, node: NodeId, time: Duration) -> &mut Fixture {

@@ -171,7 +171,9 @@ impl<'a, L: DiscoveryNode> Kit<'a, L> {
     }
 
     fn declare_identity(&mut self, node: NodeId, signer: Signer) {
-        self.shared.borrow_mut().roster.declare_identity(node, self.sim.view().address(node), signer);
+        let (state, addr) = (&mut *self.shared.borrow_mut(), self.sim.view().address(node));
+        state.roster.declare_identity(node, addr, signer);
+        state.judge.history.declare_address(node, addr);
     }
 
     /// [`Sim::offer_upgrade`]. From the upgrade on, the checks hold the node to the new configuration's profile.

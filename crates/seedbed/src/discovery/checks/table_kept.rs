@@ -113,9 +113,9 @@ impl TableKept {
             return;
         };
         let peer = &history[handshake.peer];
-        // A peer that has lost its disk may be unable to outbid the record of its old address.
+        // A peer may be unable to outbid a record of its old address that it does not remember.
         if peer.is_steady_since(handshake.opened_at)
-            && !(peer.was_ever_wiped && peer.has_moved)
+            && !(peer.may_have_forgotten_a_record && peer.has_moved)
             && let Some(record) = peer.record.as_ref().filter(|record| record.id.tag() == tag)
             // A node may decline a record that gives another address than the one that it heard from.
             && record.addr == canonical(source)
@@ -327,6 +327,21 @@ mod tests {
         let mut fixture = diligent();
         meet(meet(&mut fixture, CAL).store(ADA, CAL, 1), DEE).wait(secs(1)).holds();
         meet(fixture.ping_in_vain(ADA, CAL).ping_in_vain(ADA, CAL), DEE).wait(secs(1)).fails(NOT_STORED);
+    }
+
+    #[test]
+    fn a_peer_that_moved_before_it_published_cannot_outbid_its_first_record() {
+        let elsewhere = addr(NodeId(99));
+        let met_after = |first_boot: &dyn Fn(&mut Fixture)| {
+            let mut fixture = diligent();
+            first_boot(fixture.redeclare(CAL, elsewhere));
+            meet(fixture.boot(CAL).publish(CAL, 2, "moved"), CAL).wait(secs(1));
+            fixture
+        };
+        met_after(&|_| {}).undecided();
+        met_after(&|fixture| _ = fixture.boot_at(CAL, elsewhere).crash(CAL, false)).undecided();
+        met_after(&|fixture| _ = fixture.boot_at(CAL, elsewhere).publish(CAL, 1, "first").crash(CAL, false))
+            .fails("a peer was not stored after a handshake");
     }
 
     #[test]

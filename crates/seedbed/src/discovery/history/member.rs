@@ -85,9 +85,10 @@ pub(crate) struct Member {
     pub published_at: VirtualTime,
     /// Whether its disk has been lost since it published that record.
     pub wiped: bool,
-    pub was_ever_wiped: bool,
-    /// The address of its first boot, and whether peers can have seen it at another: a later boot's, or a NAT's.
-    first_addr: Option<SocketAddr>,
+    /// Whether peers can hold a record of it that its disk does not have.
+    pub may_have_forgotten_a_record: bool,
+    /// The address in its first record, and whether peers can have seen it at another: a boot's, or a NAT's.
+    pub(super) first_addr: Option<SocketAddr>,
     pub has_moved: bool,
     pub moved: Option<Move>,
     /// The addresses that a NAT has given its datagrams in this boot.
@@ -134,7 +135,7 @@ impl Member {
             record: None,
             published_at: VirtualTime::NEVER,
             wiped: false,
-            was_ever_wiped: false,
+            may_have_forgotten_a_record: false,
             first_addr: None,
             has_moved: false,
             moved: None,
@@ -349,6 +350,8 @@ impl Member {
 
     pub(super) fn publish(&mut self, record: &Record, now: VirtualTime) {
         self.ready_at.get_or_insert(now);
+        // The kit hands out a node's first record before the node has made it.
+        self.may_have_forgotten_a_record |= self.record.is_none() && self.first_addr != self.addr;
         if self.record.replace(record.clone()).is_some_and(|earlier| earlier.addr != record.addr) {
             self.moved = Some(Move { at: now, seq: record.seq });
         }

@@ -107,6 +107,13 @@ impl History {
         *self.members.get_mut(node) = Some(member);
     }
 
+    /// Notes the address that a node's first record gives, if it is a member.
+    pub fn declare_address(&mut self, node: NodeId, addr: SocketAddr) {
+        if let Some(member) = self.members.get_mut(node) {
+            member.first_addr = Some(addr);
+        }
+    }
+
     /// Notes the profile of a version that a node may be upgraded to, if it is a member.
     pub fn offer_upgrade(&mut self, node: NodeId, profile: Profile, may_block: bool) {
         if let Some(member) = self.members.get_mut(node) {
@@ -221,7 +228,9 @@ impl History {
                 self[node].boot(addr, now);
             }
             Observation::Crashed { node } => self.crashed(node),
-            Observation::Wiped { node } => (self[node].wiped, self[node].was_ever_wiped) = (true, true),
+            Observation::Wiped { node } => {
+                (self[node].wiped, self[node].may_have_forgotten_a_record) = (true, true);
+            }
             Observation::Paused { node, is_stall } => self[node].pause(is_stall, now),
             Observation::Muted { node, is_mute } => self[node].mute(is_mute, now),
             Observation::ReadLate { node, since } => self[node].late_read = Some(since..now),

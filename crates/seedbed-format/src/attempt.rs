@@ -4,6 +4,7 @@ use crate::encoding::compact;
 use crate::log::Filter;
 use crate::schedule::{Decision, Step};
 use crate::search::{Path, SearchSummary};
+use crate::stored::clipped;
 use crate::{
     Digest, EventId, Extent, Former, Label, Measurement, NodeId, Pace, Run, Schedule, Signature, Until, Vec1,
     VirtualTime,
@@ -341,6 +342,11 @@ impl Failure {
     pub fn is_overdue(&self) -> bool {
         ["the deadline passed", "it had no witness", "its window never opened", "a gate caught nothing"]
             .contains(&self.cause.as_str())
+    }
+
+    /// Its check and its cause as an artifact or a verdict has them, where long ones are cut.
+    pub fn stored_check_and_cause(&self) -> (String, String) {
+        (clipped(&self.check), clipped(&self.cause))
     }
 
     /// What other failures of the same bug are expected to share with it. Shrinking preserves this.

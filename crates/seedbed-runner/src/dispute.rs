@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use seedbed_format::encoding::compact;
 use seedbed_format::log::{Entry, Filter};
-use seedbed_format::{Attempt, Choices, Digest, Divergence, Extent, Run, Schedule, Strategy, Trace, Until};
+use seedbed_format::{Attempt, Choices, Digest, Divergence, Run, Schedule, Strategy, Trace, Until};
 use serde::{Deserialize, Serialize};
 
 use crate::divergence::{Execution, keep_first_difference};
@@ -101,11 +101,11 @@ impl Runner {
         Ok(divergence.map(|divergence| Dispute { divergence, until, schedule, next }))
     }
 
-    /// Repeats to its end a failed run that went so far, and gives the failures behind its first. An
+    /// Repeats to its end a failed run that was not cut short, and gives the failures behind its first. An
     /// [`audit`](Self::audit) stops at the last that is known, and this machine may have more.
     pub fn audit_to_the_end(&mut self, trace: &Trace) -> Result<Vec<LaterFailure>, Error> {
         if trace.artifact().is_none()
-            || trace.extent != Extent::Whole
+            || trace.extent.shortfall().is_some()
             || trace.run.strategy == Strategy::Exhaustive
         {
             return Ok(Vec::new());

@@ -48,7 +48,7 @@ impl Runner {
             let (mut raised, mut later) = (None, Vec::new());
             let tried = self.try_run_with_alarms(run, |alarm, seen| {
                 raised = Some(alarm.clone());
-                later = seen;
+                later.extend(seen);
             });
             tries.alarm = tries.alarm.or_else(|| raised.clone());
             let admitted = tried.and_then(|judged| {
@@ -98,7 +98,7 @@ impl Runner {
         self.check_names(&run.scenario, run.parameters.keys())?;
         (self.usage, self.extra_cpu) = (Usage::default(), Duration::ZERO);
         if run.strategy == Strategy::Exhaustive {
-            return self.try_search(run, |alarm| on_alarm(alarm, Vec::new()));
+            return self.try_search(run, on_alarm);
         }
         let attempt = Attempt::new(run.clone(), Choices::Strategy);
         let ending = self.attempt(&attempt, drop)?;

@@ -32,7 +32,7 @@ impl FailureAlarm {
     }
 }
 
-/// Early notice of a failure behind a run's first. No [`FailureAlarm`] shows it, since that one's log ends sooner.
+/// Early notice of a failure behind a run's first, or in another attempt of its search. No [`FailureAlarm`] shows it, since that one's log ends sooner.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LaterFailure {
     /// The check that failed, for people.
@@ -48,7 +48,8 @@ impl LaterFailure {
     }
 
     pub(crate) fn of(failure: &Failure) -> Self {
-        Self::new(&failure.check, &failure.cause)
+        let (check, cause) = failure.stored_check_and_cause();
+        Self::new(&check, &cause)
     }
 
     /// Whether `verdict` claims to list every failure of its run, and lacks this one.

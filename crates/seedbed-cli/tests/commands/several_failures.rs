@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use seedbed::prelude::*;
 use seedbed::{Happening, Monitor, Review, Seen};
 use seedbed_format::{Extent, Run, RunOutcome, Strategy, Trace};
-use seedbed_runner::{Build, JudgedRun, Options, Runner};
+use seedbed_runner::{Build, JudgedRun, LaterFailure, Options, Runner};
 use serde_json::Value;
 
 use crate::fixture::{Project, Said};
@@ -194,22 +194,59 @@ fn a_sweep_stores_the_same_file_and_saves_one_for_each_failure() {
     );
 }
 
-#[test]
-fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
+/// Misses a wait, and then violates an open window whose name is too long to be stored whole.
+#[seedbed::scenario]
+fn waits_in_vain(sim: &mut Sim<Counter>) -> Outcome {
+    let (ada, bob) = (sim.start("ada", "count".into()), sim.start("bob", "count".into()));
+    sim.never(&"rare".repeat(3000), event!(1)).over(..secs(5));
+    sim.command(ada, sim.view().address(bob));
+    sim.wait(event!(9)).named("common").within(micros(1)).map(drop)
+}
+
+/// Each attempt of its search fails one of two checks.
+#[seedbed::scenario]
+fn two_branches(sim: &mut Sim<Counter>) -> Outcome {
+    sim.start("ada", "count".into());
+    let branch = sim.choose("the branch", 0..=1);
+    sim.check(if branch == 0 { "common" } else { "rare" }, false)
+}
+
+/// The judged run, the one failure that its alarms gave behind the first, and its runner.
+fn alarmed(scenario: &str, strategy: Strategy) -> (JudgedRun, LaterFailure, Runner) {
     let build = Build::open(&std::env::current_exe().unwrap()).unwrap();
     let mut runner = Runner::start(&build, Options::default()).unwrap();
-    let run =
-        Run { scenario: "two_checks".into(), parameters: [].into(), strategy: Strategy::Dense, seed: 1 };
+    let run = Run { scenario: scenario.into(), parameters: [].into(), strategy, seed: 1 };
     let mut alarms = Vec::new();
 
     let judged = runner.try_run_with_alarms(&run, |_, later| alarms.push(later)).unwrap();
 
     let [first, later] = &alarms[..] else { panic!("{alarms:?}") };
-    assert!(first.is_empty() && later.len() == 1 && later[0].check == "rare");
+    assert!(first.is_empty() && later.len() == 1);
     assert!(!later[0].is_hidden_by(&judged.verdict));
-    // This is the verdict of a machine on which only the first check fails.
-    let other = Trace { extent: Extent::Whole, ..judged.trace.of_failure(0).unwrap() };
-    assert!(later[0].is_hidden_by(&other.verdict().0));
-    assert!(runner.audit(&other).unwrap().is_none());
-    assert_eq!(&runner.audit_to_the_end(&other).unwrap(), later);
+    (judged, later[0].clone(), runner)
+}
+
+/// The trace of a machine on which only the first check fails.
+fn with_only_the_first(trace: &Trace) -> Trace {
+    Trace { extent: trace.extent.clone(), ..trace.of_failure(0).unwrap() }
+}
+
+#[test]
+fn a_later_failure_raises_the_alarm_and_an_audit_looks_for_it() {
+    for (scenario, extent) in [("two_checks", Extent::Whole), ("waits_in_vain", Extent::EndedByFailure)] {
+        let (judged, later, mut runner) = alarmed(scenario, Strategy::Dense);
+
+        let other = with_only_the_first(&judged.trace);
+        assert!(other.extent == extent && later.check.starts_with("rare"));
+        assert!(later.is_hidden_by(&other.verdict().0));
+        assert!(runner.audit(&other).unwrap().is_none());
+        assert_eq!(runner.audit_to_the_end(&other).unwrap(), [later]);
+    }
+}
+
+#[test]
+fn a_search_raises_the_alarm_for_each_distinct_failure() {
+    let (judged, later, _) = alarmed("two_branches", Strategy::Exhaustive);
+
+    assert!(later.is_hidden_by(&with_only_the_first(&judged.trace).verdict().0));
 }

@@ -14,11 +14,12 @@ use seedbed_format::{
 };
 
 use super::Search;
+use super::alarms::Alarms;
 use crate::confirm::Confirmed;
 use crate::later_failures::extent_of;
 use crate::runner::On;
 use crate::shrink::Separation;
-use crate::{Error, FailureAlarm, JudgedRun, Runner};
+use crate::{Error, FailureAlarm, JudgedRun, LaterFailure, Runner};
 
 /// How many distinct failures of one search are shrunk and reported.
 const REPORTED_MAX: usize = 32;
@@ -141,9 +142,9 @@ impl Runner {
     pub(crate) fn try_search(
         &mut self,
         run: &Run,
-        on_alarm: impl FnOnce(&FailureAlarm),
+        mut on_alarm: impl FnMut(&FailureAlarm, Vec<LaterFailure>),
     ) -> Result<JudgedRun, Error> {
-        let (allowance, mut on_alarm) = (TimeAllowance::new(self), Some(on_alarm));
+        let (allowance, mut alarms) = (TimeAllowance::new(self), Alarms::default());
         let (mut search, mut findings, mut helpers) = (
             Search::new(run.clone()).with_memory_limit(self.options.memory_limit),
             Findings::default(),
@@ -155,18 +156,14 @@ impl Runner {
             let endings = self.execute_batch(&batch, &mut helpers, &allowance)?;
             for (attempt, ending) in batch.iter().zip(&endings) {
                 let Ok(ending) = ending else { continue };
-                let raise = || _ = on_alarm.take().map(|on_alarm| on_alarm(&FailureAlarm::of_repeat(ending)));
+                let raise = || on_alarm(&FailureAlarm::of_repeat(ending), Vec::new());
                 if ending.conclusion == Conclusion::Passed
                     && let Some(divergence) = self.repeat_if_unguarded(attempt, ending, raise)?
                 {
                     return Ok(self.trace(run, Evidence::Diverged(divergence)).into());
                 }
                 findings.add(attempt, ending);
-                if let Some(failure) = ending.conclusion.failure()
-                    && let Some(on_alarm) = on_alarm.take()
-                {
-                    on_alarm(&FailureAlarm { check: Some(failure.check.clone()), log_hash: ending.log_hash });
-                }
+                alarms.raise_for(ending, &mut on_alarm);
             }
             search.learn(endings);
         }

@@ -1,0 +1,15 @@
+# TT2. A new failure in a search's second copy was dropped
+
+Status: fixed
+
+**Found by** the tester who checked clients' records, in TK1's fix.
+
+**How it showed.** A search had a known failure everywhere, and in another attempt a new one on one machine. That machine's verdict came
+second, the leader confirmed it, and the sweep was green.
+
+**Cause.** A search raised its alarm once, at its first failing attempt, and that was alike on both machines.
+
+**Fix.** It raises the alarm again for each new check or cause, so a cancelled or dead try and a local run's earlier tries are covered too.
+It stops after 65, which no verdict can list. Each costs one write to the ledger.
+
+**Test.** `a_search_raises_the_alarm_for_each_distinct_failure`.

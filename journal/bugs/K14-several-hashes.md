@@ -14,7 +14,13 @@ does `cpuid`. The first use puts the instruction back, and marks the run, which 
 alike. Answering from the seed would be better for users, but a shared library's would still leak, and the project's tests of divergence
 need one real leak. A sweep still relies on its audits.
 
-The second is open. A heap of the scenario's own needs a switch at every method of `Sim`, and back for every closure that it is given. Such
-a run is `diverged`, and never a pass.
+The second is fixed for the scenario's own lines, which now have a heap of their own. That was first thought to need a switch at each of the hundred methods of `Sim`. But a
+method may use the scenario's heap if it allocates the same in every attempt, and what differs is all in the scheduler, the search's recorder and the log's readers. So
+about fifteen places switch to the simulator's heap. A place that was missed would give `diverged`, as before, and never a pass. The cost is two indirect calls for each
+action of the scenario, and was not measured.
 
-**Test.** `processor::a_pass_that_used_the_processors_entropy_is_always_repeated` in the canaries.
+**Still open:** monitors, conditions and prompters run inside the simulator, and so does the decoding of an event, so the addresses of what they allocate still differ. Putting them on
+the scenario's heap was rejected: a search and a report evaluate conditions that a plain run does not, which would move the scenario's own addresses again. Such a run is `diverged`.
+
+**Test.** `processor::a_pass_that_used_the_processors_entropy_is_always_repeated` and `outside::the_scenarios_addresses_are_the_same_in_a_run_its_log_and_its_replay` in the canaries.
+Expected to fail: `monitor_address` in `tests/open-bugs/hosting`.

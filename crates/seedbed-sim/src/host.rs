@@ -35,6 +35,9 @@ pub trait Host {
         code();
     }
 
+    /// Allocates from now on from the scenario's own heap, or else from the simulator's.
+    fn use_scenarios_heap(&self, _is_used: bool) {}
+
     /// Whether the nodes of this attempt may share the results of pure functions.
     fn allows_sharing(&self) -> bool {
         true

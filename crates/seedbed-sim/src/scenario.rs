@@ -54,9 +54,14 @@ impl Stage<'_> {
         let mut sim = ManuallyDrop::new(Sim::new(self));
         sometimes.iter().for_each(|name| sim.expect_sometimes(name));
         let played = catch_unwind(AssertUnwindSafe(|| {
-            _ = sim.proceed().and_then(|()| script(&mut sim)).and_then(|()| sim.finish());
+            sim.use_scenarios_heap(true);
+            let outcome = sim.proceed().and_then(|()| script(&mut sim));
+            sim.use_scenarios_heap(false);
+            _ = outcome.and_then(|()| sim.finish());
             sim.outlast_scenario()
         }));
+        // A panic may have left it in use.
+        sim.use_scenarios_heap(false);
         // A `Stopped` is only a signal: whatever made it has stored the conclusion already.
         if let Some(StrategyError(reason)) = played.as_ref().err().and_then(|panic| panic.downcast_ref()) {
             sim.reject(reason);

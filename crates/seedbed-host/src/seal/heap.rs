@@ -11,7 +11,7 @@ use std::ptr;
 
 use seedbed_sim::prefetch::prefetch;
 
-use super::layout::{self, Region, Stripes};
+use super::layout::{self, Stripes};
 use super::state::seal_state;
 use super::{allocator_counters, stop};
 
@@ -51,8 +51,10 @@ struct HeapState {
 pub(crate) struct Heap(ptr::NonNull<HeapState>);
 
 impl Heap {
-    /// The simulator's and the scenario's.
-    pub(crate) const SIMULATOR: Self = Self::at(Region::SIMULATOR.heap().start);
+    /// The simulator's, which the scenario's monitors and conditions use too.
+    pub(crate) const SIMULATOR: Self = Self::at(layout::SIMULATORS_HEAP[0].start);
+    /// That of the scenario's own lines.
+    pub(crate) const SCENARIO: Self = Self::at(layout::SCENARIOS_HEAP[0].start);
 
     const fn at(address: usize) -> Self {
         // SAFETY: no region starts at zero.
@@ -94,7 +96,7 @@ impl Heap {
 
     /// Serves `malloc` from this heap.
     #[inline]
-    pub(super) fn select(self) {
+    pub(crate) fn select(self) {
         CURRENT.set(Some(self));
     }
 

@@ -92,6 +92,14 @@ impl Region {
     }
 }
 
+/// The two heaps of [`Region::SIMULATOR`], as a first part and a reserve. They share its small pages.
+pub(super) const SIMULATORS_HEAP: [Range<usize>; 2] = {
+    let Range { start, end } = Region::SIMULATOR.heap();
+    [start..start + SMALL_PAGES - FIRST_CHUNK, start + SMALL_PAGES..end - REGION_SPAN / 2]
+};
+pub(super) const SCENARIOS_HEAP: [Range<usize>; 2] =
+    [SIMULATORS_HEAP[0].end..SIMULATORS_HEAP[1].start, SIMULATORS_HEAP[1].end..Region::SIMULATOR.heap().end];
+
 /// The addresses of one boot. Its heap starts in its first chunk, and goes on in its stripes and then in a span of its
 /// own, which also has room for its mappings and its side heap.
 #[derive(Clone, Copy)]

@@ -118,8 +118,11 @@ pub(crate) fn prepare() -> Vec<Guard> {
 pub(crate) unsafe fn close(terms: &Terms) {
     thread_record::hide_id();
     heap::allow(terms.limits.memory as usize);
-    // SAFETY: the server mapped the region and never touches its heap.
-    unsafe { Heap::create(Region::SIMULATOR.heap(), None, 0..0) }.select();
+    for [first, reserve] in [layout::SIMULATORS_HEAP, layout::SCENARIOS_HEAP] {
+        // SAFETY: the server mapped the region and never touches its heaps.
+        unsafe { Heap::create(first, None, reserve) };
+    }
+    Heap::SIMULATOR.select();
     // Another allocator would carry the server's past into attempts, and one node's memory into the next.
     if !Region::SIMULATOR.heap().contains(&(&raw const **std::hint::black_box(&Box::new(0u8))).addr()) {
         stop::die(

@@ -12,6 +12,7 @@ use seedbed_format::{Attempt, Coverage, Failure, Location, NodeId, Schedule};
 use seedbed_sim::panics::Code;
 use seedbed_sim::{Activation, Host, HostedBoot};
 
+use crate::seal::heap::Heap;
 use crate::seal::outside::outside;
 use crate::seal::panic_sites::Panicked;
 use crate::seal::source::Backtrace;
@@ -131,6 +132,10 @@ impl Host for SealedHost {
 
     fn outside(&self, code: &mut dyn FnMut()) {
         outside(code);
+    }
+
+    fn use_scenarios_heap(&self, is_used: bool) {
+        if is_used { Heap::SCENARIO } else { Heap::SIMULATOR }.select();
     }
 
     fn allows_sharing(&self) -> bool {

@@ -94,6 +94,10 @@ impl<L: Launch> Sim<L> {
     /// Adds a monitor for the rest of the run. It first sees the events since the previous wait ended, each with the run
     /// as it then was, and any alarm that it sets for that time sounds in its place among them.
     pub fn monitor(&mut self, monitor: impl Monitor<L::Event>) {
+        self.inside(|sim| sim.add_monitor(monitor));
+    }
+
+    fn add_monitor(&mut self, monitor: impl Monitor<L::Event>) {
         let (view, monitors) = (View(&self.world), &mut self.monitors);
         let (unread, now) = (self.used_up..view.position(), view.now());
         let rewind = view.rewind(unread.start);
@@ -124,14 +128,15 @@ impl<L: Launch> Sim<L> {
         start: usize,
         done: impl Fn() -> bool,
     ) {
-        let view = View(&self.world);
-        let (unread, rewind) = (start..view.position(), view.rewind(start));
-        self.monitors.add(Box::new(monitor), view);
-        read_log(view, if done() { start..start } else { unread }, |seen| {
-            self.monitors.catch_up(seen, view);
-            if done() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        self.inside(|Self { world, monitors, .. }| {
+            let view = View(world);
+            let (unread, _rewind) = (start..view.position(), view.rewind(start));
+            monitors.add(Box::new(monitor), view);
+            read_log(view, if done() { start..start } else { unread }, |seen| {
+                monitors.catch_up(seen, view);
+                if done() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            });
         });
-        drop(rewind);
         self.apply_requests();
         self.dispatch();
     }
@@ -146,7 +151,7 @@ impl<L: Launch> Sim<L> {
         let is_traffic =
             |record: &LogRecord| matches!(record.kind, RecordKind::Send(_) | RecordKind::Deliver(_));
         if needs_traffic || !self.world.log().unshown().iter().all(is_traffic) {
-            self.show_records();
+            self.inside(Self::show_records);
         } else {
             self.world.log().shown.set(self.world.log().end());
         }
@@ -181,6 +186,6 @@ impl<L: Launch> Sim<L> {
     }
 
     pub(super) fn apply_requests(&mut self) {
-        self.monitors.apply_requests(&mut self.world, &mut self.coverage);
+        self.inside(|sim| sim.monitors.apply_requests(&mut sim.world, &mut sim.coverage));
     }
 }

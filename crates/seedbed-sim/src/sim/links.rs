@@ -33,7 +33,9 @@ impl<L: Launch> Sim<L> {
         assert!((0.0..=1.0).contains(&loss), "a link's loss must be from 0 to 1, but it is {loss}");
         self.world.network.set_quality(from, to, &quality);
         if loss > 0.0 {
-            self.world.scheduler.note_gap("it cannot choose which datagrams a lossy link loses");
+            self.inside(|sim| {
+                sim.world.scheduler.note_gap("it cannot choose which datagrams a lossy link loses")
+            });
         }
     }
 

@@ -6,6 +6,7 @@ mod dispatch;
 mod ending;
 mod gates;
 mod hazards;
+mod heaps;
 mod links;
 mod measurements;
 mod missed_events;
@@ -89,6 +90,7 @@ pub struct Sim<L: Launch> {
     /// See [`Ending::draws`](seedbed_format::Ending::draws).
     draws: Vec<u64>,
     pace: Pace,
+    uses_scenarios_heap: bool,
 }
 
 impl<L: Launch> Sim<L> {
@@ -130,6 +132,7 @@ impl<L: Launch> Sim<L> {
             upgrades_left: BTreeMap::new(),
             draws: Vec::new(),
             pace: Pace::default(),
+            uses_scenarios_heap: false,
         };
         // An earlier attempt of this thread may have left some.
         take_drawn();
@@ -319,7 +322,7 @@ impl<L: Launch> Sim<L> {
     /// Changes the world at once, even in the middle of a turn, unless the run has ended. `action` must start no turn.
     fn act(&mut self, action: impl FnOnce(&mut World)) {
         if self.proceed().is_ok() {
-            action(&mut self.world);
+            self.inside(|sim| action(&mut sim.world));
             self.dispatch();
         }
     }

@@ -81,7 +81,7 @@ impl<L: Launch> Sim<L> {
         let node = self.world.add_node(name.to_string(), true, present.then(|| M::program(config())));
         present.then(|| {
             let id = self.world.nodes[node.index()].boot_id;
-            self.world.nodes.boot_at(start, node, id, &mut self.world.timeline);
+            self.inside(|Self { world, .. }| world.nodes.boot_at(start, node, id, &mut world.timeline));
             node
         })
     }
@@ -257,7 +257,7 @@ impl<L: Launch> Sim<L> {
 
     /// Boots the node if it would boot at this instant anyway, so that the scenario can act on it.
     fn boot_if_due(&mut self, node: NodeId) {
-        self.world.record_look_at_boot(node);
+        self.inside(|sim| sim.world.record_look_at_boot(node));
         if self.world.nodes.due_boot(node, self.now()).is_some() {
             self.act_between_turns(|world| world.boot_if_due(node));
         }

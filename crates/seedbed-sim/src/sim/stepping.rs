@@ -61,7 +61,7 @@ impl<L: Launch> Sim<L> {
             // If the run ends meanwhile, the action does nothing.
             _ = self.advance(TimeLimit::ActionCanHappen(time, basis), || false);
         } else {
-            self.record_prompt_action(time, basis);
+            self.inside(|sim| sim.record_prompt_action(time, basis));
         }
     }
 
@@ -72,6 +72,10 @@ impl<L: Launch> Sim<L> {
 
     /// The same, for a test that looks at the run.
     pub(super) fn advance_until(&mut self, until: TimeLimit, done: impl Fn(&Self) -> bool) -> Outcome {
+        self.inside(|sim| sim.step_until(until, done))
+    }
+
+    fn step_until(&mut self, until: TimeLimit, done: impl Fn(&Self) -> bool) -> Outcome {
         self.draws.extend(take_drawn().filter(|_| self.draws.len() < DRAWS_MAX));
         let (end, limit) = match until {
             TimeLimit::Time(end) | TimeLimit::ActionCanHappen(end, _) => (end, end),
@@ -123,7 +127,7 @@ impl<L: Launch> Sim<L> {
 
     /// Applies the rest of the unfinished turn, if there is one.
     pub(super) fn finish_turn(&mut self) {
-        while self.proceed().is_ok() && self.world.continue_turn() {
+        while self.proceed().is_ok() && self.inside(|sim| sim.world.continue_turn()) {
             self.dispatch();
         }
     }
@@ -131,7 +135,7 @@ impl<L: Launch> Sim<L> {
     /// Finishes the turn, and lets a node that has just resumed handle the inputs that waited. No time passes.
     pub(super) fn finish_pending_work(&mut self) {
         self.finish_turn();
-        while self.proceed().is_ok() && self.world.take_waiting_input() {
+        while self.proceed().is_ok() && self.inside(|sim| sim.world.take_waiting_input()) {
             self.dispatch();
             self.finish_turn();
         }

@@ -103,8 +103,9 @@ impl<L: Launch> Sim<L> {
     /// Adds a prompt or a fault to the schedule. It need not be allowed. Shrinking may remove it with a node that it
     /// names, or after [`allow_any_workload`](Self::allow_any_workload).
     pub fn declare(&mut self, at: VirtualTime, action: Action) {
-        let World { timeline, nodes, scheduler, .. } = &mut self.world;
-        scheduler.declare(at, action, nodes, timeline);
+        self.inside(|Self { world: World { timeline, nodes, scheduler, .. }, .. }| {
+            scheduler.declare(at, action, nodes, timeline);
+        });
     }
 
     /// Declares restarts for the next `duration`: each node stays up for a time drawn from `uptime`,

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 
 use seedbed::prelude::*;
 use seedbed::{Action, Prompt, Prompter, StandIn, StandIns, View};
-use seedbed_format::Run;
 use seedbed_format::RunOutcome::Fail;
+use seedbed_format::{Run, Strategy};
 use serde::{Deserialize, Serialize};
 
 use crate::fixture::{attempt, events, run, runner};
@@ -44,7 +44,7 @@ fn a_shared_function_leaves_no_trace_in_the_node_that_ran_it() {
 }
 
 /// An event whose `Debug` makes maps.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Wordy;
 
 impl fmt::Debug for Wordy {
@@ -93,7 +93,7 @@ impl StandIns<Listener> for Mapper {
     }
 }
 
-/// The scenario's own addresses do differ between attempts, so it may not use those.
+/// The addresses of what a prompter allocates do differ between attempts, so it may not use those.
 fn map_orders() -> Vec<String> {
     seeds().into_iter().filter(|seed| !seed.starts_with("0x")).collect()
 }
@@ -123,4 +123,46 @@ fn a_log_and_a_prompter_do_not_move_the_scenarios_map_orders() {
         prompts += events.len() - 4;
     }
     assert!(prompts > 0);
+}
+
+/// Sends a node the address of a new block of each size.
+fn send_addresses(sim: &mut Sim<Listener>, node: NodeId) {
+    let blocks = Vec::from_iter((1..40).map(|size| vec![0u8; size * size]));
+    sim.command(node, blocks.iter().map(|block| format!("{:p}", block.as_ptr())).collect());
+}
+
+#[seedbed::scenario(faults = [restart, pause, prompt])]
+fn addresses_after_each_action(sim: &mut Sim<Listener>) -> Outcome {
+    sim.limit_search(seedbed::SearchLimits { faults: 0, ..Default::default() });
+    sim.prompter(Mapper);
+    let ada = sim.start("ada", ());
+    let crowd = sim.start_many(2, ());
+    let actions: [&dyn Fn(&mut Sim<Listener>); 9] = [
+        &|sim| _ = sim.run_for(secs(5)),
+        &|sim| sim.keep_restarting(&crowd, secs(1)..secs(2), secs(2)),
+        &|sim| _ = sim.choose("a number", 0..2),
+        &|sim| _ = sim.search_within(|sim| sim.run_for(millis(1))),
+        &|sim| sim.command_within(ada, Vec::new(), millis(1)..millis(5)),
+        &|sim| sim.calm(),
+        &|sim| sim.restart(ada),
+        &|sim| _ = sim.wait(event!(_).on(ada)).within(secs(1)),
+        &|sim| _ = sim.run_for(secs(5)),
+    ];
+    for action in actions {
+        action(sim);
+        send_addresses(sim, ada);
+    }
+    sim.check("it fails on purpose", false)
+}
+
+#[test]
+fn the_scenarios_addresses_are_the_same_in_a_run_its_log_and_its_replay() {
+    let mut runner = runner();
+    let strategies = [Strategy::Guided, Strategy::Dense, Strategy::Pct].repeat(3);
+    for (seed, strategy) in (0..).zip(strategies.into_iter().chain([Strategy::Exhaustive])) {
+        let run = Run { seed, strategy, ..run("addresses_after_each_action", &[]) };
+        assert_eq!(events(&mut runner, &run).0.log_hash, attempt(&mut runner, &run).log_hash, "seed {seed}");
+        let verdict = runner.run(&run).unwrap().verdict;
+        assert!(verdict.outcome == Fail && verdict.failures[0].is_of("it fails on purpose"), "{verdict:?}");
+    }
 }

@@ -40,13 +40,23 @@ fn works(sim: &mut Sim<Blocking<Worker>>) -> Outcome {
     sim.wait(event!(())).within(secs(5)).map(drop)
 }
 
-/// Uses an address of the scenario's own as a delay, and then fails on purpose.
-#[seedbed::scenario(faults = [restart], params(address = true))]
-fn scenario_address(sim: &mut Sim<Blocking<Worker>>) -> Outcome {
+struct Ticketing(std::rc::Rc<std::cell::RefCell<Vec<Vec<u8>>>>);
+
+impl seedbed::Monitor<()> for Ticketing {
+    fn observe(&mut self, _: &seedbed::Seen<'_, ()>, _: &mut seedbed::Review<'_>) {
+        self.0.borrow_mut().push(vec![0; 40]);
+    }
+}
+
+/// Uses the address of what a monitor has allocated as a delay, and then fails on purpose.
+#[seedbed::scenario(faults = [restart])]
+fn monitor_address(sim: &mut Sim<Blocking<Worker>>) -> Outcome {
     sim.start("ada", "nothing".into());
     sim.run_for(secs(10))?;
-    let ticket = Box::new([0u8; 40]);
-    let id = if sim.param("address")? { &raw const *ticket as u64 } else { 1 };
+    let tickets = std::rc::Rc::new(std::cell::RefCell::new(Vec::new()));
+    sim.monitor(Ticketing(tickets.clone()));
+    sim.start("bob", "nothing".into());
+    let id = tickets.borrow()[0].as_ptr().addr() as u64;
     sim.run_for(std::time::Duration::from_nanos(id % 1_000_000))?;
     sim.check("it fails", false)
 }

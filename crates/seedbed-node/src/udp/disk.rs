@@ -40,7 +40,10 @@ impl FileDisk {
 
     fn load(path: &Path) -> io::Result<Self> {
         let path = follow_links(std::path::absolute(path)?);
-        let _lock = File::create(path.with_added_extension("lock"))?;
+        let lock = path.with_added_extension("lock");
+        // Another user's may only be readable, which is enough except on a network file system.
+        let _lock =
+            File::create(&lock).or_else(|error| File::open(&lock).map_err(|_| about(&lock)(error)))?;
         // It is empty, so it does no harm if it is another user's and stays as it is.
         _ = fs::metadata(&path).and_then(|disk| access::copy(&disk, &_lock, true));
         _lock.try_lock().map_err(|error| match error {
@@ -75,7 +78,8 @@ impl FileDisk {
         if self.journal_length > self.base_length + JOURNAL_SLACK {
             return self.sync();
         }
-        self.append(name, value).map_err(about(&self.journal_path()))
+        // A sync needs no journal, and replaces one that is another user's.
+        self.append(name, value).or_else(|_| self.sync())
     }
 
     /// Makes every value durable.
@@ -103,6 +107,7 @@ impl FileDisk {
     fn replace_file(&mut self) -> io::Result<()> {
         let bytes = postcard::to_stdvec(&self.values).map_err(io::Error::other)?;
         let (base, draft) = (checksum(&bytes), self.path.with_added_extension("new"));
+        if_present(fs::remove_file(&draft))?;
         let mut file = open_beside(&self.path, &draft, 0)?;
         file.write_all(&[&base[..], &bytes].concat())?;
         file.sync_all()?;
@@ -231,6 +236,26 @@ mod tests {
         for beside in ["unsynced", "lock"] {
             assert_eq!(access(&path.with_added_extension(beside)), (owner, group, 0o640));
         }
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn files_beside_a_disk_that_cannot_be_written_do_not_stop_its_node() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("disk");
+        // Not even root can open these for writing.
+        fs::create_dir(path.with_added_extension("lock")).unwrap();
+        FileDisk::open(&path).unwrap().sync().unwrap();
+        for beside in ["unsynced", "new"] {
+            std::os::unix::fs::symlink("missing/file", path.with_added_extension(beside)).unwrap();
+        }
+
+        let mut disk = FileDisk::open(&path).unwrap();
+        disk.write("count", &[1]).unwrap();
+
+        assert_eq!(FileDisk::open(&path).err().unwrap().kind(), ErrorKind::ResourceBusy);
+        drop(disk);
+        assert_eq!(FileDisk::open(&path).unwrap().read("count"), Some(&[1][..]));
     }
 
     #[test]

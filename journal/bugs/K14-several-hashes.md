@@ -20,7 +20,7 @@ about fifteen places switch to the simulator's heap. A place that was missed wou
 action of the scenario, and was not measured.
 
 **Still open:** monitors, conditions and prompters run inside the simulator, and so does the decoding of an event, so the addresses of what they allocate still differ. Putting them on
-the scenario's heap was rejected: a search and a report evaluate conditions that a plain run does not, which would move the scenario's own addresses again. Such a run is `diverged`.
+the scenario's heap was not tried: a prompter's `invent` runs only in some attempts, and anything else that did would move the scenario's own addresses again. Such a run is `diverged`.
 
 **Test.** `processor::a_pass_that_used_the_processors_entropy_is_always_repeated` and `outside::the_scenarios_addresses_are_the_same_in_a_run_its_log_and_its_replay` in the canaries.
 Expected to fail: `monitor_address` in `tests/open-bugs/hosting`.

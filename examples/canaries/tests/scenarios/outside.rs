@@ -137,7 +137,8 @@ fn addresses_after_each_action(sim: &mut Sim<Listener>) -> Outcome {
     sim.prompter(Mapper);
     let ada = sim.start("ada", ());
     let crowd = sim.start_many(2, ());
-    let actions: [&dyn Fn(&mut Sim<Listener>); 9] = [
+    type Act<'a> = &'a dyn Fn(&mut Sim<Listener>);
+    let actions: [Act<'_>; 9] = [
         &|sim| _ = sim.run_for(secs(5)),
         &|sim| sim.keep_restarting(&crowd, secs(1)..secs(2), secs(2)),
         &|sim| _ = sim.choose("a number", 0..2),

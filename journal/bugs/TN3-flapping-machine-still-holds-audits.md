@@ -12,8 +12,8 @@ that is never given the job never counts.
 
 **Fix.** TN2's limit on an audit's whole wait covers this wait too.
 
-One lead is left, from reading, and was not tried. If each short-lived machine has a new name and joins before the last is lost, another machine is always present. The audit
-then never waits, and is leased to one after another.
+If each short-lived machine has a new name and joins before the last is lost, another machine is always present. The audit
+then never waits, which is [TT4](TT4-rolling-machines-hold-an-audit.md).
 
 **Test.** `an_audit_waits_about_a_minute_for_machines_that_come_and_go`, with both cases.
 The tester's two scripts now end after 82 s each, with a build of 0.2.0.

@@ -15,6 +15,7 @@ use seedbed_runner::{Dispute, TRIES};
 
 use super::costs::{Class, Cost, Costs};
 use super::location::{WorkerKey, WorkerLocation};
+use super::placement::AUDIT_WAIT_MAX;
 use crate::ledger::{Pending, Sweep, SweepId};
 use crate::protocol::work::Job;
 
@@ -33,6 +34,10 @@ struct ClassQueue {
     taken: u64,
 }
 
+/// An audit that has been lost this often, over longer than it may wait, goes to its author's machine. That one has shown
+/// that it can outlast the run.
+const AUDIT_LOSSES_MAX: usize = 10;
+
 /// A job that has been leased, or is due for a retry or an audit.
 #[derive(Default)]
 pub(super) struct JobProgress {
@@ -48,6 +53,8 @@ pub(super) struct JobProgress {
     pub(super) failed_on: Vec<WorkerLocation>,
     /// Who was lost while it had started the job.
     pub(super) lost_on: Vec<WorkerLocation>,
+    /// When the first of those was lost, and the last.
+    lost_between: Option<(Instant, Instant)>,
     /// How many of the failed attempts died while another copy went on. It is 0 again once no copy is left.
     pub(super) dead_copies: u32,
     /// For an audit, who gave the verdict, or is expected to.
@@ -61,9 +68,18 @@ pub(super) struct JobProgress {
 }
 
 impl JobProgress {
-    /// Whether this machine has been lost with the job so often that it may never finish it.
+    pub(super) fn note_loss(&mut self, location: WorkerLocation, now: Instant) {
+        self.lost_on.push(location);
+        self.lost_between.get_or_insert((now, now)).1 = now;
+    }
+
+    /// Whether this machine has been lost with the job so often that it may never finish it. Machines that come and go
+    /// may each have a new name, so after many losses in all that holds for every machine but an audit's author's.
     pub(super) fn keeps_being_lost_on(&self, location: WorkerLocation) -> bool {
-        self.lost_on.iter().filter(|lost| lost.shares_machine_with(location)).count() >= TRIES as usize
+        let is_elsewhere = self.author.is_some_and(|author| !author.shares_machine_with(location));
+        let is_overdue = self.lost_between.is_some_and(|(first, last)| last - first >= AUDIT_WAIT_MAX);
+        (is_elsewhere && is_overdue && self.lost_on.len() >= AUDIT_LOSSES_MAX)
+            || self.lost_on.iter().filter(|lost| lost.shares_machine_with(location)).count() >= TRIES as usize
     }
 }
 

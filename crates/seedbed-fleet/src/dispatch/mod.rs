@@ -170,7 +170,7 @@ impl Dispatcher {
         for job in &started {
             let backlog = self.backlogs.get_mut(&job.sweep).expect("a leased job's sweep is open");
             backlog.has_started |= !backlog.not_started_on.contains(&worker);
-            backlog.touch(*job).into_iter().for_each(|progress| progress.lost_on.push(holder.location));
+            backlog.touch(*job).into_iter().for_each(|progress| progress.note_loss(holder.location, now));
         }
         for job in holder.jobs().collect::<Vec<_>>() {
             self.release(worker, job, now);

@@ -10,7 +10,7 @@ use super::location::WorkerKey;
 use crate::ledger::SweepId;
 
 /// How long in all an audit waits for machines that are missing or benched. It outlasts a worker's trials.
-const AUDIT_WAIT_MAX: Duration = Duration::from_secs(65);
+pub(super) const AUDIT_WAIT_MAX: Duration = Duration::from_secs(65);
 
 /// One worker among the others, and the sweep whose job it might take.
 #[derive(Clone, Copy)]

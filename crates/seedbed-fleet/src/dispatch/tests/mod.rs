@@ -720,3 +720,17 @@ proptest! {
         prop_assert_eq!((load.jobs, load.slots_busy), (0, 0));
     }
 }
+
+#[test]
+fn an_audit_is_not_passed_on_for_ever_among_machines_whose_short_lives_overlap() {
+    let (mut fleet, sweep) = audited_storm_at_ada();
+    let mut bob = fleet.add("bob", PLAIN);
+    for life in 0..50 {
+        fleet.run_for(secs(2.0));
+        let next = fleet.add(&format!("bob{life}"), PLAIN);
+        fleet.run_for(secs(0.5));
+        fleet.lose(std::mem::replace(&mut bob, next));
+    }
+
+    assert_ada_audited_after_a_minute(&fleet, sweep);
+}

@@ -45,12 +45,9 @@ pub(super) fn spawn(terms: &Terms, attempt: &[u8], connections: [BorrowedFd<'_>;
     drop((frames, output));
     super::redirect(libc::STDOUT_FILENO, output_end.as_fd());
     super::redirect(libc::STDERR_FILENO, output_end.as_fd());
+    super::end_with(server);
     // SAFETY: this is the fresh fork, and it never returns to the owners of the connections.
     unsafe {
-        libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong);
-        if std::os::unix::process::parent_id() != server {
-            stop::die("the server has gone");
-        }
         for connection in connections {
             libc::close(connection.as_raw_fd());
         }

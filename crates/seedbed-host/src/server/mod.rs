@@ -51,14 +51,28 @@ fn serve(mut withheld: Vec<Guard>) -> Result<()> {
     }
 }
 
-/// Runs `code`, which returns an exit code, in a process of its own, and waits for that to end.
+/// Runs `code`, which returns an exit code, in a process of its own, and waits for that to end. It ends with the
+/// server, since a constructor may never return.
 pub(crate) fn in_fork(code: impl FnOnce() -> i32) -> io::Result<ExitStatus> {
+    let server = std::process::id();
     // This is `fork`, except that a debugger which is waiting for the attempt's process does not follow it.
     // SAFETY: the only other thread is waiting for this one, and holds no lock.
     match unsafe { libc::syscall(libc::SYS_clone, libc::CLONE_UNTRACED | libc::SIGCHLD, 0, 0, 0, 0) } {
         ..0 => Err(io::Error::last_os_error()),
-        0 => seal::stop::exit(code()),
+        0 => {
+            end_with(server);
+            seal::stop::exit(code())
+        }
         pid => Ok(watch::wait(pid as libc::pid_t)?.0),
+    }
+}
+
+/// Makes this fresh fork end when the process `server` does.
+fn end_with(server: u32) {
+    // SAFETY: this takes no pointer.
+    unsafe { libc::prctl(libc::PR_SET_PDEATHSIG, libc::SIGKILL as libc::c_ulong) };
+    if std::os::unix::process::parent_id() != server {
+        seal::stop::die("the server has gone");
     }
 }
 
@@ -72,4 +86,22 @@ fn take_descriptor(standard: i32) -> io::Result<File> {
 fn redirect(standard: i32, to: BorrowedFd<'_>) {
     // SAFETY: no `File` owns a standard stream.
     unsafe { libc::dup2(to.as_raw_fd(), standard) };
+}
+
+#[test]
+fn a_fork_that_is_stuck_ends_with_its_server() {
+    let (reader, mut writer) = io::pipe().unwrap();
+    let stuck = || {
+        // SAFETY: these take no pointers. The parent is the fork that stands for the server.
+        unsafe {
+            libc::kill(libc::getppid(), libc::SIGKILL);
+            libc::sleep(20);
+        }
+        writer.write_all(b"it lives on").is_err().into()
+    };
+
+    let server = in_fork(|| in_fork(stuck).is_err().into()).unwrap();
+
+    drop(writer);
+    assert_eq!((server.code(), io::read_to_string(reader).unwrap().as_str()), (None, ""));
 }

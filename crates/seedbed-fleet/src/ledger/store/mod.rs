@@ -120,7 +120,8 @@ impl Store {
         changes: watch::Sender<Position>,
     ) -> Result<Store, StoreError> {
         layout::check(data)?;
-        let root = data.join(LEDGER);
+        create_directory(data)?;
+        let (root, spare) = (data.join(LEDGER), SpareRoom::new(data)?);
         create_directory(&root)?;
         // A restored backup may be only in the page cache, and fjall never syncs files that it does not write.
         sync_tree(&root)?;
@@ -129,7 +130,7 @@ impl Store {
         sync_directory(&root)?;
         sync_directory(data)?;
         let store = Store {
-            spare: SpareRoom::default(),
+            spare,
             log,
             state: Mutex::new(Arc::new(state)),
             applied_bytes: log_bytes.into(),
@@ -295,9 +296,7 @@ impl Store {
     /// Holds room back for deletions.
     pub fn keep_spare_room(&self) {
         let stored = self.log.0.stored_bytes() + self.state().stored_bytes();
-        if let Some(Err(error)) =
-            DiskSpace::at(&self.data).map(|it| self.spare.adjust(&self.data, stored, &it))
-        {
+        if let Some(Err(error)) = DiskSpace::at(&self.data).map(|it| self.spare.adjust(stored, &it)) {
             tracing::debug!("cannot hold room back for deletions: {error}");
         }
     }

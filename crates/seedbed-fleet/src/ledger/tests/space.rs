@@ -2,14 +2,15 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use seedbed_format::{Digest, RunOutcome};
 
-use super::cluster::{Cluster, RUNS, soon};
+use super::cluster::{Cluster, RUNS, identity, soon};
 use super::{BUILD, LOW_DISKS, SWEEP, noise, save, spec, submit, verdict};
 use crate::ledger::snapshot::Snapshot;
-use crate::ledger::store::DiskSpace;
+use crate::ledger::store::{DiskSpace, Store};
 use crate::ledger::*;
 
 const BUILD_BYTES: u64 = 20 << 20;
@@ -76,6 +77,21 @@ fn a_disk_that_another_program_has_filled_still_applies_deletions() {
 }
 
 #[test]
+fn the_room_that_is_held_back_shows_in_the_data_directory_and_never_outlasts_its_store() {
+    let data = tempfile::tempdir().unwrap();
+    let spare = data.path().join("ledger-spare-room");
+    fs::write(&spare, "left by a process that was killed").unwrap();
+
+    let store =
+        Store::open(data.path(), &identity("test", 1), Default::default(), Default::default()).unwrap();
+    assert_eq!(spare.metadata().unwrap().len(), 0);
+    store.keep_spare_room();
+    assert!(spare.metadata().unwrap().blocks() * 512 >= 2 << 20);
+    drop(store);
+    assert!(!spare.exists());
+}
+
+#[test]
 fn a_sweep_that_has_filled_its_disk_can_be_deleted() {
     run_on_a_small_disk("ledger::tests::space::fill_the_disk_and_delete");
 }
@@ -108,8 +124,7 @@ async fn delete_on_a_filled_disk() {
     cluster.write(sweeps.iter().map(|&id| submit(id, spec(), 1)).collect()).await;
     cluster.save(0..500).await;
     let free_bytes = || DiskSpace::at(&small).unwrap().free_bytes;
-    let held_back =
-        || DiskSpace::at(&small).unwrap().total_bytes - free_bytes() - cluster.ledger(1).status().disk_bytes;
+    let held_back = || cluster.data(1).join("ledger-spare-room").metadata().map_or(0, |it| it.blocks() * 512);
     soon("the spare room", poll_until(|| held_back() > 1 << 20)).await;
 
     let filler = File::create(small.join("filler")).unwrap();
